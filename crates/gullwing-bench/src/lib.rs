@@ -1,0 +1,1 @@
+//! Gullwing's load generator, fault injector, history checker and simulator.

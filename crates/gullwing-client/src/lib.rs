@@ -1,0 +1,1 @@
+//! The Gullwing client library.

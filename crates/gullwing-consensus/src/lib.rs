@@ -1,0 +1,1 @@
+//! Byzantine fault tolerant ordering and threshold signatures for Gullwing validators.

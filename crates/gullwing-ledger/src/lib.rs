@@ -1,0 +1,1 @@
+//! Gullwing's deterministic ledger state machine, without I/O.

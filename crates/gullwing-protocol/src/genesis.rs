@@ -1,0 +1,133 @@
+//! The founding document of a network, distributed as `network.toml`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::define_bytes_type;
+use crate::directory::Directory;
+use crate::hash::compute_hash;
+use crate::signature::{AccountId, NodeId};
+use crate::time::Calendar;
+
+define_bytes_type!(
+    /// The hash of a network's [`Genesis`].
+    public NetworkId, 32
+);
+define_bytes_type!(
+    /// The validators' BLS12-381 threshold public key, in G2.
+    public GroupKey, 96
+);
+define_bytes_type!(
+    /// A threshold signature under the [`GroupKey`], in G1.
+    public GroupSignature, 48
+);
+
+/// The k-of-n erasure code.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Coding {
+    /// k: the number of fragments that rebuild an envelope.
+    pub required_count: u8,
+    /// n: the number of fragments of an envelope.
+    pub fragment_count: u8,
+}
+
+/// The constants of a network.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// Epoch length, grace and retention.
+    pub calendar: Calendar,
+    /// k and n.
+    pub coding: Coding,
+    /// The number of relays on a placement group's preference list.
+    pub preference_list_length: u8,
+    /// The number of placement groups.
+    pub group_count: u32,
+    /// The time between directory versions.
+    pub directory_interval_ms: u64,
+    /// The number of epochs, from its key's epoch, in which a token pays for an envelope.
+    pub token_lifetime_epochs: u32,
+    /// The most receipts that the bucket audits of one epoch are expected to open.
+    pub audit_budget: u64,
+    /// The length of the claim window.
+    pub claim_window_epochs: u32,
+    /// The length of the audit window.
+    pub audit_window_epochs: u32,
+    /// The number of leaves sampled from each claim.
+    pub spot_check_count: u32,
+    /// The share of a fragment's cost that its relay earns.
+    pub payout_percent: u8,
+    /// The units that an operator bonds for each relay.
+    pub relay_bond: u64,
+}
+
+impl Parameters {
+    /// Returns the default parameters for `calendar`.
+    pub fn new(calendar: Calendar) -> Self {
+        Self {
+            calendar,
+            coding: Coding { required_count: 3, fragment_count: 5 },
+            preference_list_length: 10,
+            group_count: 8192,
+            directory_interval_ms: (calendar.epoch_ms / 1440).clamp(1_000, 60_000),
+            token_lifetime_epochs: 7,
+            audit_budget: 1 << 21,
+            claim_window_epochs: 2,
+            audit_window_epochs: 2,
+            spot_check_count: 32,
+            payout_percent: 90,
+            relay_bond: 100_000,
+        }
+    }
+}
+
+/// A member of the validator committee.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorEntry {
+    /// The identity key.
+    pub id: NodeId,
+    /// The `host:port` of its ledger API.
+    pub address: String,
+    /// The `host:port` at which the other validators reach it.
+    pub consensus_address: String,
+}
+
+/// An account's balance at genesis.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisBalance {
+    /// An operator or issuer.
+    pub account: AccountId,
+    /// Its spendable units.
+    pub balance: u64,
+}
+
+/// Everything that a node or client must trust. The supply is the sum of `treasury`, `balances`, one
+/// bond per relay in `directory` and the escrow of each issuer there, which its keys share equally.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// The version of this file format.
+    pub format_version: u32,
+    /// The key that certifies directories, beacons and ledger state.
+    pub group_key: GroupKey,
+    /// The treasury's units.
+    pub treasury: u64,
+    /// The network's constants.
+    pub parameters: Parameters,
+    /// The committee.
+    pub validators: Vec<ValidatorEntry>,
+    /// The initial accounts.
+    pub balances: Vec<GenesisBalance>,
+    /// Directory version 0, whose relays are a new client's bootstrap relays.
+    pub directory: Directory,
+}
+
+impl Genesis {
+    /// Returns the id that separates this network's addresses and signatures from any other's.
+    pub fn compute_network_id(&self) -> NetworkId {
+        NetworkId(compute_hash("gullwing/v1/network-id", self))
+    }
+}

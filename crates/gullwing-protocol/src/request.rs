@@ -1,0 +1,148 @@
+//! The end-to-end messages between a client and a storage relay or issuer. Every request is idempotent.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::define_bytes_type;
+use crate::fragment::Fragment;
+use crate::mailbox::MailboxAddress;
+use crate::receipt::{Receipt, ReceiptRecord};
+use crate::signature::Signature;
+use crate::time::Epoch;
+use crate::token::{BlindSignature, BlindedToken, IssuerKeyId, TokenId, VoucherSecret};
+use crate::tombstone::Tombstone;
+
+/// The longest encoding of a [`Request`] or [`Response`] that fits a cell, in bytes.
+pub const MAX_PAYLOAD_LENGTH: usize = 1240;
+
+/// The most tokens in one [`Request::IssueTokens`].
+pub const MAX_TOKENS_PER_REQUEST: usize = 4;
+
+define_bytes_type!(
+    /// A value exported from the keys of one end-to-end channel, known to its two ends only.
+    redacted ChannelBinding, 32
+);
+
+/// Proof that the other end of a channel holds a mailbox's secret.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MailboxAuthorization {
+    /// The epoch of `address`.
+    pub epoch: Epoch,
+    /// The mailbox.
+    pub address: MailboxAddress,
+    /// The signature by `address` of the epoch, the relay's id and the [`ChannelBinding`].
+    pub signature: Signature,
+}
+
+/// A client's request.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Stores a fragment. Answered by [`Response::Saved`].
+    Put(Box<Fragment>),
+    /// Lists a mailbox in token id order. Answered by [`Response::Fragment`]s and one [`Response::FetchEnd`].
+    Fetch {
+        /// The mailbox to list.
+        authorization: MailboxAuthorization,
+        /// The inclusive lower bound of the page.
+        start: TokenId,
+        /// The most fragments in the page.
+        limit: u16,
+        /// For how long new fragments are sent as [`Response::Push`]. Zero does not subscribe.
+        lease_s: u16,
+    },
+    /// Deletes a delivered envelope and pays for it. Answered by [`Response::Saved`].
+    Acknowledge {
+        /// The mailbox that held the envelope.
+        authorization: MailboxAuthorization,
+        /// The deletion order.
+        tombstone: Tombstone,
+        /// Present if this relay served its fragment intact.
+        receipt: Option<Box<Receipt>>,
+    },
+    /// Pays a relay that answered [`Refusal::UnknownManifest`]. Answered by [`Response::Saved`].
+    SubmitReceipt(Box<ReceiptRecord>),
+    /// Redeems part of a voucher at an issuer. Answered by [`Response::Tokens`].
+    IssueTokens {
+        /// The voucher to debit. A repeated request is debited once.
+        voucher: VoucherSecret,
+        /// The key for which the tokens were blinded.
+        issuer_key_id: IssuerKeyId,
+        /// At most [`MAX_TOKENS_PER_REQUEST`]. An empty list only reads the remaining quota.
+        blinded_tokens: Vec<BlindedToken>,
+    },
+}
+
+/// One answer to a [`Request`]. Responses may be lost, repeated or reordered.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// The request's effect is durable.
+    Saved,
+    /// One fragment of a page.
+    Fragment(Box<Fragment>),
+    /// The summary of a page. The page is complete once `fragment_count` distinct fragments have arrived.
+    FetchEnd {
+        /// The number of fragments in the page.
+        fragment_count: u16,
+        /// The `start` of the next page, if there is one.
+        next_start: Option<TokenId>,
+        /// Whether the relay had durably stopped accepting puts for the epoch before it read the page.
+        is_final: bool,
+    },
+    /// A fragment that arrived during a subscription's lease.
+    Push(Box<Fragment>),
+    /// An issuer's signatures, in request order.
+    Tokens {
+        /// One per blinded token.
+        signatures: Vec<BlindSignature>,
+        /// The voucher's quota after this request.
+        remaining_count: u64,
+    },
+    /// The request was not completed.
+    Refused(Refusal),
+}
+
+/// The reason that a request was not completed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The request does not decode, or a hash or signature in it is wrong.
+    #[error("the request is malformed or its signature is invalid")]
+    Invalid,
+    /// A queue or rate limit is reached.
+    #[error("the node is overloaded")]
+    Overloaded,
+    /// The relay's disk, or the issuer's or mailbox's share of it, is full.
+    #[error("the relay's storage is full")]
+    StorageFull,
+    /// The relay restarted and may lack fragments or tombstones.
+    #[error("the relay is catching up with its peers")]
+    CatchingUp,
+    /// The relay is not a put candidate of the placement group.
+    #[error("the relay is not a candidate for the placement group")]
+    NotCandidate,
+    /// The epoch does not accept this request at the relay's time.
+    #[error("the epoch is not open")]
+    EpochClosed,
+    /// The issuer key is not in the node's directory.
+    #[error("the issuer key is unknown")]
+    UnknownIssuerKey,
+    /// The token's signature is invalid.
+    #[error("the token's signature is invalid")]
+    TokenForged,
+    /// The token's lifetime does not include the manifest's epoch.
+    #[error("the token has expired")]
+    TokenExpired,
+    /// The relay has accepted another manifest with this token.
+    #[error("the token was already used")]
+    TokenReused,
+    /// The mailbox authorization does not verify for this relay and channel.
+    #[error("the mailbox authorization is invalid")]
+    Unauthorized,
+    /// The deletion is durable, but the relay lacks the manifest that it needs to accept the receipt.
+    #[error("the relay does not have the receipt's manifest")]
+    UnknownManifest,
+    /// The issuer does not know the voucher.
+    #[error("the voucher is unknown to its issuer")]
+    UnknownVoucher,
+    /// The voucher's remaining quota is below the requested count.
+    #[error("the voucher is exhausted")]
+    VoucherExhausted,
+}

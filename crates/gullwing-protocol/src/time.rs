@@ -1,0 +1,170 @@
+//! Calendar time and epochs.
+
+use std::fmt;
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// Milliseconds since 1970-01-01 00:00 UTC. Arithmetic saturates, because peers supply these values.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    /// Returns the time from `earlier` to `self`, or zero if `earlier` is later.
+    pub fn saturating_duration_since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
+impl Sub<Duration> for Timestamp {
+    type Output = Self;
+
+    fn sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
+/// The period for which a mailbox address is valid, counted from [`Calendar::origin`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Epoch(pub u32);
+
+impl Epoch {
+    /// Returns the parity of the operators that store this epoch's mailboxes.
+    pub fn parity(self) -> Parity {
+        if self.0.is_multiple_of(2) { Parity::Even } else { Parity::Odd }
+    }
+}
+
+impl Add<u32> for Epoch {
+    type Output = Self;
+
+    fn add(self, epoch_count: u32) -> Self {
+        Self(self.0.saturating_add(epoch_count))
+    }
+}
+
+impl Sub<u32> for Epoch {
+    type Output = Self;
+
+    fn sub(self, epoch_count: u32) -> Self {
+        Self(self.0.saturating_sub(epoch_count))
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// An operator stores the mailboxes of epochs with its parity, and forwards for the others.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Parity {
+    /// Stores in even epochs.
+    Even,
+    /// Stores in odd epochs.
+    Odd,
+}
+
+impl std::ops::Not for Parity {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        match self {
+            Self::Even => Self::Odd,
+            Self::Odd => Self::Even,
+        }
+    }
+}
+
+/// The mapping between time and epochs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Calendar {
+    /// The start of epoch 0.
+    pub origin: Timestamp,
+    /// The length of an epoch. Positive.
+    pub epoch_ms: u64,
+    /// How long before its start and after its end an epoch accepts puts.
+    pub grace_ms: u64,
+    /// How many epochs a fragment is kept after the put cutoff.
+    pub retention_epochs: u32,
+}
+
+impl Calendar {
+    /// Returns a calendar with the default grace and retention.
+    pub fn new(origin: Timestamp, epoch_ms: u64) -> Self {
+        Self { origin, epoch_ms, grace_ms: epoch_ms / 24, retention_epochs: 7 }
+    }
+
+    /// Returns the length of an epoch.
+    pub fn epoch_duration(&self) -> Duration {
+        Duration::from_millis(self.epoch_ms)
+    }
+
+    /// Returns the grace on each side of an epoch.
+    pub fn grace(&self) -> Duration {
+        Duration::from_millis(self.grace_ms)
+    }
+
+    /// Returns the epoch that contains `time`, or epoch 0 before the origin.
+    pub fn get_epoch(&self, time: Timestamp) -> Epoch {
+        Epoch((time.0.saturating_sub(self.origin.0) / self.epoch_ms).try_into().unwrap_or(u32::MAX))
+    }
+
+    /// Returns the first instant of `epoch`.
+    pub fn get_start(&self, epoch: Epoch) -> Timestamp {
+        Timestamp(self.origin.0.saturating_add(self.epoch_ms.saturating_mul(epoch.0.into())))
+    }
+
+    /// Returns the first instant at which `epoch` accepts puts.
+    pub fn get_put_opening(&self, epoch: Epoch) -> Timestamp {
+        self.get_start(epoch) - self.grace()
+    }
+
+    /// Returns the first instant at which `epoch` no longer accepts puts.
+    pub fn get_put_cutoff(&self, epoch: Epoch) -> Timestamp {
+        self.get_start(epoch + 1) + self.grace()
+    }
+
+    /// Returns the instant at which the fragments and tombstones of `epoch` expire.
+    pub fn get_expiry(&self, epoch: Epoch) -> Timestamp {
+        self.get_put_cutoff(epoch + self.retention_epochs)
+    }
+
+    /// Returns the oldest epoch that has not expired at `time`.
+    pub fn get_oldest_retained_epoch(&self, time: Timestamp) -> Epoch {
+        self.get_epoch(time - self.grace()) - self.retention_epochs
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retains_an_epoch_until_exactly_its_expiry() {
+        let calendar = Calendar::new(Timestamp(5_000), 24_000);
+        let expiry = calendar.get_expiry(Epoch(3));
+        assert_eq!(expiry, Timestamp(5_000 + 11 * 24_000 + 1_000));
+        assert_eq!(calendar.get_oldest_retained_epoch(expiry - Duration::from_millis(1)), Epoch(3));
+        assert_eq!(calendar.get_oldest_retained_epoch(expiry), Epoch(4));
+    }
+
+    #[test]
+    fn saturates_for_extreme_epochs() {
+        let calendar = Calendar::new(Timestamp(1), u64::MAX / 2);
+        assert_eq!(calendar.get_expiry(Epoch(u32::MAX)), Timestamp(u64::MAX));
+    }
+}

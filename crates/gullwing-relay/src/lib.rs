@@ -1,0 +1,1 @@
+//! The Gullwing relay: guard, middle and storage.

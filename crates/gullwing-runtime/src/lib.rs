@@ -1,0 +1,9 @@
+//! The clock, disk, configuration files and monitoring endpoint of Gullwing nodes.
+//!
+//! Role crates reach the calendar and their data only through [`clock::Clock`] and [`disk::Disk`], so that the
+//! binary, the load generator and the simulator run the same code. Monotonic time is `tokio::time`.
+
+pub mod clock;
+pub mod disk;
+pub mod files;
+pub mod monitoring;

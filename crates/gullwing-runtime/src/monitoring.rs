@@ -1,0 +1,50 @@
+//! The HTTP endpoint with `/health`, `/metrics` and `/status`.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+/// What a node reports to its operator. It never includes a mailbox address or a client's IP address.
+pub trait Monitor: Send + Sync + 'static {
+    /// Returns the reason that the node cannot serve, if there is one.
+    fn check_health(&self) -> Result<(), String>;
+    /// Returns the node's metrics.
+    fn registry(&self) -> &Registry;
+    /// Returns the node's state as a JSON object.
+    fn get_status_json(&self) -> String;
+}
+
+type MonitorState = State<Arc<dyn Monitor>>;
+
+/// Serves `monitor` on `listener` until the future is dropped.
+pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) -> io::Result<()> {
+    let router = Router::new()
+        .route("/health", get(get_health))
+        .route("/metrics", get(get_metrics))
+        .route("/status", get(get_status));
+    axum::serve(listener, router.with_state(monitor)).await
+}
+
+async fn get_health(State(monitor): MonitorState) -> impl IntoResponse {
+    match monitor.check_health() {
+        Ok(()) => (StatusCode::OK, "ok\n".to_owned()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
+    }
+}
+
+async fn get_metrics(State(monitor): MonitorState) -> impl IntoResponse {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, monitor.registry()).expect("a string accepts every write");
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+async fn get_status(State(monitor): MonitorState) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/json")], monitor.get_status_json())
+}

@@ -1,0 +1,155 @@
+//! The frames of the message path, and the content of the middle's onion layer.
+//!
+//! ```text
+//! client --ToGuard--> guard --ToMiddle--> middle --ToDestination--> storage relay or issuer
+//! client <-FromGuard- guard <-FromMiddle- middle <-FromDestination-
+//! ```
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use gullwing_protocol::directory::{IssuerIndex, RelayIndex};
+use gullwing_protocol::time::Timestamp;
+
+/// The longest encoded [`Cell`]. With a link's own header it fits a 1,400-byte datagram.
+pub const MAX_CELL_LENGTH: usize = 1374;
+
+/// The most bytes in a [`Cell::DirectoryChunk`] or [`Cell::Peer`].
+pub const MAX_CHUNK_LENGTH: usize = 1344;
+
+/// Names a circuit on one hop. The end nearer to the client draws it at random, so that tags on different
+/// hops or circuits cannot be related. A response carries the tag of its request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct CircuitTag(pub u64);
+
+/// The node at which an end-to-end channel ends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Destination {
+    /// A storage relay.
+    Relay(RelayIndex),
+    /// A token issuer.
+    Issuer(IssuerIndex),
+}
+
+/// The reason that a guard or middle did not forward a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum ForwardFailure {
+    /// The next hop is not in the relay's directory, or its link cannot be opened.
+    #[error("the next hop is unreachable")]
+    Unreachable,
+    /// A queue or rate limit is reached.
+    #[error("the relay is overloaded")]
+    Overloaded,
+}
+
+/// One frame of a [`crate::link::LinkProtocol::Cells`] link.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Cell {
+    /// A request, from the client to its guard.
+    ToGuard {
+        /// The circuit.
+        tag: CircuitTag,
+        /// The next hop.
+        middle: RelayIndex,
+        /// The middle's layer, which holds a list of [`Forward`].
+        layer: Bytes,
+    },
+    /// A request, from the guard to the middle.
+    ToMiddle {
+        /// The circuit.
+        tag: CircuitTag,
+        /// The middle's layer.
+        layer: Bytes,
+    },
+    /// A request, from the middle to a storage relay or issuer.
+    ToDestination {
+        /// The circuit.
+        tag: CircuitTag,
+        /// The destination's layer, which holds a request.
+        layer: Bytes,
+    },
+    /// A response, from a storage relay or issuer to the middle.
+    FromDestination {
+        /// The circuit.
+        tag: CircuitTag,
+        /// The destination's layer, which holds the request's sequence number and a response.
+        layer: Bytes,
+    },
+    /// A response, from the middle to the guard.
+    FromMiddle {
+        /// The circuit.
+        tag: CircuitTag,
+        /// The middle's layer, which holds a list of [`Reply`], or the middle's refusal.
+        layer: Result<Bytes, ForwardFailure>,
+    },
+    /// A response, from the guard to the client.
+    FromGuard {
+        /// The circuit.
+        tag: CircuitTag,
+        /// The middle's layer, or the guard's or middle's refusal.
+        layer: Result<Bytes, ForwardFailure>,
+    },
+    /// Asks a relay for a [`Cell::Status`].
+    StatusRequest,
+    /// A relay's clock and directory version.
+    Status {
+        /// Its calendar time.
+        time: Timestamp,
+        /// The newest directory version that it can serve.
+        directory_version: u64,
+    },
+    /// Asks a relay for the update from the requester's directory to its own.
+    DirectoryRequest {
+        /// The update covers the changes after this time. It may be earlier than the timestamp of the
+        /// requester's directory, which could otherwise identify the requester.
+        since: Timestamp,
+        /// The index of the first chunk to send.
+        first_chunk_index: u16,
+    },
+    /// Part of an encoded directory update.
+    DirectoryChunk {
+        /// The version that the update leads to.
+        version: u64,
+        /// The index of this chunk.
+        chunk_index: u16,
+        /// The number of chunks in the update. Zero if the relay has no certified version.
+        chunk_count: u16,
+        /// At most [`MAX_CHUNK_LENGTH`] bytes.
+        bytes: Bytes,
+    },
+    /// Anti-entropy or repair between two storage relays. At most [`MAX_CHUNK_LENGTH`] bytes.
+    Peer(Bytes),
+}
+
+impl Cell {
+    /// Returns the frame that carries this cell.
+    pub fn encode(&self) -> Bytes {
+        let mut frame = Vec::with_capacity(borsh::object_length(self).expect("a cell's length fits usize"));
+        self.serialize(&mut frame).expect("a vector accepts every write");
+        frame.into()
+    }
+
+    /// Parses a frame.
+    pub fn decode(frame: &[u8]) -> io::Result<Self> {
+        borsh::from_slice(frame)
+    }
+}
+
+/// One entry of a request to the middle, which sends `layer` on to `destination`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Forward {
+    /// The next hop.
+    pub destination: Destination,
+    /// The destination's layer.
+    pub layer: Bytes,
+}
+
+/// One entry of a response from the middle.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reply {
+    /// The node that answered, or that the middle could not reach.
+    pub destination: Destination,
+    /// The destination's layer.
+    pub layer: Result<Bytes, ForwardFailure>,
+}

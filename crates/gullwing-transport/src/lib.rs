@@ -1,0 +1,12 @@
+//! Gullwing's links, cells and circuits.
+//!
+//! From the bottom up: [`socket`] provides byte streams, [`tls`] turns them into the authenticated frame
+//! [`link`]s of a [`link::Network`], each frame on the message path is a [`cell`], and cells carry the two
+//! [`onion`] layers of a circuit. The load generator substitutes the sockets; the simulator, the network.
+
+pub mod cell;
+pub mod host;
+pub mod link;
+pub mod onion;
+pub mod socket;
+pub mod tls;

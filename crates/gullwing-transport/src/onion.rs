@@ -1,0 +1,318 @@
+//! The two encryption layers of a circuit: client to middle, and client to destination.
+//!
+//! Each layer is a *channel* whose keys are exported from one HPKE encapsulation.
+//!
+//! ```text
+//! request:  channel id (32) | sequence number (4) | AES-256-GCM(content | zero padding) | tag (16)
+//! response: random nonce (12)                     | AES-256-GCM(content | zero padding) | tag (16)
+//! ```
+//!
+//! The channel id is the encapsulation itself, and every request repeats it. A node's table of channels is
+//! therefore only a cache: no lost cell, eviction, reconnection or restart costs a round trip. A replayed
+//! request can recreate a channel, so responses use random nonces and not a counter.
+
+mod replay;
+
+use std::marker::PhantomData;
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use gullwing_protocol::define_bytes_type;
+use gullwing_protocol::directory::OnionKey;
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::request::{ChannelBinding, MAX_PAYLOAD_LENGTH, Request, Response};
+use gullwing_protocol::signature::SigningKey;
+use hpke::aead::ExportOnlyAead;
+use hpke::kdf::HkdfSha256;
+use hpke::kem::X25519HkdfSha256 as Kem;
+use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable as _};
+use rand::CryptoRng;
+use zeroize::Zeroizing;
+
+use self::replay::ReplayWindow;
+use crate::cell::{Forward, Reply};
+
+const CHANNEL_ID_LENGTH: usize = 32;
+const REQUEST_HEADER_LENGTH: usize = CHANNEL_ID_LENGTH + size_of::<u32>();
+const TAG_LENGTH: usize = 16;
+const LIST_PREFIX_LENGTH: usize = size_of::<u32>();
+const MAX_DESTINATION_LAYER_LENGTH: usize = REQUEST_HEADER_LENGTH + MAX_PAYLOAD_LENGTH + TAG_LENGTH;
+const MAX_MIDDLE_LAYER_LENGTH: usize = 1357;
+const EXPORTER_CONTEXT: &[u8] = b"gullwing/v1/channel-keys";
+
+define_bytes_type!(
+    /// The HPKE encapsulation that identifies a channel.
+    redacted ChannelId, CHANNEL_ID_LENGTH
+);
+
+/// The index of a request within its channel.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SequenceNumber(pub u32);
+
+/// The content and permitted lengths of one of the two layers.
+pub trait Layer {
+    /// The HPKE `info`.
+    const LABEL: &'static str;
+    /// The ascending lengths to which a sealed request is padded.
+    const REQUEST_LENGTHS: &'static [usize];
+    /// The ascending lengths to which a sealed response is padded.
+    const RESPONSE_LENGTHS: &'static [usize];
+    /// What the client sends.
+    type Request: BorshSerialize + BorshDeserialize;
+    /// What the node sends.
+    type Response: BorshSerialize + BorshDeserialize;
+}
+
+/// The layer between the client and the middle.
+#[derive(Debug)]
+pub struct MiddleLayer;
+
+impl Layer for MiddleLayer {
+    const LABEL: &'static str = "gullwing/v1/middle-channel";
+    const REQUEST_LENGTHS: &'static [usize] = &[720, MAX_MIDDLE_LAYER_LENGTH];
+    const RESPONSE_LENGTHS: &'static [usize] = &[320, MAX_MIDDLE_LAYER_LENGTH];
+    type Request = Vec<Forward>;
+    type Response = Vec<Reply>;
+}
+
+/// The layer between the client and a storage relay or issuer.
+#[derive(Debug)]
+pub struct DestinationLayer;
+
+impl Layer for DestinationLayer {
+    const LABEL: &'static str = "gullwing/v1/destination-channel";
+    const REQUEST_LENGTHS: &'static [usize] = &[208, 416, MAX_DESTINATION_LAYER_LENGTH];
+    const RESPONSE_LENGTHS: &'static [usize] = &[80, MAX_DESTINATION_LAYER_LENGTH];
+    type Request = Request;
+    type Response = (SequenceNumber, Response);
+}
+
+/// Splits [`Forward`]s or [`Reply`]s, in order, into lists that each fit one middle layer.
+pub fn pack_entries<T: BorshSerialize>(entries: impl IntoIterator<Item = T>) -> Vec<Vec<T>> {
+    const CAPACITY: usize = MAX_MIDDLE_LAYER_LENGTH - REQUEST_HEADER_LENGTH - LIST_PREFIX_LENGTH - TAG_LENGTH;
+    let mut lists: Vec<Vec<T>> = Vec::new();
+    let mut list_length = 0;
+    for entry in entries {
+        let entry_length = borsh::object_length(&entry).expect("an entry's length fits usize");
+        list_length += entry_length;
+        match lists.last_mut() {
+            Some(list) if list_length <= CAPACITY => list.push(entry),
+            _ => {
+                lists.push(vec![entry]);
+                list_length = entry_length;
+            }
+        }
+    }
+    lists
+}
+
+/// A layer that cannot be sealed or opened.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum OnionError {
+    /// The onion key or encapsulation is a low-order point.
+    #[error("the onion key or encapsulation is invalid")]
+    InvalidKey,
+    /// The content exceeds the largest length, or a sealed layer has none of the permitted lengths.
+    #[error("a layer of {length} bytes is not permitted")]
+    InvalidLength {
+        /// The layer's length.
+        length: usize,
+    },
+    /// The layer was not sealed by the other end of this channel.
+    #[error("the layer failed authentication")]
+    Unauthentic,
+    /// The request was already opened, or is older than the replay window.
+    #[error("the request is a replay")]
+    Replayed,
+    /// The authenticated content does not decode.
+    #[error("the layer's content is malformed")]
+    Malformed,
+    /// The channel has used every sequence number.
+    #[error("the channel's sequence numbers are exhausted")]
+    Exhausted,
+}
+
+/// The private half of a node's [`OnionKey`].
+#[derive(Clone)]
+pub struct OnionSecret(<Kem as hpke::Kem>::PrivateKey);
+
+impl OnionSecret {
+    /// Derives the onion key of the node with `identity`.
+    pub fn derive(identity: &SigningKey) -> Self {
+        let seed = Zeroizing::new(compute_hash("gullwing/v1/onion-key", &*identity.to_seed()));
+        Self(Kem::derive_keypair(seed.as_ref()).0)
+    }
+
+    /// Returns the key that the directory lists.
+    pub fn public_key(&self) -> OnionKey {
+        OnionKey(Kem::sk_to_pk(&self.0).to_bytes().into())
+    }
+}
+
+/// The request key, response key and binding. AES key schedules are not kept: at 96 bytes instead of about
+/// 1,200, a relay can cache every channel of its devices.
+struct ChannelKeys(Zeroizing<[[u8; 32]; 3]>);
+
+impl ChannelKeys {
+    fn export(exporter: impl FnOnce(&[u8], &mut [u8]) -> Result<(), HpkeError>) -> Self {
+        let mut keys = Zeroizing::new([[0; 32]; 3]);
+        exporter(EXPORTER_CONTEXT, keys.as_flattened_mut()).expect("96 bytes is below HKDF's output limit");
+        Self(keys)
+    }
+
+    fn request_key(&self) -> &[u8; 32] {
+        &self.0[0]
+    }
+
+    fn response_key(&self) -> &[u8; 32] {
+        &self.0[1]
+    }
+
+    fn binding(&self) -> ChannelBinding {
+        ChannelBinding(self.0[2])
+    }
+}
+
+/// The client's end of a channel.
+pub struct ClientChannel<L> {
+    id: ChannelId,
+    keys: ChannelKeys,
+    next_sequence_number: u32,
+    layer: PhantomData<L>,
+}
+
+impl<L: Layer> ClientChannel<L> {
+    /// Creates a channel to the holder of `onion_key`.
+    pub fn new(onion_key: &OnionKey, rng: &mut impl CryptoRng) -> Result<Self, OnionError> {
+        let public_key = Deserializable::from_bytes(&onion_key.0).map_err(|_| OnionError::InvalidKey)?;
+        let (encapsulation, context) = hpke::setup_sender_with_rng::<ExportOnlyAead, HkdfSha256, Kem>(
+            &OpModeS::Base,
+            &public_key,
+            L::LABEL.as_bytes(),
+            rng,
+        )
+        .map_err(|_| OnionError::InvalidKey)?;
+        let keys = ChannelKeys::export(|label, output| context.export(label, output));
+        Ok(Self { id: ChannelId(encapsulation.to_bytes().into()), keys, next_sequence_number: 0, layer: PhantomData })
+    }
+
+    /// Returns the value that a mailbox authorization on this channel signs.
+    pub fn binding(&self) -> ChannelBinding {
+        self.keys.binding()
+    }
+
+    /// Seals `request` under the next sequence number. A retry must be sealed again.
+    pub fn seal_request(&mut self, request: &L::Request) -> Result<(SequenceNumber, Bytes), OnionError> {
+        let number = self.next_sequence_number;
+        self.next_sequence_number = number.checked_add(1).ok_or(OnionError::Exhausted)?;
+        let header: [&[u8]; 2] = [&self.id.0, &number.to_le_bytes()];
+        let layer = seal_layer(self.keys.request_key(), build_nonce(number), &header, request, L::REQUEST_LENGTHS)?;
+        Ok((SequenceNumber(number), layer))
+    }
+
+    /// Opens a response. The caller must tolerate repeated responses.
+    pub fn open_response(&self, layer: &[u8]) -> Result<L::Response, OnionError> {
+        check_length(layer, L::RESPONSE_LENGTHS)?;
+        let (nonce, ciphertext) = layer.split_first_chunk().expect("every permitted length exceeds the header");
+        open_layer(self.keys.response_key(), *nonce, ciphertext)
+    }
+}
+
+/// A middle's, storage relay's or issuer's end of a channel.
+pub struct ServerChannel<L> {
+    keys: ChannelKeys,
+    replay_window: ReplayWindow,
+    layer: PhantomData<L>,
+}
+
+impl<L: Layer> ServerChannel<L> {
+    /// Returns the channel to which the sealed request `layer` belongs.
+    pub fn read_channel_id(layer: &[u8]) -> Result<ChannelId, OnionError> {
+        check_length(layer, L::REQUEST_LENGTHS)?;
+        Ok(ChannelId(*layer.first_chunk().expect("every permitted length exceeds the header")))
+    }
+
+    /// Derives the keys of channel `id`. Cache the result only after a request has opened under it.
+    pub fn accept(secret: &OnionSecret, id: &ChannelId) -> Result<Self, OnionError> {
+        let encapsulation = Deserializable::from_bytes(&id.0).map_err(|_| OnionError::InvalidKey)?;
+        let context = hpke::setup_receiver::<ExportOnlyAead, HkdfSha256, Kem>(
+            &OpModeR::Base,
+            &secret.0,
+            &encapsulation,
+            L::LABEL.as_bytes(),
+        )
+        .map_err(|_| OnionError::InvalidKey)?;
+        let keys = ChannelKeys::export(|label, output| context.export(label, output));
+        Ok(Self { keys, replay_window: ReplayWindow::default(), layer: PhantomData })
+    }
+
+    /// Returns the value that a mailbox authorization on this channel must sign.
+    pub fn binding(&self) -> ChannelBinding {
+        self.keys.binding()
+    }
+
+    /// Opens a request, at most once per sequence number.
+    pub fn open_request(&mut self, layer: &[u8]) -> Result<(SequenceNumber, L::Request), OnionError> {
+        check_length(layer, L::REQUEST_LENGTHS)?;
+        let (number, ciphertext) =
+            layer[CHANNEL_ID_LENGTH..].split_first_chunk().expect("every permitted length exceeds the header");
+        let number = u32::from_le_bytes(*number);
+        let request = open_layer(self.keys.request_key(), build_nonce(number), ciphertext)?;
+        if !self.replay_window.insert(number) {
+            return Err(OnionError::Replayed);
+        }
+        Ok((SequenceNumber(number), request))
+    }
+
+    /// Seals a response.
+    pub fn seal_response(&self, response: &L::Response, rng: &mut impl CryptoRng) -> Result<Bytes, OnionError> {
+        let mut nonce = [0; NONCE_LEN];
+        rng.fill_bytes(&mut nonce);
+        seal_layer(self.keys.response_key(), nonce, &[&nonce], response, L::RESPONSE_LENGTHS)
+    }
+}
+
+fn check_length(layer: &[u8], lengths: &[usize]) -> Result<(), OnionError> {
+    if lengths.contains(&layer.len()) { Ok(()) } else { Err(OnionError::InvalidLength { length: layer.len() }) }
+}
+
+fn build_nonce(sequence_number: u32) -> [u8; NONCE_LEN] {
+    let mut nonce = [0; NONCE_LEN];
+    nonce[..4].copy_from_slice(&sequence_number.to_le_bytes());
+    nonce
+}
+
+fn expand_key(key: &[u8; 32]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("an AES-256 key has 32 bytes"))
+}
+
+fn seal_layer(
+    key: &[u8; 32],
+    nonce: [u8; NONCE_LEN],
+    header: &[&[u8]],
+    content: &impl BorshSerialize,
+    lengths: &[usize],
+) -> Result<Bytes, OnionError> {
+    let header_length: usize = header.iter().map(|field| field.len()).sum();
+    let length = header_length + borsh::object_length(content).expect("the content's length fits usize") + TAG_LENGTH;
+    let padded_length = *lengths.iter().find(|&&padded| padded >= length).ok_or(OnionError::InvalidLength { length })?;
+    let mut layer = Vec::with_capacity(padded_length);
+    header.iter().for_each(|field| layer.extend_from_slice(field));
+    content.serialize(&mut layer).expect("a vector accepts every write");
+    layer.resize(padded_length - TAG_LENGTH, 0);
+    let tag = expand_key(key)
+        .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut layer[header_length..])
+        .expect("a cell is below AES-GCM's length limit");
+    layer.extend_from_slice(tag.as_ref());
+    Ok(layer.into())
+}
+
+fn open_layer<T: BorshDeserialize>(key: &[u8; 32], nonce: [u8; NONCE_LEN], ciphertext: &[u8]) -> Result<T, OnionError> {
+    let buffer = &mut [0; MAX_MIDDLE_LAYER_LENGTH][..ciphertext.len()];
+    buffer.copy_from_slice(ciphertext);
+    let mut plaintext: &[u8] = expand_key(key)
+        .open_in_place(Nonce::assume_unique_for_key(nonce), Aad::empty(), buffer)
+        .map_err(|_| OnionError::Unauthentic)?;
+    T::deserialize(&mut plaintext).map_err(|_| OnionError::Malformed)
+}

@@ -1,0 +1,92 @@
+//! Links over TLS 1.3, authenticated by raw Ed25519 public keys (RFC 7250).
+
+mod config;
+
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::BytesMut;
+use futures::stream::BoxStream;
+use futures::{StreamExt as _, TryStreamExt as _, future};
+use gullwing_protocol::signature::{NodeId, SigningKey};
+use rustls::pki_types::ServerName;
+use rustls::sign::CertifiedKey;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+
+use crate::cell::MAX_CELL_LENGTH;
+use crate::link::{Link, LinkProtocol, Network};
+use crate::socket::{ByteStream, Sockets};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the memory of unfinished handshakes to about 40 MB. Further connections wait in the listen backlog.
+const MAX_CONCURRENT_HANDSHAKES: usize = 2048;
+/// Prevents a busy loop while `accept` fails, as it does at the file descriptor limit.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The buffered bytes at which a sink writes without waiting for a flush: one full TLS record.
+const WRITE_BATCH_LENGTH: usize = 16 << 10;
+
+/// The production [`Network`].
+pub struct TlsNetwork {
+    sockets: Arc<dyn Sockets>,
+    identity: Option<Arc<CertifiedKey>>,
+}
+
+impl TlsNetwork {
+    /// Returns a network that presents no identity and cannot listen.
+    pub fn for_client(sockets: Arc<dyn Sockets>) -> Self {
+        Self { sockets, identity: None }
+    }
+
+    /// Returns a network that proves `identity` on incoming and outgoing links.
+    pub fn for_node(sockets: Arc<dyn Sockets>, identity: &SigningKey) -> Self {
+        Self { sockets, identity: Some(config::build_certified_key(identity)) }
+    }
+}
+
+#[async_trait]
+impl Network for TlsNetwork {
+    async fn connect(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Link> {
+        let stream = self.sockets.connect(address).await?;
+        let connector = TlsConnector::from(config::build_client_config(self.identity.clone(), peer, protocol));
+        // The verifier ignores the name, and an IP address is never sent as SNI.
+        let stream = connector.connect(ServerName::from(Ipv4Addr::UNSPECIFIED), stream).await?;
+        Ok(build_link(Some(peer), stream, protocol))
+    }
+
+    async fn listen(&self, address: &str, protocol: LinkProtocol) -> io::Result<BoxStream<'static, Link>> {
+        let identity = self.identity.clone().ok_or_else(|| io::Error::other("listening requires an identity"))?;
+        let acceptor = TlsAcceptor::from(config::build_server_config(identity, protocol));
+        let streams = self.sockets.listen(address).await?.filter_map(|accepted| async {
+            if let Err(error) = &accepted {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+            accepted.ok()
+        });
+        Ok(streams
+            .map(move |stream| accept_link(acceptor.clone(), stream, protocol))
+            .buffer_unordered(MAX_CONCURRENT_HANDSHAKES)
+            .filter_map(future::ready)
+            .boxed())
+    }
+}
+
+async fn accept_link(acceptor: TlsAcceptor, stream: Box<dyn ByteStream>, protocol: LinkProtocol) -> Option<Link> {
+    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await.ok()?.ok()?;
+    let peer = stream.get_ref().1.peer_certificates().and_then(|keys| config::parse_node_id(keys.first()?));
+    Some(build_link(peer, stream, protocol))
+}
+
+fn build_link(peer: Option<NodeId>, stream: impl ByteStream, protocol: LinkProtocol) -> Link {
+    let codec = LengthDelimitedCodec::builder().max_frame_length(protocol.max_frame_length()).new_codec();
+    let (reader, writer) = tokio::io::split(stream);
+    // Most links are idle, so their buffers start small and grow with use.
+    let mut sink = FramedWrite::with_capacity(writer, codec.clone(), 0);
+    sink.set_backpressure_boundary(WRITE_BATCH_LENGTH);
+    let stream = FramedRead::with_capacity(reader, codec, MAX_CELL_LENGTH).map_ok(BytesMut::freeze);
+    Link { peer, sink: Box::pin(sink), stream: stream.boxed() }
+}

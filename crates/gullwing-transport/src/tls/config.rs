@@ -1,0 +1,172 @@
+//! The rustls configuration of both ends of a link.
+
+use std::sync::{Arc, LazyLock};
+
+use aws_lc_rs::signature::Ed25519KeyPair;
+use gullwing_protocol::signature::{NodeId, SigningKey};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{ResolvesClientCert, Resumption};
+use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig,
+    SignatureScheme,
+};
+
+use crate::link::LinkProtocol;
+
+/// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` (RFC 8410), without the key.
+const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
+
+static PROVIDER: LazyLock<Arc<CryptoProvider>> =
+    LazyLock::new(|| Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+
+pub(super) fn parse_node_id(public_key_info: &[u8]) -> Option<NodeId> {
+    public_key_info.strip_prefix(&ED25519_SPKI_PREFIX)?.try_into().ok().map(NodeId)
+}
+
+pub(super) fn build_certified_key(identity: &SigningKey) -> Arc<CertifiedKey> {
+    let document = Ed25519KeyPair::from_seed_unchecked(identity.to_seed().as_ref())
+        .and_then(|key_pair| key_pair.to_pkcs8v1().map_err(Into::into))
+        .expect("every 32-byte seed is an Ed25519 key");
+    let key = rustls::crypto::aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(document.as_ref()))
+        .expect("the library parses its own encoding");
+    let public_key_info = [ED25519_SPKI_PREFIX.as_slice(), &identity.public_key()].concat();
+    Arc::new(CertifiedKey::new(vec![public_key_info.into()], key))
+}
+
+pub(super) fn build_client_config(
+    identity: Option<Arc<CertifiedKey>>,
+    peer: NodeId,
+    protocol: LinkProtocol,
+) -> Arc<ClientConfig> {
+    let mut config = ClientConfig::builder_with_provider(Arc::clone(&PROVIDER))
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider supports TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(ExpectedNode(peer)))
+        .with_client_cert_resolver(Arc::new(OptionalIdentity(identity)));
+    config.alpn_protocols = vec![protocol.name().into()];
+    // A session ticket would identify a client across connections.
+    config.resumption = Resumption::disabled();
+    Arc::new(config)
+}
+
+pub(super) fn build_server_config(identity: Arc<CertifiedKey>, protocol: LinkProtocol) -> Arc<ServerConfig> {
+    let mut config = ServerConfig::builder_with_provider(Arc::clone(&PROVIDER))
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider supports TLS 1.3")
+        .with_client_cert_verifier(Arc::new(AnyNodeOrClient))
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
+    config.alpn_protocols = vec![protocol.name().into()];
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Arc::new(config)
+}
+
+fn verify_handshake_signature(
+    message: &[u8],
+    public_key_info: &[u8],
+    signature: &DigitallySignedStruct,
+) -> Result<HandshakeSignatureValid, Error> {
+    let algorithms = &PROVIDER.signature_verification_algorithms;
+    verify_tls13_signature_with_raw_key(message, &public_key_info.into(), signature, algorithms)
+}
+
+/// The methods that the server and client verifier traits have in common.
+macro_rules! implement_signature_verification {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            verify_handshake_signature(message, key, signature)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+#[derive(Debug)]
+struct ExpectedNode(NodeId);
+
+impl ServerCertVerifier for ExpectedNode {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        if parse_node_id(key) != Some(self.0) {
+            return Err(CertificateError::ApplicationVerificationFailure.into());
+        }
+        Ok(ServerCertVerified::assertion())
+    }
+
+    implement_signature_verification!();
+}
+
+/// Accepts any identity or none. The receiver of a link decides what its peer may do.
+#[derive(Debug)]
+struct AnyNodeOrClient;
+
+impl ClientCertVerifier for AnyNodeOrClient {
+    fn client_auth_mandatory(&self) -> bool {
+        false
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        parse_node_id(key).ok_or(CertificateError::BadEncoding)?;
+        Ok(ClientCertVerified::assertion())
+    }
+
+    implement_signature_verification!();
+}
+
+#[derive(Debug)]
+struct OptionalIdentity(Option<Arc<CertifiedKey>>);
+
+impl ResolvesClientCert for OptionalIdentity {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        self.0.clone()
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
+
+    fn has_certs(&self) -> bool {
+        self.0.is_some()
+    }
+}

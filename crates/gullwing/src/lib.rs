@@ -1,0 +1,1 @@
+//! Private messaging over untrusted relays: command line, daemon and local network.
