@@ -70,7 +70,7 @@ pub struct MiddleLayer;
 
 impl Layer for MiddleLayer {
     const LABEL: &'static str = "gullwing/v1/middle-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[720, MAX_MIDDLE_LAYER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[688, MAX_MIDDLE_LAYER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[320, MAX_MIDDLE_LAYER_LENGTH];
     type Request = Vec<Forward>;
     type Response = Vec<Reply>;
@@ -82,7 +82,7 @@ pub struct DestinationLayer;
 
 impl Layer for DestinationLayer {
     const LABEL: &'static str = "gullwing/v1/destination-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[208, 416, MAX_DESTINATION_LAYER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[200, 416, MAX_DESTINATION_LAYER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[80, MAX_DESTINATION_LAYER_LENGTH];
     type Request = Request;
     type Response = (SequenceNumber, Response);
@@ -296,7 +296,8 @@ fn seal_layer(
 ) -> Result<Bytes, OnionError> {
     let header_length: usize = header.iter().map(|field| field.len()).sum();
     let length = header_length + borsh::object_length(content).expect("the content's length fits usize") + TAG_LENGTH;
-    let padded_length = *lengths.iter().find(|&&padded| padded >= length).ok_or(OnionError::InvalidLength { length })?;
+    let padded_length =
+        *lengths.iter().find(|&&padded| padded >= length).ok_or(OnionError::InvalidLength { length })?;
     let mut layer = Vec::with_capacity(padded_length);
     header.iter().for_each(|field| layer.extend_from_slice(field));
     content.serialize(&mut layer).expect("a vector accepts every write");

@@ -29,7 +29,7 @@ fn seal_first_request(secret: &OnionSecret, forwards: &Vec<Forward>) -> (ClientC
 
 #[test]
 fn opens_a_later_request_when_the_first_was_lost() {
-    let (secret, forwards) = (generate_secret(), vec![build_forward(208)]);
+    let (secret, forwards) = (generate_secret(), vec![build_forward(200)]);
     let (mut client, _) = seal_first_request(&secret, &forwards);
     let (number, layer) = client.seal_request(&forwards).unwrap();
     let mut server = accept_channel::<MiddleLayer>(&secret, &layer).unwrap();
@@ -41,11 +41,12 @@ fn opens_a_later_request_when_the_first_was_lost() {
 #[test]
 fn rejects_every_single_bit_change_of_a_request() {
     let secret = generate_secret();
-    let (_, layer) = seal_first_request(&secret, &vec![build_forward(208)]);
+    let (_, layer) = seal_first_request(&secret, &vec![build_forward(200)]);
     for bit_index in 0..layer.len() * 8 {
         let mut changed = layer.to_vec();
         changed[bit_index / 8] ^= 1 << (bit_index % 8);
-        let opened = accept_channel::<MiddleLayer>(&secret, &changed).and_then(|mut server| server.open_request(&changed));
+        let opened =
+            accept_channel::<MiddleLayer>(&secret, &changed).and_then(|mut server| server.open_request(&changed));
         assert!(opened.is_err(), "bit {bit_index}");
     }
 }
@@ -89,7 +90,7 @@ fn carries_the_largest_destination_layer_in_one_cell_each_way() {
 
 #[test]
 fn packs_entries_up_to_the_middle_layer_length() {
-    for (length, expected) in [(208, vec![6, 1]), (416, vec![3, 3, 1]), (1292, vec![1; 7])] {
+    for (length, expected) in [(200, vec![6, 1]), (416, vec![3, 3, 1]), (1292, vec![1; 7])] {
         let lists = pack_entries(vec![build_forward(length); 7]);
         assert_eq!(lists.iter().map(Vec::len).collect::<Vec<_>>(), expected);
     }
