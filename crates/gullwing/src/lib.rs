@@ -1,1 +1,5 @@
 //! Private messaging over untrusted relays: command line, daemon and local network.
+
+pub mod cli;
+pub mod monitoring_client;
+pub mod process;

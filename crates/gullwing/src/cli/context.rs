@@ -1,0 +1,45 @@
+//! The global options, and the runtimes on which commands execute.
+
+use std::path::PathBuf;
+
+use anyhow::Context as _;
+use directories::ProjectDirs;
+use tokio::runtime::Builder;
+use tokio_util::sync::CancellationToken;
+
+use super::output::Output;
+use crate::process::{raise_file_limit, watch_termination_signals};
+
+/// What every command receives.
+pub(super) struct Context {
+    data_directory: Option<PathBuf>,
+    pub(super) output: Output,
+}
+
+impl Context {
+    pub(super) fn new(data_directory: Option<PathBuf>, output: Output) -> Self {
+        Self { data_directory, output }
+    }
+
+    /// Returns `--data-dir`, or else the subdirectory `role` of the platform's data directory.
+    pub(super) fn get_data_directory(&self, role: &str) -> anyhow::Result<PathBuf> {
+        self.data_directory
+            .clone()
+            .or_else(|| Some(ProjectDirs::from("", "", "gullwing")?.data_dir().join(role)))
+            .context("the user has no home directory: pass --data-dir")
+    }
+}
+
+/// Runs `future` on a current-thread runtime.
+pub(super) fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    Builder::new_current_thread().enable_all().build()?.block_on(future)
+}
+
+/// Runs `serve` on the runtime of `builder`, with a token that SIGINT or SIGTERM cancels.
+pub(super) fn run_server<E: Into<anyhow::Error>>(
+    mut builder: Builder,
+    serve: impl AsyncFnOnce(CancellationToken) -> Result<(), E>,
+) -> anyhow::Result<()> {
+    raise_file_limit();
+    builder.enable_all().build()?.block_on(async { serve(watch_termination_signals()?).await.map_err(Into::into) })
+}

@@ -1,0 +1,72 @@
+//! Results on stdout, progress on stderr.
+
+use std::fmt::Display;
+use std::io::{self, Write as _};
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+const SPINNER_INTERVAL: Duration = Duration::from_millis(120);
+
+/// The format of results.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Output {
+    pub(super) is_json: bool,
+}
+
+impl Output {
+    /// Prints one result: `record` with `--json`, otherwise `text` with its control characters escaped.
+    pub(super) fn print_record(self, record: &impl Serialize, text: impl Display) -> io::Result<()> {
+        let line = if self.is_json {
+            // JSON leaves DEL, C1 and bidirectional controls unescaped, and it is often shown in a terminal.
+            replace_controls(&serde_json::to_string(record)?, |control| format!("\\u{:04x}", u32::from(control)))
+        } else {
+            escape_text(&text.to_string())
+        };
+        writeln!(io::stdout(), "{line}")
+    }
+}
+
+/// Shows `message` and the elapsed time on stderr, if it is a terminal, until the result is dropped.
+pub(super) fn show_progress(message: impl Into<String>) -> ProgressBar {
+    let style = ProgressStyle::with_template("{spinner} {msg} ({elapsed})").expect("the template is valid");
+    let spinner = ProgressBar::new_spinner().with_style(style).with_message(message.into());
+    spinner.enable_steady_tick(SPINNER_INTERVAL);
+    spinner.with_finish(ProgressFinish::AndClear)
+}
+
+/// Escapes the characters with which another party's text could control a terminal or reorder a line.
+pub(super) fn escape_text(text: &str) -> String {
+    replace_controls(&text.replace("\r\n", "\n"), |control| control.escape_default().collect())
+}
+
+fn replace_controls(text: &str, escape: impl Fn(char) -> String) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character {
+            '\n' | '\t' => escaped.push(character),
+            '\0'..='\x1f' | '\x7f'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => {
+                escaped.push_str(&escape(character));
+            }
+            _ => escaped.push(character),
+        }
+    }
+    escaped
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escapes_terminal_and_bidirectional_controls() {
+        assert_eq!(escape_text("a\x1b[2J\r\u{9b}\u{202e}b"), r"a\u{1b}[2J\r\u{9b}\u{202e}b");
+    }
+
+    #[test]
+    fn preserves_scripts_joiners_and_line_breaks() {
+        let text = "می\u{200c}خواهم 👩\u{200d}🚀 é\n\t\\n";
+        assert_eq!(escape_text(text), text);
+    }
+}

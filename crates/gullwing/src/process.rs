@@ -1,0 +1,39 @@
+//! Process-wide setup: logging, resource limits and termination signals.
+
+use std::io::{self, IsTerminal as _};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+/// Sends log records to stderr, filtered by `GULLWING_LOG` or else by `default_filter`.
+pub fn init_logging(default_filter: &str) {
+    let filter = EnvFilter::try_from_env("GULLWING_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .init();
+}
+
+/// Raises the soft limit on open files to the hard limit. A guard has one socket per connected device.
+pub fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, ?maximum, "cannot raise the limit on open files");
+    }
+}
+
+/// Returns a token that SIGINT or SIGTERM cancels. Must be called inside a runtime.
+pub fn watch_termination_signals() -> io::Result<CancellationToken> {
+    let shutdown = CancellationToken::new();
+    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+        let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            shutdown.cancel();
+        });
+    }
+    Ok(shutdown)
+}
