@@ -32,10 +32,10 @@ pub enum Destination {
     Issuer(IssuerIndex),
 }
 
-/// The reason that a guard or middle did not forward a request.
+/// The reason that a request did not reach the end of its channel.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum ForwardFailure {
-    /// The next hop is not in the relay's directory, or its link cannot be opened.
+    /// A hop is not in the relay's directory, its class does not have the role, or its link cannot be opened.
     #[error("the next hop is unreachable")]
     Unreachable,
     /// A queue or rate limit is reached.
@@ -73,8 +73,9 @@ pub enum Cell {
     FromDestination {
         /// The circuit.
         tag: CircuitTag,
-        /// The destination's layer, which holds the request's sequence number and a response.
-        layer: Bytes,
+        /// The destination's layer, which holds the request's sequence number and a response, or the refusal of
+        /// a destination that did not open the request.
+        layer: Result<Bytes, ForwardFailure>,
     },
     /// A response, from the middle to the guard.
     FromMiddle {
@@ -90,7 +91,7 @@ pub enum Cell {
         /// The middle's layer, or the guard's or middle's refusal.
         layer: Result<Bytes, ForwardFailure>,
     },
-    /// Asks a relay for a [`Cell::Status`].
+    /// Asks a relay or issuer for a [`Cell::Status`]. It also probes a silent link.
     StatusRequest,
     /// A relay's clock and directory version.
     Status {
