@@ -1,1 +1,4 @@
 //! The Gullwing client library.
+
+mod cipher;
+pub mod store;

@@ -1,0 +1,158 @@
+//! The client's transactional record store.
+//!
+//! [`Store`] is the client's only access to persistent state. Applications use the encrypted [`SqliteStore`];
+//! simulated devices use [`MemoryStore`].
+
+mod memory;
+mod sqlite;
+
+use std::marker::PhantomData;
+use std::path::PathBuf;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::hash::encode_value;
+use gullwing_runtime::files::FileError;
+use zeroize::Zeroizing;
+
+pub use self::memory::MemoryStore;
+pub use self::sqlite::SqliteStore;
+
+/// A failure of the local store.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// An identity is never overwritten.
+    #[error("{}: an identity already exists in this data directory", .0.display())]
+    AlreadyExists(PathBuf),
+    /// The data directory has not been initialized.
+    #[error("{}: no identity exists in this data directory", .0.display())]
+    NotFound(PathBuf),
+    /// An empty passphrase would leave the data unprotected.
+    #[error("the passphrase is empty")]
+    EmptyPassphrase,
+    /// The passphrase does not decrypt the data key.
+    #[error("the passphrase is incorrect")]
+    IncorrectPassphrase,
+    /// The data was written by a newer release, and was not modified.
+    #[error("format version {version} is newer than the supported version {supported_version}")]
+    UnsupportedVersion {
+        /// The version of the stored data.
+        version: u32,
+        /// The version that this release reads and writes.
+        supported_version: u32,
+    },
+    /// Stored data fails authentication or does not decode.
+    #[error("the stored data is corrupt: {0}")]
+    Corrupt(String),
+    /// A file cannot be read or written.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The storage engine failed, for example on a full disk.
+    #[error("the local store failed: {0}")]
+    Backend(Box<dyn std::error::Error + Send + Sync>),
+}
+
+/// Whether a transaction modifies the store.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AccessMode {
+    /// The transaction reads one consistent snapshot.
+    Read,
+    /// The transaction excludes every other writer, in other processes too.
+    Write,
+}
+
+/// An encoded value, which may contain secrets.
+pub type Value = Zeroizing<Vec<u8>>;
+
+/// Named tables of key-value records with serializable transactions.
+pub trait Store: Send + Sync + 'static {
+    /// Starts a transaction. A thread must not start a second one while it has one open.
+    fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError>;
+}
+
+/// An open transaction. Dropping it without [`Transaction::commit`] rolls it back.
+pub trait Transaction {
+    /// Returns the value of `key`.
+    fn get_record(&mut self, table: &'static str, key: &[u8]) -> Result<Option<Value>, StoreError>;
+    /// Inserts a record, or replaces its value and keeps its position in insertion order.
+    fn put_record(&mut self, table: &'static str, key: &[u8], value: &[u8]) -> Result<(), StoreError>;
+    /// Erases a record, and returns whether it existed.
+    fn delete_record(&mut self, table: &'static str, key: &[u8]) -> Result<bool, StoreError>;
+    /// Returns the first `limit` keys and values in insertion order.
+    fn list_records(&mut self, table: &'static str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError>;
+    /// Returns the number of records in `table`.
+    fn count_records(&mut self, table: &'static str) -> Result<usize, StoreError>;
+    /// Applies all changes atomically and durably.
+    fn commit(self: Box<Self>) -> Result<(), StoreError>;
+}
+
+impl dyn Store {
+    /// Runs `operation` on a consistent snapshot.
+    pub fn read<T, E: From<StoreError>>(
+        &self,
+        operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+    ) -> Result<T, E> {
+        operation(self.begin_transaction(AccessMode::Read)?.as_mut())
+    }
+
+    /// Runs `operation`, and commits its changes unless it fails.
+    pub fn write<T, E: From<StoreError>>(
+        &self,
+        operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut transaction = self.begin_transaction(AccessMode::Write)?;
+        let output = operation(transaction.as_mut())?;
+        transaction.commit()?;
+        Ok(output)
+    }
+}
+
+/// A table whose keys and values are Borsh encodings of `K` and `V`.
+pub(crate) struct Table<K, V> {
+    name: &'static str,
+    record: PhantomData<fn() -> (K, V)>,
+}
+
+impl<K: BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
+    pub const fn new(name: &'static str) -> Self {
+        Self { name, record: PhantomData }
+    }
+
+    pub const fn name(&self) -> &'static str {
+        self.name
+    }
+
+    pub fn get(&self, transaction: &mut dyn Transaction, key: &K) -> Result<Option<V>, StoreError> {
+        transaction.get_record(self.name, &encode_value(key))?.map(|value| self.decode(&value)).transpose()
+    }
+
+    pub fn contains(&self, transaction: &mut dyn Transaction, key: &K) -> Result<bool, StoreError> {
+        Ok(transaction.get_record(self.name, &encode_value(key))?.is_some())
+    }
+
+    pub fn put(&self, transaction: &mut dyn Transaction, key: &K, value: &V) -> Result<(), StoreError> {
+        transaction.put_record(self.name, &encode_value(key), &Zeroizing::new(encode_value(value)))
+    }
+
+    pub fn delete(&self, transaction: &mut dyn Transaction, key: &K) -> Result<bool, StoreError> {
+        transaction.delete_record(self.name, &encode_value(key))
+    }
+
+    /// Returns all records in insertion order.
+    pub fn list(&self, transaction: &mut dyn Transaction) -> Result<Vec<(K, V)>, StoreError> {
+        self.list_first(transaction, usize::MAX)
+    }
+
+    /// Returns the `limit` oldest records.
+    pub fn list_first(&self, transaction: &mut dyn Transaction, limit: usize) -> Result<Vec<(K, V)>, StoreError> {
+        let records = transaction.list_records(self.name, limit)?;
+        records.iter().map(|(key, value)| Ok((self.decode(key)?, self.decode(value)?))).collect()
+    }
+
+    pub fn count(&self, transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
+        transaction.count_records(self.name)
+    }
+
+    fn decode<T: BorshDeserialize>(&self, bytes: &[u8]) -> Result<T, StoreError> {
+        borsh::from_slice(bytes).map_err(|error| StoreError::Corrupt(format!("table {}: {error}", self.name)))
+    }
+}

@@ -1,0 +1,197 @@
+//! The encrypted store in a data directory.
+//!
+//! A row holds keyed hashes of its table name and key, and its encrypted key and value. Without the passphrase
+//! the file shows only the number, order and padded size of the rows of unnamed tables.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use gullwing_protocol::hash::encode_value;
+use gullwing_runtime::files::{WithPath as _, create_file, create_private_directory};
+use parking_lot::{Mutex, MutexGuard};
+use rusqlite::{Connection, OpenFlags, OptionalExtension as _};
+use zeroize::Zeroizing;
+
+use super::{AccessMode, Store, StoreError, Transaction, Value};
+use crate::cipher::Cipher;
+
+const FILE_NAME: &str = "client.db";
+const FORMAT_VERSION: u32 = 1;
+
+/// How long a transaction waits for one in another process.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A write-ahead log would keep deleted rows until a checkpoint. The rollback journal is emptied by each
+/// commit, and `secure_delete` zeroes the space that a row occupied.
+const CONNECTION_SETTINGS: &str = "
+    PRAGMA journal_mode = TRUNCATE;
+    PRAGMA synchronous = FULL;
+    PRAGMA fullfsync = ON;
+    PRAGMA secure_delete = ON;
+    PRAGMA temp_store = MEMORY;";
+
+const SCHEMA: &str = "
+    CREATE TABLE key_header (content BLOB NOT NULL) STRICT;
+    CREATE TABLE records (
+        position INTEGER PRIMARY KEY,
+        table_tag BLOB NOT NULL,
+        key_tag BLOB NOT NULL UNIQUE,
+        ciphertext BLOB NOT NULL
+    ) STRICT;
+    CREATE INDEX records_by_table ON records (table_tag);";
+
+impl From<rusqlite::Error> for StoreError {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Backend(error.into())
+    }
+}
+
+/// An SQLite database encrypted under a passphrase. Several processes may have it open.
+pub struct SqliteStore {
+    connection: Mutex<Connection>,
+    cipher: Cipher,
+}
+
+impl SqliteStore {
+    /// Creates the store in `data_directory` with the records that `initialize` writes, in one transaction, so an
+    /// interrupted call can be repeated. Blocks while it derives the keys.
+    pub fn create(
+        data_directory: &Path,
+        passphrase: &str,
+        initialize: impl FnOnce(&mut dyn Transaction) -> Result<(), StoreError>,
+    ) -> Result<Self, StoreError> {
+        let (cipher, key_header) = Cipher::create(passphrase)?;
+        let path = data_directory.join(FILE_NAME);
+        create_private_directory(data_directory)?;
+        match create_file(&path, &[]) {
+            Err(error) if error.cause.kind() != io::ErrorKind::AlreadyExists => return Err(error.into()),
+            _ => {}
+        }
+        let store = Self { connection: Mutex::new(open_connection(&path)?), cipher };
+        let mut transaction = store.start_transaction(AccessMode::Write)?;
+        if read_format_version(&transaction.connection)? != 0 {
+            return Err(StoreError::AlreadyExists(data_directory.to_owned()));
+        }
+        transaction.connection.execute_batch(SCHEMA)?;
+        transaction.connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
+        transaction.connection.execute("INSERT INTO key_header VALUES (?1)", [encode_value(&key_header)])?;
+        initialize(transaction.as_mut())?;
+        transaction.commit()?;
+        Ok(store)
+    }
+
+    /// Opens the store in `data_directory`. Blocks while it derives the keys.
+    pub fn open(data_directory: &Path, passphrase: &str) -> Result<Self, StoreError> {
+        let path = data_directory.join(FILE_NAME);
+        if !path.try_exists().with_path(&path)? {
+            return Err(StoreError::NotFound(data_directory.to_owned()));
+        }
+        let connection = open_connection(&path)?;
+        if read_format_version(&connection)? == 0 {
+            return Err(StoreError::NotFound(data_directory.to_owned()));
+        }
+        let encoded: Vec<u8> = connection.query_row("SELECT content FROM key_header", [], |row| row.get(0))?;
+        let key_header =
+            borsh::from_slice(&encoded).map_err(|error| StoreError::Corrupt(format!("key header: {error}")))?;
+        Ok(Self { connection: Mutex::new(connection), cipher: Cipher::unlock(passphrase, &key_header)? })
+    }
+
+    fn start_transaction(&self, mode: AccessMode) -> Result<Box<SqliteTransaction<'_>>, StoreError> {
+        let connection = self.connection.lock();
+        connection.execute_batch(if mode == AccessMode::Write { "BEGIN IMMEDIATE" } else { "BEGIN" })?;
+        Ok(Box::new(SqliteTransaction { connection, cipher: &self.cipher }))
+    }
+}
+
+fn open_connection(path: &Path) -> Result<Connection, StoreError> {
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    // The version is checked first, because the settings could modify a file of a newer format.
+    let version = read_format_version(&connection)?;
+    if version > FORMAT_VERSION {
+        return Err(StoreError::UnsupportedVersion { version, supported_version: FORMAT_VERSION });
+    }
+    connection.execute_batch(CONNECTION_SETTINGS)?;
+    Ok(connection)
+}
+
+fn read_format_version(connection: &Connection) -> rusqlite::Result<u32> {
+    connection.pragma_query_value(None, "user_version", |row| row.get(0))
+}
+
+impl Store for SqliteStore {
+    fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
+        Ok(self.start_transaction(mode)?)
+    }
+}
+
+struct SqliteTransaction<'a> {
+    connection: MutexGuard<'a, Connection>,
+    cipher: &'a Cipher,
+}
+
+impl SqliteTransaction<'_> {
+    fn open_record(&self, table: &str, key_tag: [u8; 16], ciphertext: &[u8]) -> Result<(Vec<u8>, Value), StoreError> {
+        let (key, value) = self.cipher.open_value(&encode_value(&(table, key_tag)), ciphertext)?;
+        Ok((key, Zeroizing::new(value)))
+    }
+}
+
+impl Transaction for SqliteTransaction<'_> {
+    fn get_record(&mut self, table: &'static str, key: &[u8]) -> Result<Option<Value>, StoreError> {
+        let key_tag = self.cipher.compute_tag(&(table, key));
+        let mut statement = self.connection.prepare_cached("SELECT ciphertext FROM records WHERE key_tag = ?1")?;
+        let ciphertext: Option<Vec<u8>> = statement.query_row([key_tag], |row| row.get(0)).optional()?;
+        ciphertext.map(|ciphertext| Ok(self.open_record(table, key_tag, &ciphertext)?.1)).transpose()
+    }
+
+    fn put_record(&mut self, table: &'static str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+        let key_tag = self.cipher.compute_tag(&(table, key));
+        let ciphertext = self.cipher.seal_value(&encode_value(&(table, key_tag)), &(key, value));
+        let mut statement = self.connection.prepare_cached(
+            "INSERT INTO records (table_tag, key_tag, ciphertext) VALUES (?1, ?2, ?3)
+             ON CONFLICT (key_tag) DO UPDATE SET ciphertext = excluded.ciphertext",
+        )?;
+        statement.execute((self.cipher.compute_tag(&table), key_tag, ciphertext))?;
+        Ok(())
+    }
+
+    fn delete_record(&mut self, table: &'static str, key: &[u8]) -> Result<bool, StoreError> {
+        let mut statement = self.connection.prepare_cached("DELETE FROM records WHERE key_tag = ?1")?;
+        Ok(statement.execute([self.cipher.compute_tag(&(table, key))])? > 0)
+    }
+
+    fn list_records(&mut self, table: &'static str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
+        let mut statement = self
+            .connection
+            .prepare_cached("SELECT key_tag, ciphertext FROM records WHERE table_tag = ?1 ORDER BY position")?;
+        let rows = statement.query_map([self.cipher.compute_tag(&table)], |row| row.try_into())?;
+        rows.take(limit)
+            .map(|row| {
+                let (key_tag, ciphertext): (_, Vec<u8>) = row?;
+                self.open_record(table, key_tag, &ciphertext)
+            })
+            .collect()
+    }
+
+    fn count_records(&mut self, table: &'static str) -> Result<usize, StoreError> {
+        let mut statement = self.connection.prepare_cached("SELECT count(*) FROM records WHERE table_tag = ?1")?;
+        let row_count: u32 = statement.query_row([self.cipher.compute_tag(&table)], |row| row.get(0))?;
+        Ok(row_count as usize)
+    }
+
+    fn commit(self: Box<Self>) -> Result<(), StoreError> {
+        Ok(self.connection.execute_batch("COMMIT")?)
+    }
+}
+
+impl Drop for SqliteTransaction<'_> {
+    fn drop(&mut self) {
+        if !self.connection.is_autocommit()
+            && let Err(error) = self.connection.execute_batch("ROLLBACK")
+        {
+            tracing::warn!(%error, "the rollback of a store transaction failed");
+        }
+    }
+}
