@@ -1,9 +1,18 @@
 //! The certified list of relays and issuers.
 
+mod update;
+mod view;
+
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::view::{DirectoryError, DirectoryView, ListedIssuerKey};
+use crate::certificate::Statement;
 use crate::define_bytes_type;
+use crate::genesis::GroupSignature;
+use crate::hash::compute_hash;
 use crate::signature::{AccountId, NodeId};
 use crate::time::{Epoch, Parity, Timestamp};
 use crate::token::IssuerKey;
@@ -59,6 +68,27 @@ pub struct OperatorClass {
 }
 
 impl OperatorClass {
+    /// Every class.
+    pub const ALL: [Self; 4] = [
+        Self { parity: Parity::Even, direction: Direction::Receive },
+        Self { parity: Parity::Odd, direction: Direction::Receive },
+        Self { parity: Parity::Even, direction: Direction::Send },
+        Self { parity: Parity::Odd, direction: Direction::Send },
+    ];
+
+    /// Returns the class for a new operator: the one with the fewest active `relays` for its weight. A send
+    /// class has weight 1.
+    pub fn select_shortest(relays: &[RelayEntry], receive_class_weight: u8) -> Self {
+        let compute_load = |class: &Self| {
+            let active_count = relays.iter().filter(|relay| relay.class == *class && relay.is_active()).count();
+            match class.direction {
+                Direction::Send => active_count * usize::from(receive_class_weight),
+                Direction::Receive => active_count,
+            }
+        };
+        Self::ALL.into_iter().min_by_key(compute_load).expect("there are four classes")
+    }
+
     /// Returns the class of the guards and middles for the mailboxes of `epoch`.
     pub fn for_circuit(epoch: Epoch, direction: Direction) -> Self {
         Self { parity: !epoch.parity(), direction }
@@ -77,6 +107,24 @@ pub struct NodeDescriptor {
     pub address: String,
 }
 
+/// The longest advertised address in bytes.
+pub const MAX_ADDRESS_LENGTH: usize = 128;
+
+/// An advertised address that is not a `host:port`.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("invalid address {0:?}: expected host:port with a nonzero port, in at most {MAX_ADDRESS_LENGTH} bytes")]
+pub struct AddressError(String);
+
+/// Checks the syntax of an advertised `host:port`.
+pub fn validate_address(address: &str) -> Result<(), AddressError> {
+    let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte);
+    let is_valid = address.len() <= MAX_ADDRESS_LENGTH
+        && address.rsplit_once(':').is_some_and(|(host, port)| {
+            !host.is_empty() && host.bytes().all(is_host_byte) && port.parse::<std::num::NonZeroU16>().is_ok()
+        });
+    if is_valid { Ok(()) } else { Err(AddressError(address.chars().take(MAX_ADDRESS_LENGTH).collect())) }
+}
+
 /// A registered relay.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -91,8 +139,10 @@ pub struct RelayEntry {
     pub class: OperatorClass,
     /// Its input to the draw.
     pub salt: RelaySalt,
-    /// The ascending times at which it became active, inactive, active and so on, within the history that
-    /// retained epochs need. The relay is active if the count is odd.
+    /// The timestamp of the version that added this entry or last changed its `node`.
+    pub updated_at: Timestamp,
+    /// The ascending timestamps of the versions in which it became active, inactive, active and so on, without
+    /// the periods that ended by [`Directory::history_start`]. The relay is active if the count is odd.
     pub activity_changes: Vec<Timestamp>,
 }
 
@@ -100,6 +150,11 @@ impl RelayEntry {
     /// Returns whether the relay is active in this directory version.
     pub fn is_active(&self) -> bool {
         self.activity_changes.len() % 2 == 1
+    }
+
+    /// Returns the periods in which the relay was active. The current period has no end.
+    pub fn list_active_periods(&self) -> impl Iterator<Item = Range<Timestamp>> {
+        self.activity_changes.chunks(2).map(|pair| pair[0]..pair.get(1).copied().unwrap_or(Timestamp(u64::MAX)))
     }
 }
 
@@ -111,7 +166,9 @@ pub struct IssuerEntry {
     pub index: IssuerIndex,
     /// Its keys and address. Its ledger account has the same key as `node.id`.
     pub node: NodeDescriptor,
-    /// Its token keys whose fragments can still be stored, at most one per epoch, oldest first.
+    /// The timestamp of the version that added this entry or last changed its `node` or `keys`.
+    pub updated_at: Timestamp,
+    /// Its token keys that have not settled, at most one per epoch, oldest first.
     pub keys: Vec<IssuerKey>,
     /// The units escrowed for `keys`, by which a busy relay divides its disk.
     pub escrow: u64,
@@ -123,10 +180,48 @@ pub struct IssuerEntry {
 pub struct Directory {
     /// Zero at genesis, and increasing.
     pub version: u64,
-    /// The ledger time at which this version was made.
+    /// The ledger time at which this version was made. Strictly increasing.
     pub timestamp: Timestamp,
+    /// The time from which the relays' activity is complete. It covers every retained epoch, and every epoch in
+    /// which a token of a listed issuer key is valid.
+    pub history_start: Timestamp,
     /// Sorted by index.
     pub relays: Vec<RelayEntry>,
     /// Sorted by index.
     pub issuers: Vec<IssuerEntry>,
+}
+
+impl Directory {
+    /// Returns what the validators sign to certify this version.
+    pub fn compute_statement(&self) -> Statement {
+        Statement::Directory { hash: compute_hash("gullwing/v1/directory", self) }
+    }
+
+    /// Returns the relay with `index`.
+    pub fn get_relay(&self, index: RelayIndex) -> Option<&RelayEntry> {
+        self.relays.binary_search_by_key(&index, |relay| relay.index).ok().map(|position| &self.relays[position])
+    }
+
+    /// Returns the issuer with `index`.
+    pub fn get_issuer(&self, index: IssuerIndex) -> Option<&IssuerEntry> {
+        self.issuers.iter().find(|issuer| issuer.index == index)
+    }
+
+    /// Removes the active periods that ended by `history_start`, and the relays that have no other.
+    pub fn prune_history(&mut self) {
+        self.relays.retain_mut(|relay| {
+            let expired_count = relay.activity_changes.iter().take_while(|time| **time <= self.history_start).count();
+            relay.activity_changes.drain(..expired_count - expired_count % 2);
+            !relay.activity_changes.is_empty()
+        });
+    }
+}
+
+/// A directory version with the validators' signature, not yet verified.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedDirectory {
+    /// The version.
+    pub directory: Directory,
+    /// The signature of [`Directory::compute_statement`].
+    pub signature: GroupSignature,
 }

@@ -1,13 +1,21 @@
 //! The founding document of a network, distributed as `network.toml`.
 
+mod builder;
+mod validation;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::builder::{FoundingIssuer, FoundingRelay, GenesisPlan, build_genesis};
+pub use self::validation::{GenesisError, MIN_CLASS_OPERATOR_COUNT};
 use crate::define_bytes_type;
 use crate::directory::Directory;
 use crate::hash::compute_hash;
 use crate::signature::{AccountId, NodeId};
 use crate::time::Calendar;
+
+/// The version of `network.toml` that this code reads and writes.
+pub const GENESIS_FORMAT_VERSION: u32 = 1;
 
 define_bytes_type!(
     /// The hash of a network's [`Genesis`].
@@ -46,6 +54,8 @@ pub struct Parameters {
     pub preference_list_length: u8,
     /// The number of placement groups.
     pub group_count: u32,
+    /// The intended number of relays in a receive class for each relay in a send class.
+    pub receive_class_weight: u8,
     /// The time between directory versions.
     pub directory_interval_ms: u64,
     /// The number of epochs, from its key's epoch, in which a token pays for an envelope.
@@ -72,6 +82,7 @@ impl Parameters {
             coding: Coding { required_count: 3, fragment_count: 5 },
             preference_list_length: 10,
             group_count: 8192,
+            receive_class_weight: 2,
             directory_interval_ms: (calendar.epoch_ms / 1440).clamp(1_000, 60_000),
             token_lifetime_epochs: 7,
             audit_budget: 1 << 21,
@@ -131,5 +142,31 @@ impl Genesis {
     /// Returns the id that separates this network's addresses and signatures from any other's.
     pub fn compute_network_id(&self) -> NetworkId {
         NetworkId(compute_hash("gullwing/v1/network-id", self))
+    }
+
+    /// Returns the number of units that exist, or `None` if it exceeds `u64::MAX`.
+    pub fn compute_supply(&self) -> Option<u64> {
+        let balances = self.balances.iter().map(|entry| entry.balance);
+        let bonds = self.directory.relays.iter().map(|_| self.parameters.relay_bond);
+        let escrows = self.directory.issuers.iter().map(|issuer| issuer.escrow);
+        balances.chain(bonds).chain(escrows).try_fold(self.treasury, u64::checked_add)
+    }
+
+    /// Parses and validates the text of `network.toml`.
+    pub fn from_toml(text: &str) -> Result<Self, GenesisError> {
+        // A newer format may have other fields, so its version is read first.
+        #[derive(Deserialize)]
+        struct Header {
+            format_version: u32,
+        }
+        validation::validate_format_version(toml::from_str::<Header>(text)?.format_version)?;
+        let genesis: Self = toml::from_str(text)?;
+        genesis.validate()?;
+        Ok(genesis)
+    }
+
+    /// Returns the text of `network.toml`.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field of a genesis has a TOML form")
     }
 }

@@ -3,11 +3,13 @@
 //! `docs/protocol.md` specifies every byte that this crate produces. Structures are encoded with Borsh.
 
 pub mod bytes_type;
+pub mod certificate;
 pub mod directory;
 pub mod fragment;
 pub mod genesis;
 pub mod hash;
 pub mod mailbox;
+pub mod placement;
 pub mod receipt;
 pub mod request;
 pub mod signature;

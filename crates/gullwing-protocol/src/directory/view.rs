@@ -1,0 +1,243 @@
+//! A trusted directory version with its lookup tables.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::{fmt, io};
+
+use super::update::DirectoryUpdate;
+use super::{
+    CertifiedDirectory, Directory, IssuerEntry, IssuerIndex, OperatorClass, PlacementGroup, RelayEntry, RelayIndex,
+};
+use crate::certificate::CertificateError;
+use crate::genesis::{Genesis, GroupKey, GroupSignature, NetworkId, Parameters};
+use crate::hash::encode_value;
+use crate::placement::{Placement, PlacementCache};
+use crate::signature::NodeId;
+use crate::time::{Epoch, Timestamp};
+use crate::token::{IssuerKey, IssuerKeyId};
+
+const FILE_MAGIC: [u8; 8] = *b"GWDIRECT";
+const FILE_FORMAT_VERSION: u32 = 1;
+
+/// The reason that a directory update or file was not accepted.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant and fields")]
+pub enum DirectoryError {
+    #[error("malformed directory: {0}")]
+    Malformed(#[from] io::Error),
+    #[error("not a Gullwing directory file")]
+    NotDirectoryFile,
+    #[error("the directory file has format version {0}, but this release reads only version {FILE_FORMAT_VERSION}")]
+    UnsupportedFormat(u32),
+    #[error("directory version {version} is not newer than the current version {current_version}")]
+    NotNewer { version: u64, current_version: u64 },
+    #[error("the directory update needs a newer base version")]
+    WrongBase,
+    #[error("invalid directory: {0}")]
+    Certificate(#[from] CertificateError),
+}
+
+/// A token key of a listed issuer.
+#[derive(Clone)]
+pub struct ListedIssuerKey {
+    /// The key's owner.
+    pub issuer: IssuerIndex,
+    /// The key.
+    pub key: IssuerKey,
+}
+
+/// The part of a genesis that every version shares.
+struct TrustAnchor {
+    network_id: NetworkId,
+    group_key: GroupKey,
+    parameters: Parameters,
+}
+
+/// Tables that depend on the relay entries only, so that versions without a relay change share them.
+struct RelayTables {
+    positions: HashMap<NodeId, usize>,
+    active_by_class: BTreeMap<OperatorClass, Vec<RelayIndex>>,
+    placements: PlacementCache,
+}
+
+impl RelayTables {
+    fn new(relays: &[RelayEntry]) -> Self {
+        let mut active_by_class = BTreeMap::<_, Vec<_>>::new();
+        for relay in relays.iter().filter(|relay| relay.is_active()) {
+            active_by_class.entry(relay.class).or_default().push(relay.index);
+        }
+        let positions = relays.iter().enumerate().map(|(position, relay)| (relay.node.id, position)).collect();
+        Self { positions, active_by_class, placements: PlacementCache::default() }
+    }
+}
+
+/// An immutable, trusted directory version.
+pub struct DirectoryView {
+    anchor: Arc<TrustAnchor>,
+    directory: Directory,
+    signature: Option<GroupSignature>,
+    relay_tables: Arc<RelayTables>,
+    issuer_keys: BTreeMap<IssuerKeyId, ListedIssuerKey>,
+}
+
+impl DirectoryView {
+    /// Returns version 0 of the network that `genesis` founds.
+    pub fn from_genesis(genesis: &Genesis) -> Arc<Self> {
+        let network_id = genesis.compute_network_id();
+        let anchor = TrustAnchor { network_id, group_key: genesis.group_key, parameters: genesis.parameters.clone() };
+        Arc::new(Self {
+            anchor: Arc::new(anchor),
+            directory: genesis.directory.clone(),
+            signature: None,
+            relay_tables: Arc::new(RelayTables::new(&genesis.directory.relays)),
+            issuer_keys: index_issuer_keys(&genesis.directory, &BTreeMap::new()),
+        })
+    }
+
+    /// Returns a view of another version of this network **without verifying it**. Only for a directory that
+    /// the caller computed from finalized ledger state.
+    pub fn trust_successor(&self, directory: Directory, signature: Option<GroupSignature>) -> Arc<Self> {
+        let relay_tables = match directory.relays == self.directory.relays {
+            true => Arc::clone(&self.relay_tables),
+            false => Arc::new(RelayTables::new(&directory.relays)),
+        };
+        let issuer_keys = index_issuer_keys(&directory, &self.issuer_keys);
+        Arc::new(Self { anchor: Arc::clone(&self.anchor), directory, signature, relay_tables, issuer_keys })
+    }
+
+    /// Verifies a newer version of this network's directory.
+    pub fn verify_successor(&self, certified: CertifiedDirectory) -> Result<Arc<Self>, DirectoryError> {
+        let CertifiedDirectory { directory, signature } = certified;
+        self.require_newer(directory.version)?;
+        directory.compute_statement().verify(&self.anchor.network_id, &self.anchor.group_key, &signature)?;
+        Ok(self.trust_successor(directory, Some(signature)))
+    }
+
+    fn require_newer(&self, version: u64) -> Result<(), DirectoryError> {
+        let current_version = self.version();
+        if version > current_version { Ok(()) } else { Err(DirectoryError::NotNewer { version, current_version }) }
+    }
+
+    /// Returns the update to this version from any version whose timestamp is at least `since`, or `None` if
+    /// this version has no certificate. If `since` precedes the retained history, it is the whole directory.
+    pub fn encode_update(&self, since: Timestamp) -> Option<Vec<u8>> {
+        Some(encode_value(&DirectoryUpdate::new(&self.directory, self.signature?, since)))
+    }
+
+    /// Applies and verifies the result of a newer version's [`Self::encode_update`].
+    pub fn apply_update(&self, bytes: &[u8]) -> Result<Arc<Self>, DirectoryError> {
+        let update: DirectoryUpdate = borsh::from_slice(bytes)?;
+        self.require_newer(update.version)?;
+        self.verify_successor(update.apply_to(&self.directory)?)
+    }
+
+    /// Returns this version as a certified directory file.
+    pub fn encode_file(&self) -> Vec<u8> {
+        encode_value(&(FILE_MAGIC, FILE_FORMAT_VERSION, &self.directory, self.signature))
+    }
+
+    /// Parses and verifies the result of [`Self::encode_file`].
+    pub fn decode_file(genesis: &Genesis, bytes: &[u8]) -> Result<Arc<Self>, DirectoryError> {
+        let mut body = bytes.strip_prefix(&FILE_MAGIC).ok_or(DirectoryError::NotDirectoryFile)?;
+        let format_version = borsh::BorshDeserialize::deserialize(&mut body)?;
+        if format_version != FILE_FORMAT_VERSION {
+            return Err(DirectoryError::UnsupportedFormat(format_version));
+        }
+        let initial = Self::from_genesis(genesis);
+        match borsh::from_slice(body)? {
+            (directory, Some(signature)) => initial.verify_successor(CertifiedDirectory { directory, signature }),
+            (directory, None) if directory == genesis.directory => Ok(initial),
+            (_, None) => Err(CertificateError.into()),
+        }
+    }
+
+    /// Returns the network's id.
+    pub fn network_id(&self) -> &NetworkId {
+        &self.anchor.network_id
+    }
+
+    /// Returns the key that certifies this network's directories, beacons and ledger state.
+    pub fn group_key(&self) -> &GroupKey {
+        &self.anchor.group_key
+    }
+
+    /// Returns the network's constants.
+    pub fn parameters(&self) -> &Parameters {
+        &self.anchor.parameters
+    }
+
+    /// Returns the entries.
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    /// Returns the version number.
+    pub fn version(&self) -> u64 {
+        self.directory.version
+    }
+
+    /// Returns the ledger time at which this version was made.
+    pub fn timestamp(&self) -> Timestamp {
+        self.directory.timestamp
+    }
+
+    /// Returns the relay with `index`, active or not.
+    pub fn get_relay(&self, index: RelayIndex) -> Option<&RelayEntry> {
+        self.directory.get_relay(index)
+    }
+
+    /// Returns the relay with the identity `id`, active or not.
+    pub fn find_relay(&self, id: &NodeId) -> Option<&RelayEntry> {
+        self.relay_tables.positions.get(id).map(|&position| &self.directory.relays[position])
+    }
+
+    /// Returns the active relays of `class`, in ascending order.
+    pub fn get_active_relays(&self, class: OperatorClass) -> &[RelayIndex] {
+        self.relay_tables.active_by_class.get(&class).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the issuer with `index`.
+    pub fn get_issuer(&self, index: IssuerIndex) -> Option<&IssuerEntry> {
+        self.directory.get_issuer(index)
+    }
+
+    /// Returns the issuer with the identity `id`.
+    pub fn find_issuer(&self, id: &NodeId) -> Option<&IssuerEntry> {
+        self.directory.issuers.iter().find(|issuer| issuer.node.id == *id)
+    }
+
+    /// Returns the token key with `id`. A key is listed from its publication until its settlement.
+    pub fn get_issuer_key(&self, id: &IssuerKeyId) -> Option<&ListedIssuerKey> {
+        self.issuer_keys.get(id)
+    }
+
+    /// Returns the relays that store the mailboxes of `group` in `epoch`. The result is cached.
+    pub fn get_placement(&self, epoch: Epoch, group: PlacementGroup) -> Arc<Placement> {
+        self.relay_tables.placements.get_placement(self, epoch, group)
+    }
+
+    /// Returns the groups of `epoch` whose [`Placement::members`] include `relay`, in ascending order. The
+    /// result is cached; computing it visits every group.
+    pub fn get_relay_groups(&self, epoch: Epoch, relay: RelayIndex) -> Arc<[PlacementGroup]> {
+        self.relay_tables.placements.get_relay_groups(self, epoch, relay)
+    }
+}
+
+impl fmt::Debug for DirectoryView {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("DirectoryView").field("version", &self.version()).finish_non_exhaustive()
+    }
+}
+
+/// Omits a key that does not parse, which genesis validation and the ledger both refuse.
+fn index_issuer_keys(
+    directory: &Directory,
+    _previous_keys: &BTreeMap<IssuerKeyId, ListedIssuerKey>,
+) -> BTreeMap<IssuerKeyId, ListedIssuerKey> {
+    let keys = directory.issuers.iter().flat_map(|issuer| issuer.keys.iter().map(|key| (issuer.index, key)));
+    keys.filter_map(|(issuer, key)| {
+        let id = key.compute_id();
+        Some((id, ListedIssuerKey { issuer, key: key.clone() }))
+    })
+    .collect()
+}

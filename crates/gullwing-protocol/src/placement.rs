@@ -1,0 +1,135 @@
+//! The public draw: which relays store which mailboxes.
+//!
+//! A placement depends only on the relays' entries. For times after a directory's timestamp it assumes that
+//! every relay keeps its current state.
+
+mod draw;
+mod timeline;
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+
+use self::draw::EpochDraw;
+use crate::directory::{DirectoryView, PlacementGroup, RelayIndex, RelaySalt};
+use crate::genesis::Parameters;
+use crate::hash::compute_hash;
+use crate::mailbox::MailboxAddress;
+use crate::signature::NodeId;
+use crate::time::{Epoch, Timestamp};
+
+/// The most cached placements, of about 300 bytes each.
+const MAX_CACHED_PLACEMENTS: usize = 1 << 16;
+/// The most cached per-epoch values, of at most 32 bytes per relay or 4 bytes per group each.
+const MAX_CACHED_EPOCHS: usize = 64;
+/// The number of directory versions by which a sender may lag when an epoch opens, with its whole preference
+/// list still among the put candidates.
+const STALE_VERSION_COUNT: u64 = 4;
+
+/// The relays of one placement group in one epoch. Each list is in rank order, best first.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Placement {
+    /// The best-ranked active relays, at most one per operator.
+    pub preference_list: Vec<RelayIndex>,
+    /// The relays that accept puts: those on the preference list at any time while puts are open. It includes a
+    /// relay that would have been on the list but for a recent deactivation, since it may have been partitioned
+    /// from the validators together with senders.
+    pub put_candidates: Vec<RelayIndex>,
+    /// The relays that may hold fragments and be paid: the put candidates, and those on the preference list at
+    /// any later time before the epoch expires.
+    pub members: Vec<RelayIndex>,
+}
+
+/// Returns the group of the mailbox with `address` in `epoch`. `group_count` is positive.
+pub fn compute_placement_group(epoch: Epoch, address: &MailboxAddress, group_count: u32) -> PlacementGroup {
+    let hash = compute_hash("gullwing/v1/placement-group", &(epoch, address));
+    let value = u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
+    PlacementGroup((value % u64::from(group_count)) as u32)
+}
+
+/// Returns the salt of the relay `id`, from `randomness` that was unknown when the relay registered.
+pub fn derive_salt(randomness: &[u8], id: &NodeId) -> RelaySalt {
+    let hash = compute_hash("gullwing/v1/relay-salt", &(randomness, id));
+    RelaySalt(std::array::from_fn(|index| hash[index]))
+}
+
+/// Returns the time from which being on a preference list makes a relay a put candidate of `epoch`.
+fn get_candidacy_start(parameters: &Parameters, epoch: Epoch) -> Timestamp {
+    let lag = Duration::from_millis(parameters.directory_interval_ms.saturating_mul(STALE_VERSION_COUNT));
+    parameters.calendar.get_put_opening(epoch) - lag
+}
+
+/// Returns the time from which relay activity affects the placements of `epoch`. A sender that has been cut off
+/// from the network since then has no valid token left.
+pub fn get_history_start(parameters: &Parameters, epoch: Epoch) -> Timestamp {
+    get_candidacy_start(parameters, epoch + 1 - parameters.token_lifetime_epochs)
+}
+
+/// Memoized results of a pure function. It is emptied when it reaches `CAPACITY`.
+struct MemoTable<K, V, const CAPACITY: usize>(RwLock<HashMap<K, V>>);
+
+impl<K, V, const CAPACITY: usize> Default for MemoTable<K, V, CAPACITY> {
+    fn default() -> Self {
+        Self(RwLock::default())
+    }
+}
+
+impl<K: Eq + Hash, V: Clone, const CAPACITY: usize> MemoTable<K, V, CAPACITY> {
+    fn get_or_compute(&self, key: K, compute_value: impl FnOnce() -> V) -> V {
+        if let Some(value) = self.0.read().get(&key) {
+            return value.clone();
+        }
+        let value = compute_value();
+        let mut values = self.0.write();
+        if values.len() >= CAPACITY {
+            values.clear();
+        }
+        values.insert(key, value.clone());
+        value
+    }
+}
+
+/// The placements of one list of relay entries.
+#[derive(Default)]
+pub(crate) struct PlacementCache {
+    draws: MemoTable<Epoch, Arc<EpochDraw>, MAX_CACHED_EPOCHS>,
+    placements: MemoTable<(Epoch, PlacementGroup), Arc<Placement>, MAX_CACHED_PLACEMENTS>,
+    relay_groups: MemoTable<(Epoch, RelayIndex), Arc<[PlacementGroup]>, MAX_CACHED_EPOCHS>,
+}
+
+impl PlacementCache {
+    fn get_draw(&self, view: &DirectoryView, epoch: Epoch) -> Arc<EpochDraw> {
+        self.draws.get_or_compute(epoch, || Arc::new(EpochDraw::new(view, epoch)))
+    }
+
+    pub(crate) fn get_placement(&self, view: &DirectoryView, epoch: Epoch, group: PlacementGroup) -> Arc<Placement> {
+        if group.0 >= view.parameters().group_count {
+            return Arc::default();
+        }
+        self.placements.get_or_compute((epoch, group), || {
+            Arc::new(self.get_draw(view, epoch).compute_placement(&view.directory().relays, group))
+        })
+    }
+
+    pub(crate) fn get_relay_groups(
+        &self,
+        view: &DirectoryView,
+        epoch: Epoch,
+        index: RelayIndex,
+    ) -> Arc<[PlacementGroup]> {
+        let Some(relay) = view.get_relay(index).filter(|relay| relay.class.parity == epoch.parity()) else {
+            return Arc::default();
+        };
+        self.relay_groups.get_or_compute((epoch, index), || {
+            let draw = self.get_draw(view, epoch);
+            (0..view.parameters().group_count)
+                .map(PlacementGroup)
+                .filter(|&group| !draw.is_always_outranked(&relay.salt, group))
+                .filter(|&group| self.get_placement(view, epoch, group).members.contains(&index))
+                .collect()
+        })
+    }
+}

@@ -1,0 +1,67 @@
+//! The occupancy of one preference list over time.
+
+use std::ops::Range;
+
+use crate::directory::RelayEntry;
+use crate::time::Timestamp;
+
+/// A period in which the list has free slots.
+struct Vacancy {
+    period: Range<Timestamp>,
+    slot_count: usize,
+}
+
+/// Fills a preference list at every instant of a window, from relays offered in rank order.
+pub(super) struct Timeline<'a> {
+    /// Disjoint and ascending.
+    vacancies: Vec<Vacancy>,
+    listed_relays: Vec<&'a RelayEntry>,
+}
+
+impl<'a> Timeline<'a> {
+    pub(super) fn new(window: Range<Timestamp>, slot_count: usize) -> Self {
+        Self { vacancies: vec![Vacancy { period: window, slot_count }], listed_relays: Vec::new() }
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.vacancies.is_empty()
+    }
+
+    /// Returns whether the list has a free slot at some instant before `time`.
+    pub(super) fn has_vacancy_before(&self, time: Timestamp) -> bool {
+        self.vacancies.first().is_some_and(|vacancy| vacancy.period.start < time)
+    }
+
+    /// Gives `relay` a slot whenever one is free, it is active, and no better-ranked relay of its operator is.
+    /// Returns the first such time.
+    pub(super) fn offer_relay(&mut self, relay: &'a RelayEntry) -> Option<Timestamp> {
+        let siblings: Vec<_> = self.listed_relays.iter().filter(|other| other.operator == relay.operator).collect();
+        let mut first_listed_at = None;
+        let mut remaining = Vec::with_capacity(self.vacancies.len() + relay.activity_changes.len());
+        for Vacancy { mut period, slot_count } in self.vacancies.drain(..) {
+            while !period.is_empty() {
+                let (mut is_listed, mut end) = get_activity(relay, &period);
+                for (is_active, sibling_end) in siblings.iter().map(|sibling| get_activity(sibling, &period)) {
+                    is_listed &= !is_active;
+                    end = end.min(sibling_end);
+                }
+                first_listed_at = first_listed_at.or(is_listed.then_some(period.start));
+                let slot_count = slot_count - usize::from(is_listed);
+                if slot_count > 0 {
+                    remaining.push(Vacancy { period: period.start..end, slot_count });
+                }
+                period.start = end;
+            }
+        }
+        self.vacancies = remaining;
+        self.listed_relays.extend(first_listed_at.map(|_| relay));
+        first_listed_at
+    }
+}
+
+/// Returns whether `relay` is active at the start of `period`, and the time within `period` until which that holds.
+fn get_activity(relay: &RelayEntry, period: &Range<Timestamp>) -> (bool, Timestamp) {
+    let change_count = relay.activity_changes.partition_point(|time| *time <= period.start);
+    let next_change = relay.activity_changes.get(change_count).filter(|time| period.contains(time));
+    (change_count % 2 == 1, *next_change.unwrap_or(&period.end))
+}
