@@ -1,0 +1,211 @@
+//! Checks a [`History`] against the promises, given the faults that occurred. No I/O.
+
+mod matching;
+mod qualification;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use gullwing_protocol::genesis::Coding;
+
+use self::matching::match_deliveries;
+pub use self::qualification::Forwarder;
+use self::qualification::Qualifier;
+use crate::histogram::Histogram;
+use crate::history::{Delivery, Digest, History, Save, SentMessage};
+use crate::report::{Counts, Latencies, Violations};
+use crate::schedule::ELIGIBILITY_WINDOW;
+use crate::time::Time;
+use crate::timeline::{Endpoint, Timeline};
+use crate::workload::Workload;
+
+/// The number of violations of each kind that are described.
+const MAX_DESCRIPTION_COUNT: u64 = 5;
+
+/// The stage boundaries and deadlines of a run.
+#[derive(Debug, Clone)]
+pub struct Rules {
+    /// k and n.
+    pub coding: Coding,
+    /// Earlier messages are excluded from the latencies.
+    pub warmup_end: Time,
+    /// The end of the load stage.
+    pub load_end: Time,
+    /// The end of the history.
+    pub drain_end: Time,
+    /// How long the conditions of a qualifying poll must hold.
+    pub qualification_window: Duration,
+    /// How long a message is kept after its save.
+    pub retention: Duration,
+    /// How long a fragment may outlive its delivery.
+    pub deletion_deadline: Duration,
+    /// The intervals that `rollover_send_to_saved` covers.
+    pub rollover_windows: Vec<Range<Time>>,
+}
+
+impl Rules {
+    /// Returns the rules of `workload`.
+    pub fn new(workload: &Workload, coding: Coding) -> Self {
+        let rollover_window = Duration::from_secs_f64(workload.rollover_window_s);
+        Self {
+            coding,
+            warmup_end: Time::from_seconds(workload.warmup_s),
+            load_end: workload.get_load_end(),
+            drain_end: workload.get_drain_end(),
+            qualification_window: Duration::from_secs_f64(workload.drain_s / 2.0),
+            retention: Duration::from_secs_f64(7.0 * workload.day_length_s),
+            deletion_deadline: workload.get_deletion_deadline(),
+            rollover_windows: workload.list_rollovers().map(|time| time..time + rollover_window).collect(),
+        }
+    }
+}
+
+/// The circumstances in which a history was recorded.
+pub struct Conditions<'a> {
+    /// The stage boundaries and deadlines.
+    pub rules: &'a Rules,
+    /// Every fault, including those that the workload does not determine.
+    pub timeline: &'a Timeline,
+    /// The relays that can be guards and middles.
+    pub forwarders: &'a [Forwarder],
+    /// Returns the ascending scheduled poll times of a device.
+    pub list_polls: &'a dyn Fn(u32) -> Vec<Time>,
+}
+
+/// The part of a report that follows from a history. The other counters are zero.
+#[derive(Debug, Clone, Default)]
+pub struct Verdict {
+    /// The numbers of messages and undeleted fragments.
+    pub counts: Counts,
+    /// The latency percentiles.
+    pub latencies: Latencies,
+    /// The broken promises.
+    pub violations: Violations,
+    /// Messages excluded from the latencies because an unscheduled fault made their sender ineligible.
+    pub ineligible_count: u64,
+    /// The first few violations of each kind, for diagnosis.
+    pub descriptions: Vec<String>,
+}
+
+impl Verdict {
+    fn add_violation(&mut self, select: fn(&mut Violations) -> &mut u64, describe: impl FnOnce() -> String) {
+        let counter = select(&mut self.violations);
+        *counter += 1;
+        if *counter <= MAX_DESCRIPTION_COUNT {
+            self.descriptions.push(describe());
+        }
+    }
+}
+
+#[derive(Default)]
+struct Histograms {
+    send_to_saved: Histogram,
+    rollover_send_to_saved: Histogram,
+    poll_to_delivered: Histogram,
+    send_to_delivered: Histogram,
+}
+
+impl Histograms {
+    fn record_message(&mut self, rules: &Rules, message: &SentMessage, poll: Option<Time>, delivery: Option<Time>) {
+        let save_latency = message.save.as_ref().map(|save| save.time - message.time);
+        self.send_to_saved.record_latency(save_latency);
+        if rules.rollover_windows.iter().any(|window| window.contains(&message.time)) {
+            self.rollover_send_to_saved.record_latency(save_latency);
+        }
+        if let Some(poll) = poll.filter(|poll| *poll < rules.load_end && delivery.is_none_or(|time| time > *poll)) {
+            self.poll_to_delivered.record_latency(delivery.map(|time| time - poll));
+        }
+        if let Some(time) = delivery {
+            self.send_to_delivered.record_latency(Some(time - message.time));
+        }
+    }
+
+    fn to_latencies(&self) -> Latencies {
+        Latencies {
+            send_to_saved: self.send_to_saved.compute_percentiles(),
+            rollover_send_to_saved: self.rollover_send_to_saved.compute_percentiles(),
+            poll_to_delivered: self.poll_to_delivered.compute_percentiles(),
+            send_to_delivered: self.send_to_delivered.compute_percentiles(),
+        }
+    }
+}
+
+/// Counts the messages, latencies and violations of `history`.
+pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict {
+    let mut verdict = Verdict::default();
+    let mut histograms = Histograms::default();
+    let deliveries = match_deliveries(history, &mut verdict);
+    let qualifier = Qualifier::new(conditions);
+    let mut messages: Vec<_> = history.messages.iter().zip(deliveries).collect();
+    messages.sort_by_key(|(message, _)| message.recipient);
+    for mailbox in messages.chunk_by(|first, second| first.0.recipient == second.0.recipient) {
+        let polls = qualifier.list_online_polls(mailbox[0].0.recipient);
+        for &(message, delivery) in mailbox {
+            let poll = qualifier.find_first_qualifying_poll(message, &polls);
+            check_message(conditions.rules, message, poll, delivery.is_some(), &mut verdict);
+            if !conditions.timeline.is_online(message.sender, &(message.time..message.time + ELIGIBILITY_WINDOW)) {
+                verdict.ineligible_count += 1;
+            } else if message.time >= conditions.rules.warmup_end {
+                histograms.record_message(conditions.rules, message, poll, delivery.map(|delivery| delivery.time));
+            }
+        }
+    }
+    check_deletion(history, &messages, conditions, &mut verdict);
+    Verdict { latencies: histograms.to_latencies(), ..verdict }
+}
+
+/// Returns whether n distinct relays acknowledged each envelope of `save`.
+pub fn is_fully_acknowledged(save: &Save, coding: Coding) -> bool {
+    let count_distinct = |relays: &[_]| (0..relays.len()).filter(|&end| !relays[..end].contains(&relays[end])).count();
+    let least_count = save.envelopes.iter().map(|envelope| count_distinct(&envelope.relays)).min();
+    least_count >= Some(coding.fragment_count.into())
+}
+
+fn check_message(rules: &Rules, message: &SentMessage, poll: Option<Time>, is_delivered: bool, verdict: &mut Verdict) {
+    verdict.counts.scheduled += 1;
+    verdict.counts.delivered += u64::from(is_delivered);
+    let Some(save) = &message.save else { return };
+    verdict.counts.saved += 1;
+    if !is_fully_acknowledged(save, rules.coding) {
+        verdict.add_violation(|violations| &mut violations.false_saved, || format!("false_saved: {message:?}"));
+    }
+    match poll {
+        _ if is_delivered => {}
+        None => verdict.counts.pending += 1,
+        Some(poll) => verdict.add_violation(
+            |violations| &mut violations.lost,
+            || format!("lost: first qualifying poll at {} s: {message:?}", poll.as_seconds()),
+        ),
+    }
+}
+
+fn check_deletion(
+    history: &History,
+    messages: &[(&SentMessage, Option<&Delivery>)],
+    conditions: &Conditions<'_>,
+    verdict: &mut Verdict,
+) {
+    let mut deliveries_by_token: HashMap<Digest, &Delivery> = HashMap::new();
+    for (message, delivery) in messages.iter().filter_map(|(message, delivery)| Some((message, (*delivery)?))) {
+        let saved_tokens = message.save.iter().flat_map(|save| &save.envelopes).map(|envelope| &envelope.token);
+        deliveries_by_token.extend(saved_tokens.chain(&delivery.tokens).map(|token| (*token, delivery)));
+    }
+    let rules = conditions.rules;
+    for inventory in &history.inventories {
+        let events = conditions.timeline.list_events(Endpoint::Relay(inventory.relay));
+        let past_events = events.filter(|event| event.interval.start < rules.drain_end);
+        let last_fault_end = past_events.map(|event| event.interval.end).max().unwrap_or_default();
+        for delivery in inventory.tokens.iter().filter_map(|token| deliveries_by_token.get(token)) {
+            verdict.counts.undeleted_fragments += 1;
+            if delivery.time.max(last_fault_end) + rules.deletion_deadline < rules.drain_end {
+                verdict.add_violation(
+                    |violations| &mut violations.late_deletion,
+                    || format!("late_deletion: relay {} holds a fragment of {delivery:?}", inventory.relay),
+                );
+            }
+        }
+    }
+}

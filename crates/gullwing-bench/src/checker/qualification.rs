@@ -1,0 +1,108 @@
+//! Decides which polls were obliged to return a message.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use gullwing_protocol::directory::{Direction, OperatorClass};
+use gullwing_protocol::signature::AccountId;
+
+use super::Conditions;
+use crate::history::{SavedEnvelope, SentMessage};
+use crate::time::{Time, has_overlap};
+use crate::timeline::Endpoint;
+use crate::workload::EventKind::{CorruptReads, Crash, Destroy, DiscardWrites, Pause, Wipe};
+
+/// A relay in the directory, as a possible guard or middle.
+#[derive(Debug, Clone)]
+pub struct Forwarder {
+    /// The workload index.
+    pub relay: u32,
+    /// Its operator.
+    pub operator: AccountId,
+    /// Its operator's class.
+    pub class: OperatorClass,
+    /// From its first listing in the directory to its replacement.
+    pub lifetime: Range<Time>,
+}
+
+pub(super) struct Qualifier<'a> {
+    conditions: &'a Conditions<'a>,
+    forwarders_by_class: BTreeMap<OperatorClass, Vec<&'a Forwarder>>,
+}
+
+impl<'a> Qualifier<'a> {
+    pub(super) fn new(conditions: &'a Conditions<'a>) -> Self {
+        let mut forwarders_by_class: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for forwarder in conditions.forwarders {
+            forwarders_by_class.entry(forwarder.class).or_default().push(forwarder);
+        }
+        Self { conditions, forwarders_by_class }
+    }
+
+    fn get_window(&self, poll: Time) -> Range<Time> {
+        poll..poll + self.conditions.rules.qualification_window
+    }
+
+    /// Returns the polls of `device` throughout whose window the run continues and the device is online.
+    pub(super) fn list_online_polls(&self, device: u32) -> Vec<Time> {
+        let offline_intervals = self.conditions.timeline.list_offline_intervals(device);
+        let mut polls = (self.conditions.list_polls)(device);
+        polls.retain(|poll| {
+            let window = self.get_window(*poll);
+            window.end <= self.conditions.rules.drain_end
+                && !offline_intervals.iter().any(|interval| has_overlap(interval, &window))
+        });
+        polls
+    }
+
+    /// Returns the first of the recipient's `online_polls` that qualifies for `message`.
+    pub(super) fn find_first_qualifying_poll(&self, message: &SentMessage, online_polls: &[Time]) -> Option<Time> {
+        let save = message.save.as_ref()?;
+        let send_interval = message.time..save.time.to_interval().end;
+        let later_polls = &online_polls[online_polls.partition_point(|poll| *poll <= save.time)..];
+        later_polls.iter().copied().find(|poll| {
+            let window = self.get_window(*poll);
+            window.end <= save.time + self.conditions.rules.retention
+                && save.envelopes.iter().all(|envelope| {
+                    self.has_enough_holders(envelope, &send_interval, message.recipient, &window)
+                        && self.has_circuit(envelope, message.recipient, &window)
+                })
+        })
+    }
+
+    fn is_available(&self, relay: u32, device: u32, window: &Range<Time>) -> bool {
+        let (timeline, relay) = (self.conditions.timeline, Endpoint::Relay(relay));
+        !timeline.has_event(relay, &[Crash, Wipe, Destroy, Pause], window)
+            && !timeline.list_partitions(relay, Endpoint::Device(device)).any(|interval| has_overlap(interval, window))
+    }
+
+    /// A relay acknowledged at an unknown time in `send_interval`, so any loss in that interval counts.
+    fn has_enough_holders(
+        &self,
+        envelope: &SavedEnvelope,
+        send_interval: &Range<Time>,
+        device: u32,
+        window: &Range<Time>,
+    ) -> bool {
+        let timeline = self.conditions.timeline;
+        let holders = envelope.relays.iter().filter(|instance| {
+            let relay = Endpoint::Relay(instance.index);
+            self.is_available(instance.index, device, window)
+                && !timeline.has_event(relay, &[CorruptReads], window)
+                && !timeline.has_event(relay, &[DiscardWrites], send_interval)
+                && !timeline.list_events(relay).any(|event| {
+                    [Wipe, Destroy].contains(&event.kind)
+                        && (send_interval.start..window.end).contains(&event.interval.start)
+                })
+        });
+        holders.count() >= self.conditions.rules.coding.required_count.into()
+    }
+
+    fn has_circuit(&self, envelope: &SavedEnvelope, device: u32, window: &Range<Time>) -> bool {
+        let class = OperatorClass::for_circuit(envelope.epoch, Direction::Receive);
+        let mut forwarders = self.forwarders_by_class.get(&class).into_iter().flatten().filter(|forwarder| {
+            forwarder.lifetime.contains(&window.start) && self.is_available(forwarder.relay, device, window)
+        });
+        forwarders.next().is_some_and(|guard| forwarders.any(|middle| middle.operator != guard.operator))
+    }
+}

@@ -1,0 +1,137 @@
+use gullwing_protocol::directory::{Direction, OperatorClass};
+use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::time::Epoch;
+
+use super::*;
+use crate::history::{Inventory, SavedEnvelope};
+use crate::timeline::RelayInstance;
+
+/// Device 0 sends to device 1 at 10 s, and relays 0 to 4 have acknowledged at 11 s.
+fn build_history(delivery_times_s: &[f64]) -> History {
+    let relays = (0..5).map(|index| RelayInstance { index, generation: 0 }).collect();
+    let envelopes = [SavedEnvelope { token: Digest(3), epoch: Epoch(0), relays }].into();
+    let save = Some(Save { time: Time::from_seconds(11.0), id: Digest(1), envelopes });
+    let build_delivery = |&time_s| {
+        let time = Time::from_seconds(time_s);
+        Delivery { time, device: 1, id: Digest(1), payload: Digest(2), tokens: [Digest(3)].into() }
+    };
+    History {
+        messages: vec![SentMessage {
+            time: Time::from_seconds(10.0),
+            sender: 0,
+            recipient: 1,
+            payload: Digest(2),
+            save,
+        }],
+        deliveries: delivery_times_s.iter().map(build_delivery).collect(),
+        inventories: Vec::new(),
+    }
+}
+
+/// The load ends at 100 s and the drain at 120 s. Relays 10 to 12 are the recipient's guards and middles.
+fn compute_verdict(history: &History, workload_text: &str, poll_s: f64) -> Verdict {
+    let workload = Workload::parse_partial(workload_text).unwrap();
+    let class = OperatorClass::for_circuit(Epoch(0), Direction::Receive);
+    let forwarders = [10, 11, 12].map(|relay: u8| Forwarder {
+        relay: relay.into(),
+        operator: AccountId([relay; 32]),
+        class,
+        lifetime: Time::ZERO..Time::MAX,
+    });
+    let conditions = Conditions {
+        rules: &Rules::new(&workload, Coding { required_count: 3, fragment_count: 5 }),
+        timeline: &Timeline::new(&workload),
+        forwarders: &forwarders,
+        list_polls: &|_| vec![Time::from_seconds(poll_s)],
+    };
+    check_history(history, &conditions)
+}
+
+#[test]
+fn measures_a_correct_history() {
+    let verdict = compute_verdict(&build_history(&[22.0]), "first_rollover_s = 5", 20.0);
+    assert_eq!(verdict.violations, Violations::default());
+    assert_eq!(verdict.counts, Counts { scheduled: 1, saved: 1, delivered: 1, ..Counts::default() });
+    let Latencies { send_to_saved, rollover_send_to_saved, poll_to_delivered, send_to_delivered } = verdict.latencies;
+    let percentiles = [send_to_saved, rollover_send_to_saved, poll_to_delivered, send_to_delivered];
+    assert_eq!(percentiles.map(|latency| (latency.p99.unwrap() / 1000.0).round()), [1.0, 1.0, 2.0, 12.0]);
+}
+
+#[test]
+fn excludes_the_warmup_the_drain_and_earlier_deliveries_from_latency() {
+    assert_eq!(compute_verdict(&build_history(&[22.0]), "warmup_s = 11", 20.0).latencies, Latencies::default());
+    assert_eq!(compute_verdict(&build_history(&[102.0]), "", 101.0).latencies.poll_to_delivered.count, 0);
+    assert_eq!(compute_verdict(&build_history(&[19.0]), "", 20.0).latencies.poll_to_delivered.count, 0);
+}
+
+#[test]
+fn distinguishes_lost_from_pending() {
+    for (workload_text, poll_s, is_lost) in [
+        ("", 20.0, true),
+        ("", 11.0, false),
+        ("", 110.0, true),
+        ("", 110.1, false),
+        ("day_length_s = 10\nrollover_window_s = 1", 71.0, true),
+        ("day_length_s = 10\nrollover_window_s = 1", 71.1, false),
+        ("event = [{kind = 'crash', relay_range = [0, 2], start_s = 12}]", 20.0, true),
+        ("event = [{kind = 'crash', relay_range = [0, 3], start_s = 12, end_s = 20}]", 20.0, true),
+        ("event = [{kind = 'crash', relay_range = [0, 3], start_s = 29}]", 20.0, false),
+        ("event = [{kind = 'pause', relay_range = [0, 3], start_s = 29}]", 20.0, false),
+        ("event = [{kind = 'wipe', relay_range = [0, 3], start_s = 12, end_s = 13}]", 20.0, false),
+        ("event = [{kind = 'wipe', relay_range = [0, 3], end_s = 10.5}]", 20.0, true),
+        ("event = [{kind = 'destroy', relay_range = [0, 3], start_s = 12, end_s = 13}]", 20.0, false),
+        ("event = [{kind = 'discard_writes', relay_range = [0, 3], end_s = 12}]", 20.0, false),
+        ("event = [{kind = 'discard_writes', relay_range = [0, 3], start_s = 12}]", 20.0, true),
+        ("event = [{kind = 'corrupt_reads', relay_range = [0, 3]}]", 20.0, false),
+        ("event = [{kind = 'partition', relay_range = [0, 3], start_s = 12}]", 20.0, false),
+        ("event = [{kind = 'partition', relay_range = [2, 12], device_range = [1, 2]}]", 20.0, true),
+        ("event = [{kind = 'crash', relay_range = [10, 12]}]", 20.0, false),
+        ("event = [{kind = 'offline', device_range = [1, 2], start_s = 29}]", 20.0, false),
+        ("event = [{kind = 'delay', relay_range = [0, 24], value = 500}]", 20.0, true),
+    ] {
+        let verdict = compute_verdict(&build_history(&[]), workload_text, poll_s);
+        let expected = (u64::from(is_lost), u64::from(!is_lost));
+        assert_eq!((verdict.violations.lost, verdict.counts.pending), expected, "{workload_text}, poll_s={poll_s}");
+    }
+}
+
+#[test]
+fn detects_a_repeated_acknowledging_relay() {
+    let mut history = build_history(&[22.0]);
+    history.messages[0].save.as_mut().unwrap().envelopes[0].relays[4].index = 0;
+    assert_eq!(compute_verdict(&history, "", 20.0).violations, Violations { false_saved: 1, ..Violations::default() });
+}
+
+#[test]
+fn detects_duplicate_deliveries_of_saved_and_unsaved_messages() {
+    let mut history = build_history(&[22.0, 23.0]);
+    let expected = Violations { duplicate_delivery: 1, ..Violations::default() };
+    assert_eq!(compute_verdict(&history, "", 20.0).violations, expected);
+    history.messages[0].save = None;
+    let verdict = compute_verdict(&history, "", 20.0);
+    assert_eq!((verdict.violations, verdict.latencies.send_to_saved.p50), (expected, None));
+}
+
+#[test]
+fn detects_a_wrong_payload_device_or_id() {
+    let mutations: [fn(&mut Delivery); 3] =
+        [|delivery| delivery.payload.0 += 1, |delivery| delivery.device += 1, |delivery| delivery.id.0 += 1];
+    for mutate_delivery in mutations {
+        let mut history = build_history(&[22.0]);
+        mutate_delivery(&mut history.deliveries[0]);
+        let expected = Violations { corrupt_delivery: 1, lost: 1, ..Violations::default() };
+        assert_eq!(compute_verdict(&history, "", 20.0).violations, expected);
+    }
+}
+
+#[test]
+fn starts_the_deletion_deadline_after_the_delivery_and_the_last_fault() {
+    for (delivery_s, pause_end_s, late_count) in [(104.0, 104, 1), (106.0, 104, 0), (104.0, 106, 0)] {
+        let mut history = build_history(&[delivery_s]);
+        history.inventories.push(Inventory { relay: 0, tokens: vec![Digest(3), Digest(4)] });
+        let text =
+            format!("day_length_s = 60\nevent = [{{kind = 'pause', relay_range = [0, 1], end_s = {pause_end_s}}}]");
+        let verdict = compute_verdict(&history, &text, 20.0);
+        assert_eq!((verdict.counts.undeleted_fragments, verdict.violations.late_deletion), (1, late_count));
+    }
+}

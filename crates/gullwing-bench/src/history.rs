@@ -1,0 +1,92 @@
+//! The record of what clients sent and got back.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::time::Epoch;
+
+use crate::time::Time;
+use crate::timeline::RelayInstance;
+
+/// A 64-bit hash of a message id, token id or payload, so that millions of records fit in memory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Digest(pub u64);
+
+impl Digest {
+    /// Hashes `value`.
+    pub fn new(value: &(impl BorshSerialize + ?Sized)) -> Self {
+        let hash = compute_hash("gullwing/v1/bench-digest", value);
+        Self(u64::from_le_bytes(std::array::from_fn(|index| hash[index])))
+    }
+}
+
+/// One envelope of a saved message.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SavedEnvelope {
+    /// The token id.
+    pub token: Digest,
+    /// The epoch of the mailbox address.
+    pub epoch: Epoch,
+    /// The relays that acknowledged a fragment.
+    pub relays: Box<[RelayInstance]>,
+}
+
+/// A client's report that a message is saved.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Save {
+    /// When the client reported it.
+    pub time: Time,
+    /// The message id.
+    pub id: Digest,
+    /// The message's envelopes.
+    pub envelopes: Box<[SavedEnvelope]>,
+}
+
+/// A scheduled message and the result of its send.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SentMessage {
+    /// The scheduled time.
+    pub time: Time,
+    /// The sending device.
+    pub sender: u32,
+    /// The receiving device.
+    pub recipient: u32,
+    /// The payload.
+    pub payload: Digest,
+    /// `None` if the send failed, is unfinished, or its record was lost with its machine.
+    pub save: Option<Save>,
+}
+
+/// A message that a client returned.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Delivery {
+    /// When the client returned it.
+    pub time: Time,
+    /// The receiving device.
+    pub device: u32,
+    /// The message id.
+    pub id: Digest,
+    /// The payload.
+    pub payload: Digest,
+    /// The token ids of the envelopes from which it was rebuilt.
+    pub tokens: Box<[Digest]>,
+}
+
+/// The fragments that a running relay holds at the end of the drain.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inventory {
+    /// The relay's workload index.
+    pub relay: u32,
+    /// The token id of each fragment.
+    pub tokens: Vec<Digest>,
+}
+
+/// Everything observed during the load and drain stages.
+#[derive(Debug, Clone, Default)]
+pub struct History {
+    /// Every scheduled message.
+    pub messages: Vec<SentMessage>,
+    /// Every delivery. Those of one device are in time order.
+    pub deliveries: Vec<Delivery>,
+    /// One per relay that runs at the end.
+    pub inventories: Vec<Inventory>,
+}

@@ -1,0 +1,71 @@
+//! The JSON report of a run. `workloads/FORMAT.md` defines every field that has no comment here.
+#![expect(missing_docs, reason = "the fields are those of workloads/FORMAT.md")]
+
+use serde::{Deserialize, Serialize};
+
+/// The result of `gullwing-bench run`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub workload: String,
+    pub seed: u64,
+    pub power_loss_emulated: bool,
+    pub schedule_lag_p99_ms: Option<f64>,
+    pub counts: Counts,
+    pub latency_ms: Latencies,
+    pub relay_cpu_s: f64,
+    pub service_cpu_s: f64,
+    pub bytes_per_device: f64,
+    pub violations: Violations,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub scheduled: u64,
+    pub saved: u64,
+    pub delivered: u64,
+    pub pending: u64,
+    pub polls: u64,
+    pub credited_fragments: u64,
+    pub undeleted_fragments: u64,
+}
+
+/// Milliseconds. `None` is an infinite or empty percentile.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Percentiles {
+    pub count: u64,
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub p999: Option<f64>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Latencies {
+    pub send_to_saved: Percentiles,
+    pub rollover_send_to_saved: Percentiles,
+    pub poll_to_delivered: Percentiles,
+    pub send_to_delivered: Percentiles,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violations {
+    pub false_saved: u64,
+    pub lost: u64,
+    pub duplicate_delivery: u64,
+    pub corrupt_delivery: u64,
+    pub unauthorized_fetch: u64,
+    pub invalid_credit: u64,
+    pub late_deletion: u64,
+}
+
+impl Violations {
+    /// Returns the sum of the counters.
+    pub fn count_all(&self) -> u64 {
+        self.false_saved
+            + self.lost
+            + self.duplicate_delivery
+            + self.corrupt_delivery
+            + self.unauthorized_fetch
+            + self.invalid_credit
+            + self.late_deletion
+    }
+}

@@ -1,0 +1,59 @@
+use super::*;
+
+impl Workload {
+    /// Parses `text`, adding the required keys that it lacks.
+    pub(crate) fn parse_partial(text: &str) -> Result<Self, WorkloadError> {
+        let missing_keys = REQUIRED_KEYS.iter().filter(|key| !text.contains(**key));
+        Self::parse(&(missing_keys.map(|key| format!("{key} = 100\n")).collect::<String>() + text))
+    }
+}
+
+#[test]
+fn applies_defaults() {
+    let workload = Workload::parse_partial("[[event]]\nkind = 'crash'\nrelay_range = [1, 3]").unwrap();
+    assert_eq!(workload.get_first_rollover_s(), 43_200.0);
+    assert_eq!(workload.get_deletion_deadline(), Duration::from_secs(300));
+    let expected = Event::for_relays(EventKind::Crash, Time::ZERO..Time::from_seconds(120.0), 1..3);
+    assert_eq!(workload.list_events(), [expected]);
+}
+
+#[test]
+fn rejects_a_missing_required_key() {
+    let error = Workload::parse("duration_s = 1\ndevice_count = 20\nrelay_count = 24").unwrap_err();
+    assert!(error.to_string().contains("messages_per_s"), "{error}");
+}
+
+#[test]
+fn names_the_cause_of_each_rejection() {
+    for (text, expected) in [
+        ("speed = 1", "speed"),
+        ("relay_count = 23", "relay_count is 23"),
+        ("device_count = 100.5", "device_count"),
+        ("seed = -1", "seed"),
+        ("duration_s = nan", "duration_s is NaN"),
+        ("device_rtt_ms = -1", "device_rtt_ms is -1"),
+        ("day_length_s = 9", "day_length_s is 9"),
+        ("day_length_s = 30", "rollover_window_s is 60"),
+        ("first_rollover_s = 0", "first_rollover_s is 0"),
+        ("offline_fraction = 1", "offline_fraction is 1"),
+        ("contact_count = 100", "contact_count is 100"),
+        ("churn_mix = [0.5, 0.5]", "length of churn_mix"),
+        ("churn_mix = [0.5, 0.5, 0.1]", "sum of the fractions of churn_mix"),
+        ("message_size_bytes = [[0.5, 64], [0.5, 64]]", "bound of message_size_bytes is 64"),
+        ("message_size_bytes = [[1, 4097]]", "bound of message_size_bytes is 4097"),
+        ("poll_interval_s = [[1, 0]]", "interval of poll_interval_s is 0"),
+        ("poll_interval_s = [[1, 5, 7]]", "poll_interval_s"),
+        ("event = [{kind = 'flood'}]", "flood"),
+        (&"[[event]]\nkind = 'hot_recipient'\ndevice_range = [0, 1]\nvalue = 1\n".repeat(2), "overlap"),
+        ("event = [{kind = 'rate'}]", "takes a value"),
+        ("event = [{kind = 'rate', value = 2, relay_range = [0, 1]}]", "takes neither"),
+        ("event = [{kind = 'crash', relay_range = [0, 1], value = 1}]", "takes no value"),
+        ("event = [{kind = 'crash', relay_range = [0, 101]}]", "relay_range is [0, 101]"),
+        ("event = [{kind = 'partition'}]", "or both"),
+        ("event = [{kind = 'delay', device_range = [0, 1], value = -1}]", "value is -1"),
+        ("event = [{kind = 'offline', device_range = [0, 1], start_s = 5, end_s = 5}]", "start_s is 5"),
+    ] {
+        let error = Workload::parse_partial(text).expect_err(text).to_string();
+        assert!(error.contains(expected), "{text}: {error}");
+    }
+}
