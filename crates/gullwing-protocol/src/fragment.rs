@@ -4,11 +4,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::define_bytes_type;
 use crate::directory::PlacementGroup;
+use crate::genesis::{Coding, Parameters};
+use crate::hash::compute_hash;
 use crate::mailbox::MailboxAddress;
+use crate::placement::compute_placement_group;
 use crate::receipt::ReceiptHash;
 use crate::signature::Signature;
 use crate::time::Epoch;
-use crate::token::Token;
+use crate::token::{SpendableToken, Token, TokenVerifier};
+use crate::verification::{Prepared, VerifyError, check_condition, define_verified_type};
 
 define_bytes_type!(
     /// The hash of one fragment's data.
@@ -59,4 +63,108 @@ pub struct Fragment {
     pub index: u8,
     /// The shard.
     pub data: Vec<u8>,
+}
+
+define_verified_type!(
+    /// A fragment that the holder of its token's one-time key made. The token itself is unchecked.
+    VerifiedFragment, Fragment
+);
+define_verified_type!(
+    /// A [`VerifiedFragment`] with a valid token and the placement group of its address.
+    VerifiedPut, Fragment
+);
+
+impl From<VerifiedPut> for VerifiedFragment {
+    fn from(put: VerifiedPut) -> Self {
+        Self(put.0)
+    }
+}
+
+impl PublicManifest {
+    fn build_statement(&self) -> (&'static str, impl BorshSerialize) {
+        ("gullwing/v1/manifest", (&self.token, self.epoch, self.group, &self.receipt_hashes, self.private_hash))
+    }
+
+    pub(crate) fn prepare_signature(&self, coding: Coding) -> Result<Prepared<()>, VerifyError> {
+        check_condition(self.receipt_hashes.len() == usize::from(coding.fragment_count), VerifyError::Shape)?;
+        Ok(Prepared::new(
+            (),
+            self.token.one_time_key,
+            self.build_statement(),
+            self.signature,
+            VerifyError::ManifestSignature,
+        ))
+    }
+}
+
+impl PrivateManifest {
+    /// Returns the value of [`PublicManifest::private_hash`].
+    pub fn compute_hash(&self) -> [u8; 32] {
+        compute_hash("gullwing/v1/private-manifest", self)
+    }
+}
+
+/// Returns the entry of [`PrivateManifest::fragment_hashes`] for `shard`.
+pub fn compute_fragment_hash(shard: &[u8]) -> FragmentHash {
+    FragmentHash(compute_hash("gullwing/v1/fragment", shard))
+}
+
+/// Spends `token` on a manifest.
+pub fn sign_manifest(
+    token: &SpendableToken,
+    epoch: Epoch,
+    group: PlacementGroup,
+    receipt_hashes: Vec<ReceiptHash>,
+    private: PrivateManifest,
+) -> Manifest {
+    let (private_hash, signature) = (private.compute_hash(), Signature([0; 64]));
+    let mut public =
+        PublicManifest { token: token.token().clone(), epoch, group, receipt_hashes, private_hash, signature };
+    public.signature = token.sign_statement(public.build_statement());
+    Manifest { public, private }
+}
+
+fn prepare_content(fragment: &Fragment, coding: Coding) -> Result<Prepared<()>, VerifyError> {
+    let Fragment { manifest: Manifest { public, private }, index, data } = fragment;
+    let has_valid_shape = *index < coding.fragment_count
+        && private.fragment_hashes.len() == usize::from(coding.fragment_count)
+        && data.len() == coding.shard_length();
+    check_condition(has_valid_shape, VerifyError::Shape)?;
+    check_condition(private.compute_hash() == public.private_hash, VerifyError::PrivateHash)?;
+    let expected_hash = private.fragment_hashes[usize::from(*index)];
+    check_condition(compute_fragment_hash(data) == expected_hash, VerifyError::FragmentHash)?;
+    public.prepare_signature(coding)
+}
+
+/// The batchable form of [`verify_fragment`].
+pub fn prepare_fragment(fragment: Fragment, coding: Coding) -> Result<Prepared<VerifiedFragment>, VerifyError> {
+    Ok(prepare_content(&fragment, coding)?.with_value(VerifiedFragment(fragment)))
+}
+
+/// Verifies a fragment's shape, its hashes and its manifest's signature.
+pub fn verify_fragment(fragment: Fragment, coding: Coding) -> Result<VerifiedFragment, VerifyError> {
+    prepare_fragment(fragment, coding)?.finish()
+}
+
+/// The batchable form of [`verify_put`].
+pub fn prepare_put(
+    fragment: Fragment,
+    verifier: &TokenVerifier,
+    parameters: &Parameters,
+) -> Result<Prepared<VerifiedPut>, VerifyError> {
+    let prepared = prepare_content(&fragment, parameters.coding)?;
+    let Manifest { public, private } = &fragment.manifest;
+    let expected_group = compute_placement_group(public.epoch, &private.address, parameters.group_count);
+    check_condition(public.group == expected_group, VerifyError::PlacementGroup)?;
+    verifier.verify_token(&public.token, public.epoch, parameters)?;
+    Ok(prepared.with_value(VerifiedPut(fragment)))
+}
+
+/// Performs every check of a put that depends on neither the time nor the relay's candidacy.
+pub fn verify_put(
+    fragment: Fragment,
+    verifier: &TokenVerifier,
+    parameters: &Parameters,
+) -> Result<VerifiedPut, VerifyError> {
+    prepare_put(fragment, verifier, parameters)?.finish()
 }

@@ -2,17 +2,29 @@
 //!
 //! `docs/protocol.md` specifies every byte that this crate produces. Structures are encoded with Borsh.
 
+mod blinding;
 pub mod bytes_type;
 pub mod certificate;
+pub mod coding;
+pub mod contact_link;
 pub mod directory;
+pub mod encryption;
+pub mod envelope;
 pub mod fragment;
 pub mod genesis;
 pub mod hash;
+pub mod key_chain;
 pub mod mailbox;
+pub mod message;
 pub mod placement;
 pub mod receipt;
 pub mod request;
+mod secret;
 pub mod signature;
+pub mod text_code;
 pub mod time;
 pub mod token;
+pub mod token_signer;
 pub mod tombstone;
+pub mod verification;
+pub mod voucher;

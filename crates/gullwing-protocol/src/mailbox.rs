@@ -1,8 +1,200 @@
-//! Mailbox keys and their per-epoch addresses.
+//! Mailbox keys, their per-epoch addresses, and the proof of holding one.
 
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use rand::CryptoRng;
+
+use crate::blinding::{BlindedSigningKey, BlindingFactor, derive_root_key};
 use crate::define_bytes_type;
+use crate::encryption::EncryptionKey;
+use crate::genesis::NetworkId;
+use crate::hash::compute_hash;
+use crate::request::{ChannelBinding, MailboxAuthorization};
+use crate::secret::Secret;
+use crate::signature::NodeId;
+use crate::time::Epoch;
+use crate::token::TokenId;
+use crate::tombstone::{Tombstone, build_tombstone_statement};
+use crate::verification::{Prepared, VerifyError, define_verified_type};
 
 define_bytes_type!(
     /// A mailbox's root public key, blinded for one epoch.
     redacted MailboxAddress, 32
 );
+
+/// The public half of a mailbox, which a contact link carries. It is also the identity of a sender: no key
+/// is common to the mailboxes of one person. Decoding rejects points outside the prime-order subgroup.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+pub struct MailboxKeys {
+    root_key: [u8; 32],
+    encryption_key: EncryptionKey,
+    blinding_seed: [u8; 32],
+}
+
+impl MailboxKeys {
+    /// The length of the encoding in bytes.
+    pub const LENGTH: usize = 96;
+
+    /// Returns the mailbox's address in `epoch`.
+    pub fn derive_address(&self, network_id: &NetworkId, epoch: Epoch) -> MailboxAddress {
+        MailboxAddress(self.blind_root_key(&self.derive_address_factor(network_id, epoch)))
+    }
+
+    fn derive_address_factor(&self, network_id: &NetworkId, epoch: Epoch) -> BlindingFactor {
+        BlindingFactor::new("gullwing/v1/address-factor", &(self, network_id, epoch))
+    }
+
+    pub(crate) fn blind_root_key(&self, factor: &BlindingFactor) -> [u8; 32] {
+        factor.blind_public_key(self.root_key)
+    }
+
+    pub(crate) fn encryption_key(&self) -> &EncryptionKey {
+        &self.encryption_key
+    }
+}
+
+impl BorshDeserialize for MailboxKeys {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (root_key, encryption_key, blinding_seed) = BorshDeserialize::deserialize_reader(reader)?;
+        let keys = Self { root_key, encryption_key, blinding_seed };
+        // Blinding preserves a torsion component, which would mark the mailbox's addresses in every epoch.
+        let is_root_key_valid = CompressedEdwardsY(root_key)
+            .decompress()
+            .is_some_and(|point| point.is_torsion_free() && !point.is_small_order());
+        if is_root_key_valid && keys.encryption_key.is_valid() {
+            Ok(keys)
+        } else {
+            Err(io::Error::new(io::ErrorKind::InvalidData, "a mailbox key is not in the prime-order subgroup"))
+        }
+    }
+}
+
+impl std::fmt::Debug for MailboxKeys {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("MailboxKeys(<redacted>)")
+    }
+}
+
+/// The secret that owns a mailbox. It is encoded as its 32-byte seed.
+#[derive(Debug, Clone, BorshSerialize)]
+pub struct MailboxSecret {
+    seed: Secret,
+    #[borsh(skip)]
+    keys: MailboxKeys,
+}
+
+impl MailboxSecret {
+    const ENCRYPTION_KEY_LABEL: &str = "gullwing/v1/encryption-key";
+
+    /// Generates a mailbox that is unrelated to any other.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self::from_seed(Secret::generate(rng))
+    }
+
+    /// Returns the mailbox with the uniformly random `seed`.
+    pub fn from_bytes(seed: [u8; 32]) -> Self {
+        Self::from_seed(Secret::new(seed))
+    }
+
+    fn from_seed(seed: Secret) -> Self {
+        let keys = MailboxKeys {
+            root_key: derive_root_key(&seed),
+            encryption_key: EncryptionKey::from_private_key(&seed.derive_secret(Self::ENCRYPTION_KEY_LABEL)),
+            blinding_seed: compute_hash("gullwing/v1/blinding-seed", &seed),
+        };
+        Self { seed, keys }
+    }
+
+    /// Returns the public half.
+    pub fn keys(&self) -> &MailboxKeys {
+        &self.keys
+    }
+
+    /// Returns the key that signs for the mailbox's address in `epoch`.
+    pub fn derive_epoch_key(&self, network_id: &NetworkId, epoch: Epoch) -> EpochKey {
+        EpochKey { epoch, key: self.blind_root_key(&self.keys.derive_address_factor(network_id, epoch)) }
+    }
+
+    pub(crate) fn blind_root_key(&self, factor: &BlindingFactor) -> BlindedSigningKey {
+        factor.blind_private_key(&self.seed)
+    }
+
+    pub(crate) fn derive_decryption_key(&self) -> Secret {
+        self.seed.derive_secret(Self::ENCRYPTION_KEY_LABEL)
+    }
+}
+
+impl BorshDeserialize for MailboxSecret {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Secret::deserialize_reader(reader).map(Self::from_seed)
+    }
+}
+
+/// The private key of one [`MailboxAddress`].
+#[derive(Debug, Clone)]
+pub struct EpochKey {
+    epoch: Epoch,
+    key: BlindedSigningKey,
+}
+
+impl EpochKey {
+    /// Returns the address.
+    pub fn address(&self) -> MailboxAddress {
+        MailboxAddress(self.key.public_key())
+    }
+
+    /// Returns the epoch of the address.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Authorizes the requests of the channel with `binding` to the relay with `relay_id`.
+    pub fn sign_authorization(&self, relay_id: &NodeId, binding: &ChannelBinding) -> MailboxAuthorization {
+        let signature = self.key.sign_statement(build_authorization_statement(self.epoch, *relay_id, *binding));
+        MailboxAuthorization { epoch: self.epoch, address: self.address(), signature }
+    }
+
+    /// Orders the deletion of the envelope with `token_id`.
+    pub fn sign_tombstone(&self, token_id: TokenId) -> Tombstone {
+        Tombstone { token_id, signature: self.key.sign_statement(build_tombstone_statement(token_id)) }
+    }
+}
+
+fn build_authorization_statement(
+    epoch: Epoch,
+    relay_id: NodeId,
+    binding: ChannelBinding,
+) -> (&'static str, impl BorshSerialize) {
+    ("gullwing/v1/mailbox-authorization", (epoch, relay_id, binding))
+}
+
+define_verified_type!(
+    /// An authorization that the mailbox's owner signed for this relay and channel.
+    VerifiedAuthorization, MailboxAuthorization
+);
+
+/// The batchable form of [`verify_authorization`].
+pub fn prepare_authorization(
+    authorization: &MailboxAuthorization,
+    relay_id: &NodeId,
+    binding: &ChannelBinding,
+) -> Result<Prepared<VerifiedAuthorization>, VerifyError> {
+    Ok(Prepared::new(
+        VerifiedAuthorization(authorization.clone()),
+        authorization.address.0,
+        build_authorization_statement(authorization.epoch, *relay_id, *binding),
+        authorization.signature,
+        VerifyError::AuthorizationSignature,
+    ))
+}
+
+/// Verifies an authorization that the relay with `relay_id` received on the channel with `binding`.
+pub fn verify_authorization(
+    authorization: &MailboxAuthorization,
+    relay_id: &NodeId,
+    binding: &ChannelBinding,
+) -> Result<VerifiedAuthorization, VerifyError> {
+    prepare_authorization(authorization, relay_id, binding)?.finish()
+}

@@ -1,0 +1,92 @@
+//! Multiplicative blinding of Ed25519 keys, as in Tor's version 3 onion services.
+
+use borsh::BorshSerialize;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use ed25519_dalek::VerifyingKey;
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
+use sha2::{Digest as _, Sha512};
+
+use crate::hash::compute_hash;
+use crate::secret::Secret;
+use crate::signature::Signature;
+
+fn hash_to_scalar(label: &'static str, value: &impl BorshSerialize) -> Scalar {
+    Scalar::from_bytes_mod_order_wide(&Sha512::digest(compute_hash(label, value)).into())
+}
+
+fn derive_root_scalar(mailbox_seed: &Secret) -> Scalar {
+    hash_to_scalar("gullwing/v1/root-key", mailbox_seed)
+}
+
+/// Returns the public root key of the mailbox with `mailbox_seed`.
+pub(crate) fn derive_root_key(mailbox_seed: &Secret) -> [u8; 32] {
+    EdwardsPoint::mul_base(&derive_root_scalar(mailbox_seed)).compress().0
+}
+
+/// A multiplier of a root key. It is always a hash, so a sender that controls its input still cannot make
+/// it 1, or relate it to the factor of an address.
+pub(crate) struct BlindingFactor(Scalar);
+
+impl BlindingFactor {
+    pub(crate) fn new(label: &'static str, value: &impl BorshSerialize) -> Self {
+        Self(hash_to_scalar(label, value))
+    }
+
+    /// Blinds the root key of a validated [`crate::mailbox::MailboxKeys`].
+    pub(crate) fn blind_public_key(&self, root_key: [u8; 32]) -> [u8; 32] {
+        (CompressedEdwardsY(root_key).decompress().expect("MailboxKeys validates root_key") * self.0).compress().0
+    }
+
+    pub(crate) fn blind_private_key(&self, mailbox_seed: &Secret) -> BlindedSigningKey {
+        let private_key = ExpandedSecretKey {
+            scalar: derive_root_scalar(mailbox_seed) * self.0,
+            // The prefix depends on the factor: one nonce under two known factors would reveal the root key.
+            hash_prefix: compute_hash("gullwing/v1/nonce-prefix", &(mailbox_seed, self.0.as_bytes())),
+        };
+        BlindedSigningKey { public_key: VerifyingKey::from(&private_key), private_key }
+    }
+}
+
+/// The private half of a blinded key.
+pub(crate) struct BlindedSigningKey {
+    private_key: ExpandedSecretKey,
+    public_key: VerifyingKey,
+}
+
+impl BlindedSigningKey {
+    pub(crate) fn public_key(&self) -> [u8; 32] {
+        self.public_key.to_bytes()
+    }
+
+    /// Signs `compute_hash(label, content)`.
+    pub(crate) fn sign_statement(&self, (label, content): (&'static str, impl BorshSerialize)) -> Signature {
+        Signature(raw_sign::<Sha512>(&self.private_key, &compute_hash(label, &content), &self.public_key).to_bytes())
+    }
+}
+
+impl Clone for BlindedSigningKey {
+    fn clone(&self) -> Self {
+        Self { private_key: ExpandedSecretKey { ..self.private_key }, public_key: self.public_key }
+    }
+}
+
+impl std::fmt::Debug for BlindedSigningKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("<redacted>")
+    }
+}
+
+impl BorshSerialize for BlindedSigningKey {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (self.private_key.scalar.as_bytes(), &self.private_key.hash_prefix).serialize(writer)
+    }
+}
+
+impl borsh::BorshDeserialize for BlindedSigningKey {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (scalar, hash_prefix) = borsh::BorshDeserialize::deserialize_reader(reader)?;
+        let private_key = ExpandedSecretKey { scalar: Scalar::from_bytes_mod_order(scalar), hash_prefix };
+        Ok(Self { public_key: VerifyingKey::from(&private_key), private_key })
+    }
+}

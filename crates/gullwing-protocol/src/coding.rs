@@ -1,0 +1,92 @@
+//! The systematic Reed-Solomon code over GF(2^8), and the lengths that follow from k and n.
+
+use reed_solomon_erasure::galois_8::{self, ReedSolomon};
+
+use crate::envelope::ENVELOPE_OVERHEAD;
+use crate::genesis::Coding;
+use crate::request::MAX_PAYLOAD_LENGTH;
+use crate::verification::check_condition;
+
+/// The encoded length of a put, without its shard and the entries of its two hash lists.
+const PUT_OVERHEAD: usize = 454;
+/// One receipt hash and one fragment hash.
+const MANIFEST_LENGTH_PER_FRAGMENT: usize = 64;
+/// The least message bytes per envelope. It bounds a 64 KiB message to 256 tokens.
+const MIN_BODY_CAPACITY: usize = 256;
+
+/// Unsupported parameters or indexes of the code.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum CodingError {
+    /// With k = 1 each relay would hold a whole envelope, and with k = n no loss is tolerated.
+    #[error("required_count={}, fragment_count={}: expected 2 <= required_count < fragment_count", .0.required_count, .0.fragment_count)]
+    InvalidCounts(Coding),
+    /// The manifest's hashes leave too little of a cell for the shard.
+    #[error(
+        "required_count={}, fragment_count={}: an envelope would carry {} message bytes, expected at least {MIN_BODY_CAPACITY}",
+        .0.required_count, .0.fragment_count, .0.body_capacity()
+    )]
+    EnvelopeTooSmall(Coding),
+    /// The shards do not determine an envelope.
+    #[error("expected {} shards of equal length with distinct indexes below {}", .0.required_count, .0.fragment_count)]
+    InvalidShards(Coding),
+}
+
+impl Coding {
+    /// Returns the length of a fragment's data, with which a put exactly fills a cell.
+    pub fn shard_length(self) -> usize {
+        (MAX_PAYLOAD_LENGTH - PUT_OVERHEAD)
+            .saturating_sub(MANIFEST_LENGTH_PER_FRAGMENT * usize::from(self.fragment_count))
+    }
+
+    /// Returns the length of every sealed envelope.
+    pub fn envelope_length(self) -> usize {
+        self.shard_length() * usize::from(self.required_count)
+    }
+
+    /// Returns the most message bytes in one envelope.
+    pub fn body_capacity(self) -> usize {
+        self.envelope_length().saturating_sub(ENVELOPE_OVERHEAD)
+    }
+}
+
+/// Checks that a network can use `coding`.
+pub fn validate_coding(coding: Coding) -> Result<(), CodingError> {
+    check_condition((2..coding.fragment_count).contains(&coding.required_count), CodingError::InvalidCounts(coding))?;
+    check_condition(coding.body_capacity() >= MIN_BODY_CAPACITY, CodingError::EnvelopeTooSmall(coding))
+}
+
+/// Returns all n shards of the codeword that the k `(index, shard)` pairs of `known_shards` determine.
+pub(crate) fn complete_shards(
+    coding: Coding,
+    known_shards: impl IntoIterator<Item = (u8, Vec<u8>)>,
+) -> Result<Vec<Vec<u8>>, CodingError> {
+    validate_coding(coding)?;
+    let codec = ReedSolomon::new(coding.required_count.into(), (coding.fragment_count - coding.required_count).into())
+        .map_err(|_| CodingError::InvalidCounts(coding))?;
+    let mut shards = vec![None; coding.fragment_count.into()];
+    for (index, shard) in known_shards.into_iter().take(coding.required_count.into()) {
+        *shards.get_mut(usize::from(index)).ok_or(CodingError::InvalidShards(coding))? = Some(shard);
+    }
+    codec.reconstruct(&mut shards).map_err(|_| CodingError::InvalidShards(coding))?;
+    Ok(shards.into_iter().flatten().collect())
+}
+
+/// Returns one coefficient for each of the k `holder_indexes`, such that the shard at `missing_index` is the
+/// XOR of each holder's [`multiply_shard`].
+pub fn compute_repair_coefficients(
+    coding: Coding,
+    holder_indexes: &[u8],
+    missing_index: u8,
+) -> Result<Vec<u8>, CodingError> {
+    let holder_count = holder_indexes.len();
+    check_condition(holder_count == usize::from(coding.required_count), CodingError::InvalidShards(coding))?;
+    // The code is linear in each byte position, so decoding unit vectors yields the coefficients.
+    let unit_vectors = (0..holder_count).map(|row| (0..holder_count).map(|column| u8::from(row == column)).collect());
+    let shards = complete_shards(coding, holder_indexes.iter().copied().zip(unit_vectors))?;
+    shards.into_iter().nth(missing_index.into()).ok_or(CodingError::InvalidShards(coding))
+}
+
+/// Multiplies each byte of `shard` by `coefficient` in the code's field.
+pub fn multiply_shard(coefficient: u8, shard: &[u8]) -> Vec<u8> {
+    shard.iter().map(|&byte| galois_8::mul(coefficient, byte)).collect()
+}

@@ -1,0 +1,171 @@
+//! Sealing a message part into n fragments, and opening it from any k.
+
+mod plaintext;
+
+use std::collections::BTreeMap;
+
+use rand::CryptoRng;
+
+use self::plaintext::{Content, MAX_HEADER_LENGTH, decode_plaintext, encode_plaintext};
+use crate::coding::{CodingError, complete_shards, validate_coding};
+use crate::directory::PlacementGroup;
+use crate::encryption::{SEAL_OVERHEAD, open_ciphertext, seal_plaintext};
+use crate::fragment::{Fragment, Manifest, PrivateManifest, VerifiedFragment, compute_fragment_hash, sign_manifest};
+use crate::genesis::{Coding, NetworkId};
+use crate::hash::compute_hash;
+use crate::key_chain::{AdvertisedKey, KeyChain};
+use crate::mailbox::{MailboxAddress, MailboxKeys, MailboxSecret};
+use crate::message::MessagePart;
+use crate::receipt::{ReceiptSigner, derive_receipt_hashes};
+use crate::time::Epoch;
+use crate::token::{SpendableToken, Token};
+use crate::verification::check_condition;
+
+/// The bytes of an envelope that are not available to the message.
+pub(crate) const ENVELOPE_OVERHEAD: usize = SEAL_OVERHEAD + MAX_HEADER_LENGTH;
+
+/// The content and destination of an envelope.
+#[derive(Debug, Clone, Copy)]
+pub struct SealInput<'a> {
+    /// The network.
+    pub network_id: &'a NetworkId,
+    /// The network's k and n.
+    pub coding: Coding,
+    /// The epoch of the recipient's address.
+    pub epoch: Epoch,
+    /// The placement group of that address.
+    pub group: PlacementGroup,
+    /// The mailbox that authenticates the sender and receives replies.
+    pub sender: &'a MailboxSecret,
+    /// The mailbox by which the recipient knew the sender, if the sender has moved.
+    pub previous_sender: Option<&'a MailboxSecret>,
+    /// The short-lived key of `sender`.
+    pub advertised_key: Option<AdvertisedKey>,
+    /// The destination mailbox.
+    pub recipient: &'a MailboxKeys,
+    /// The newest key that `recipient` advertised. Its link's key is used unless this is valid in `epoch`.
+    pub recipient_key: Option<AdvertisedKey>,
+    /// The payload.
+    pub part: &'a MessagePart,
+}
+
+/// An envelope that cannot be sealed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SealError {
+    /// The coding is unsupported.
+    #[error(transparent)]
+    Coding(#[from] CodingError),
+    /// The part was not made by [`crate::message::split_message`] for this coding.
+    #[error("the message part's index, count or length is out of range")]
+    InvalidPart,
+    /// `recipient_key` is a low-order point.
+    #[error("recipient_key is a low-order point")]
+    InvalidKey,
+}
+
+/// An envelope that cannot be opened. Each error but `Incomplete` is the same for every subset of fragments.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    /// More fragments are needed.
+    #[error("fragment_count={fragment_count}, expected {required_count}")]
+    Incomplete {
+        /// The number of distinct indexes supplied.
+        fragment_count: usize,
+        /// k.
+        required_count: u8,
+    },
+    /// The manifest's fragment hashes are not those of one codeword.
+    #[error("the fragments are not a Reed-Solomon codeword")]
+    Inconsistent,
+    /// No key of the mailbox opens the envelope.
+    #[error("the envelope does not decrypt")]
+    Undecryptable,
+    /// The plaintext does not decode, or a field is out of range.
+    #[error("the envelope's plaintext is malformed")]
+    Malformed,
+    /// The sender does not hold a mailbox that the envelope names.
+    #[error("the sender's MAC is invalid")]
+    SenderForged,
+    /// The manifest would deny the relays their receipts.
+    #[error("the manifest's receipt hashes do not match the envelope")]
+    ReceiptHashes,
+}
+
+/// The authenticated content of an envelope.
+#[derive(Debug, Clone)]
+pub struct OpenedEnvelope {
+    /// The sender's mailbox.
+    pub sender: MailboxKeys,
+    /// A mailbox that the sender also holds, and that `sender` replaces.
+    pub previous_sender: Option<MailboxKeys>,
+    /// The key for replies to `sender`.
+    pub advertised_key: Option<AdvertisedKey>,
+    /// The payload.
+    pub part: MessagePart,
+    /// The signer of this envelope's receipts.
+    pub receipt_signer: ReceiptSigner,
+}
+
+/// Returns the HPKE `info`. It binds the token, so that a ciphertext copied under another token does not open.
+fn compute_info(token: &Token, epoch: Epoch, address: &MailboxAddress) -> [u8; 32] {
+    compute_hash("gullwing/v1/envelope", &(token.compute_id(), epoch, address))
+}
+
+/// Returns the n fragments of a new envelope, in index order. `token` must not be used for another call.
+pub fn seal_envelope(
+    input: &SealInput<'_>,
+    token: &SpendableToken,
+    rng: &mut impl CryptoRng,
+) -> Result<Vec<Fragment>, SealError> {
+    let SealInput { coding, epoch, recipient, .. } = *input;
+    validate_coding(coding)?;
+    check_condition(input.part.is_valid(coding), SealError::InvalidPart)?;
+    let address = recipient.derive_address(input.network_id, epoch);
+    let info = compute_info(token.token(), epoch, &address);
+    let advertised_key = input.recipient_key.filter(|advertised| advertised.is_valid_in(epoch));
+    let key = advertised_key.map_or(*recipient.encryption_key(), |advertised| advertised.key);
+    let (envelope, envelope_secret) =
+        seal_plaintext(&key, &info, &encode_plaintext(input, &info), rng).map_err(|_| SealError::InvalidKey)?;
+
+    let shards = complete_shards(coding, (0..).zip(envelope.chunks(coding.shard_length()).map(<[u8]>::to_vec)))?;
+    let fragment_hashes = shards.iter().map(|shard| compute_fragment_hash(shard)).collect();
+    let receipt_hashes = derive_receipt_hashes(&envelope_secret, recipient, coding);
+    let manifest =
+        sign_manifest(token, epoch, input.group, receipt_hashes, PrivateManifest { address, fragment_hashes });
+    Ok((0..).zip(shards).map(|(index, data)| Fragment { manifest: manifest.clone(), index, data }).collect())
+}
+
+/// Opens the envelope of the first of `fragments`. Fragments with another manifest are ignored.
+pub fn open_envelope(
+    fragments: &[VerifiedFragment],
+    coding: Coding,
+    recipient: &MailboxSecret,
+    key_chain: &KeyChain,
+) -> Result<OpenedEnvelope, OpenError> {
+    let (Manifest { public, private }, envelope) = rebuild_envelope(fragments, coding)?;
+    let info = compute_info(&public.token, public.epoch, &private.address);
+    let mut keys = key_chain.derive_candidate_keys(public.epoch);
+    keys.insert(keys.len().min(1), recipient.derive_decryption_key());
+    let (plaintext, envelope_secret) =
+        keys.iter().find_map(|key| open_ciphertext(key, &info, &envelope)).ok_or(OpenError::Undecryptable)?;
+    let Content { sender, previous_sender, advertised_key, part } =
+        decode_plaintext(&plaintext, &info, coding, recipient)?;
+    let receipt_signer = ReceiptSigner::new(envelope_secret, recipient, public).ok_or(OpenError::ReceiptHashes)?;
+    Ok(OpenedEnvelope { sender, previous_sender, advertised_key, part, receipt_signer })
+}
+
+fn rebuild_envelope(fragments: &[VerifiedFragment], coding: Coding) -> Result<(&Manifest, Vec<u8>), OpenError> {
+    let known_shards: BTreeMap<u8, Vec<u8>> = fragments
+        .iter()
+        .filter(|fragment| fragment.manifest == fragments[0].manifest)
+        .map(|fragment| (fragment.index, fragment.data.clone()))
+        .collect();
+    let (fragment_count, required_count) = (known_shards.len(), coding.required_count);
+    check_condition(fragment_count >= required_count.into(), OpenError::Incomplete { fragment_count, required_count })?;
+    let shards = complete_shards(coding, known_shards).map_err(|_| OpenError::Inconsistent)?;
+    // All n hashes are compared, so that a sender cannot make two subsets of fragments decode differently.
+    let manifest = &fragments[0].manifest;
+    let hashes = shards.iter().map(|shard| compute_fragment_hash(shard));
+    check_condition(hashes.eq(manifest.private.fragment_hashes.iter().copied()), OpenError::Inconsistent)?;
+    Ok((manifest, shards[..required_count.into()].concat()))
+}

@@ -1,0 +1,92 @@
+//! Messages, and their division into the parts that envelopes carry.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::define_bytes_type;
+use crate::genesis::Coding;
+use crate::time::Timestamp;
+
+/// The longest message in bytes.
+pub const MAX_MESSAGE_LENGTH: usize = 64 << 10;
+
+define_bytes_type!(
+    /// The sender's random identifier of a message. It is unique per sender only, and relays never see it.
+    public MessageId, 16
+);
+
+/// What a message is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MessageKind {
+    /// The body is delivered to the application.
+    Content,
+    /// Only the header matters, for example to announce a new mailbox. Nothing is shown.
+    Control,
+}
+
+/// The share of a message that one envelope carries.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MessagePart {
+    /// The message's id, which is kept when the message is sealed again.
+    pub id: MessageId,
+    /// The message's kind.
+    pub kind: MessageKind,
+    /// When the sender claims to have written the message.
+    pub sent_at: Timestamp,
+    /// The index of this part, below `part_count`.
+    pub part_index: u16,
+    /// The number of parts of the message.
+    pub part_count: u16,
+    /// The message's bytes from offset `part_index * body_capacity`.
+    pub body: Vec<u8>,
+}
+
+impl MessagePart {
+    /// Returns whether this can be a part of a message of at most [`MAX_MESSAGE_LENGTH`] bytes.
+    pub(crate) fn is_valid(&self, coding: Coding) -> bool {
+        let capacity = coding.body_capacity();
+        self.part_index < self.part_count
+            && self.body.len() <= capacity
+            && usize::from(self.part_count - 1) * capacity < MAX_MESSAGE_LENGTH
+            && usize::from(self.part_index) * capacity + self.body.len() <= MAX_MESSAGE_LENGTH
+    }
+}
+
+impl fmt::Debug for MessagePart {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "MessagePart(part_index={}, part_count={}, <redacted>)", self.part_index, self.part_count)
+    }
+}
+
+/// A message that exceeds [`MAX_MESSAGE_LENGTH`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the message has {length} bytes, expected at most {MAX_MESSAGE_LENGTH}")]
+pub struct MessageTooLong {
+    /// The message's length in bytes.
+    pub length: usize,
+}
+
+/// Divides `body` into one or more parts. `coding` must have passed [`crate::coding::validate_coding`].
+pub fn split_message(
+    id: MessageId,
+    kind: MessageKind,
+    sent_at: Timestamp,
+    body: &[u8],
+    coding: Coding,
+) -> Result<Vec<MessagePart>, MessageTooLong> {
+    if body.len() > MAX_MESSAGE_LENGTH {
+        return Err(MessageTooLong { length: body.len() });
+    }
+    let chunks = if body.is_empty() { vec![body] } else { body.chunks(coding.body_capacity()).collect() };
+    let part_count = u16::try_from(chunks.len()).expect("a valid coding needs at most 256 parts");
+    let build_part = |(part_index, chunk): (u16, &[u8])| MessagePart {
+        id,
+        kind,
+        sent_at,
+        part_index,
+        part_count,
+        body: chunk.to_vec(),
+    };
+    Ok((0..).zip(chunks).map(build_part).collect())
+}

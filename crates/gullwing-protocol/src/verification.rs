@@ -1,0 +1,185 @@
+//! Verification errors, and the batching of Ed25519 checks.
+//!
+//! A `prepare_*` function performs every check of its `verify_*` counterpart except the Ed25519 equations,
+//! which it defers in a [`Prepared`] value. Checking many together costs about half as much.
+
+use borsh::BorshSerialize;
+use ed25519_zebra::batch;
+use rand::CryptoRng;
+
+use crate::hash::compute_hash;
+use crate::request::Refusal;
+use crate::signature::Signature;
+use crate::time::Epoch;
+
+/// The check that a fragment, receipt, authorization or tombstone failed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum VerifyError {
+    /// The index is not below n, a hash list does not have n entries, or the shard has the wrong length.
+    #[error("an index or length does not match the network's coding")]
+    Shape,
+    /// The private manifest is not the one that the public manifest commits to.
+    #[error("the private manifest does not match private_hash")]
+    PrivateHash,
+    /// The shard is not the one that the manifest commits to.
+    #[error("the fragment's data does not match its hash")]
+    FragmentHash,
+    /// The manifest's group is out of range, or is not the group of its address.
+    #[error("the manifest names the wrong placement group")]
+    PlacementGroup,
+    /// The token's one-time key did not sign the manifest.
+    #[error("the manifest's signature is invalid")]
+    ManifestSignature,
+    /// The issuer key did not sign the token.
+    #[error("the token's signature is invalid")]
+    TokenForged,
+    /// The manifest's epoch is outside the token's lifetime.
+    #[error("a token with key_epoch={key_epoch} is not valid in epoch {epoch}")]
+    TokenExpired {
+        /// The epoch of the issuer key.
+        key_epoch: Epoch,
+        /// The epoch of the manifest.
+        epoch: Epoch,
+    },
+    /// The receipt's preimage and key do not match the manifest's receipt hash.
+    #[error("the receipt's preimage is invalid")]
+    ReceiptPreimage,
+    /// The receipt was not signed for this relay and fragment.
+    #[error("the receipt's signature is invalid")]
+    ReceiptSignature,
+    /// The authorization was not signed for this relay and channel.
+    #[error("the mailbox authorization's signature is invalid")]
+    AuthorizationSignature,
+    /// The tombstone was not signed by the mailbox's key.
+    #[error("the tombstone's signature is invalid")]
+    TombstoneSignature,
+}
+
+impl From<VerifyError> for Refusal {
+    fn from(error: VerifyError) -> Self {
+        match error {
+            VerifyError::TokenForged => Self::TokenForged,
+            VerifyError::TokenExpired { .. } => Self::TokenExpired,
+            VerifyError::AuthorizationSignature => Self::Unauthorized,
+            _ => Self::Invalid,
+        }
+    }
+}
+
+/// Returns `error` unless `condition` holds.
+pub(crate) fn check_condition<E>(condition: bool, error: E) -> Result<(), E> {
+    if condition { Ok(()) } else { Err(error) }
+}
+
+/// Defines a read-only wrapper that only the defining module can construct.
+macro_rules! define_verified_type {
+    ($(#[$attribute:meta])* $name:ident, $inner:ty) => {
+        $(#[$attribute])*
+        #[derive(Debug, Clone, PartialEq, Eq)]
+        pub struct $name($inner);
+
+        impl $name {
+            /// Returns the value that was verified.
+            pub fn into_inner(self) -> $inner {
+                self.0
+            }
+        }
+
+        impl std::ops::Deref for $name {
+            type Target = $inner;
+
+            fn deref(&self) -> &$inner {
+                &self.0
+            }
+        }
+    };
+}
+pub(crate) use define_verified_type;
+
+struct SignatureCheck {
+    item: batch::Item,
+    error: VerifyError,
+    passed_in_batch: bool,
+}
+
+/// A verified value that is withheld until its signatures have been checked.
+#[must_use]
+pub struct Prepared<T> {
+    value: T,
+    checks: Vec<SignatureCheck>,
+}
+
+impl<T> Prepared<T> {
+    /// Withholds `value`, and fails with `error` unless `signature` covers `compute_hash(label, content)`.
+    pub(crate) fn new(
+        value: T,
+        public_key: [u8; 32],
+        (label, content): (&'static str, impl BorshSerialize),
+        signature: Signature,
+        error: VerifyError,
+    ) -> Self {
+        let item = (public_key.into(), signature.0.into(), &compute_hash(label, &content)).into();
+        Self { value, checks: vec![SignatureCheck { item, error, passed_in_batch: false }] }
+    }
+
+    /// Checks each signature that no [`SignatureBatch`] has accepted, and releases the value.
+    pub fn finish(self) -> Result<T, VerifyError> {
+        for check in self.checks {
+            check_condition(check.passed_in_batch || check.item.verify_single().is_ok(), check.error)?;
+        }
+        Ok(self.value)
+    }
+}
+
+impl Prepared<()> {
+    /// Withholds `value` behind the checks of `self`.
+    pub(crate) fn with_value<T>(self, value: T) -> Prepared<T> {
+        Prepared { value, checks: self.checks }
+    }
+
+    /// Withholds the value of `next` behind the checks of both.
+    pub(crate) fn chain<T>(mut self, next: Prepared<T>) -> Prepared<T> {
+        self.checks.extend(next.checks);
+        self.with_value(next.value)
+    }
+}
+
+/// The signatures of [`Prepared`] values of any types. A batch changes the cost of [`Prepared::finish`], and
+/// never its result.
+#[derive(Default)]
+pub struct SignatureBatch<'a> {
+    checks: Vec<&'a mut SignatureCheck>,
+}
+
+impl<'a> SignatureBatch<'a> {
+    /// The most signatures in one equation. Larger equations gain under 5%, and one invalid signature sends
+    /// its whole equation to single verification.
+    const MAX_EQUATION_SIZE: usize = 32;
+
+    /// Adds the signatures of `prepared`.
+    pub fn add<T>(&mut self, prepared: &'a mut Prepared<T>) {
+        self.checks.extend(&mut prepared.checks);
+    }
+
+    /// Checks the signatures together. [`Prepared::finish`] then identifies the invalid ones.
+    pub fn verify(mut self, rng: &mut impl CryptoRng) {
+        for checks in self.checks.chunks_mut(Self::MAX_EQUATION_SIZE).filter(|checks| checks.len() > 1) {
+            let mut verifier = batch::Verifier::new();
+            checks.iter().for_each(|check| verifier.queue(check.item.clone()));
+            if verifier.verify(&mut *rng).is_ok() {
+                checks.iter_mut().for_each(|check| check.passed_in_batch = true);
+            }
+        }
+    }
+}
+
+/// Finishes the results of one `prepare_*` function as a batch, in order.
+pub fn verify_batch<T>(
+    mut items: Vec<Result<Prepared<T>, VerifyError>>,
+    rng: &mut impl CryptoRng,
+) -> Vec<Result<T, VerifyError>> {
+    let mut batch = SignatureBatch::default();
+    items.iter_mut().flatten().for_each(|prepared| batch.add(prepared));
+    batch.verify(rng);
+    items.into_iter().map(|item| item?.finish()).collect()
+}
