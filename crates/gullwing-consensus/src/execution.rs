@@ -1,0 +1,126 @@
+//! Applies finalized blocks in order, takes snapshots and prunes the archive.
+//!
+//! The application's state is in memory. Its durable form is the last snapshot plus the archived blocks after it,
+//! so a restart and normal operation read blocks the same way.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_actor::Feedback;
+use commonware_consensus::Reporter;
+use commonware_consensus::marshal::Update;
+use commonware_consensus::types::Height;
+use commonware_cryptography::Digested;
+use commonware_utils::Acknowledgement as _;
+use tokio::sync::{mpsc, watch};
+
+use crate::block::Block;
+use crate::engine::Archive;
+use crate::progress::{Position, SharedProgress};
+use crate::snapshot::{SNAPSHOT_INTERVAL, Snapshot};
+use crate::{Application, SnapshotStore};
+
+/// The blocks kept below the last snapshot, for validators that are slightly behind: at most 256 MiB.
+pub(crate) const RETAINED_BLOCK_COUNT: u64 = 64;
+const MISSING_BLOCK_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Publishes the archive's progress.
+#[derive(Clone)]
+pub(crate) struct ArchiveReporter(pub(crate) SharedProgress);
+
+impl Reporter for ArchiveReporter {
+    type Activity = Update<Block>;
+
+    fn report(&mut self, update: Update<Block>) -> Feedback {
+        self.0.update(|progress| match update {
+            Update::Tip(_, height, _) => progress.finalized_height = progress.finalized_height.max(height.get()),
+            Update::Block(block, acknowledgement) => {
+                progress.stored_height = progress.stored_height.max(block.inner().height);
+                // The block is durable, and only the executor prunes, so it need not be applied first.
+                acknowledgement.acknowledge();
+            }
+        });
+        Feedback::Ok
+    }
+}
+
+pub(crate) struct Executor {
+    pub(crate) application: Arc<dyn Application>,
+    pub(crate) store: Arc<dyn SnapshotStore>,
+    pub(crate) archive: Archive,
+    pub(crate) progress: SharedProgress,
+    pub(crate) latest_snapshot: watch::Sender<Option<Snapshot>>,
+}
+
+impl Executor {
+    /// Restores the stored snapshot. Without a valid one, recovery later downloads one.
+    pub(crate) fn load_snapshot(&self) -> io::Result<()> {
+        let Some(bytes) = self.store.load_snapshot()? else { return Ok(()) };
+        match Snapshot::decode(bytes.into()) {
+            Ok((snapshot, state)) => self.restore_snapshot(snapshot, &state)?,
+            Err(error) => tracing::warn!(%error, "ignoring the stored snapshot"),
+        }
+        Ok(())
+    }
+
+    /// Applies each finalized block, and each snapshot from `downloads`, until a disk operation fails.
+    pub(crate) async fn run(self: Arc<Self>, mut downloads: mpsc::Receiver<(Snapshot, Bytes)>) -> io::Result<()> {
+        loop {
+            let executor = Arc::clone(&self);
+            let task = tokio::select! {
+                block = self.read_next_block() => tokio::task::spawn_blocking(move || executor.apply_block(&block)),
+                Some((snapshot, state)) = downloads.recv() => {
+                    tokio::task::spawn_blocking(move || executor.install_download(snapshot, &state))
+                }
+            };
+            task.await??;
+        }
+    }
+
+    async fn read_next_block(&self) -> Digested<Block> {
+        let height = self.progress.get().applied.height + 1;
+        self.progress.wait_until(|progress| progress.stored_height >= height).await;
+        loop {
+            if let Some(block) = self.archive.get_block(Height::new(height)).await {
+                return block;
+            }
+            tracing::debug!(height, "the next block is pruned, waiting for a snapshot");
+            tokio::time::sleep(MISSING_BLOCK_RETRY_DELAY).await;
+        }
+    }
+
+    fn apply_block(&self, block: &Digested<Block>) -> io::Result<()> {
+        let (position, block) = (Position::from(block), block.inner());
+        if block.parent.0 != self.progress.get().applied.digest {
+            return Err(io::Error::other(format!("block {} does not extend the applied chain", block.height)));
+        }
+        self.application.apply_block(block.height, &block.payload);
+        self.progress.update(|progress| progress.applied = position);
+        if block.height.is_multiple_of(SNAPSHOT_INTERVAL) {
+            let snapshot = Snapshot::new(position, &self.application.encode_state());
+            self.store.save_snapshot(&snapshot.bytes)?;
+            self.latest_snapshot.send_replace(Some(snapshot));
+            self.archive.prune(Height::new(block.height.saturating_sub(RETAINED_BLOCK_COUNT)));
+        }
+        Ok(())
+    }
+
+    fn install_download(&self, snapshot: Snapshot, state: &[u8]) -> io::Result<()> {
+        if snapshot.id.position.height > self.progress.get().applied.height {
+            self.store.save_snapshot(&snapshot.bytes)?;
+            self.restore_snapshot(snapshot, state)?;
+            self.progress.update(|progress| progress.snapshot_transfer_count += 1);
+        }
+        Ok(())
+    }
+
+    fn restore_snapshot(&self, snapshot: Snapshot, state: &[u8]) -> io::Result<()> {
+        let position = snapshot.id.position;
+        self.application.restore_state(position.height, state)?;
+        self.latest_snapshot.send_replace(Some(snapshot));
+        self.progress.update(|progress| progress.applied = position);
+        Ok(())
+    }
+}

@@ -1,0 +1,127 @@
+//! The encrypted, authenticated connections between validators.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_cryptography::ChaCha20Poly1305;
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_p2p::authenticated::lookup;
+use commonware_p2p::{Address, AddressableManager as _, Ingress, Recipients, Sender as _};
+use commonware_runtime::tokio::Context as Runtime;
+use commonware_runtime::{Handle, Quota};
+use commonware_stream::cups::{self, Cups};
+use commonware_stream::sake::{self, Sake};
+use commonware_utils::ordered::Map;
+use commonware_utils::{NZU32, NZUsize};
+use parking_lot::Mutex;
+
+/// A connection that is silent for this long is closed. Pings arrive every `PING_INTERVAL`.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// The clock difference that a handshake tolerates. Block timestamps have a stricter rule of their own.
+const MAX_HANDSHAKE_SKEW: Duration = Duration::from_secs(300);
+/// The messages per second and peer on a channel of small messages.
+const SMALL_MESSAGE_RATE: NonZeroU32 = NZU32!(2048);
+/// The messages per second and peer on a channel that carries blocks or parts of a snapshot.
+const LARGE_MESSAGE_RATE: NonZeroU32 = NZU32!(128);
+
+pub(crate) type ChannelSender = lookup::Sender<PublicKey, Runtime>;
+pub(crate) type ChannelReceiver = lookup::Receiver<PublicKey>;
+pub(crate) type Channel = (ChannelSender, ChannelReceiver);
+pub(crate) type Oracle = lookup::Oracle<PublicKey>;
+
+/// The sending half of a channel. It discards messages until the network has started.
+#[derive(Default)]
+pub(crate) struct SharedSender(Mutex<Option<ChannelSender>>);
+
+impl SharedSender {
+    /// Takes the sending half of `channel`, and returns the other.
+    pub(crate) fn attach_channel(&self, (sender, receiver): Channel) -> ChannelReceiver {
+        *self.0.lock() = Some(sender);
+        receiver
+    }
+
+    pub(crate) fn send_message(&self, recipients: Recipients<PublicKey>, message: Bytes) {
+        if let Some(sender) = self.0.lock().as_mut() {
+            sender.send(recipients, message, false);
+        }
+    }
+}
+
+pub(crate) struct Channels {
+    pub(crate) votes: Channel,
+    pub(crate) certificates: Channel,
+    pub(crate) certificate_backfill: Channel,
+    pub(crate) block_backfill: Channel,
+    pub(crate) block_broadcast: Channel,
+    pub(crate) recovery: Channel,
+    pub(crate) partial_signatures: Channel,
+    pub(crate) application: Channel,
+}
+
+/// Parses `host:port`. A host name is resolved at each connection attempt.
+pub(crate) fn parse_address(address: &str) -> Option<Address> {
+    if let Ok(address) = address.parse() {
+        return Some(Address::Symmetric(address));
+    }
+    let (host, port) = address.rsplit_once(':')?;
+    let ingress = Ingress::Dns { host: host.try_into().ok()?, port: port.parse().ok()? };
+    // `bypass_ip_check` makes the egress address unused.
+    Some(Address::Asymmetric { ingress, egress: (Ipv4Addr::UNSPECIFIED, 0).into() })
+}
+
+pub(crate) struct NetworkConfig {
+    pub(crate) identity: PrivateKey,
+    pub(crate) namespace: Vec<u8>,
+    pub(crate) listen_address: SocketAddr,
+    pub(crate) peers: Map<PublicKey, Address>,
+    /// Sending a longer message panics.
+    pub(crate) max_message_length: u32,
+}
+
+pub(crate) fn start_network(runtime: Runtime, config: NetworkConfig) -> (Channels, Oracle, Handle<()>) {
+    let key_exchange = Sake {
+        signer: config.identity,
+        synchrony_bound: MAX_HANDSHAKE_SKEW,
+        max_handshake_age: MAX_HANDSHAKE_SKEW,
+        version: sake::Version::V1,
+    };
+    let defaults = lookup::Config::recommended(
+        Cups::<_, ChaCha20Poly1305>::new(key_exchange, cups::Version::V1),
+        &config.namespace,
+        config.listen_address,
+        NonZeroUsize::new(config.peers.len()).expect("the committee includes this validator"),
+        config.max_message_length,
+        NZUsize!(1024),
+    );
+    // The recommended limits suit a large open network. A committee is small and authenticated by key, may share
+    // one private IP address, and needs each member back within seconds.
+    let network_config = lookup::Config {
+        allow_private_ips: true,
+        bypass_ip_check: true,
+        peer_connection_cooldown: Duration::from_millis(500),
+        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(32)),
+        ping_frequency: PING_INTERVAL,
+        dial_frequency: Duration::from_millis(100),
+        dial_timeout: Duration::from_secs(5),
+        tracked_peer_sets: NZUsize!(1),
+        block_duration: Duration::from_secs(30),
+        ..defaults
+    };
+    let (mut network, mut oracle) = lookup::Network::new(runtime, network_config);
+    oracle.track(0, config.peers);
+    let mut register_channel = |index, rate| network.register(index, Quota::per_second(rate));
+    let channels = Channels {
+        votes: register_channel(0, SMALL_MESSAGE_RATE),
+        certificates: register_channel(1, SMALL_MESSAGE_RATE),
+        certificate_backfill: register_channel(2, SMALL_MESSAGE_RATE),
+        block_backfill: register_channel(3, LARGE_MESSAGE_RATE),
+        block_broadcast: register_channel(4, LARGE_MESSAGE_RATE),
+        recovery: register_channel(5, LARGE_MESSAGE_RATE),
+        partial_signatures: register_channel(6, SMALL_MESSAGE_RATE),
+        application: register_channel(7, SMALL_MESSAGE_RATE),
+    };
+    (channels, oracle, network.start())
+}

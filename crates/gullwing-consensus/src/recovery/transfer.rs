@@ -1,0 +1,106 @@
+//! Downloads a snapshot when the peers have pruned the blocks that this validator needs.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_consensus::Viewable as _;
+use commonware_consensus::simplex::types::Certificate;
+use commonware_cryptography::ed25519::PublicKey;
+use futures::StreamExt as _;
+use rand::seq::SliceRandom as _;
+
+use super::Recovery;
+use super::evidence::verify_certificate;
+use super::peers::Report;
+use crate::snapshot::{Snapshot, SnapshotId};
+
+/// A validator that is behind, and applies no block for this long, looks for a snapshot.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Recovery {
+    /// Transfers a snapshot whenever execution stalls behind the committee. Never returns.
+    pub(crate) async fn transfer_snapshots(&self) {
+        loop {
+            let before = self.progress.get();
+            tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+            if before.finalized_view > before.applied.view
+                && self.progress.get().applied == before.applied
+                && let Err(error) = self.transfer_snapshot().await
+            {
+                tracing::warn!(%error, "cannot download a snapshot");
+            }
+        }
+    }
+
+    async fn transfer_snapshot(&self) -> io::Result<()> {
+        let mut reports: Vec<_> =
+            self.peers.request_reports().take_until(tokio::time::sleep(REPORT_TIMEOUT)).collect().await;
+        // A random order prevents a faulty peer from being the source every time.
+        reports.shuffle(&mut rand::rng());
+        let offers: Vec<_> = reports.iter().filter_map(|(peer, report)| Some((*peer, report.snapshot?))).collect();
+        let Some(&(peer, id)) = select_offer(&offers, self.get_fault_tolerance()) else { return Ok(()) };
+        let height = id.position.height;
+        if height > self.progress.get().applied.height {
+            tracing::info!(height, length = id.length, "downloading a snapshot");
+            let download = self.download_snapshot(peer, id).await?;
+            self.downloads.send(download).await.map_err(io::Error::other)?;
+            self.progress.wait_until(|progress| progress.applied.height >= height).await;
+        }
+        if self.progress.get().stored_height < height {
+            self.raise_floor(reports.iter().map(|(_, report)| report));
+        }
+        Ok(())
+    }
+
+    async fn download_snapshot(&self, peer: &PublicKey, id: SnapshotId) -> io::Result<(Snapshot, Bytes)> {
+        let mut bytes = Vec::new();
+        while (bytes.len() as u64) < id.length {
+            let chunk =
+                tokio::time::timeout(CHUNK_TIMEOUT, self.peers.request_chunk(peer, id, bytes.len() as u64)).await?;
+            bytes.extend_from_slice(
+                &chunk.ok_or_else(|| io::Error::other(format!("validator {peer} no longer has it")))?,
+            );
+        }
+        let (snapshot, state) = Snapshot::decode(bytes.into())?;
+        if snapshot.id != id {
+            return Err(io::Error::other(format!("validator {peer} sent another snapshot than it offered")));
+        }
+        Ok((snapshot, state))
+    }
+
+    /// Makes the archive skip the blocks that the applied state already covers.
+    fn raise_floor<'a>(&self, reports: impl Iterator<Item = &'a Report>) {
+        let applied_view = self.progress.get().applied.view;
+        let floors = reports.filter_map(|report| match verify_certificate(report.floor.as_ref()?, &self.scheme)? {
+            Certificate::Finalization(floor) if floor.view().get() <= applied_view => Some(floor),
+            _ => None,
+        });
+        if let Some(floor) = floors.max_by_key(|floor| floor.view()) {
+            self.archive.set_floor(floor);
+        }
+    }
+}
+
+/// Returns the newest snapshot that more than `fault_tolerance` peers offer, so that one of them is honest.
+fn select_offer<P>(offers: &[(P, SnapshotId)], fault_tolerance: usize) -> Option<&(P, SnapshotId)> {
+    let count_offers = |id| offers.iter().filter(|(_, other_id)| *other_id == id).count();
+    offers.iter().filter(|(_, id)| count_offers(*id) > fault_tolerance).max_by_key(|(_, id)| id.position.height)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::progress::Position;
+
+    #[test]
+    fn ignores_a_snapshot_that_only_faulty_peers_could_have_offered() {
+        let build_id = |height, state: &[u8]| Snapshot::new(Position { height, ..Position::default() }, state).id;
+        let honest = build_id(64, b"honest");
+        assert_eq!(select_offer(&[(0, honest), (1, build_id(64, b"forged"))], 1), None);
+        let offers = [(0, honest), (1, build_id(128, b"forged")), (2, honest)];
+        assert_eq!(select_offer(&offers, 1).unwrap().1, honest);
+    }
+}

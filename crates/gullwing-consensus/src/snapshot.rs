@@ -1,0 +1,70 @@
+//! The application's state at a height that all validators agree on.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_cryptography::{Hasher as _, Sha256};
+
+use crate::progress::Position;
+
+/// Every validator takes a snapshot at each multiple of this height, which bounds the replay after a restart.
+pub(crate) const SNAPSHOT_INTERVAL: u64 = 64;
+
+/// What validators compare to agree on a snapshot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SnapshotId {
+    pub(crate) position: Position,
+    pub(crate) length: u64,
+    pub(crate) checksum: [u8; 32],
+}
+
+/// A snapshot in its stored and transferred form: position, state, and the SHA-256 of both.
+#[derive(Debug, Clone)]
+pub(crate) struct Snapshot {
+    pub(crate) id: SnapshotId,
+    pub(crate) bytes: Bytes,
+}
+
+fn compute_checksum(content: &[u8]) -> [u8; 32] {
+    Sha256::hash(&[b"gullwing/v1/snapshot", content]).0
+}
+
+impl Snapshot {
+    pub(crate) fn new(position: Position, state: &[u8]) -> Self {
+        let mut bytes = borsh::to_vec(&position).expect("a vector accepts every write");
+        bytes.extend_from_slice(state);
+        let checksum = compute_checksum(&bytes);
+        bytes.extend_from_slice(&checksum);
+        Self { id: SnapshotId { position, length: bytes.len() as u64, checksum }, bytes: bytes.into() }
+    }
+
+    /// Verifies the checksum of `bytes`, and returns the snapshot and the state in it.
+    pub(crate) fn decode(bytes: Bytes) -> io::Result<(Self, Bytes)> {
+        let (mut content, &checksum) = bytes
+            .split_last_chunk()
+            .filter(|(content, checksum)| compute_checksum(content) == **checksum)
+            .ok_or_else(|| io::Error::other("the snapshot does not match its checksum"))?;
+        let position = Position::deserialize(&mut content)?;
+        let state = bytes.slice_ref(content);
+        Ok((Self { id: SnapshotId { position, length: bytes.len() as u64, checksum }, bytes }, state))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decodes_an_intact_snapshot_only() {
+        let snapshot = Snapshot::new(Position { height: 64, view: 70, digest: [7; 32] }, b"state");
+        let (decoded, state) = Snapshot::decode(snapshot.bytes.clone()).unwrap();
+        assert_eq!((decoded.id, &state[..]), (snapshot.id, &b"state"[..]));
+        for index in 0..snapshot.bytes.len() {
+            let mut damaged = snapshot.bytes.to_vec();
+            damaged[index] ^= 1;
+            assert!(Snapshot::decode(damaged.into()).is_err());
+            assert!(Snapshot::decode(snapshot.bytes.slice(..index)).is_err());
+        }
+    }
+}

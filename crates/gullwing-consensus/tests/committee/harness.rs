@@ -1,0 +1,173 @@
+//! A committee whose application records every payload.
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gullwing_consensus::{Application, Committee, Config, Engine, EngineError, KeyShare, SnapshotStore, Status};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::key_generation::{VALIDATOR_COUNT, generate_key_shares, get_identity_seed, get_validator_key};
+
+const TIMEOUT: Duration = Duration::from_secs(180);
+/// Makes a snapshot of 128 blocks span several chunks.
+const PAYLOAD_LENGTH: usize = 20_000;
+
+#[derive(Default)]
+struct PayloadLog(Mutex<Vec<Bytes>>);
+
+#[async_trait]
+impl Application for PayloadLog {
+    async fn build_payload(&self, _: &[Bytes]) -> Bytes {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        rand::random::<[u8; 16]>().repeat(PAYLOAD_LENGTH / 16).into()
+    }
+
+    async fn verify_payload(&self, _: &Bytes, _: &Bytes) -> bool {
+        true
+    }
+
+    fn apply_block(&self, height: u64, payload: &Bytes) {
+        let mut payloads = self.0.lock();
+        payloads.push(payload.clone());
+        assert_eq!(payloads.len() as u64, height);
+    }
+
+    fn encode_state(&self) -> Vec<u8> {
+        borsh::to_vec(&*self.0.lock()).unwrap()
+    }
+
+    fn restore_state(&self, _: u64, state: &[u8]) -> io::Result<()> {
+        *self.0.lock() = borsh::from_slice(state)?;
+        Ok(())
+    }
+
+    fn handle_message(&self, _: Bytes) {}
+}
+
+#[derive(Default)]
+pub struct MemorySnapshotStore(pub Mutex<Option<Vec<u8>>>);
+
+impl SnapshotStore for MemorySnapshotStore {
+    fn load_snapshot(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.0.lock().clone())
+    }
+
+    fn save_snapshot(&self, snapshot: &[u8]) -> io::Result<()> {
+        *self.0.lock() = Some(snapshot.to_vec());
+        Ok(())
+    }
+}
+
+struct RunningValidator {
+    committee: Arc<dyn Committee>,
+    log: Arc<PayloadLog>,
+    shutdown: CancellationToken,
+    task: JoinHandle<Result<(), EngineError>>,
+}
+
+pub struct TestCommittee {
+    validators: [Option<RunningValidator>; VALIDATOR_COUNT],
+    pub snapshot_stores: [Arc<MemorySnapshotStore>; VALIDATOR_COUNT],
+    key_shares: Vec<KeyShare>,
+    addresses: [String; VALIDATOR_COUNT],
+    directory: TempDir,
+}
+
+impl TestCommittee {
+    pub async fn start() -> Self {
+        // An address of its own keeps other tests from taking the port of a stopped validator.
+        let host = format!("127.1.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
+        let listeners = [(); VALIDATOR_COUNT].map(|()| TcpListener::bind((host.as_str(), 0)).unwrap());
+        let mut committee = Self {
+            validators: Default::default(),
+            snapshot_stores: Default::default(),
+            key_shares: generate_key_shares().await,
+            addresses: listeners.map(|listener| listener.local_addr().unwrap().to_string()),
+            directory: tempfile::tempdir().unwrap(),
+        };
+        (0..VALIDATOR_COUNT).for_each(|index| committee.start_validator(index));
+        committee.wait_for_blocks(10).await;
+        committee
+    }
+
+    fn get_storage_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(index.to_string())
+    }
+
+    pub fn start_validator(&mut self, index: usize) {
+        fs::create_dir_all(self.get_storage_directory(index)).unwrap();
+        let engine = Engine::new(Config {
+            network_id: [9; 32],
+            identity_seed: get_identity_seed(index).into(),
+            key_share: self.key_shares[index].clone(),
+            listen_address: self.addresses[index].clone(),
+            addresses: (0..).map(get_validator_key).zip(self.addresses.clone()).collect(),
+            storage_directory: self.get_storage_directory(index),
+            snapshot_store: self.snapshot_stores[index].clone(),
+        });
+        let (committee, log, shutdown) =
+            (engine.get_committee(), Arc::<PayloadLog>::default(), CancellationToken::new());
+        let task = tokio::spawn(engine.run(log.clone(), shutdown.clone()));
+        self.validators[index] = Some(RunningValidator { committee, log, shutdown, task });
+    }
+
+    pub async fn stop_validator(&mut self, index: usize) {
+        if let Some(validator) = self.validators[index].take() {
+            validator.shutdown.cancel();
+            validator.task.await.unwrap().unwrap();
+        }
+    }
+
+    pub async fn stop_validators(&mut self) {
+        self.validators.iter().flatten().for_each(|validator| validator.shutdown.cancel());
+        for index in 0..VALIDATOR_COUNT {
+            self.stop_validator(index).await;
+        }
+    }
+
+    pub fn erase_disk(&mut self, index: usize) {
+        fs::remove_dir_all(self.get_storage_directory(index)).unwrap();
+        self.snapshot_stores[index] = Arc::default();
+    }
+
+    pub fn get_committee(&self, index: usize) -> &dyn Committee {
+        &*self.validators[index].as_ref().unwrap().committee
+    }
+
+    fn get_statuses(&self) -> Vec<Status> {
+        self.validators.iter().flatten().map(|validator| validator.committee.get_status()).collect()
+    }
+
+    /// Waits until every running validator votes and has applied `block_count` new blocks. Asserts that they applied
+    /// the same payloads and that none equivocated, and returns the height.
+    pub async fn wait_for_blocks(&self, block_count: u64) -> u64 {
+        let deadline = Instant::now() + TIMEOUT;
+        let wait_for_height = async |height| {
+            while !self.get_statuses().iter().all(|status| status.is_voting && status.applied_height >= height) {
+                assert!(Instant::now() < deadline, "timeout before height {height}: {:?}", self.get_statuses());
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        wait_for_height(0).await;
+        let height = self.get_statuses().iter().map(|status| status.applied_height).max().unwrap() + block_count;
+        wait_for_height(height).await;
+        let logs: Vec<_> = self
+            .validators
+            .iter()
+            .flatten()
+            .map(|validator| validator.log.0.lock()[..height as usize].to_vec())
+            .collect();
+        assert!(logs.iter().all(|log| *log == logs[0]), "the chain forked below height {height}");
+        assert!(self.get_statuses().iter().all(|status| status.equivocation_count == 0));
+        height
+    }
+}

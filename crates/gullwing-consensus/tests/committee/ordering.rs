@@ -1,0 +1,68 @@
+//! Ordering, threshold signatures and recovery.
+
+use std::time::Duration;
+
+use futures::future::{join_all, select_all};
+
+use crate::harness::TestCommittee;
+use crate::key_generation::VALIDATOR_COUNT;
+
+/// More blocks than the validators retain.
+const PRUNED_BLOCK_COUNT: u64 = 200;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn signs_a_message_only_once_a_quorum_approves_it() {
+    let mut committee = TestCommittee::start().await;
+    let sign_message = |index| committee.get_committee(index).sign_message([5; 32]);
+    assert!(tokio::time::timeout(Duration::from_secs(1), select_all((0..2).map(sign_message))).await.is_err());
+    let signature = sign_message(2).await;
+    assert_eq!(join_all((0..VALIDATOR_COUNT).map(sign_message)).await, [signature; VALIDATOR_COUNT]);
+    committee.stop_validators().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn downloads_a_snapshot_when_the_needed_blocks_are_pruned() {
+    let mut committee = TestCommittee::start().await;
+    committee.stop_validator(0).await;
+    let mut height = committee.wait_for_blocks(PRUNED_BLOCK_COUNT).await;
+    let disk_faults: [fn(&mut TestCommittee); 3] = [
+        |_| {},
+        |committee| committee.erase_disk(0),
+        |committee| committee.snapshot_stores[0].0.lock().as_mut().unwrap()[100] ^= 1,
+    ];
+    for inject_fault in disk_faults {
+        committee.stop_validator(0).await;
+        inject_fault(&mut committee);
+        committee.start_validator(0);
+        let missed_height = std::mem::replace(&mut height, committee.wait_for_blocks(10).await);
+        let status = committee.get_committee(0).get_status();
+        assert!(status.snapshot_transfer_count >= 1 && status.first_vote_height >= Some(missed_height), "{status:?}");
+    }
+    committee.stop_validator(1).await;
+    committee.wait_for_blocks(10).await;
+    committee.stop_validators().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resumes_after_repeated_restarts_of_all_validators_or_of_a_bare_quorum() {
+    let mut committee = TestCommittee::start().await;
+    let mut height = committee.wait_for_blocks(60).await;
+    for restarted_count in [4, 4, 3, 4] {
+        committee.stop_validators().await;
+        (0..restarted_count).for_each(|index| committee.start_validator(index));
+        let previous_height = std::mem::replace(&mut height, committee.wait_for_blocks(5).await);
+        assert!(height > previous_height);
+    }
+    committee.stop_validators().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resumes_without_equivocation_when_the_quorum_needs_a_validator_with_an_empty_disk() {
+    let mut committee = TestCommittee::start().await;
+    committee.stop_validator(0).await;
+    committee.stop_validator(1).await;
+    committee.erase_disk(1);
+    committee.start_validator(1);
+    committee.wait_for_blocks(10).await;
+    committee.stop_validators().await;
+}
