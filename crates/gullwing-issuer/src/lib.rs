@@ -1,1 +1,23 @@
 //! The Gullwing blind token issuer.
+//!
+//! An issuer is a destination of onion circuits. It debits a voucher's quota, signs blinded tokens, and keeps
+//! enough escrow on the ledger to pay for every token that it has signed.
+
+mod accounts;
+mod config;
+mod credentials;
+mod data_directory;
+mod error;
+mod journal;
+mod links;
+mod monitor;
+mod node;
+mod service;
+
+pub use self::config::{InitOptions, IssuerConfig};
+pub use self::credentials::{Credentials, VoucherId};
+pub use self::data_directory::{
+    create_token_key, create_voucher, init_issuer, load_token_signer, read_descriptor, revoke_voucher,
+};
+pub use self::error::IssuerError;
+pub use self::node::{IssuerInputs, run_issuer, run_node};

@@ -1,0 +1,148 @@
+//! The files of an issuer outside `state/`: `token-keys/<epoch>.der` and `vouchers/<id>.toml`.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::IssuerKey;
+use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_protocol::voucher::Voucher;
+use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, IDENTITY_FILE_NAME, WithPath as _};
+use gullwing_transport::onion::OnionSecret;
+use serde::{Deserialize, Serialize};
+
+use crate::{Credentials, InitOptions, IssuerConfig, IssuerError, VoucherId};
+
+const KEY_DIRECTORY_NAME: &str = "token-keys";
+const VOUCHER_DIRECTORY_NAME: &str = "vouchers";
+const VOUCHER_FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct VoucherFile {
+    format_version: u32,
+    token_count: u64,
+}
+
+fn get_key_path(data_directory: &Path, epoch: Epoch) -> PathBuf {
+    data_directory.join(KEY_DIRECTORY_NAME).join(format!("{epoch}.der"))
+}
+
+fn get_voucher_path(data_directory: &Path, voucher_id: &VoucherId) -> PathBuf {
+    data_directory.join(VOUCHER_DIRECTORY_NAME).join(format!("{voucher_id}.toml"))
+}
+
+/// Turns an error of `kind` into `None`.
+fn ignore_error<T>(result: Result<T, FileError>, kind: ErrorKind) -> Result<Option<T>, FileError> {
+    match result {
+        Err(error) if error.cause.kind() == kind => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub(crate) fn build_descriptor(identity: &SigningKey, config: &IssuerConfig) -> NodeDescriptor {
+    NodeDescriptor {
+        id: NodeId(identity.public_key()),
+        onion_key: OnionSecret::derive(identity).public_key(),
+        address: config.advertised_address.clone(),
+    }
+}
+
+/// Creates an issuer's identity and configuration in `data_directory`. Never overwrites an identity.
+pub fn init_issuer(data_directory: &Path, options: &InitOptions) -> Result<NodeDescriptor, IssuerError> {
+    files::create_private_directory(data_directory)?;
+    files::create_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    for name in [KEY_DIRECTORY_NAME, VOUCHER_DIRECTORY_NAME] {
+        files::create_private_directory(&data_directory.join(name))?;
+    }
+    files::create_file(
+        &data_directory.join(CONFIG_FILE_NAME),
+        IssuerConfig::new(options).to_commented_toml().as_bytes(),
+    )?;
+    read_descriptor(data_directory)
+}
+
+/// Returns what the validators need to admit the issuer in `data_directory`.
+pub fn read_descriptor(data_directory: &Path) -> Result<NodeDescriptor, IssuerError> {
+    let identity = files::read_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    Ok(build_descriptor(&identity, &files::read_toml(&data_directory.join(CONFIG_FILE_NAME))?))
+}
+
+/// Reads the token key of `epoch`.
+pub fn load_token_signer(data_directory: &Path, epoch: Epoch) -> Result<TokenSigner, FileError> {
+    let path = get_key_path(data_directory, epoch);
+    TokenSigner::from_pkcs8(epoch, &files::read_secret_file(&path)?).map_err(|error| FileError::invalid(&path, error))
+}
+
+fn create_token_signer(data_directory: &Path, epoch: Epoch) -> Result<TokenSigner, FileError> {
+    let path = get_key_path(data_directory, epoch);
+    if !path.exists() {
+        ignore_error(files::create_file(&path, &TokenSigner::generate(epoch).to_pkcs8()), ErrorKind::AlreadyExists)?;
+    }
+    load_token_signer(data_directory, epoch)
+}
+
+/// Returns the token key of `epoch`, creating it if it does not exist.
+pub fn create_token_key(data_directory: &Path, epoch: Epoch) -> Result<IssuerKey, IssuerError> {
+    Ok(create_token_signer(data_directory, epoch)?.public_key().clone())
+}
+
+/// Creates a voucher for `token_count` tokens. A running issuer honours it at once.
+pub fn create_voucher(data_directory: &Path, token_count: u64) -> Result<Voucher, IssuerError> {
+    if token_count == 0 {
+        return Err(IssuerError::EmptyVoucher);
+    }
+    let voucher = Voucher::generate(&read_descriptor(data_directory)?.id, &mut rand::rng());
+    let file = VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count };
+    files::write_toml(&get_voucher_path(data_directory, &(&voucher.secret).into()), &file)?;
+    Ok(voucher)
+}
+
+/// Makes `voucher` unknown to the issuer. Tokens that were already issued stay valid.
+pub fn revoke_voucher(data_directory: &Path, voucher: &Voucher) -> Result<(), IssuerError> {
+    let path = get_voucher_path(data_directory, &(&voucher.secret).into());
+    std::fs::remove_file(&path).with_path(&path)?;
+    Ok(std::fs::File::open(data_directory.join(VOUCHER_DIRECTORY_NAME))
+        .and_then(|parent| parent.sync_all())
+        .with_path(&path)?)
+}
+
+/// The production [`Credentials`].
+pub(crate) struct CredentialFiles {
+    pub(crate) data_directory: PathBuf,
+}
+
+#[async_trait]
+impl Credentials for CredentialFiles {
+    fn find_quota(&self, voucher_id: &VoucherId) -> Result<Option<u64>, IssuerError> {
+        let path = get_voucher_path(&self.data_directory, voucher_id);
+        match ignore_error(files::read_toml(&path), ErrorKind::NotFound)? {
+            None => Ok(None),
+            Some(VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count }) => Ok(Some(token_count)),
+            Some(VoucherFile { format_version, .. }) => Err(FileError::invalid(
+                &path,
+                format!("format_version={format_version}, expected {VOUCHER_FORMAT_VERSION}"),
+            )
+            .into()),
+        }
+    }
+
+    fn find_signer(&self, epoch: Epoch) -> Result<Option<Arc<TokenSigner>>, IssuerError> {
+        Ok(ignore_error(load_token_signer(&self.data_directory, epoch), ErrorKind::NotFound)?.map(Arc::new))
+    }
+
+    async fn create_signer(&self, epoch: Epoch) -> Result<Arc<TokenSigner>, IssuerError> {
+        let data_directory = self.data_directory.clone();
+        let task = tokio::task::spawn_blocking(move || create_token_signer(&data_directory, epoch));
+        Ok(Arc::new(task.await.map_err(std::io::Error::from).with_path(&self.data_directory)??))
+    }
+
+    fn remove_signer(&self, epoch: Epoch) -> Result<(), IssuerError> {
+        let path = get_key_path(&self.data_directory, epoch);
+        ignore_error(std::fs::remove_file(&path).with_path(&path), ErrorKind::NotFound)?;
+        Ok(())
+    }
+}

@@ -1,0 +1,27 @@
+//! The errors that stop an issuer or one of its commands.
+
+use std::io;
+
+use gullwing_runtime::files::FileError;
+
+/// A failure to initialize or run an issuer.
+#[derive(Debug, thiserror::Error)]
+pub enum IssuerError {
+    /// A configuration, key or voucher file cannot be read or written.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The record of spent quotas cannot be read or written.
+    #[error("cannot open the issuer's journal: {0}")]
+    Journal(io::Error),
+    /// A listening socket cannot be opened.
+    #[error("cannot listen on {address}: {cause}")]
+    Listen {
+        /// The configured address.
+        address: String,
+        /// What failed.
+        cause: io::Error,
+    },
+    /// A voucher was requested for no tokens.
+    #[error("token_count=0, expected at least 1")]
+    EmptyVoucher,
+}

@@ -1,0 +1,159 @@
+//! The durable form of the [`Accounts`]: a snapshot followed by group-committed changes, in one file.
+//!
+//! ```text
+//! file:  "GWISSUER" | version (4) | frame(Accounts) | frame(Vec<Change>)*
+//! frame: length (4) | payload | checksum (32)
+//! ```
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::hash::{compute_hash, encode_value};
+use gullwing_runtime::disk::{Disk, File};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::accounts::{Accounts, Change};
+
+const FILE_NAME: &str = "accounts";
+const TEMPORARY_FILE_NAME: &str = "accounts.new";
+const MAGIC: [u8; 8] = *b"GWISSUER";
+const FORMAT_VERSION: u32 = 1;
+const CHECKSUM_LABEL: &str = "gullwing/v1/issuer-journal";
+/// The file is rewritten when its changes exceed the snapshot's length by this many bytes.
+const COMPACTION_SLACK: u64 = 1 << 20;
+/// Exceeds the longest frame of changes. A longer unreadable tail is damage, not an interrupted write.
+const MAX_TORN_LENGTH: usize = 256 << 10;
+
+/// The accounts, with the changes that are not yet written.
+#[derive(Default)]
+pub(crate) struct JournalState {
+    accounts: Accounts,
+    unwritten_changes: Vec<Change>,
+    change_count: u64,
+}
+
+impl JournalState {
+    pub(crate) fn accounts(&self) -> &Accounts {
+        &self.accounts
+    }
+
+    /// Applies `change`. It is durable once a later [`Journal::commit_changes`] succeeds.
+    pub(crate) fn record_change(&mut self, change: Change) {
+        self.accounts.apply_change(&change);
+        self.unwritten_changes.push(change);
+        self.change_count += 1;
+    }
+}
+
+struct OpenFile {
+    file: Arc<dyn File>,
+    length: u64,
+    compaction_length: u64,
+}
+
+#[derive(Default)]
+struct Writer {
+    /// `None` at the start and after a failed or cancelled write, so that the next commit writes a snapshot.
+    open_file: Option<OpenFile>,
+    durable_change_count: u64,
+}
+
+pub(crate) struct Journal {
+    disk: Arc<dyn Disk>,
+    state: Mutex<JournalState>,
+    writer: tokio::sync::Mutex<Writer>,
+}
+
+impl Journal {
+    pub(crate) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let file = disk.open_file(FILE_NAME)?;
+        let mut bytes = vec![0; usize::try_from(file.get_length()?).map_err(io::Error::other)?];
+        file.read_exact_at(&mut bytes, 0)?;
+        let accounts = if bytes.is_empty() { Accounts::default() } else { decode_file(&bytes)? };
+        Ok(Self {
+            disk,
+            state: Mutex::new(JournalState { accounts, ..Default::default() }),
+            writer: Default::default(),
+        })
+    }
+
+    pub(crate) fn lock_state(&self) -> MutexGuard<'_, JournalState> {
+        self.state.lock()
+    }
+
+    /// Makes every change recorded before this call durable. Concurrent calls share one synchronization.
+    pub(crate) async fn commit_changes(&self) -> io::Result<()> {
+        let required_count = self.state.lock().change_count;
+        let mut writer = self.writer.lock().await;
+        if writer.durable_change_count >= required_count {
+            return Ok(());
+        }
+        let open_file = writer.open_file.take().filter(|open_file| open_file.length < open_file.compaction_length);
+        let (frame, change_count) = {
+            let mut state = self.state.lock();
+            let changes = std::mem::take(&mut state.unwritten_changes);
+            (
+                if open_file.is_some() { encode_frame(&changes) } else { encode_frame(&state.accounts) },
+                state.change_count,
+            )
+        };
+        writer.open_file = Some(match open_file {
+            Some(open_file) => append_bytes(open_file, &frame).await?,
+            None => self.replace_file(&frame).await?,
+        });
+        writer.durable_change_count = change_count;
+        Ok(())
+    }
+
+    async fn replace_file(&self, snapshot_frame: &[u8]) -> io::Result<OpenFile> {
+        let file = self.disk.open_file(TEMPORARY_FILE_NAME)?;
+        file.set_length(0)?;
+        let bytes = [&encode_value(&(MAGIC, FORMAT_VERSION)), snapshot_frame].concat();
+        let compaction_length = 2 * bytes.len() as u64 + COMPACTION_SLACK;
+        let open_file = append_bytes(OpenFile { file, length: 0, compaction_length }, &bytes).await?;
+        self.disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
+        self.disk.sync_directory().await?;
+        Ok(open_file)
+    }
+}
+
+async fn append_bytes(mut open_file: OpenFile, bytes: &[u8]) -> io::Result<OpenFile> {
+    open_file.file.write_all_at(bytes, open_file.length)?;
+    open_file.file.sync_data().await?;
+    open_file.length += bytes.len() as u64;
+    Ok(open_file)
+}
+
+fn encode_frame(value: &impl BorshSerialize) -> Vec<u8> {
+    let payload = encode_value(value);
+    encode_value(&(&payload, compute_hash(CHECKSUM_LABEL, &payload)))
+}
+
+/// Advances `bytes` only past an intact frame.
+fn decode_frame<T: BorshDeserialize>(bytes: &mut &[u8]) -> Option<T> {
+    let mut remainder = *bytes;
+    let (payload, checksum) = <(Vec<u8>, [u8; 32])>::deserialize(&mut remainder).ok()?;
+    let value = (compute_hash(CHECKSUM_LABEL, &payload) == checksum).then(|| borsh::from_slice(&payload))?.ok()?;
+    *bytes = remainder;
+    Some(value)
+}
+
+fn decode_file(mut bytes: &[u8]) -> io::Result<Accounts> {
+    let build_error = |reason: String| io::Error::new(io::ErrorKind::InvalidData, format!("{FILE_NAME}: {reason}"));
+    let build_damage_error = || {
+        build_error("the file is damaged: restore it from a backup, or remove it to reset every voucher's quota".into())
+    };
+    match <([u8; 8], u32)>::deserialize(&mut bytes) {
+        Ok((MAGIC, FORMAT_VERSION)) => {}
+        Ok((MAGIC, version)) => {
+            return Err(build_error(format!("format version {version}, expected {FORMAT_VERSION}: upgrade Gullwing")));
+        }
+        _ => return Err(build_damage_error()),
+    }
+    let mut accounts: Accounts = decode_frame(&mut bytes).ok_or_else(build_damage_error)?;
+    while let Some(changes) = decode_frame::<Vec<Change>>(&mut bytes) {
+        changes.iter().for_each(|change| accounts.apply_change(change));
+    }
+    if bytes.len() > MAX_TORN_LENGTH { Err(build_damage_error()) } else { Ok(accounts) }
+}

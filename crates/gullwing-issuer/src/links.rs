@@ -1,0 +1,99 @@
+//! The issuer's end of links and onion channels.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt as _;
+use futures::stream::BoxStream;
+use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure};
+use gullwing_transport::link::{FrameStream, Link, write_frames};
+use gullwing_transport::onion::{DestinationLayer, OnionError, OnionSecret, ServerChannel};
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{Duration, timeout};
+
+use crate::service::Service;
+
+/// Bounds the links' memory to about 150 MB. Further links are closed at once.
+const MAX_LINK_COUNT: usize = 8192;
+/// A link without a frame for this long is closed. Relays reopen links on demand.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// The requests in progress: 2 MB, or 1.5 core-seconds of signing. Further requests are refused unopened.
+const MAX_REQUEST_COUNT: usize = 1024;
+
+struct Endpoint {
+    service: Arc<Service>,
+    onion_secret: OnionSecret,
+    request_permits: Arc<Semaphore>,
+}
+
+/// Serves each of `links` until the future is dropped. Each request is a task, so a multi-thread runtime signs
+/// on all its workers.
+pub(crate) async fn serve_links(service: Arc<Service>, mut links: BoxStream<'static, Link>, mut rng: StdRng) {
+    let onion_secret = OnionSecret::derive(&service.identity);
+    let endpoint =
+        Arc::new(Endpoint { service, onion_secret, request_permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)) });
+    let mut tasks = JoinSet::new();
+    while let Some(link) = links.next().await {
+        while tasks.try_join_next().is_some() {}
+        // A link without an identity is a client's, and clients reach an issuer only through a circuit.
+        if link.peer.is_some() && tasks.len() < MAX_LINK_COUNT {
+            tasks.spawn(Arc::clone(&endpoint).serve_link(link, StdRng::from_rng(&mut rng)));
+        }
+    }
+}
+
+impl Endpoint {
+    async fn serve_link(self: Arc<Self>, link: Link, rng: StdRng) {
+        let (replies, queue) = mpsc::channel(MAX_REQUEST_COUNT);
+        tokio::select! {
+            biased;
+            _ = write_frames(queue, link.sink) => {}
+            () = self.read_cells(link.stream, replies, rng) => {}
+        }
+    }
+
+    async fn read_cells(self: Arc<Self>, mut stream: FrameStream, replies: mpsc::Sender<Bytes>, mut rng: StdRng) {
+        let mut requests = JoinSet::new();
+        while let Ok(Some(Ok(frame))) = timeout(IDLE_TIMEOUT, stream.next()).await {
+            while requests.try_join_next().is_some() {}
+            match Cell::decode(&frame) {
+                Ok(Cell::StatusRequest) => {
+                    queue_cell(&replies, &Cell::Status { time: self.service.clock.now(), directory_version: 0 })
+                }
+                Ok(Cell::ToDestination { tag, layer }) => {
+                    let Ok(permit) = Arc::clone(&self.request_permits).try_acquire_owned() else {
+                        queue_cell(&replies, &Cell::FromDestination { tag, layer: Err(ForwardFailure::Overloaded) });
+                        continue;
+                    };
+                    let (endpoint, replies, rng) = (Arc::clone(&self), replies.clone(), StdRng::from_rng(&mut rng));
+                    requests.spawn(async move {
+                        if let Ok(reply) = endpoint.answer_layer(tag, &layer, rng).await {
+                            queue_cell(&replies, &reply);
+                        }
+                        drop(permit);
+                    });
+                }
+                Ok(_) => {}
+                Err(_) => return,
+            }
+        }
+    }
+
+    /// Channels are not cached: the key agreement is a small part of a request's cost, and a replayed request
+    /// debits nothing.
+    async fn answer_layer(&self, tag: CircuitTag, layer: &[u8], mut rng: StdRng) -> Result<Cell, OnionError> {
+        type Channel = ServerChannel<DestinationLayer>;
+        let mut channel = Channel::accept(&self.onion_secret, &Channel::read_channel_id(layer)?)?;
+        let (sequence_number, request) = channel.open_request(layer)?;
+        let response = self.service.handle_request(request).await;
+        Ok(Cell::FromDestination { tag, layer: Ok(channel.seal_response(&(sequence_number, response), &mut rng)?) })
+    }
+}
+
+/// Drops `cell` if the link's queue is full. The client retries.
+fn queue_cell(replies: &mpsc::Sender<Bytes>, cell: &Cell) {
+    let _ = replies.try_send(cell.encode());
+}

@@ -1,0 +1,91 @@
+//! The issuer's health, metrics and status. None of them names a voucher.
+
+use gullwing_protocol::request::Refusal;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::is_token_valid;
+use gullwing_runtime::monitoring::Monitor;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use serde::Serialize;
+
+use crate::accounts::KeyUsage;
+use crate::service::Service;
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    registry: Registry,
+    requests: Family<[(&'static str, String); 1], Counter>,
+    pub(crate) issued_tokens: Counter,
+    pub(crate) escrow_shortages: Counter,
+    pub(crate) ledger_failures: Counter,
+    pub(crate) balance: Gauge,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        let mut metrics = Self { registry: Registry::with_prefix("gullwing_issuer"), ..Self::default() };
+        let registry = &mut metrics.registry;
+        registry.register("requests", "Requests by result", metrics.requests.clone());
+        registry.register("issued_tokens", "Tokens debited from vouchers", metrics.issued_tokens.clone());
+        registry.register("escrow_shortages", "Requests refused for lack of escrow", metrics.escrow_shortages.clone());
+        registry.register("ledger_failures", "Failed attempts to read or fund keys", metrics.ledger_failures.clone());
+        registry.register("balance", "Units that can still be escrowed", metrics.balance.clone());
+        metrics
+    }
+
+    pub(crate) fn count_request(&self, refusal: Option<&Refusal>) {
+        let result = refusal.map_or_else(|| "Ok".to_owned(), |refusal| format!("{refusal:?}"));
+        self.requests.get_or_create(&[("result", result)]).inc();
+    }
+}
+
+#[derive(Serialize)]
+struct KeyStatus {
+    epoch: Epoch,
+    #[serde(flatten)]
+    usage: KeyUsage,
+}
+
+#[derive(Serialize)]
+struct Status {
+    id: NodeId,
+    epoch: Epoch,
+    balance: i64,
+    keys: Vec<KeyStatus>,
+}
+
+impl Service {
+    fn get_status(&self) -> Status {
+        let usage = self.journal.lock_state().accounts().list_usage();
+        Status {
+            id: NodeId(self.identity.public_key()),
+            epoch: self.genesis.parameters.calendar.get_epoch(self.clock.now()),
+            balance: self.metrics.balance.get(),
+            keys: usage.into_iter().map(|(epoch, usage)| KeyStatus { epoch, usage }).collect(),
+        }
+    }
+}
+
+impl Monitor for Service {
+    fn check_health(&self) -> Result<(), String> {
+        let Status { epoch, keys, .. } = self.get_status();
+        match keys.iter().rfind(|key| is_token_valid(key.epoch, epoch, &self.genesis.parameters)) {
+            None => Err(format!("no escrowed token key is valid in epoch {epoch}")),
+            Some(key) if key.usage.count_available_tokens() == 0 => {
+                Err(format!("the escrow of the key of epoch {} is exhausted", key.epoch))
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
+    fn registry(&self) -> &Registry {
+        &self.metrics.registry
+    }
+
+    fn get_status_json(&self) -> String {
+        serde_json::to_string(&self.get_status()).expect("a status has a JSON form")
+    }
+}

@@ -1,0 +1,97 @@
+//! Starts an issuer's tasks.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use gullwing_protocol::genesis::Genesis;
+use gullwing_protocol::signature::SigningKey;
+use gullwing_runtime::clock::Clock;
+use gullwing_runtime::disk::{Disk, SystemDisk};
+use gullwing_runtime::files::{self, FileError, WithPath as _};
+use gullwing_runtime::monitoring::serve_monitoring;
+use gullwing_transport::host::Host;
+use gullwing_transport::link::{LinkProtocol, Network};
+use gullwing_transport::tls::TlsNetwork;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::data_directory::CredentialFiles;
+use crate::links::serve_links;
+use crate::service::Service;
+use crate::{Credentials, IssuerConfig, IssuerError};
+
+/// Everything that an issuer's logic depends on.
+pub struct IssuerInputs {
+    /// The network.
+    pub genesis: Arc<Genesis>,
+    /// The identity key, which also signs transactions.
+    pub identity: SigningKey,
+    /// The sponsor's settings.
+    pub config: IssuerConfig,
+    /// The calendar clock.
+    pub clock: Arc<dyn Clock>,
+    /// Links from relays and to validators.
+    pub network: Arc<dyn Network>,
+    /// The journal's directory.
+    pub disk: Arc<dyn Disk>,
+    /// Token keys and vouchers.
+    pub credentials: Arc<dyn Credentials>,
+    /// The source of response nonces.
+    pub rng: StdRng,
+    /// The socket of the monitoring endpoint, if there is one.
+    pub monitoring_listener: Option<TcpListener>,
+}
+
+/// Runs the issuer in `data_directory` until `shutdown` is cancelled.
+pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: CancellationToken) -> Result<(), IssuerError> {
+    let _lock = files::lock_directory(data_directory)?;
+    let identity = files::read_key_file(&data_directory.join(files::IDENTITY_FILE_NAME))?;
+    let config: IssuerConfig = files::read_toml(&data_directory.join(files::CONFIG_FILE_NAME))?;
+    let genesis = read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?;
+    let address = config.metrics_address.clone();
+    let listener = TcpListener::bind(&address).await.map_err(|cause| IssuerError::Listen { address, cause })?;
+    let inputs = IssuerInputs {
+        genesis: Arc::new(genesis),
+        network: Arc::new(TlsNetwork::for_node(host.sockets, &identity)),
+        identity,
+        config,
+        clock: host.clock,
+        disk: Arc::new(SystemDisk::open(&data_directory.join(files::STATE_DIRECTORY_NAME))?),
+        credentials: Arc::new(CredentialFiles { data_directory: data_directory.to_owned() }),
+        rng: StdRng::from_rng(&mut rand::rng()),
+        monitoring_listener: Some(listener),
+    };
+    run_node(inputs, shutdown).await
+}
+
+fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
+    Genesis::from_toml(&std::fs::read_to_string(path).with_path(path)?).map_err(|error| FileError::invalid(path, error))
+}
+
+/// Runs an issuer until `shutdown` is cancelled. Dropping the future stops all its tasks.
+pub async fn run_node(inputs: IssuerInputs, shutdown: CancellationToken) -> Result<(), IssuerError> {
+    let service = Arc::new(Service::open(&inputs)?);
+    let address = inputs.config.listen_address.clone();
+    let links = inputs
+        .network
+        .listen(&address, LinkProtocol::Cells)
+        .await
+        .map_err(|cause| IssuerError::Listen { address, cause })?;
+    tracing::info!(address = inputs.config.listen_address, "the issuer is listening");
+
+    let mut tasks = JoinSet::new();
+    tasks.spawn(serve_links(Arc::clone(&service), links, inputs.rng));
+    if let Some(listener) = inputs.monitoring_listener {
+        tasks.spawn(async move {
+            if let Err(error) = serve_monitoring(listener, service).await {
+                tracing::warn!(%error, "the monitoring endpoint stopped");
+            }
+        });
+    }
+    shutdown.cancelled().await;
+    tasks.shutdown().await;
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! The handling of one token request.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use gullwing_protocol::genesis::Genesis;
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::request::{MAX_TOKENS_PER_REQUEST, Refusal, Request, Response};
+use gullwing_protocol::signature::SigningKey;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::token::{BlindedToken, IssuerKeyId};
+use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_runtime::clock::Clock;
+use parking_lot::RwLock;
+use tokio::sync::Semaphore;
+
+use crate::accounts::{Change, TokenDigest};
+use crate::journal::Journal;
+use crate::monitor::Metrics;
+use crate::{Credentials, IssuerError, IssuerInputs, VoucherId};
+
+/// The state that an issuer's tasks share.
+pub(crate) struct Service {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) identity: SigningKey,
+    pub(crate) clock: Arc<dyn Clock>,
+    pub(crate) credentials: Arc<dyn Credentials>,
+    pub(crate) journal: Journal,
+    pub(crate) metrics: Metrics,
+    signers: RwLock<BTreeMap<IssuerKeyId, Arc<TokenSigner>>>,
+    /// One permit per worker thread of the runtime. Requests wait here and not in the scheduler's queue, where
+    /// they would delay the links.
+    signing_permits: Semaphore,
+}
+
+impl Service {
+    /// Loads the keys that are known to be escrowed, from the genesis and from earlier runs.
+    pub(crate) fn open(inputs: &IssuerInputs) -> Result<Self, IssuerError> {
+        let service = Self {
+            genesis: Arc::clone(&inputs.genesis),
+            identity: inputs.identity.clone(),
+            clock: Arc::clone(&inputs.clock),
+            credentials: Arc::clone(&inputs.credentials),
+            journal: Journal::open(Arc::clone(&inputs.disk)).map_err(IssuerError::Journal)?,
+            metrics: Metrics::new(),
+            signers: RwLock::default(),
+            signing_permits: Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers()),
+        };
+        let recorded_usage = service.journal.lock_state().accounts().list_usage();
+        for epoch in recorded_usage.into_keys() {
+            service.load_signer(epoch)?;
+        }
+        for issuer in
+            inputs.genesis.directory.issuers.iter().filter(|issuer| issuer.node.id.0 == inputs.identity.public_key())
+        {
+            for key in &issuer.keys {
+                service.record_escrow(key.compute_id(), key.epoch, issuer.escrow / issuer.keys.len() as u64)?;
+            }
+        }
+        Ok(service)
+    }
+
+    fn load_signer(&self, epoch: Epoch) -> Result<(), IssuerError> {
+        let signer = self.credentials.find_signer(epoch)?;
+        self.signers.write().extend(signer.map(|signer| (signer.public_key().compute_id(), signer)));
+        Ok(())
+    }
+
+    /// Returns the escrow of one token: a unit per fragment.
+    pub(crate) fn get_token_cost(&self) -> u64 {
+        self.genesis.parameters.coding.fragment_count.into()
+    }
+
+    /// Records that the ledger holds `escrow` units for a key, and returns whether its private half is present.
+    pub(crate) fn record_escrow(&self, key_id: IssuerKeyId, epoch: Epoch, escrow: u64) -> Result<bool, IssuerError> {
+        let has_signer = || self.signers.read().contains_key(&key_id);
+        if !has_signer() {
+            self.load_signer(epoch)?;
+        }
+        let (has_signer, token_count) = (has_signer(), escrow / self.get_token_cost());
+        let mut state = self.journal.lock_state();
+        if has_signer && token_count > state.accounts().get_usage(epoch).escrowed_token_count {
+            state.record_change(Change::Escrow { epoch, token_count });
+        }
+        Ok(has_signer)
+    }
+
+    /// Returns whether the tokens of the key of `epoch` can no longer be spent at `time`.
+    pub(crate) fn is_key_expired(&self, epoch: Epoch, time: Timestamp) -> bool {
+        let parameters = &self.genesis.parameters;
+        epoch + parameters.token_lifetime_epochs <= parameters.calendar.get_epoch(time)
+    }
+
+    /// Erases the keys that have expired at `certified_time`.
+    pub(crate) fn remove_expired_keys(&self, certified_time: Timestamp) -> Result<(), IssuerError> {
+        let usage = self.journal.lock_state().accounts().list_usage();
+        for epoch in usage.into_keys().filter(|&epoch| self.is_key_expired(epoch, certified_time)) {
+            self.signers.write().retain(|_, signer| signer.public_key().epoch != epoch);
+            self.credentials.remove_signer(epoch)?;
+            self.journal.lock_state().record_change(Change::Expiry { epoch });
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn handle_request(&self, request: Request) -> Response {
+        let result = match request {
+            Request::IssueTokens { voucher, issuer_key_id, blinded_tokens } => {
+                self.issue_tokens((&voucher).into(), issuer_key_id, &blinded_tokens).await
+            }
+            _ => Err(Refusal::Invalid),
+        };
+        self.metrics.count_request(result.as_ref().err());
+        result.unwrap_or_else(Response::Refused)
+    }
+
+    async fn issue_tokens(
+        &self,
+        voucher_id: VoucherId,
+        key_id: IssuerKeyId,
+        blinded_tokens: &[BlindedToken],
+    ) -> Result<Response, Refusal> {
+        let quota =
+            self.credentials.find_quota(&voucher_id).map_err(report_storage_failure)?.ok_or(Refusal::UnknownVoucher)?;
+        if blinded_tokens.is_empty() {
+            let remaining_count =
+                quota.saturating_sub(self.journal.lock_state().accounts().get_spent_count(&voucher_id));
+            return Ok(Response::Tokens { signatures: Vec::new(), remaining_count });
+        }
+        let signer = self.signers.read().get(&key_id).cloned().ok_or(Refusal::UnknownIssuerKey)?;
+        let key = signer.public_key();
+        if self.is_key_expired(key.epoch, self.clock.now()) {
+            return Err(Refusal::TokenExpired);
+        }
+        if blinded_tokens.len() > MAX_TOKENS_PER_REQUEST || blinded_tokens.iter().any(|token| token.0 >= key.modulus.0)
+        {
+            return Err(Refusal::Invalid);
+        }
+        let remaining_count = self.debit_voucher(voucher_id, quota, key.epoch, blinded_tokens)?;
+        // A retry also waits here, because the debit of its first attempt may not be durable yet.
+        self.journal.commit_changes().await.map_err(report_storage_failure)?;
+
+        let _permit = self.signing_permits.acquire().await;
+        tokio::task::yield_now().await;
+        let signatures = blinded_tokens.iter().map(|token| signer.sign_blinded(token)).collect::<Result<_, _>>();
+        Ok(Response::Tokens { signatures: signatures.map_err(|_| Refusal::Overloaded)?, remaining_count })
+    }
+
+    /// Debits the tokens that have not been debited before, and returns the remaining quota.
+    fn debit_voucher(
+        &self,
+        voucher_id: VoucherId,
+        quota: u64,
+        epoch: Epoch,
+        blinded_tokens: &[BlindedToken],
+    ) -> Result<u64, Refusal> {
+        let mut digests: BTreeSet<_> = blinded_tokens.iter().map(|token| self.compute_digest(token)).collect();
+        let mut state = self.journal.lock_state();
+        let accounts = state.accounts();
+        digests.retain(|&digest| !accounts.is_debited(epoch, digest));
+        let debit_count = digests.len() as u64;
+        let unspent_count = quota.saturating_sub(accounts.get_spent_count(&voucher_id));
+        let remaining_count = unspent_count.checked_sub(debit_count).ok_or(Refusal::VoucherExhausted)?;
+        if debit_count > accounts.get_usage(epoch).count_available_tokens() {
+            self.metrics.escrow_shortages.inc();
+            return Err(Refusal::Overloaded);
+        }
+        if debit_count > 0 {
+            state.record_change(Change::Debit { voucher_id, epoch, digests });
+            self.metrics.issued_tokens.inc_by(debit_count);
+        }
+        Ok(remaining_count)
+    }
+
+    fn compute_digest(&self, blinded_token: &BlindedToken) -> TokenDigest {
+        let hash = compute_hash("gullwing/v1/blinded-token-digest", &(&*self.identity.to_seed(), blinded_token));
+        TokenDigest::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+fn report_storage_failure(error: impl std::fmt::Display) -> Refusal {
+    tracing::warn!(%error, "cannot access the issuer's files");
+    Refusal::Overloaded
+}
