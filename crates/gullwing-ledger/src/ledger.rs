@@ -1,0 +1,155 @@
+//! The interface through which a validator drives the state machine.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize as _;
+use gullwing_protocol::certificate::Statement;
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::genesis::{Genesis, NetworkId};
+use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Timestamp;
+
+use crate::executor::{Executor, map_items};
+use crate::rejection::{Rejection, require_condition};
+use crate::report::StateReport;
+use crate::state::State;
+use crate::transaction::{Action, MAX_TRANSACTION_LENGTH, Transaction};
+
+const SNAPSHOT_FORMAT_VERSION: u32 = 1;
+
+/// The reason that a snapshot cannot be loaded.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant")]
+pub enum SnapshotError {
+    #[error("malformed ledger snapshot: {0}")]
+    Malformed(#[from] io::Error),
+    #[error("the ledger snapshot has format version {0}, but this release reads only version {SNAPSHOT_FORMAT_VERSION}")]
+    UnsupportedFormat(u32),
+    #[error("the ledger snapshot belongs to network {0}")]
+    WrongNetwork(NetworkId),
+}
+
+/// The state after a sequence of blocks. Equal sequences give equal snapshots.
+#[derive(Clone)]
+pub struct Ledger {
+    state: State,
+    view: Arc<DirectoryView>,
+}
+
+impl Ledger {
+    /// Returns the ledger at height 0. `genesis` has passed [`Genesis::validate`].
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { state: State::new(genesis), view: DirectoryView::from_genesis(genesis) }
+    }
+
+    /// Returns the number of applied blocks.
+    pub fn height(&self) -> u64 {
+        self.state.height
+    }
+
+    /// Returns the latest block time.
+    pub fn timestamp(&self) -> Timestamp {
+        self.state.timestamp
+    }
+
+    /// Returns the newest directory version, which the validators certify.
+    pub fn directory(&self) -> &Arc<DirectoryView> {
+        &self.view
+    }
+
+    /// Returns whether `transaction` would change the current state. An audit response with an invalid proof
+    /// does: it fails its claim.
+    pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), Rejection> {
+        let length = borsh::object_length(transaction).unwrap_or(usize::MAX);
+        require_condition(length <= MAX_TRANSACTION_LENGTH, Rejection::TooLong { length: length as u64 })?;
+        self.recheck_transaction(transaction)?;
+        let network_id = self.view.network_id();
+        transaction.verify_signatures(network_id).map_err(|_| Rejection::InvalidSignature)?;
+        if let Action::Beacon { round, signature } = transaction.action {
+            let result = Statement::Beacon { round }.verify(network_id, self.view.group_key(), &signature);
+            result.map_err(|_| Rejection::InvalidSignature)?;
+        }
+        Ok(())
+    }
+
+    /// Repeats the part of [`Self::check_transaction`] that depends on the state.
+    pub fn recheck_transaction(&self, transaction: &Transaction) -> Result<(), Rejection> {
+        self.state.check_action(transaction, self.view.parameters())
+    }
+
+    /// Applies a finalized block, and returns each transaction's outcome. A transaction must be valid both
+    /// before the block and at its own position in it.
+    pub fn apply_block(
+        &mut self,
+        timestamp: Timestamp,
+        transactions: &[Transaction],
+        executor: &dyn Executor,
+    ) -> Vec<Result<(), Rejection>> {
+        let verdicts = map_items(executor, transactions, |transaction| {
+            self.check_transaction(transaction).map(|()| match &transaction.action {
+                Action::Audit(response) => Some(response.verify(NodeId(transaction.signer), &self.view)),
+                _ => None,
+            })
+        });
+        let (state, parameters) = (&mut self.state, self.view.parameters());
+        let supply = state.compute_supply(parameters);
+        state.start_block(timestamp, parameters);
+        let outcomes = transactions.iter().zip(verdicts).map(|(transaction, verdict)| {
+            let verdict = verdict?;
+            state.check_action(transaction, parameters)?;
+            state.apply_action(transaction, verdict, parameters);
+            Ok(())
+        });
+        let outcomes = outcomes.collect();
+        state.finish_block(parameters);
+        let directory = state.publish_directory(self.view.directory(), parameters);
+        assert_eq!(state.compute_supply(parameters), supply, "block {} changed the supply", state.height);
+        if let Some(directory) = directory {
+            self.view = self.view.trust_successor(directory, None);
+        }
+        outcomes
+    }
+
+    /// Returns the open beacon rounds. Validators sign [`Statement::Beacon`] for these and for no others.
+    pub fn list_pending_beacons(&self) -> Vec<u64> {
+        self.state.beacon.pending.iter().copied().collect()
+    }
+
+    /// Returns each relay that has not retired, with whether `validator` currently votes it reachable.
+    pub fn list_attestations(&self, validator: &NodeId) -> impl Iterator<Item = (&NodeDescriptor, bool)> + use<'_> {
+        let validator_index = self.state.committee.find_index(validator);
+        let relays = self.state.registry.relays.values().filter(|relay| relay.retired_at.is_none());
+        relays.map(move |relay| (&relay.node, validator_index.is_some_and(|index| relay.reachable_votes.contains(&index))))
+    }
+
+    /// Returns the lowest sequence that `node`'s next attestation or update may have.
+    pub fn get_next_sequence(&self, node: &NodeId) -> u64 {
+        self.state.get_next_sequence(node)
+    }
+
+    /// Returns the readable form of the state.
+    pub fn build_report(&self) -> StateReport {
+        self.state.build_report(&self.view)
+    }
+
+    /// Returns the whole state.
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        encode_value(&(SNAPSHOT_FORMAT_VERSION, self.view.network_id(), &self.state, self.view.directory()))
+    }
+
+    /// Loads the result of [`Self::encode_snapshot`]. The caller has authenticated `bytes`.
+    pub fn decode_snapshot(genesis: &Genesis, mut bytes: &[u8]) -> Result<Self, SnapshotError> {
+        let format_version = u32::deserialize(&mut bytes)?;
+        if format_version != SNAPSHOT_FORMAT_VERSION {
+            return Err(SnapshotError::UnsupportedFormat(format_version));
+        }
+        let (network_id, state, directory) = borsh::from_slice(bytes)?;
+        let initial = DirectoryView::from_genesis(genesis);
+        if *initial.network_id() != network_id {
+            return Err(SnapshotError::WrongNetwork(network_id));
+        }
+        Ok(Self { state, view: initial.trust_successor(directory, None) })
+    }
+}

@@ -1,0 +1,53 @@
+//! The reasons for which a transaction has no effect.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::time::Epoch;
+
+use crate::transaction::MAX_TRANSACTION_LENGTH;
+
+/// The reason that a transaction did not change the ledger.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant and fields")]
+pub enum Rejection {
+    #[error("the transaction was already applied")]
+    AlreadyApplied,
+    #[error("the transaction has {length} bytes, expected at most {MAX_TRANSACTION_LENGTH}")]
+    TooLong { length: u64 },
+    #[error("a signature in the transaction is invalid for this network")]
+    InvalidSignature,
+    #[error("the signer is not authorized for this action")]
+    Unauthorized,
+    #[error("sequence={sequence} was already used: expected at least {next_sequence}")]
+    StaleSequence { sequence: u64, next_sequence: u64 },
+    #[error("the account has balance={balance}, but the transaction needs {amount}")]
+    InsufficientBalance { balance: u64, amount: u64 },
+    #[error("{0}")]
+    InvalidAddress(String),
+    #[error("the node id belongs to another node or operator, or to a retired relay")]
+    NodeIdInUse,
+    #[error("the relay is not registered")]
+    UnknownRelay,
+    #[error("the beacon round has not opened")]
+    UnknownBeaconRound,
+    #[error("the issuer key is not a valid RSA-2048 key")]
+    InvalidIssuerKey,
+    #[error("the issuer key has epoch={epoch}, expected {first_epoch} to {last_epoch}")]
+    KeyEpochOutOfRange { epoch: Epoch, first_epoch: Epoch, last_epoch: Epoch },
+    #[error("the issuer already has another key for epoch {epoch}")]
+    KeyEpochInUse { epoch: Epoch },
+    #[error("the issuer key is unknown or has settled")]
+    UnknownIssuerKey,
+    #[error("the settlement is not in the phase that accepts this action")]
+    WrongPhase,
+    #[error("a claim needs at least one leaf")]
+    EmptyClaim,
+    #[error("the relay already published another claim for this issuer key")]
+    ConflictingClaim,
+    #[error("the audit response is not for this settlement's challenge and the relay's published claim")]
+    WrongAuditSubject,
+}
+
+/// Returns `rejection` unless `condition` holds.
+pub(crate) fn require_condition(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
+    condition.then_some(()).ok_or(rejection)
+}

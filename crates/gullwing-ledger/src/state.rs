@@ -1,0 +1,129 @@
+//! The replicated state, and what the passage of time does to it.
+
+mod accounts;
+mod actions;
+mod beacon;
+mod committee;
+mod payout;
+mod publication;
+mod registry;
+mod reporting;
+pub(crate) mod settlement;
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::{IssuerIndex, NodeDescriptor};
+use gullwing_protocol::genesis::{Genesis, Parameters};
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::token::IssuerKeyId;
+
+use self::accounts::Accounts;
+use self::beacon::BeaconRounds;
+use self::committee::Committee;
+use self::registry::Registry;
+use self::settlement::Settlement;
+use crate::report::{ClaimState, Phase};
+
+/// One block takes at most an epoch divided by this from an open window. A longer gap between blocks is an outage
+/// of the validators, in which no relay could claim or answer.
+const MIN_BLOCKS_PER_EPOCH: u64 = 8;
+
+/// Everything that the ledger stores besides the directory.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct State {
+    pub height: u64,
+    pub timestamp: Timestamp,
+    accounts: Accounts,
+    pub committee: Committee,
+    pub registry: Registry,
+    issuers: BTreeMap<IssuerIndex, NodeDescriptor>,
+    next_sequences: BTreeMap<NodeId, u64>,
+    pub beacon: BeaconRounds,
+    settlements: BTreeMap<IssuerKeyId, Settlement>,
+}
+
+impl State {
+    pub fn new(genesis: &Genesis) -> Self {
+        let mut settlements = BTreeMap::new();
+        for issuer in &genesis.directory.issuers {
+            let key_count = issuer.keys.len() as u64;
+            for (position, key) in (0..).zip(&issuer.keys) {
+                let escrow = issuer.escrow / key_count + u64::from(position < issuer.escrow % key_count);
+                settlements.insert(key.compute_id(), Settlement::new(issuer.index, key.clone(), escrow));
+            }
+        }
+        let committee = Committee::new(genesis);
+        Self {
+            height: 0,
+            timestamp: genesis.directory.timestamp,
+            accounts: Accounts::new(genesis),
+            registry: Registry::new(genesis, committee.count_tolerated_faults()),
+            committee,
+            issuers: genesis.directory.issuers.iter().map(|issuer| (issuer.index, issuer.node.clone())).collect(),
+            next_sequences: BTreeMap::new(),
+            beacon: BeaconRounds::default(),
+            settlements,
+        }
+    }
+
+    pub fn get_next_sequence(&self, node: &NodeId) -> u64 {
+        self.next_sequences.get(node).copied().unwrap_or(0)
+    }
+
+    pub fn compute_supply(&self, parameters: &Parameters) -> u64 {
+        let balances: u64 = self.accounts.balances.values().sum();
+        let escrow: u64 = self.settlements.values().map(|settlement| settlement.escrow).sum();
+        self.accounts.treasury + balances + escrow + parameters.relay_bond * self.registry.relays.len() as u64
+    }
+
+    pub fn start_block(&mut self, timestamp: Timestamp, parameters: &Parameters) {
+        let gap_ms = timestamp.0.saturating_sub(self.timestamp.0);
+        let elapsed_ms = gap_ms.min(parameters.calendar.epoch_ms / MIN_BLOCKS_PER_EPOCH);
+        self.height += 1;
+        self.timestamp = self.timestamp.max(timestamp);
+        for settlement in self.settlements.values_mut() {
+            settlement.advance_time(self.timestamp, elapsed_ms, parameters);
+        }
+    }
+
+    pub fn finish_block(&mut self, parameters: &Parameters) {
+        let complete: Vec<_> = self.settlements.extract_if(.., |_, settlement| settlement.is_complete()).collect();
+        for (key_id, settlement) in complete {
+            self.pay_claims(key_id, settlement, parameters);
+        }
+        self.close_claim_windows(parameters);
+        self.beacon.finish_block();
+    }
+
+    /// The keys of one epoch close in the same block, and share that epoch's audit budget.
+    fn close_claim_windows(&mut self, parameters: &Parameters) {
+        let mut closing_by_epoch = BTreeMap::<_, Vec<_>>::new();
+        for settlement in self.settlements.values_mut() {
+            if settlement.phase == (Phase::Claiming { remaining_ms: 0 }) {
+                closing_by_epoch.entry(settlement.key.epoch).or_default().push(settlement);
+            }
+        }
+        for settlements in closing_by_epoch.into_values() {
+            let escrow = settlements.iter().map(|settlement| settlement.escrow).sum();
+            let bucket_bit_count = payout::compute_bucket_bit_count(escrow, parameters.audit_budget);
+            for settlement in settlements {
+                settlement.phase = Phase::AwaitingBeacon { round: self.beacon.request_round(), bucket_bit_count };
+            }
+        }
+    }
+
+    /// The rest of the escrow goes to the treasury: an issuer that got it back would gain by voiding receipts.
+    fn pay_claims(&mut self, key_id: IssuerKeyId, mut settlement: Settlement, parameters: &Parameters) {
+        settlement.decide_claims(parameters);
+        self.accounts.treasury += settlement.escrow;
+        for (id, relay) in &mut self.registry.relays {
+            let Some(claim) = settlement.report_claim(key_id, id) else { continue };
+            let credit = if let ClaimState::Paid { credit, .. } = claim.state { credit } else { 0 };
+            self.accounts.treasury -= credit;
+            self.accounts.add_units(relay.operator, credit);
+            relay.record_settled_claim(claim, credit);
+        }
+    }
+}

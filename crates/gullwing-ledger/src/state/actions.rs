@@ -1,0 +1,182 @@
+//! The precondition and the effect of each action. An action that passes its check cannot fail.
+
+use gullwing_protocol::directory::{IssuerIndex, NodeDescriptor, validate_address};
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::signature::{AccountId, NodeId};
+use gullwing_protocol::token::{IssuerKey, IssuerKeyId, TokenVerifier};
+
+use super::State;
+use super::accounts::require_balance;
+use super::registry::Registration;
+use super::settlement::{Claim, Settlement};
+use crate::audit::{AuditFailure, VerifiedPart};
+use crate::rejection::{Rejection, require_condition};
+use crate::report::Phase;
+use crate::transaction::{Action, Decision, Transaction};
+
+/// How many epochs ahead an issuer may publish a key. Each key adds 260 bytes to the directory.
+const MAX_KEY_LEAD_EPOCHS: u32 = 16;
+const CHECKED: &str = "the transaction passed its check";
+
+fn check_address(node: &NodeDescriptor) -> Result<(), Rejection> {
+    validate_address(&node.address).map_err(|error| Rejection::InvalidAddress(error.to_string()))
+}
+
+impl State {
+    /// Performs every check of `transaction` that needs no cryptography.
+    pub fn check_action(&self, transaction: &Transaction, parameters: &Parameters) -> Result<(), Rejection> {
+        let signer = NodeId(transaction.signer);
+        match &transaction.action {
+            Action::RegisterRelay { node, .. } => self.check_registration(AccountId(signer.0), node, parameters),
+            Action::UpdateNode { node, sequence } => {
+                let is_registered = self.registry.relays.contains_key(&signer) || self.find_issuer(&signer).is_some();
+                require_condition(is_registered && node.id == signer, Rejection::Unauthorized)?;
+                check_address(node)?;
+                self.check_sequence(&signer, *sequence)
+            }
+            Action::RetireRelay { relay: id } => {
+                let relay = self.registry.relays.get(id).ok_or(Rejection::UnknownRelay)?;
+                require_condition(signer == *id || signer.0 == relay.operator.0, Rejection::Unauthorized)?;
+                require_condition(relay.retired_at.is_none(), Rejection::AlreadyApplied)
+            }
+            Action::Attest { sequence, .. } => {
+                self.committee.find_index(&signer).ok_or(Rejection::Unauthorized)?;
+                self.check_sequence(&signer, *sequence)
+            }
+            Action::Vote(proposal) => {
+                self.committee.check_vote(&signer, proposal)?;
+                match &proposal.decision {
+                    Decision::AdmitIssuer(node) => self.check_new_node(node),
+                    Decision::Grant { amount, .. } => require_balance(self.accounts.treasury, *amount),
+                }
+            }
+            Action::Beacon { round, .. } => self.beacon.check_round(*round),
+            Action::FundKey { key, total_escrow } => self.check_funding(&signer, key, *total_escrow, parameters),
+            Action::Claim { key_id, root } => {
+                self.registry.relays.get(&signer).and_then(|relay| relay.index).ok_or(Rejection::UnknownRelay)?;
+                self.get_settlement(key_id)?.check_claim(&signer, root)
+            }
+            Action::Audit(response) => self.get_settlement(&response.key_id)?.check_response(&signer, response),
+        }
+    }
+
+    fn find_issuer(&self, id: &NodeId) -> Option<IssuerIndex> {
+        self.issuers.iter().find(|(_, node)| node.id == *id).map(|(index, _)| *index)
+    }
+
+    fn get_settlement(&self, key_id: &IssuerKeyId) -> Result<&Settlement, Rejection> {
+        self.settlements.get(key_id).ok_or(Rejection::UnknownIssuerKey)
+    }
+
+    fn check_sequence(&self, signer: &NodeId, sequence: u64) -> Result<(), Rejection> {
+        let next_sequence = self.get_next_sequence(signer);
+        require_condition((next_sequence..u64::MAX).contains(&sequence), Rejection::StaleSequence { sequence, next_sequence })
+    }
+
+    fn check_new_node(&self, node: &NodeDescriptor) -> Result<(), Rejection> {
+        let id = &node.id;
+        let is_used = self.registry.is_id_used(id) || self.find_issuer(id).is_some() || self.committee.find_index(id).is_some();
+        require_condition(!is_used, Rejection::NodeIdInUse)?;
+        check_address(node)
+    }
+
+    fn check_registration(&self, operator: AccountId, node: &NodeDescriptor, parameters: &Parameters) -> Result<(), Rejection> {
+        let existing = self.registry.relays.get(&node.id);
+        let is_repeated = existing.is_some_and(|relay| relay.operator == operator && relay.retired_at.is_none());
+        require_condition(!is_repeated, Rejection::AlreadyApplied)?;
+        self.check_new_node(node)?;
+        require_balance(self.accounts.get_balance(operator), parameters.relay_bond)
+    }
+
+    fn check_funding(&self, signer: &NodeId, key: &IssuerKey, total_escrow: u64, parameters: &Parameters) -> Result<(), Rejection> {
+        let issuer = self.find_issuer(signer).ok_or(Rejection::Unauthorized)?;
+        let balance = self.accounts.get_balance(AccountId(signer.0));
+        let Some(settlement) = self.settlements.get(&key.compute_id()) else {
+            self.check_new_key(issuer, key, parameters)?;
+            return require_balance(balance, total_escrow);
+        };
+        require_condition(settlement.issuer == issuer, Rejection::Unauthorized)?;
+        require_condition(total_escrow > settlement.escrow, Rejection::AlreadyApplied)?;
+        require_condition(settlement.phase == Phase::Collecting, Rejection::WrongPhase)?;
+        require_balance(balance, total_escrow - settlement.escrow)
+    }
+
+    /// A settled key's epoch is no longer retained, so the key cannot be published and claimed a second time.
+    fn check_new_key(&self, issuer: IssuerIndex, key: &IssuerKey, parameters: &Parameters) -> Result<(), Rejection> {
+        let epoch = key.epoch;
+        let first_epoch = parameters.calendar.get_oldest_retained_epoch(self.timestamp);
+        let last_epoch = parameters.calendar.get_epoch(self.timestamp) + MAX_KEY_LEAD_EPOCHS;
+        let is_in_range = (first_epoch..=last_epoch).contains(&epoch);
+        require_condition(is_in_range, Rejection::KeyEpochOutOfRange { epoch, first_epoch, last_epoch })?;
+        let is_used = self.settlements.values().any(|other| other.issuer == issuer && other.key.epoch == epoch);
+        require_condition(!is_used, Rejection::KeyEpochInUse { epoch })?;
+        require_condition(TokenVerifier::new(key).is_ok(), Rejection::InvalidIssuerKey)
+    }
+
+    /// Applies a transaction that passed [`Self::check_action`]. An audit response comes with its `verdict`.
+    pub fn apply_action(
+        &mut self,
+        transaction: &Transaction,
+        verdict: Option<Result<VerifiedPart, AuditFailure>>,
+        parameters: &Parameters,
+    ) {
+        let (signer, account) = (NodeId(transaction.signer), AccountId(transaction.signer));
+        if let Action::UpdateNode { sequence, .. } | Action::Attest { sequence, .. } = transaction.action {
+            self.next_sequences.insert(signer, sequence + 1);
+        }
+        match &transaction.action {
+            Action::RegisterRelay { node, .. } => {
+                self.accounts.remove_units(account, parameters.relay_bond);
+                self.registry.relays.insert(node.id, Registration::new(node.clone(), account));
+            }
+            Action::UpdateNode { node, .. } => {
+                let relay_node = self.registry.relays.get_mut(&signer).map(|relay| &mut relay.node);
+                let issuer_node = self.issuers.values_mut().find(|issuer| issuer.id == signer);
+                relay_node.or(issuer_node).expect(CHECKED).clone_from(node);
+            }
+            Action::RetireRelay { relay } => {
+                self.registry.relays.get_mut(relay).expect(CHECKED).retired_at = Some(self.timestamp);
+            }
+            Action::Attest { changes, .. } => {
+                let validator_index = self.committee.find_index(&signer).expect(CHECKED);
+                self.registry.record_attestations(validator_index, changes, &mut self.beacon);
+            }
+            Action::Vote(proposal) => {
+                if self.committee.record_vote(&signer, proposal) {
+                    self.apply_decision(&proposal.decision);
+                }
+            }
+            Action::Beacon { round, signature } => {
+                self.beacon.pending.remove(round);
+                self.registry.draw_salts(*round, signature);
+                self.settlements.values_mut().for_each(|settlement| settlement.apply_beacon(*round, *signature, parameters));
+            }
+            Action::FundKey { key, total_escrow } => {
+                let unfunded = Settlement::new(self.find_issuer(&signer).expect(CHECKED), key.clone(), 0);
+                let settlement = self.settlements.entry(key.compute_id()).or_insert(unfunded);
+                self.accounts.remove_units(account, total_escrow - settlement.escrow);
+                settlement.escrow = *total_escrow;
+            }
+            Action::Claim { key_id, root } => {
+                self.settlements.get_mut(key_id).expect(CHECKED).claims.insert(signer, Claim::new(*root));
+            }
+            Action::Audit(response) => {
+                let claims = &mut self.settlements.get_mut(&response.key_id).expect(CHECKED).claims;
+                claims.get_mut(&signer).expect(CHECKED).record_response(response.part_index, verdict.expect(CHECKED));
+            }
+        }
+    }
+
+    fn apply_decision(&mut self, decision: &Decision) {
+        match decision {
+            Decision::AdmitIssuer(node) => {
+                let index = IssuerIndex(self.issuers.keys().last().map_or(0, |index| index.0 + 1));
+                self.issuers.insert(index, node.clone());
+            }
+            Decision::Grant { account, amount } => {
+                self.accounts.treasury -= amount;
+                self.accounts.add_units(*account, *amount);
+            }
+        }
+    }
+}

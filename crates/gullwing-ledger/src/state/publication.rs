@@ -1,0 +1,58 @@
+//! The making of directory versions.
+
+use gullwing_protocol::directory::{Directory, IssuerEntry};
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::placement::get_history_start;
+
+use super::State;
+
+/// A change of relays, issuers or keys is published after the directory interval divided by this, so that repair
+/// starts soon after a departure.
+const EARLY_PUBLICATION_DIVISOR: u64 = 4;
+const MIN_INTERVAL_MS: u64 = 1_000;
+
+impl State {
+    /// Returns the version that follows `current`, if one is due.
+    pub fn publish_directory(&mut self, current: &Directory, parameters: &Parameters) -> Option<Directory> {
+        let age_ms = self.timestamp.0 - current.timestamp.0;
+        if age_ms < MIN_INTERVAL_MS.max(parameters.directory_interval_ms / EARLY_PUBLICATION_DIVISOR) {
+            return None;
+        }
+        let issuers = self.list_issuer_entries(current);
+        let is_due = age_ms >= parameters.directory_interval_ms
+            || issuers.iter().any(|issuer| issuer.updated_at == self.timestamp)
+            || self.registry.has_unpublished_change(current);
+        if !is_due {
+            return None;
+        }
+        let key_epochs = self.settlements.values().map(|settlement| settlement.key.epoch);
+        let oldest_epoch = key_epochs.fold(parameters.calendar.get_oldest_retained_epoch(self.timestamp), Ord::min);
+        let mut directory = Directory {
+            version: current.version + 1,
+            timestamp: self.timestamp,
+            history_start: get_history_start(parameters, oldest_epoch).min(self.timestamp),
+            relays: current.relays.clone(),
+            issuers,
+        };
+        self.registry.update_directory(&mut directory, parameters);
+        directory.prune_history();
+        for operator in self.registry.remove_retired_relays(&directory) {
+            self.accounts.add_units(operator, parameters.relay_bond);
+        }
+        Some(directory)
+    }
+
+    fn list_issuer_entries(&self, current: &Directory) -> Vec<IssuerEntry> {
+        let mut entries = Vec::new();
+        for (&index, node) in &self.issuers {
+            let settlements = self.settlements.values().filter(|settlement| settlement.issuer == index);
+            let mut keys: Vec<_> = settlements.clone().map(|settlement| settlement.key.clone()).collect();
+            keys.sort_by_key(|key| key.epoch);
+            let unchanged = current.get_issuer(index).filter(|entry| entry.node == *node && entry.keys == keys);
+            let updated_at = unchanged.map_or(self.timestamp, |entry| entry.updated_at);
+            let escrow = settlements.map(|settlement| settlement.escrow).sum();
+            entries.push(IssuerEntry { index, node: node.clone(), updated_at, keys, escrow });
+        }
+        entries
+    }
+}

@@ -1,0 +1,193 @@
+//! Registered relays: their bonds, reachability votes, salts and classes.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::{Directory, NodeDescriptor, OperatorClass, RelayEntry, RelayIndex, RelaySalt};
+use gullwing_protocol::genesis::{Genesis, GroupSignature, Parameters};
+use gullwing_protocol::placement::derive_salt;
+use gullwing_protocol::signature::{AccountId, NodeId};
+use gullwing_protocol::time::Timestamp;
+
+use super::beacon::BeaconRounds;
+use crate::report::{ClaimReport, RelayState};
+
+/// The number of settled claims that a relay's report keeps, of about 70 bytes each.
+const SETTLED_CLAIM_HISTORY_LENGTH: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum SaltState {
+    AwaitingProbe,
+    AwaitingBeacon(u64),
+    Drawn(RelaySalt),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Registration {
+    pub node: NodeDescriptor,
+    pub operator: AccountId,
+    /// Assigned when the relay is first listed.
+    pub index: Option<RelayIndex>,
+    salt: SaltState,
+    /// The committee indexes of the validators that reach the relay.
+    pub reachable_votes: BTreeSet<u16>,
+    pub retired_at: Option<Timestamp>,
+    pub settled_credit: u64,
+    pub settled_claims: VecDeque<ClaimReport>,
+}
+
+impl Registration {
+    pub fn new(node: NodeDescriptor, operator: AccountId) -> Self {
+        Self {
+            node,
+            operator,
+            index: None,
+            salt: SaltState::AwaitingProbe,
+            reachable_votes: BTreeSet::new(),
+            retired_at: None,
+            settled_credit: 0,
+            settled_claims: VecDeque::new(),
+        }
+    }
+
+    /// Returns the salt if the relay belongs in the draw. More than `fault_count` votes include an honest one, and
+    /// the votes of the faulty validators alone cannot keep a silent relay active.
+    fn get_active_salt(&self, fault_count: usize) -> Option<RelaySalt> {
+        match self.salt {
+            SaltState::Drawn(salt) if self.retired_at.is_none() && self.reachable_votes.len() > fault_count => Some(salt),
+            _ => None,
+        }
+    }
+
+    fn get_entry<'a>(&self, directory: &'a Directory) -> Option<&'a RelayEntry> {
+        directory.get_relay(self.index?)
+    }
+
+    pub fn get_state(&self, directory: &Directory) -> RelayState {
+        match (self.retired_at, self.index) {
+            (Some(_), _) => RelayState::Retired,
+            (None, None) => RelayState::Probing,
+            _ if self.get_entry(directory).is_some_and(RelayEntry::is_active) => RelayState::Active,
+            _ => RelayState::Inactive,
+        }
+    }
+
+    pub fn record_settled_claim(&mut self, claim: ClaimReport, credit: u64) {
+        self.settled_credit = self.settled_credit.saturating_add(credit);
+        if self.settled_claims.len() == SETTLED_CLAIM_HISTORY_LENGTH {
+            self.settled_claims.pop_front();
+        }
+        self.settled_claims.push_back(claim);
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Registry {
+    /// Each holds one bond.
+    pub relays: BTreeMap<NodeId, Registration>,
+    /// Relays whose bonds were returned. Without this, anyone could replay a registration.
+    removed_ids: BTreeSet<NodeId>,
+    /// An operator keeps its class for good.
+    pub classes: BTreeMap<AccountId, OperatorClass>,
+    next_index: u32,
+    fault_count: usize,
+}
+
+impl Registry {
+    pub fn new(genesis: &Genesis, fault_count: usize) -> Self {
+        let entries = &genesis.directory.relays;
+        let build_registration = |entry: &RelayEntry| Registration {
+            index: Some(entry.index),
+            salt: SaltState::Drawn(entry.salt),
+            reachable_votes: (0..).take(genesis.validators.len().max(1)).collect(),
+            ..Registration::new(entry.node.clone(), entry.operator)
+        };
+        Self {
+            relays: entries.iter().map(|entry| (entry.node.id, build_registration(entry))).collect(),
+            removed_ids: BTreeSet::new(),
+            classes: entries.iter().map(|entry| (entry.operator, entry.class)).collect(),
+            next_index: entries.last().map_or(0, |entry| entry.index.0 + 1),
+            fault_count,
+        }
+    }
+
+    pub fn is_id_used(&self, id: &NodeId) -> bool {
+        self.relays.contains_key(id) || self.removed_ids.contains(id)
+    }
+
+    pub fn record_attestations(&mut self, validator_index: u16, changes: &[(NodeId, bool)], beacon: &mut BeaconRounds) {
+        for (id, is_reachable) in changes {
+            let Some(relay) = self.relays.get_mut(id).filter(|relay| relay.retired_at.is_none()) else { continue };
+            match is_reachable {
+                true => relay.reachable_votes.insert(validator_index),
+                false => relay.reachable_votes.remove(&validator_index),
+            };
+            if relay.salt == SaltState::AwaitingProbe && relay.reachable_votes.len() > self.fault_count {
+                relay.salt = SaltState::AwaitingBeacon(beacon.request_round());
+            }
+        }
+    }
+
+    pub fn draw_salts(&mut self, round: u64, beacon: &GroupSignature) {
+        for relay in self.relays.values_mut().filter(|relay| relay.salt == SaltState::AwaitingBeacon(round)) {
+            relay.salt = SaltState::Drawn(derive_salt(&beacon.0, &relay.node.id));
+        }
+    }
+
+    /// Returns whether [`Self::update_directory`] would change `directory`.
+    pub fn has_unpublished_change(&self, directory: &Directory) -> bool {
+        self.relays.values().any(|relay| {
+            let is_active = relay.get_active_salt(self.fault_count).is_some();
+            relay.get_entry(directory).map_or(is_active, |entry| entry.is_active() != is_active || entry.node != relay.node)
+        })
+    }
+
+    /// Brings the relay entries of the next `directory` up to date.
+    pub fn update_directory(&mut self, directory: &mut Directory, parameters: &Parameters) {
+        let Directory { relays: entries, timestamp, .. } = directory;
+        for relay in self.relays.values_mut() {
+            let active_salt = relay.get_active_salt(self.fault_count);
+            let index = relay.index.unwrap_or(RelayIndex(self.next_index));
+            match (entries.binary_search_by_key(&index, |entry| entry.index), active_salt) {
+                (Ok(position), _) => update_entry(&mut entries[position], &relay.node, active_salt.is_some(), *timestamp),
+                (Err(position), Some(salt)) => {
+                    self.next_index += u32::from(relay.index.replace(index).is_none());
+                    let select_class = || OperatorClass::select_shortest(entries, parameters.receive_class_weight);
+                    let entry = RelayEntry {
+                        index,
+                        node: relay.node.clone(),
+                        operator: relay.operator,
+                        class: *self.classes.entry(relay.operator).or_insert_with(select_class),
+                        salt,
+                        updated_at: *timestamp,
+                        activity_changes: vec![*timestamp],
+                    };
+                    entries.insert(position, entry);
+                }
+                (Err(_), None) => {}
+            }
+        }
+    }
+
+    /// Removes the relays that retired before the history of `directory`, and so can have no unsettled receipt.
+    /// The delay also makes it costly to register repeatedly for a chosen salt. Returns each bond's owner.
+    pub fn remove_retired_relays(&mut self, directory: &Directory) -> Vec<AccountId> {
+        let is_removable = |_: &NodeId, relay: &mut Registration| {
+            relay.retired_at.is_some_and(|time| time < directory.history_start) && relay.get_entry(directory).is_none()
+        };
+        let (ids, operators): (Vec<_>, _) =
+            self.relays.extract_if(.., is_removable).map(|(id, relay)| (id, relay.operator)).unzip();
+        self.removed_ids.extend(ids);
+        operators
+    }
+}
+
+fn update_entry(entry: &mut RelayEntry, node: &NodeDescriptor, is_active: bool, timestamp: Timestamp) {
+    if entry.node != *node {
+        entry.node = node.clone();
+        entry.updated_at = timestamp;
+    }
+    if entry.is_active() != is_active {
+        entry.activity_changes.push(timestamp);
+    }
+}

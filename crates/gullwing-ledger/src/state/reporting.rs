@@ -1,0 +1,76 @@
+//! The translation of the state into a [`StateReport`].
+
+use gullwing_protocol::directory::{Directory, DirectoryView};
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::signature::AccountId;
+
+use super::State;
+use super::registry::Registration;
+use crate::report::{AccountRole, BalanceReport, IssuerReport, RelayReport, SettlementReport, StateReport, StateSummary};
+
+impl State {
+    pub fn build_report(&self, view: &DirectoryView) -> StateReport {
+        let directory = view.directory();
+        let issuers = self.issuers.iter().map(|(&index, node)| IssuerReport {
+            index,
+            node: node.clone(),
+            balance: self.accounts.get_balance(AccountId(node.id.0)),
+            next_sequence: self.get_next_sequence(&node.id),
+        });
+        let summary = StateSummary {
+            height: self.height,
+            timestamp: self.timestamp,
+            directory_version: directory.version,
+            supply: self.compute_supply(view.parameters()),
+            treasury: self.accounts.treasury,
+            active_relay_count: directory.relays.iter().filter(|relay| relay.is_active()).count() as u32,
+            issuers: issuers.collect(),
+            settlements: self.report_settlements(),
+        };
+        let relays = self.registry.relays.values().map(|relay| self.report_relay(relay, directory));
+        StateReport::new(summary, self.report_balances(view.parameters()), relays)
+    }
+
+    fn report_settlements(&self) -> Vec<SettlementReport> {
+        let reports = self.settlements.iter().map(|(&key_id, settlement)| SettlementReport {
+            key_id,
+            issuer: settlement.issuer,
+            epoch: settlement.key.epoch,
+            escrow: settlement.escrow,
+            phase: settlement.phase,
+            claim_count: settlement.claims.len() as u32,
+        });
+        let mut reports: Vec<_> = reports.collect();
+        reports.sort_by_key(|report| (report.epoch, report.issuer));
+        reports
+    }
+
+    fn report_relay(&self, relay: &Registration, directory: &Directory) -> RelayReport {
+        let id = &relay.node.id;
+        let open_claims = self.settlements.iter().filter_map(|(key_id, settlement)| settlement.report_claim(*key_id, id));
+        RelayReport {
+            node: relay.node.clone(),
+            operator: relay.operator,
+            index: relay.index,
+            class: self.registry.classes.get(&relay.operator).copied(),
+            state: relay.get_state(directory),
+            reachable_vote_count: relay.reachable_votes.len() as u32,
+            next_sequence: self.get_next_sequence(id),
+            operator_balance: self.accounts.get_balance(relay.operator),
+            settled_credit: relay.settled_credit,
+            claims: relay.settled_claims.iter().copied().chain(open_claims).collect(),
+        }
+    }
+
+    fn report_balances(&self, parameters: &Parameters) -> Vec<BalanceReport> {
+        let treasury = ("treasury".to_owned(), AccountRole::Treasury, self.accounts.treasury);
+        let accounts = self.accounts.balances.iter().map(|(account, balance)| {
+            let is_issuer = self.issuers.values().any(|node| node.id.0 == account.0);
+            (account.to_string(), if is_issuer { AccountRole::Issuer } else { AccountRole::Operator }, *balance)
+        });
+        let escrows = self.settlements.iter().map(|(id, settlement)| (id.to_string(), AccountRole::Escrow, settlement.escrow));
+        let bonds = self.registry.relays.keys().map(|id| (id.to_string(), AccountRole::Bond, parameters.relay_bond));
+        let holdings = [treasury].into_iter().chain(accounts).chain(escrows).chain(bonds);
+        holdings.map(|(account, role, balance)| BalanceReport { account, role, balance }).collect()
+    }
+}

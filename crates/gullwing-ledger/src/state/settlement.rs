@@ -1,0 +1,156 @@
+//! The life of one issuer key: escrow, claims, audit and payment.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::IssuerIndex;
+use gullwing_protocol::genesis::{GroupSignature, Parameters};
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::token::{IssuerKey, IssuerKeyId};
+use gullwing_protocol::receipt::Nullifier;
+
+use super::payout::{Entitlement, compute_credits};
+use crate::audit::{AuditFailure, AuditResponse, Challenge, VerifiedPart};
+use crate::rejection::{Rejection, require_condition};
+use crate::report::{ClaimReport, ClaimState, Phase};
+use crate::trie::Commitment;
+
+/// Returns the time at which the claim window of a key with `key_epoch` opens: when the last fragment that one of
+/// its tokens can pay for expires.
+pub fn get_claim_opening(parameters: &Parameters, key_epoch: Epoch) -> Timestamp {
+    parameters.calendar.get_expiry(key_epoch + parameters.token_lifetime_epochs - 1)
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Claim {
+    root: Commitment,
+    state: ClaimState,
+    /// The bucket's nullifiers, by the index of the verified response. Shared, so that a ledger is cheap to clone.
+    parts: BTreeMap<u32, Arc<[Nullifier]>>,
+}
+
+impl Claim {
+    pub fn new(root: Commitment) -> Self {
+        Self { root, state: ClaimState::Published, parts: BTreeMap::new() }
+    }
+
+    fn list_nullifiers(&self) -> impl Iterator<Item = &Nullifier> {
+        self.parts.values().flat_map(|part| part.iter())
+    }
+
+    fn record_failure(&mut self, reason: AuditFailure) {
+        self.state = ClaimState::Failed { reason };
+        self.parts.clear();
+    }
+
+    pub fn record_response(&mut self, part_index: u32, verdict: Result<VerifiedPart, AuditFailure>) {
+        match verdict {
+            Ok(VerifiedPart { part_count, nullifiers }) => {
+                self.parts.insert(part_index, nullifiers.into());
+                if self.parts.len() == part_count {
+                    self.state = ClaimState::Passed { bucket_leaf_count: self.list_nullifiers().count() as u32 };
+                }
+            }
+            Err(reason) => self.record_failure(reason),
+        }
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Settlement {
+    pub issuer: IssuerIndex,
+    pub key: IssuerKey,
+    pub escrow: u64,
+    pub phase: Phase,
+    pub claims: BTreeMap<NodeId, Claim>,
+}
+
+impl Settlement {
+    pub fn new(issuer: IssuerIndex, key: IssuerKey, escrow: u64) -> Self {
+        Self { issuer, key, escrow, phase: Phase::Collecting, claims: BTreeMap::new() }
+    }
+
+    pub fn check_claim(&self, relay: &NodeId, root: &Commitment) -> Result<(), Rejection> {
+        match self.claims.get(relay) {
+            Some(claim) if claim.root == *root => Err(Rejection::AlreadyApplied),
+            Some(_) => Err(Rejection::ConflictingClaim),
+            None if root.leaf_count == 0 => Err(Rejection::EmptyClaim),
+            None => require_condition(matches!(self.phase, Phase::Claiming { .. }), Rejection::WrongPhase),
+        }
+    }
+
+    pub fn check_response(&self, relay: &NodeId, response: &AuditResponse) -> Result<(), Rejection> {
+        let Phase::Auditing { challenge, .. } = self.phase else { return Err(Rejection::WrongPhase) };
+        let claim = self.claims.get(relay).filter(|claim| claim.root == response.root && challenge == response.challenge);
+        let claim = claim.ok_or(Rejection::WrongAuditSubject)?;
+        let is_new = claim.state == ClaimState::Published && !claim.parts.contains_key(&response.part_index);
+        require_condition(is_new, Rejection::AlreadyApplied)
+    }
+
+    /// Opens the audit window if this settlement awaits `beacon_round`.
+    pub fn apply_beacon(&mut self, beacon_round: u64, beacon: GroupSignature, parameters: &Parameters) {
+        if let Phase::AwaitingBeacon { round, bucket_bit_count } = self.phase
+            && round == beacon_round
+        {
+            let token_count = self.escrow / u64::from(parameters.coding.fragment_count);
+            self.phase = Phase::Auditing {
+                remaining_ms: parameters.calendar.epoch_ms * u64::from(parameters.audit_window_epochs),
+                challenge: Challenge { beacon, bucket_bit_count, token_count },
+            };
+        }
+    }
+
+    /// Opens the claim window when it is due, or takes `elapsed_ms` from the open window.
+    pub fn advance_time(&mut self, now: Timestamp, elapsed_ms: u64, parameters: &Parameters) {
+        match &mut self.phase {
+            Phase::Collecting if now >= get_claim_opening(parameters, self.key.epoch) => {
+                let remaining_ms = parameters.calendar.epoch_ms * u64::from(parameters.claim_window_epochs);
+                self.phase = Phase::Claiming { remaining_ms };
+            }
+            Phase::Claiming { remaining_ms } | Phase::Auditing { remaining_ms, .. } => {
+                *remaining_ms = remaining_ms.saturating_sub(elapsed_ms);
+            }
+            Phase::Collecting | Phase::AwaitingBeacon { .. } => {}
+        }
+    }
+
+    /// Returns whether no further transaction can change the outcome.
+    pub fn is_complete(&self) -> bool {
+        match self.phase {
+            Phase::Claiming { remaining_ms: 0 } => self.claims.is_empty(),
+            Phase::Auditing { remaining_ms, .. } => {
+                remaining_ms == 0 || self.claims.values().all(|claim| claim.state != ClaimState::Published)
+            }
+            _ => false,
+        }
+    }
+
+    /// Moves every claim to its final state, `Failed` or `Paid`.
+    pub fn decide_claims(&mut self, parameters: &Parameters) {
+        let Phase::Auditing { challenge, .. } = self.phase else { return };
+        for claim in self.claims.values_mut().filter(|claim| claim.state == ClaimState::Published) {
+            claim.record_failure(AuditFailure::MissingResponse);
+        }
+        let mut nullifiers: Vec<_> = self.claims.values().flat_map(Claim::list_nullifiers).copied().collect();
+        nullifiers.sort_unstable();
+        let duplicates: Vec<_> = nullifiers.chunk_by(Nullifier::eq).filter_map(|copies| copies.get(1)).collect();
+        let passed_claims: Vec<_> =
+            self.claims.values_mut().filter(|claim| matches!(claim.state, ClaimState::Passed { .. })).collect();
+        let build_entitlement = |claim: &&mut Claim| Entitlement {
+            leaf_count: claim.root.leaf_count,
+            unique_leaf_count: claim.list_nullifiers().filter(|nullifier| duplicates.binary_search(nullifier).is_err()).count() as u32,
+        };
+        let entitlements: Vec<_> = passed_claims.iter().map(build_entitlement).collect();
+        let credits = compute_credits(&entitlements, self.escrow, &challenge, parameters.payout_percent);
+        for ((claim, entitlement), credit) in passed_claims.into_iter().zip(entitlements).zip(credits) {
+            claim.state = ClaimState::Paid { unique_leaf_count: entitlement.unique_leaf_count, credit };
+        }
+    }
+
+    pub fn report_claim(&self, key_id: IssuerKeyId, relay: &NodeId) -> Option<ClaimReport> {
+        let claim = self.claims.get(relay)?;
+        Some(ClaimReport { key_id, epoch: self.key.epoch, root: claim.root, state: claim.state })
+    }
+}

@@ -1,0 +1,146 @@
+//! The signed inputs of the ledger. A transaction never expires, and applying it again has no effect.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::define_bytes_type;
+use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_protocol::genesis::{GroupSignature, NetworkId};
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::signature::{AccountId, NodeId, Signature, SignatureError, SigningKey, verify_signature};
+use gullwing_protocol::token::{IssuerKey, IssuerKeyId};
+
+use crate::audit::AuditResponse;
+use crate::trie::Commitment;
+
+/// The longest encoded transaction in bytes.
+pub const MAX_TRANSACTION_LENGTH: usize = 1 << 20;
+
+const TRANSACTION_LABEL: &str = "gullwing/v1/transaction";
+const REGISTRATION_LABEL: &str = "gullwing/v1/registration";
+
+define_bytes_type!(
+    /// The hash of a [`Transaction`].
+    public TransactionId, 32
+);
+
+/// A change that needs a quorum of validators.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Decision {
+    /// Lists a new issuer.
+    AdmitIssuer(NodeDescriptor),
+    /// Moves units from the treasury.
+    Grant {
+        /// The recipient.
+        account: AccountId,
+        /// The number of units.
+        amount: u64,
+    },
+}
+
+/// A decision on which validators vote. It takes effect at most once.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// Distinguishes proposals with equal decisions.
+    pub nonce: u64,
+    /// The change.
+    pub decision: Decision,
+}
+
+/// What a transaction does.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    /// An operator bonds a new relay. See [`Action::build_registration`].
+    RegisterRelay {
+        /// The relay's keys and address.
+        node: NodeDescriptor,
+        /// The relay's signature of `node` and the operator.
+        node_signature: Signature,
+    },
+    /// A relay or issuer changes its address or onion key.
+    UpdateNode {
+        /// The new descriptor, with the signer's id.
+        node: NodeDescriptor,
+        /// Greater than any sequence that the signer has used.
+        sequence: u64,
+    },
+    /// A relay or its operator removes the relay from the draw for good. The relay can still claim.
+    RetireRelay {
+        /// The relay.
+        relay: NodeId,
+    },
+    /// A validator changes its votes on which relays are reachable.
+    Attest {
+        /// Greater than any sequence that the signer has used.
+        sequence: u64,
+        /// The new votes. Unknown and retired relays are ignored.
+        changes: Vec<(NodeId, bool)>,
+    },
+    /// A validator votes for a proposal.
+    Vote(Proposal),
+    /// Anyone publishes the value of an open beacon round.
+    Beacon {
+        /// The round.
+        round: u64,
+        /// The validators' signature of the round.
+        signature: GroupSignature,
+    },
+    /// An issuer publishes a token key, or raises its escrow.
+    FundKey {
+        /// The key.
+        key: IssuerKey,
+        /// The key's escrow after this transaction.
+        total_escrow: u64,
+    },
+    /// A relay commits to its receipts for one issuer key.
+    Claim {
+        /// The key.
+        key_id: IssuerKeyId,
+        /// The root of the trie of receipts.
+        root: Commitment,
+    },
+    /// A relay opens part of its claim.
+    Audit(AuditResponse),
+}
+
+impl Action {
+    /// Returns the registration of the relay with `node` and `identity_key`, for `operator` to sign.
+    pub fn build_registration(
+        node: NodeDescriptor,
+        identity_key: &SigningKey,
+        operator: AccountId,
+        network_id: &NetworkId,
+    ) -> Self {
+        let node_signature = identity_key.sign_value(REGISTRATION_LABEL, &(network_id, &node, operator));
+        Self::RegisterRelay { node, node_signature }
+    }
+}
+
+/// A signed action.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transaction {
+    /// The Ed25519 key of a node or account.
+    pub signer: [u8; 32],
+    /// What the transaction does.
+    pub action: Action,
+    /// The signer's signature of the network id and the action.
+    pub signature: Signature,
+}
+
+impl Transaction {
+    /// Signs `action` with `key`.
+    pub fn sign(action: Action, key: &SigningKey, network_id: &NetworkId) -> Self {
+        let signature = key.sign_value(TRANSACTION_LABEL, &(network_id, &action));
+        Self { signer: key.public_key(), action, signature }
+    }
+
+    /// Returns the transaction's id.
+    pub fn compute_id(&self) -> TransactionId {
+        TransactionId(compute_hash("gullwing/v1/transaction-id", self))
+    }
+
+    pub(crate) fn verify_signatures(&self, network_id: &NetworkId) -> Result<(), SignatureError> {
+        if let Action::RegisterRelay { node, node_signature } = &self.action {
+            verify_signature(&node.id.0, REGISTRATION_LABEL, &(network_id, node, self.signer), node_signature)?;
+        }
+        verify_signature(&self.signer, TRANSACTION_LABEL, &(network_id, &self.action), &self.signature)
+    }
+}
