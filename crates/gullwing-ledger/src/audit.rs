@@ -44,11 +44,19 @@ pub struct Challenge {
 impl Challenge {
     /// Returns the prefix of the token ids that every claim must open.
     pub fn compute_bucket(&self) -> KeyPrefix {
-        KeyPrefix { key: compute_hash("gullwing/v1/audit-bucket", &self.beacon), bit_count: self.bucket_bit_count.into() }
+        KeyPrefix {
+            key: compute_hash("gullwing/v1/audit-bucket", &self.beacon),
+            bit_count: self.bucket_bit_count.into(),
+        }
     }
 
     /// Returns the ranks of the spot checks of `relay`'s claim, drawn with replacement.
-    pub fn draw_spot_checks(&self, relay: NodeId, leaf_count: u32, parameters: &Parameters) -> impl Iterator<Item = u32> {
+    pub fn draw_spot_checks(
+        &self,
+        relay: NodeId,
+        leaf_count: u32,
+        parameters: &Parameters,
+    ) -> impl Iterator<Item = u32> {
         (0..parameters.spot_check_count).filter_map(move |check_index| {
             let hash = compute_hash("gullwing/v1/spot-check", &(self.beacon, relay, check_index));
             let rank = u64::from_le_bytes(*hash.first_chunk()?).checked_rem(leaf_count.into())?;
@@ -141,7 +149,13 @@ pub struct AuditPlan<V> {
 
 impl<V> AuditPlan<V> {
     /// Selects the leaves of `relay`'s `trie` that `challenge` audits.
-    pub fn new(trie: Trie<V>, relay: NodeId, key_id: IssuerKeyId, challenge: Challenge, parameters: &Parameters) -> Self {
+    pub fn new(
+        trie: Trie<V>,
+        relay: NodeId,
+        key_id: IssuerKeyId,
+        challenge: Challenge,
+        parameters: &Parameters,
+    ) -> Self {
         let bucket_ranks = trie.find_ranks(&challenge.compute_bucket());
         let ranks = challenge.list_audited_ranks(relay, trie.root().leaf_count, bucket_ranks, parameters);
         Self { key_id, challenge, trie, ranks }

@@ -25,7 +25,9 @@ const SNAPSHOT_FORMAT_VERSION: u32 = 1;
 pub enum SnapshotError {
     #[error("malformed ledger snapshot: {0}")]
     Malformed(#[from] io::Error),
-    #[error("the ledger snapshot has format version {0}, but this release reads only version {SNAPSHOT_FORMAT_VERSION}")]
+    #[error(
+        "the ledger snapshot has format version {0}, but this release reads only version {SNAPSHOT_FORMAT_VERSION}"
+    )]
     UnsupportedFormat(u32),
     #[error("the ledger snapshot belongs to network {0}")]
     WrongNetwork(NetworkId),
@@ -121,7 +123,9 @@ impl Ledger {
     pub fn list_attestations(&self, validator: &NodeId) -> impl Iterator<Item = (&NodeDescriptor, bool)> + use<'_> {
         let validator_index = self.state.committee.find_index(validator);
         let relays = self.state.registry.relays.values().filter(|relay| relay.retired_at.is_none());
-        relays.map(move |relay| (&relay.node, validator_index.is_some_and(|index| relay.reachable_votes.contains(&index))))
+        relays.map(move |relay| {
+            (&relay.node, validator_index.is_some_and(|index| relay.reachable_votes.contains(&index)))
+        })
     }
 
     /// Returns the lowest sequence that `node`'s next attestation or update may have.

@@ -242,7 +242,11 @@ pub struct StateReport {
 }
 
 impl StateReport {
-    pub(crate) fn new(summary: StateSummary, balances: Vec<BalanceReport>, relays: impl Iterator<Item = RelayReport>) -> Self {
+    pub(crate) fn new(
+        summary: StateSummary,
+        balances: Vec<BalanceReport>,
+        relays: impl Iterator<Item = RelayReport>,
+    ) -> Self {
         let mut builder = TrieBuilder::default();
         relays.for_each(|relay| builder.insert_leaf(relay.compute_key(), &relay, relay.clone()));
         let relays = builder.finish();
@@ -315,7 +319,9 @@ impl CertifiedAnswer {
         let mut answer = Answer { summary: self.header.summary, balances: Vec::new(), relays: Vec::new() };
         match query {
             Query::Summary => {}
-            Query::Balances if hash_balances(&self.balances) == self.header.balances_hash => answer.balances = self.balances,
+            Query::Balances if hash_balances(&self.balances) == self.header.balances_hash => {
+                answer.balances = self.balances
+            }
             Query::Balances => return Err(AnswerError::WrongBalances),
             Query::Relays(prefix) => {
                 let opening = self.relays.verify(&self.header.relays_root, prefix)?;

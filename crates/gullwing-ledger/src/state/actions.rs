@@ -70,17 +70,26 @@ impl State {
 
     fn check_sequence(&self, signer: &NodeId, sequence: u64) -> Result<(), Rejection> {
         let next_sequence = self.get_next_sequence(signer);
-        require_condition((next_sequence..u64::MAX).contains(&sequence), Rejection::StaleSequence { sequence, next_sequence })
+        require_condition(
+            (next_sequence..u64::MAX).contains(&sequence),
+            Rejection::StaleSequence { sequence, next_sequence },
+        )
     }
 
     fn check_new_node(&self, node: &NodeDescriptor) -> Result<(), Rejection> {
         let id = &node.id;
-        let is_used = self.registry.is_id_used(id) || self.find_issuer(id).is_some() || self.committee.find_index(id).is_some();
+        let is_used =
+            self.registry.is_id_used(id) || self.find_issuer(id).is_some() || self.committee.find_index(id).is_some();
         require_condition(!is_used, Rejection::NodeIdInUse)?;
         check_address(node)
     }
 
-    fn check_registration(&self, operator: AccountId, node: &NodeDescriptor, parameters: &Parameters) -> Result<(), Rejection> {
+    fn check_registration(
+        &self,
+        operator: AccountId,
+        node: &NodeDescriptor,
+        parameters: &Parameters,
+    ) -> Result<(), Rejection> {
         let existing = self.registry.relays.get(&node.id);
         let is_repeated = existing.is_some_and(|relay| relay.operator == operator && relay.retired_at.is_none());
         require_condition(!is_repeated, Rejection::AlreadyApplied)?;
@@ -88,7 +97,13 @@ impl State {
         require_balance(self.accounts.get_balance(operator), parameters.relay_bond)
     }
 
-    fn check_funding(&self, signer: &NodeId, key: &IssuerKey, total_escrow: u64, parameters: &Parameters) -> Result<(), Rejection> {
+    fn check_funding(
+        &self,
+        signer: &NodeId,
+        key: &IssuerKey,
+        total_escrow: u64,
+        parameters: &Parameters,
+    ) -> Result<(), Rejection> {
         let issuer = self.find_issuer(signer).ok_or(Rejection::Unauthorized)?;
         let balance = self.accounts.get_balance(AccountId(signer.0));
         let Some(settlement) = self.settlements.get(&key.compute_id()) else {
@@ -149,7 +164,9 @@ impl State {
             Action::Beacon { round, signature } => {
                 self.beacon.pending.remove(round);
                 self.registry.draw_salts(*round, signature);
-                self.settlements.values_mut().for_each(|settlement| settlement.apply_beacon(*round, *signature, parameters));
+                self.settlements
+                    .values_mut()
+                    .for_each(|settlement| settlement.apply_beacon(*round, *signature, parameters));
             }
             Action::FundKey { key, total_escrow } => {
                 let unfunded = Settlement::new(self.find_issuer(&signer).expect(CHECKED), key.clone(), 0);

@@ -54,7 +54,9 @@ impl Registration {
     /// the votes of the faulty validators alone cannot keep a silent relay active.
     fn get_active_salt(&self, fault_count: usize) -> Option<RelaySalt> {
         match self.salt {
-            SaltState::Drawn(salt) if self.retired_at.is_none() && self.reachable_votes.len() > fault_count => Some(salt),
+            SaltState::Drawn(salt) if self.retired_at.is_none() && self.reachable_votes.len() > fault_count => {
+                Some(salt)
+            }
             _ => None,
         }
     }
@@ -138,7 +140,9 @@ impl Registry {
     pub fn has_unpublished_change(&self, directory: &Directory) -> bool {
         self.relays.values().any(|relay| {
             let is_active = relay.get_active_salt(self.fault_count).is_some();
-            relay.get_entry(directory).map_or(is_active, |entry| entry.is_active() != is_active || entry.node != relay.node)
+            relay
+                .get_entry(directory)
+                .map_or(is_active, |entry| entry.is_active() != is_active || entry.node != relay.node)
         })
     }
 
@@ -149,7 +153,9 @@ impl Registry {
             let active_salt = relay.get_active_salt(self.fault_count);
             let index = relay.index.unwrap_or(RelayIndex(self.next_index));
             match (entries.binary_search_by_key(&index, |entry| entry.index), active_salt) {
-                (Ok(position), _) => update_entry(&mut entries[position], &relay.node, active_salt.is_some(), *timestamp),
+                (Ok(position), _) => {
+                    update_entry(&mut entries[position], &relay.node, active_salt.is_some(), *timestamp)
+                }
                 (Err(position), Some(salt)) => {
                     self.next_index += u32::from(relay.index.replace(index).is_none());
                     let select_class = || OperatorClass::select_shortest(entries, parameters.receive_class_weight);

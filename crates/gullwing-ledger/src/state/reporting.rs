@@ -6,7 +6,9 @@ use gullwing_protocol::signature::AccountId;
 
 use super::State;
 use super::registry::Registration;
-use crate::report::{AccountRole, BalanceReport, IssuerReport, RelayReport, SettlementReport, StateReport, StateSummary};
+use crate::report::{
+    AccountRole, BalanceReport, IssuerReport, RelayReport, SettlementReport, StateReport, StateSummary,
+};
 
 impl State {
     pub fn build_report(&self, view: &DirectoryView) -> StateReport {
@@ -47,7 +49,8 @@ impl State {
 
     fn report_relay(&self, relay: &Registration, directory: &Directory) -> RelayReport {
         let id = &relay.node.id;
-        let open_claims = self.settlements.iter().filter_map(|(key_id, settlement)| settlement.report_claim(*key_id, id));
+        let open_claims =
+            self.settlements.iter().filter_map(|(key_id, settlement)| settlement.report_claim(*key_id, id));
         RelayReport {
             node: relay.node.clone(),
             operator: relay.operator,
@@ -68,7 +71,8 @@ impl State {
             let is_issuer = self.issuers.values().any(|node| node.id.0 == account.0);
             (account.to_string(), if is_issuer { AccountRole::Issuer } else { AccountRole::Operator }, *balance)
         });
-        let escrows = self.settlements.iter().map(|(id, settlement)| (id.to_string(), AccountRole::Escrow, settlement.escrow));
+        let escrows =
+            self.settlements.iter().map(|(id, settlement)| (id.to_string(), AccountRole::Escrow, settlement.escrow));
         let bonds = self.registry.relays.keys().map(|id| (id.to_string(), AccountRole::Bond, parameters.relay_bond));
         let holdings = [treasury].into_iter().chain(accounts).chain(escrows).chain(bonds);
         holdings.map(|(account, role, balance)| BalanceReport { account, role, balance }).collect()

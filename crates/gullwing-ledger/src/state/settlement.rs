@@ -6,10 +6,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::IssuerIndex;
 use gullwing_protocol::genesis::{GroupSignature, Parameters};
+use gullwing_protocol::receipt::Nullifier;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::{IssuerKey, IssuerKeyId};
-use gullwing_protocol::receipt::Nullifier;
 
 use super::payout::{Entitlement, compute_credits};
 use crate::audit::{AuditFailure, AuditResponse, Challenge, VerifiedPart};
@@ -83,7 +83,8 @@ impl Settlement {
 
     pub fn check_response(&self, relay: &NodeId, response: &AuditResponse) -> Result<(), Rejection> {
         let Phase::Auditing { challenge, .. } = self.phase else { return Err(Rejection::WrongPhase) };
-        let claim = self.claims.get(relay).filter(|claim| claim.root == response.root && challenge == response.challenge);
+        let claim =
+            self.claims.get(relay).filter(|claim| claim.root == response.root && challenge == response.challenge);
         let claim = claim.ok_or(Rejection::WrongAuditSubject)?;
         let is_new = claim.state == ClaimState::Published && !claim.parts.contains_key(&response.part_index);
         require_condition(is_new, Rejection::AlreadyApplied)
@@ -140,7 +141,10 @@ impl Settlement {
             self.claims.values_mut().filter(|claim| matches!(claim.state, ClaimState::Passed { .. })).collect();
         let build_entitlement = |claim: &&mut Claim| Entitlement {
             leaf_count: claim.root.leaf_count,
-            unique_leaf_count: claim.list_nullifiers().filter(|nullifier| duplicates.binary_search(nullifier).is_err()).count() as u32,
+            unique_leaf_count: claim
+                .list_nullifiers()
+                .filter(|nullifier| duplicates.binary_search(nullifier).is_err())
+                .count() as u32,
         };
         let entitlements: Vec<_> = passed_claims.iter().map(build_entitlement).collect();
         let credits = compute_credits(&entitlements, self.escrow, &challenge, parameters.payout_percent);

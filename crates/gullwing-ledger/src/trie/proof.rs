@@ -64,8 +64,13 @@ impl<L> Opening<'_, L> {
 impl<L: TrieLeaf> Proof<L> {
     /// Verifies the proof against `root`, and locates `prefix` in it.
     pub fn verify(&self, root: &Commitment, prefix: &KeyPrefix) -> Result<Opening<'_, L>, ProofError> {
-        let mut reader =
-            ProofReader { nodes: self.nodes.iter(), prefix: *prefix, next_rank: 0, prefix_ranks: None, leaves: Vec::new() };
+        let mut reader = ProofReader {
+            nodes: self.nodes.iter(),
+            prefix: *prefix,
+            next_rank: 0,
+            prefix_ranks: None,
+            leaves: Vec::new(),
+        };
         if reader.read_subtree(KeyPrefix::ALL)? != *root {
             return Err(ProofError::WrongRoot);
         }

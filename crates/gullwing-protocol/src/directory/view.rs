@@ -14,7 +14,7 @@ use crate::hash::encode_value;
 use crate::placement::{Placement, PlacementCache};
 use crate::signature::NodeId;
 use crate::time::{Epoch, Timestamp};
-use crate::token::{IssuerKey, IssuerKeyId};
+use crate::token::{IssuerKey, IssuerKeyId, TokenVerifier};
 
 const FILE_MAGIC: [u8; 8] = *b"GWDIRECT";
 const FILE_FORMAT_VERSION: u32 = 1;
@@ -44,6 +44,8 @@ pub struct ListedIssuerKey {
     pub issuer: IssuerIndex,
     /// The key.
     pub key: IssuerKey,
+    /// The key, parsed once for all directory versions.
+    pub verifier: Arc<TokenVerifier>,
 }
 
 /// The part of a genesis that every version shares.
@@ -232,12 +234,16 @@ impl fmt::Debug for DirectoryView {
 /// Omits a key that does not parse, which genesis validation and the ledger both refuse.
 fn index_issuer_keys(
     directory: &Directory,
-    _previous_keys: &BTreeMap<IssuerKeyId, ListedIssuerKey>,
+    previous_keys: &BTreeMap<IssuerKeyId, ListedIssuerKey>,
 ) -> BTreeMap<IssuerKeyId, ListedIssuerKey> {
     let keys = directory.issuers.iter().flat_map(|issuer| issuer.keys.iter().map(|key| (issuer.index, key)));
     keys.filter_map(|(issuer, key)| {
         let id = key.compute_id();
-        Some((id, ListedIssuerKey { issuer, key: key.clone() }))
+        let verifier = match previous_keys.get(&id) {
+            Some(listed) => Arc::clone(&listed.verifier),
+            None => Arc::new(TokenVerifier::new(key).ok()?),
+        };
+        Some((id, ListedIssuerKey { issuer, key: key.clone(), verifier }))
     })
     .collect()
 }

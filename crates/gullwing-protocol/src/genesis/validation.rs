@@ -5,9 +5,10 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 
 use super::{GENESIS_FORMAT_VERSION, Genesis, Parameters};
+use crate::coding::{CodingError, validate_coding};
 use crate::directory::{AddressError, Directory, OperatorClass, validate_address};
 use crate::signature::{AccountId, NodeId};
-use crate::token::IssuerKey;
+use crate::token::{IssuerKey, TokenVerifier};
 
 /// The fewest operators in each class at genesis.
 pub const MIN_CLASS_OPERATOR_COUNT: usize = 4;
@@ -25,6 +26,8 @@ pub enum GenesisError {
     UnsupportedFormat(u32),
     #[error("{name}={value} is out of range: expected {} to {}", range.start(), range.end())]
     OutOfRange { name: &'static str, value: u64, range: RangeInclusive<u64> },
+    #[error(transparent)]
+    Coding(#[from] CodingError),
     #[error(transparent)]
     Address(#[from] AddressError),
     #[error("{name} {value} appears more than once")]
@@ -77,6 +80,7 @@ impl Parameters {
         require_range("epoch_ms", calendar.epoch_ms, 1_000..=MAX_EPOCH_MS)?;
         require_range("grace_ms", calendar.grace_ms, 0..=calendar.epoch_ms / 2)?;
         require_range("retention_epochs", calendar.retention_epochs, 1..=MAX_PERIOD_EPOCHS)?;
+        validate_coding(self.coding)?;
         require_range("preference_list_length", self.preference_list_length, self.coding.fragment_count.into()..=64)?;
         require_range("group_count", self.group_count, 1..=1 << 20)?;
         require_range("receive_class_weight", self.receive_class_weight, 1..=16)?;
@@ -145,7 +149,7 @@ fn validate_issuers(directory: &Directory) -> Result<(), GenesisError> {
     require_ascending("issuer indexes", directory.issuers.iter().map(|issuer| issuer.index))?;
     for issuer in &directory.issuers {
         require_ascending("the epochs of an issuer's keys", issuer.keys.iter().map(|key| key.epoch))?;
-        if issuer.keys.is_empty() {
+        if issuer.keys.is_empty() || issuer.keys.iter().any(|key| TokenVerifier::new(key).is_err()) {
             return Err(GenesisError::InvalidIssuerKeys(issuer.node.id));
         }
     }
