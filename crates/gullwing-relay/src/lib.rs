@@ -1,1 +1,3 @@
 //! The Gullwing relay: guard, middle and storage.
+
+pub mod store;

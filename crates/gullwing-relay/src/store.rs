@@ -1,0 +1,224 @@
+//! Durable storage of fragments, tombstones and receipts. `docs/storage.md` specifies the files.
+
+mod admission;
+mod checkpoint;
+mod decorator;
+mod deletion;
+mod format;
+mod fragment_index;
+mod inspection;
+mod inventory;
+mod metadata;
+mod record_log;
+mod recovery;
+mod replica;
+mod slot_file;
+mod slot_store;
+mod state;
+#[cfg(test)]
+pub(crate) mod tests;
+mod tombstone_table;
+
+use std::io;
+use std::ops::Range;
+
+use async_trait::async_trait;
+use gullwing_protocol::directory::{PlacementGroup, RelayIndex};
+use gullwing_protocol::fragment::{Fragment, PublicManifest};
+use gullwing_protocol::mailbox::MailboxAddress;
+use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::request::Refusal;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::{IssuerKeyId, TokenId};
+use gullwing_protocol::tombstone::Tombstone;
+use serde::{Deserialize, Serialize};
+
+pub use self::decorator::StoreDecorator;
+pub use self::inspection::{list_stored_receipts, list_stored_tokens};
+pub use self::inventory::{Digest, GroupId, Inventory, KeyRange, TokenPrefix};
+pub use self::replica::{Grant, HeldFragment, InventoryEntry, MAX_GRANT_COUNT, Replica};
+pub use self::slot_store::SlotStore;
+
+/// The reason that a store operation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The capacity, or the issuer's, mailbox's or peer's share of it, is used.
+    #[error("the store is full")]
+    Full,
+    /// The store has promised to accept no more puts for the epoch.
+    #[error("epoch {0} is past its put cutoff")]
+    EpochClosed(Epoch),
+    /// The store has accepted another manifest with the same token.
+    #[error("the token was already used with another manifest")]
+    TokenReused,
+    /// The stored fragment belongs to another mailbox.
+    #[error("the tombstone is not from the fragment's mailbox")]
+    ForeignTombstone,
+    /// A value is longer than the network's parameters allow.
+    #[error("the record is longer than {max_length} bytes")]
+    RecordTooLong {
+        /// The length of a record of its kind.
+        max_length: usize,
+    },
+    /// A file was written by a later release.
+    #[error(
+        "{file_name} has format version {version}, but this release supports {supported_version}; upgrade Gullwing"
+    )]
+    UnsupportedVersion {
+        /// The file's name in the state directory.
+        file_name: String,
+        /// The version in its header.
+        version: u32,
+        /// The version that this release reads and writes.
+        supported_version: u32,
+    },
+    /// A file was written for a network with other parameters.
+    #[error("{file_name} has record_length={record_length}, expected {expected_length}; it belongs to another network")]
+    WrongRecordLength {
+        /// The file's name in the state directory.
+        file_name: String,
+        /// The length in its header.
+        record_length: usize,
+        /// The length that follows from the network's parameters.
+        expected_length: usize,
+    },
+    /// A disk operation failed.
+    #[error("store I/O failed: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl StoreError {
+    /// Returns the answer to the request that failed with this error.
+    pub fn to_refusal(&self) -> Refusal {
+        match self {
+            Self::Full => Refusal::StorageFull,
+            Self::EpochClosed(_) => Refusal::EpochClosed,
+            Self::TokenReused => Refusal::TokenReused,
+            Self::ForeignTombstone => Refusal::Unauthorized,
+            Self::RecordTooLong { .. } => Refusal::Invalid,
+            Self::Io(error) => match error.kind() {
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
+                    Refusal::StorageFull
+                }
+                _ => Refusal::Overloaded,
+            },
+            Self::UnsupportedVersion { .. } | Self::WrongRecordLength { .. } => Refusal::Overloaded,
+        }
+    }
+}
+
+/// The operator's bounds on a store.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StoreLimits {
+    /// The total length of fragments, tombstones and receipts above which puts are refused.
+    pub capacity_bytes: u64,
+}
+
+/// The effect of an accepted put. Each one is acknowledged after the next [`Store::commit`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PutOutcome {
+    /// The fragment is new.
+    Stored,
+    /// The store already has the fragment.
+    Duplicate,
+    /// The recipient has already deleted the envelope.
+    AlreadyDeleted,
+}
+
+/// Part of a mailbox, in token id order.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Page {
+    /// The fragments. Those of one token are never split, even if the first token's exceed the limit.
+    pub fragments: Vec<Fragment>,
+    /// The start of the next page, if there is one.
+    pub next_start: Option<TokenId>,
+    /// Whether the store has durably stopped accepting puts for the epoch, and has no known loss in it.
+    pub is_final: bool,
+}
+
+/// The sender of a tombstone.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum TombstoneSource {
+    /// A client that has proved that it owns this mailbox.
+    Owner(MailboxAddress),
+    /// Another relay. The store verifies the signature if it has the fragment.
+    Peer(RelayIndex),
+}
+
+/// The size of a store.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStatistics {
+    /// The number of fragments.
+    pub fragment_count: u64,
+    /// The number of tombstones.
+    pub tombstone_count: u64,
+    /// The number of receipts of all issuer keys.
+    pub receipt_count: u64,
+    /// The part of `capacity_bytes` in use.
+    pub used_bytes: u64,
+    /// See [`StoreLimits::capacity_bytes`].
+    pub capacity_bytes: u64,
+    /// The number of records that failed their checksum since the store was opened.
+    pub damaged_record_count: u64,
+}
+
+/// What the mailbox service and the claim worker need from storage. A change is visible at once, and durable
+/// after the next successful [`Store::commit`].
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    /// Stores a fragment that the caller has verified.
+    fn put_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError>;
+
+    /// Returns up to `limit` fragments of a mailbox, from the token `start` on.
+    fn read_page(
+        &self,
+        epoch: Epoch,
+        address: &MailboxAddress,
+        start: &TokenId,
+        limit: usize,
+    ) -> Result<Page, StoreError>;
+
+    /// Returns the stored fragments of one envelope.
+    fn read_fragments(&self, token_id: &TokenId) -> Result<Vec<Fragment>, StoreError>;
+
+    /// Erases an envelope's fragments, and returns their manifest if there were any. Otherwise the tombstone
+    /// cannot be verified, and is kept within the quota of `source`.
+    fn add_tombstone(
+        &self,
+        epoch: Epoch,
+        group: PlacementGroup,
+        tombstone: &Tombstone,
+        source: TombstoneSource,
+    ) -> Result<Option<PublicManifest>, StoreError>;
+
+    /// Stores a receipt that the caller has verified. Returns `false` if its token already has one.
+    fn add_receipt(&self, record: &ReceiptRecord) -> Result<bool, StoreError>;
+
+    /// Returns whether an unexpired envelope has a receipt.
+    fn has_receipt(&self, token_id: &TokenId) -> bool;
+
+    /// Makes every earlier change durable. After an error, the next call writes those changes again.
+    async fn commit(&self) -> Result<(), StoreError>;
+
+    /// Returns the store's size.
+    fn get_statistics(&self) -> StoreStatistics;
+
+    /// Returns the issuer keys that have receipts, each with its receipt count.
+    fn list_receipt_keys(&self) -> Vec<(IssuerKeyId, u64)>;
+
+    /// Moves every receipt of `key_id` to its append-only log, and returns the log's record count.
+    async fn flush_receipts(&self, key_id: &IssuerKeyId) -> Result<u64, StoreError>;
+
+    /// Returns the undamaged records at `positions` of the log of `key_id`. A crash can repeat a record.
+    fn read_receipts(
+        &self,
+        key_id: &IssuerKeyId,
+        positions: Range<u64>,
+    ) -> Result<Vec<(u64, ReceiptRecord)>, StoreError>;
+
+    /// Removes the receipts of a settled key.
+    async fn remove_receipts(&self, key_id: &IssuerKeyId) -> Result<(), StoreError>;
+
+    /// Returns the operations of anti-entropy, repair and maintenance.
+    fn replica(&self) -> &dyn Replica;
+}

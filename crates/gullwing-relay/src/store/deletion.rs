@@ -1,0 +1,214 @@
+//! The rules for tombstones and receipts.
+//!
+//! A deletion overwrites the fragment's slot with a journal record of the tombstone and the receipt. So one write
+//! erases the fragment and makes both durable, and a checkpoint later moves them to their logs.
+
+use std::collections::btree_map::Entry;
+use std::io;
+
+use gullwing_protocol::fragment::{Manifest, PublicManifest};
+use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::{IssuerKeyId, TokenId};
+use gullwing_protocol::tombstone::{Tombstone, verify_tombstone};
+
+use super::record_log::{LogName, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
+use super::slot_file::{JournalRecord, Slot, SlotRecord};
+use super::state::{ReceiptTable, State, StoredFragment};
+use super::tombstone_table::{Evidence, TombstoneRecord, TombstoneTable};
+use super::{GroupId, StoreError, TombstoneSource};
+
+/// The most tombstones per epoch that only clients, or only one given peer, vouch for: 8 MiB of disk and 2 MiB of
+/// memory. Corroboration by a second peer releases the first one's quota.
+pub(super) const UNCORROBORATED_QUOTA: u32 = 1 << 16;
+/// The most tombstones per epoch that one peer can corroborate.
+const CORROBORATED_QUOTA: u32 = 1 << 19;
+/// The most unverified tombstones of one token prefix with the same evidence. It bounds the disk reads of a lookup.
+const MAX_VARIANT_COUNT: usize = 2;
+/// The most records of one epoch that wait for a checkpoint before unverified tombstones are refused: 16 MiB of
+/// memory, reached when the disk is full.
+const MAX_TAIL_RECORD_COUNT: usize = 1 << 17;
+
+/// Returns the evidence after `source` has sent a tombstone with `previous` evidence, or `None` if it is unchanged.
+fn upgrade_evidence(previous: Option<Evidence>, source: TombstoneSource) -> Option<Evidence> {
+    match (previous, source) {
+        (None, TombstoneSource::Owner(_)) => Some(Evidence::Client),
+        (None | Some(Evidence::Client), TombstoneSource::Peer(peer)) => Some(Evidence::Peer(peer)),
+        (Some(Evidence::Peer(first)), TombstoneSource::Peer(second)) if first != second => {
+            Some(Evidence::Corroborated(second))
+        }
+        _ => None,
+    }
+}
+
+impl State {
+    pub fn get_tombstone_table(&mut self, epoch: Epoch) -> io::Result<&mut TombstoneTable> {
+        Ok(match self.tombstones.entry(epoch) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let log = RecordLog::new(LogName::Tombstones(epoch), TOMBSTONE_RECORD_LENGTH);
+                entry.insert(TombstoneTable::load(log, &mut self.damaged_record_count)?)
+            }
+        })
+    }
+
+    pub fn get_receipt_table(&mut self, key_id: IssuerKeyId) -> &mut ReceiptTable {
+        self.receipts.entry(key_id).or_insert_with(|| ReceiptTable {
+            log: RecordLog::new(LogName::Receipts(key_id), get_receipt_record_length(self.parameters.coding)),
+            journal_slots: Vec::new(),
+        })
+    }
+
+    /// Returns the records of `token_id` in every epoch.
+    pub fn find_tombstone_records(&self, token_id: &TokenId) -> io::Result<Vec<TombstoneRecord>> {
+        let mut records = Vec::new();
+        for table in self.tombstones.values() {
+            records
+                .extend(table.find_records(token_id.into())?.into_iter().filter(|record| record.token_id == *token_id));
+        }
+        Ok(records)
+    }
+
+    /// Returns whether the recipient has deleted the envelope of `manifest`. Fails if its token paid for another one.
+    pub fn check_deletion(&mut self, token_id: &TokenId, manifest: &Manifest) -> Result<bool, StoreError> {
+        let records = self.find_tombstone_records(token_id)?;
+        if records.is_empty() {
+            return Ok(false);
+        }
+        let evidence = Evidence::Verified((&manifest.public).into());
+        if let Some(record) = records.iter().find(|record| matches!(record.evidence, Evidence::Verified(_))) {
+            return if record.evidence == evidence { Ok(true) } else { Err(StoreError::TokenReused) };
+        }
+        let is_valid = |tombstone| verify_tombstone(tombstone, &manifest.private.address).is_ok();
+        let Some(record) = records.into_iter().find(|record| record.to_tombstone().is_some_and(is_valid)) else {
+            return Ok(false);
+        };
+        let group = GroupId::from(&manifest.public);
+        self.get_tombstone_table(group.epoch)?.write_record(&TombstoneRecord { group, evidence, ..record })?;
+        Ok(true)
+    }
+
+    pub fn add_tombstone(
+        &mut self,
+        group: GroupId,
+        tombstone: &Tombstone,
+        source: TombstoneSource,
+    ) -> Result<Option<PublicManifest>, StoreError> {
+        let mut fragments = self.find_fragments(&tombstone.token_id)?;
+        let Some(StoredFragment { slot_number, fragment, .. }) = fragments.pop() else {
+            return match (self.add_unverified_tombstone(group, tombstone, source), source) {
+                // There is nothing to erase, and the relays that held the envelope keep its tombstone.
+                (Ok(()), _) | (Err(StoreError::Full), TombstoneSource::Owner(_)) => Ok(None),
+                (Err(error), _) => Err(error),
+            };
+        };
+        let Manifest { public, private } = fragment.manifest;
+        let is_authorized = match source {
+            TombstoneSource::Owner(address) => address == private.address,
+            TombstoneSource::Peer(_) => verify_tombstone(tombstone.clone(), &private.address).is_ok(),
+        };
+        if !is_authorized {
+            return Err(StoreError::ForeignTombstone);
+        }
+        let record = build_record((&public).into(), tombstone, Evidence::Verified((&public).into()));
+        self.get_tombstone_table(public.epoch)?.write_record(&record)?;
+        self.write_journal_record(slot_number, record)?;
+        self.open_journal_slots.insert(tombstone.token_id, slot_number);
+        self.unindex_fragment(slot_number, &public);
+        for other in fragments {
+            self.unindex_fragment(other.slot_number, &other.fragment.manifest.public);
+            self.slots.erase_slot(other.slot_number);
+        }
+        Ok(Some(public))
+    }
+
+    pub fn unindex_fragment(&mut self, slot_number: u32, manifest: &PublicManifest) {
+        self.fragments.remove(slot_number, Some(manifest.into()));
+        self.admission.remove_fragment(manifest);
+    }
+
+    fn write_journal_record(&mut self, slot_number: u32, tombstone: TombstoneRecord) -> Result<(), StoreError> {
+        self.slots.write_slot(slot_number, encode_journal_record(tombstone, None)?);
+        self.journal_slots.push(slot_number);
+        Ok(())
+    }
+
+    fn add_unverified_tombstone(
+        &mut self,
+        group: GroupId,
+        tombstone: &Tombstone,
+        source: TombstoneSource,
+    ) -> Result<(), StoreError> {
+        let table = self.get_tombstone_table(group.epoch)?;
+        let records = table.find_records((&tombstone.token_id).into())?;
+        if records.iter().any(|record| record.token_id == tombstone.token_id && record.is_verified_deletion()) {
+            return Ok(());
+        }
+        let previous =
+            records.iter().find(|record| record.group == group && record.to_tombstone().as_ref() == Some(tombstone));
+        let Some(evidence) = upgrade_evidence(previous.map(|record| record.evidence), source) else { return Ok(()) };
+        let quota =
+            if matches!(evidence, Evidence::Corroborated(_)) { CORROBORATED_QUOTA } else { UNCORROBORATED_QUOTA };
+        if table.count_unverified(evidence) >= quota
+            || table.count_tail_records() >= MAX_TAIL_RECORD_COUNT
+            || records.iter().filter(|record| record.evidence == evidence).count() >= MAX_VARIANT_COUNT
+        {
+            return Err(StoreError::Full);
+        }
+        let record = build_record(group, tombstone, evidence);
+        table.write_record(&record)?;
+        // A peer's tombstone needs no journal record: after a crash, anti-entropy fetches it again.
+        if evidence == Evidence::Client {
+            let slot_number = self.slots.allocate_slot().map_err(|_| StoreError::Full)?;
+            self.write_journal_record(slot_number, record)?;
+        }
+        Ok(())
+    }
+
+    pub fn add_receipt(&mut self, receipt: &ReceiptRecord) -> Result<bool, StoreError> {
+        let manifest = &receipt.manifest;
+        let token_id = manifest.token.compute_id();
+        let records = self.find_tombstone_records(&token_id)?;
+        if records.iter().any(|record| record.has_receipt) {
+            return Ok(false);
+        }
+        let record = match records.into_iter().find(TombstoneRecord::is_verified_deletion) {
+            Some(record) => TombstoneRecord { has_receipt: true, ..record },
+            None => {
+                let evidence = Evidence::Verified(manifest.into());
+                TombstoneRecord { group: manifest.into(), token_id, signature: None, evidence, has_receipt: true }
+            }
+        };
+        let max_length = get_receipt_record_length(self.parameters.coding);
+        if manifest.receipt_hashes.len() > self.parameters.coding.fragment_count.into() {
+            return Err(StoreError::RecordTooLong { max_length });
+        }
+        let slot = encode_journal_record(record.clone(), Some(receipt.clone()))?;
+        let slot_number = match self.open_journal_slots.remove(&token_id) {
+            Some(slot_number) => slot_number,
+            None => {
+                let slot_number = self.slots.allocate_reserved_slot()?;
+                self.journal_slots.push(slot_number);
+                slot_number
+            }
+        };
+        self.get_tombstone_table(record.group.epoch)?.write_record(&record)?;
+        self.slots.write_slot(slot_number, slot);
+        self.get_receipt_table(manifest.token.issuer_key_id).journal_slots.push(slot_number);
+        Ok(true)
+    }
+}
+
+fn build_record(group: GroupId, tombstone: &Tombstone, evidence: Evidence) -> TombstoneRecord {
+    TombstoneRecord {
+        group,
+        token_id: tombstone.token_id,
+        signature: Some(tombstone.signature),
+        evidence,
+        has_receipt: false,
+    }
+}
+
+fn encode_journal_record(tombstone: TombstoneRecord, receipt: Option<ReceiptRecord>) -> Result<Slot, StoreError> {
+    Slot::encode(&SlotRecord::Journal(Box::new(JournalRecord { tombstone, receipt })))
+}

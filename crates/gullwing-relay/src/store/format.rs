@@ -1,0 +1,116 @@
+//! The framing that all store files share: a versioned header, then fixed-length checksummed records.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_runtime::disk::{Disk, File};
+
+use super::StoreError;
+
+const MAGIC: [u8; 8] = *b"gullwing";
+const FORMAT_VERSION: u32 = 1;
+pub(super) const CHECKSUM_LENGTH: usize = 4;
+pub(super) const HEADER_LENGTH: usize = 64;
+/// The number of records that a scan reads at a time.
+const SCAN_RECORD_COUNT: u64 = 256;
+
+/// The first record of a file. Its layout is the same in every format version.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    magic: [u8; 8],
+    version: u32,
+    record_length: u32,
+}
+
+/// Writes to the zero-filled `record` a CRC-32 of its other bytes, followed by `value`.
+pub(super) fn encode_record(value: &impl BorshSerialize, record: &mut [u8]) -> Result<(), StoreError> {
+    let max_length = record.len();
+    let (checksum, payload) = record.split_at_mut(CHECKSUM_LENGTH);
+    value.serialize(&mut &mut *payload).map_err(|_| StoreError::RecordTooLong { max_length })?;
+    checksum.copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+    Ok(())
+}
+
+/// Returns the value in `record`, or `None` if the record is empty, torn or damaged.
+pub(super) fn decode_record<T: BorshDeserialize>(record: &[u8]) -> Option<T> {
+    let (checksum, mut payload) = record.split_first_chunk()?;
+    (u32::from_le_bytes(*checksum) == crc32fast::hash(payload)).then(|| T::deserialize(&mut payload).ok())?
+}
+
+/// Returns the record length in the header of the file `name`, or `None` if the header is missing or damaged.
+pub(super) fn read_header(disk: &dyn Disk, name: &str) -> Result<Option<usize>, StoreError> {
+    let file = disk.open_file(name)?;
+    if file.get_length()? < HEADER_LENGTH as u64 {
+        return Ok(None);
+    }
+    let mut record = [0; HEADER_LENGTH];
+    file.read_exact_at(&mut record, 0)?;
+    match decode_record::<Header>(&record).filter(|header| header.magic == MAGIC) {
+        Some(Header { version, .. }) if version != FORMAT_VERSION => Err(StoreError::UnsupportedVersion {
+            file_name: name.to_owned(),
+            version,
+            supported_version: FORMAT_VERSION,
+        }),
+        header => Ok(header.map(|header| header.record_length as usize).filter(|&length| length > 0)),
+    }
+}
+
+/// A file viewed as an array of records.
+#[derive(Clone)]
+pub(super) struct RecordFile {
+    file: Arc<dyn File>,
+    record_length: usize,
+}
+
+impl RecordFile {
+    pub fn open(disk: &dyn Disk, name: &str, record_length: usize) -> io::Result<Self> {
+        Ok(Self { file: disk.open_file(name)?, record_length })
+    }
+
+    fn get_offset(&self, position: u64) -> u64 {
+        HEADER_LENGTH as u64 + position * self.record_length as u64
+    }
+
+    pub fn write_header(&self) -> Result<(), StoreError> {
+        let mut record = [0; HEADER_LENGTH];
+        let header = Header { magic: MAGIC, version: FORMAT_VERSION, record_length: self.record_length as u32 };
+        encode_record(&header, &mut record)?;
+        Ok(self.file.write_all_at(&record, 0)?)
+    }
+
+    /// Returns the number of complete records.
+    pub fn count_records(&self) -> io::Result<u64> {
+        Ok(self.file.get_length()?.saturating_sub(HEADER_LENGTH as u64) / self.record_length as u64)
+    }
+
+    pub fn truncate(&self, record_count: u64) -> io::Result<()> {
+        self.file.set_length(self.get_offset(record_count))
+    }
+
+    pub fn read_records(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
+        self.file.read_exact_at(buffer, self.get_offset(position))
+    }
+
+    pub fn write_records(&self, records: &[u8], position: u64) -> io::Result<()> {
+        self.file.write_all_at(records, self.get_offset(position))
+    }
+
+    /// Calls `visit_record` with the position and the bytes of each record at `positions`.
+    pub fn scan_records(&self, positions: Range<u64>, mut visit_record: impl FnMut(u64, &[u8])) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        for first_position in positions.clone().step_by(SCAN_RECORD_COUNT as usize) {
+            buffer.resize(SCAN_RECORD_COUNT.min(positions.end - first_position) as usize * self.record_length, 0);
+            self.read_records(&mut buffer, first_position)?;
+            for (position, record) in (first_position..).zip(buffer.chunks_exact(self.record_length)) {
+                visit_record(position, record);
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data().await
+    }
+}

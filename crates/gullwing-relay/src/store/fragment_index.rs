@@ -1,0 +1,229 @@
+//! The in-memory index of the slot file's fragments, at about 32 bytes per fragment.
+//!
+//! It holds truncated keys, so a lookup returns candidates that the caller compares with the slots' contents.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher as _, RandomState};
+
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::mailbox::MailboxAddress;
+use hashbrown::HashTable;
+use siphasher::sip::SipHasher13;
+use tokio::time::Instant;
+
+use super::InventoryEntry;
+use super::inventory::{Digest, Element, GroupId, KeyRange, OrderedSet, TokenPrefix};
+
+/// The fragment has no weight in its group's digest.
+const SPARE: u8 = 1 << 7;
+/// The fragment was stored before the store was opened.
+const RECOVERED: u8 = 1 << 6;
+/// The bits of `Entry::flags` that hold the cyclic successor of the fragment's index.
+const NEXT_INDEX_MASK: u8 = RECOVERED - 1;
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    prefix: TokenPrefix,
+    mailbox_tag: u32,
+    /// Seconds from the opening of the store, modulo 2^16. A wrap-around only postpones a repair by one round.
+    stored_at_s: u16,
+    index: u8,
+    flags: u8,
+}
+
+impl Entry {
+    fn mailbox_key(&self) -> (u32, TokenPrefix) {
+        (self.mailbox_tag, self.prefix)
+    }
+}
+
+impl Element for Entry {
+    fn key(&self) -> u64 {
+        self.prefix.0
+    }
+
+    /// The weights of a token's n indexes are a telescoping sum.
+    fn weight(&self) -> u64 {
+        let hash_index = |index: u8| SipHasher13::new_with_keys(self.prefix.0, 0).hash(&[index]);
+        if self.flags & SPARE == 0 {
+            hash_index(self.index).wrapping_sub(hash_index(self.flags & NEXT_INDEX_MASK))
+        } else {
+            0
+        }
+    }
+}
+
+#[derive(Default)]
+struct GroupIndex {
+    by_token: OrderedSet,
+    /// Slot numbers, sorted by [`Entry::mailbox_key`].
+    by_mailbox: Vec<u32>,
+}
+
+impl GroupIndex {
+    fn find_mailbox_position(&self, entries: &[Entry], key: (u32, TokenPrefix)) -> usize {
+        self.by_mailbox.partition_point(|&slot| entries[slot as usize].mailbox_key() < key)
+    }
+
+    fn remove(&mut self, entries: &[Entry], slot: u32) -> bool {
+        if !self.by_token.remove(entries, slot) {
+            return false;
+        }
+        let start = self.find_mailbox_position(entries, entries[slot as usize].mailbox_key());
+        let offset = self.by_mailbox[start..].iter().position(|&other| other == slot);
+        self.by_mailbox.remove(start + offset.expect("both orders hold the same slots"));
+        true
+    }
+}
+
+pub(super) struct FragmentIndex {
+    /// Indexed by slot number. The entries of slots without a fragment are unreferenced.
+    entries: Vec<Entry>,
+    slots_by_token: HashTable<u32>,
+    groups: BTreeMap<GroupId, GroupIndex>,
+    /// Keyed, because senders choose the hashed values.
+    hasher: RandomState,
+    fragment_count: u8,
+    opened_at: Instant,
+}
+
+impl FragmentIndex {
+    /// Returns an index for envelopes of `fragment_count` fragments, with memory reserved for `slot_count` slots.
+    pub fn new(fragment_count: u8, slot_count: u32) -> Self {
+        Self {
+            entries: Vec::with_capacity(slot_count as usize),
+            slots_by_token: HashTable::with_capacity(slot_count as usize),
+            groups: BTreeMap::new(),
+            hasher: RandomState::new(),
+            fragment_count,
+            opened_at: Instant::now(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.slots_by_token.len()
+    }
+
+    fn get_uptime_s(&self) -> u16 {
+        self.opened_at.elapsed().as_secs() as u16
+    }
+
+    fn compute_mailbox_tag(&self, address: &MailboxAddress) -> u32 {
+        self.hasher.hash_one(address) as u32
+    }
+
+    fn add_entry(&mut self, slot: u32, prefix: TokenPrefix, fragment: &Fragment, flags: u8, stored_at_s: u16) {
+        // A relay counts for one index of a token.
+        let spare_flag = if self.find_token_slots(prefix).is_empty() { 0 } else { SPARE };
+        let flags = flags | spare_flag | (fragment.index.wrapping_add(1) % self.fragment_count);
+        let mailbox_tag = self.compute_mailbox_tag(&fragment.manifest.private.address);
+        if self.entries.len() <= slot as usize {
+            self.entries.resize(slot as usize + 1, Entry::default());
+        }
+        self.entries[slot as usize] = Entry { prefix, mailbox_tag, stored_at_s, index: fragment.index, flags };
+        let hash_slot = |slot: &u32| self.hasher.hash_one(self.entries[*slot as usize].prefix);
+        self.slots_by_token.insert_unique(hash_slot(&slot), slot, hash_slot);
+    }
+
+    pub fn insert(&mut self, slot: u32, prefix: TokenPrefix, fragment: &Fragment) {
+        self.add_entry(slot, prefix, fragment, 0, self.get_uptime_s());
+        let group = self.groups.entry((&fragment.manifest.public).into()).or_default();
+        group.by_token.insert(&self.entries, slot);
+        let position = group.find_mailbox_position(&self.entries, self.entries[slot as usize].mailbox_key());
+        group.by_mailbox.insert(position, slot);
+    }
+
+    /// Adds a fragment during recovery, which ends with [`Self::finish_loading`].
+    pub fn load_fragment(&mut self, slot: u32, prefix: TokenPrefix, fragment: &Fragment) {
+        self.add_entry(slot, prefix, fragment, RECOVERED, 0);
+        self.groups.entry((&fragment.manifest.public).into()).or_default().by_token.push_unsorted(&self.entries, slot);
+    }
+
+    pub fn finish_loading(&mut self) {
+        for group in self.groups.values_mut() {
+            group.by_token.sort(&self.entries);
+            group.by_mailbox = group.by_token.ids().to_vec();
+            group.by_mailbox.sort_by_cached_key(|&slot| self.entries[slot as usize].mailbox_key());
+        }
+    }
+
+    /// Removes the fragment in `slot`. `group` is unknown for a damaged slot, in which case every group is searched.
+    pub fn remove(&mut self, slot: u32, group: Option<GroupId>) {
+        let mut groups = match group {
+            Some(id) => self.groups.range_mut(id..=id),
+            None => self.groups.range_mut(..),
+        };
+        let removal = groups
+            .find_map(|(id, group)| group.remove(&self.entries, slot).then_some((*id, group.by_mailbox.is_empty())));
+        if let Some((id, true)) = removal {
+            self.groups.remove(&id);
+        }
+        self.remove_token_entry(slot);
+    }
+
+    fn remove_token_entry(&mut self, slot: u32) {
+        let hash = self.hasher.hash_one(self.entries[slot as usize].prefix);
+        if let Ok(entry) = self.slots_by_token.find_entry(hash, |&other| other == slot) {
+            entry.remove();
+        }
+    }
+
+    /// Removes all fragments of a group, and returns their slots.
+    pub fn remove_group(&mut self, id: GroupId) -> Vec<u32> {
+        let slots = self.groups.remove(&id).unwrap_or_default().by_mailbox;
+        slots.iter().for_each(|&slot| self.remove_token_entry(slot));
+        slots
+    }
+
+    /// Returns the groups that have fragments, oldest epoch first.
+    pub fn list_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.groups.keys().copied()
+    }
+
+    /// Returns the slots of the tokens with `prefix`, in ascending order.
+    pub fn find_token_slots(&self, prefix: TokenPrefix) -> Vec<u32> {
+        let candidates = self.slots_by_token.iter_hash(self.hasher.hash_one(prefix)).copied();
+        let mut slots: Vec<_> = candidates.filter(|&slot| self.entries[slot as usize].prefix == prefix).collect();
+        slots.sort_unstable();
+        slots.dedup();
+        slots
+    }
+
+    /// Returns, in token order, the slots from `start` on that may belong to the mailbox `address`.
+    pub fn find_mailbox_slots(&self, id: GroupId, address: &MailboxAddress, start: TokenPrefix) -> &[u32] {
+        let Some(group) = self.groups.get(&id) else { return &[] };
+        let tag = self.compute_mailbox_tag(address);
+        let slots = &group.by_mailbox[group.find_mailbox_position(&self.entries, (tag, start))..];
+        let has_tag = |slot: &u32| self.entries[*slot as usize].mailbox_tag == tag;
+        // Most polls find nothing, and need no second search.
+        if slots.first().is_some_and(has_tag) { &slots[..slots.partition_point(has_tag)] } else { &[] }
+    }
+
+    pub fn get_prefix(&self, slot: u32) -> TokenPrefix {
+        self.entries[slot as usize].prefix
+    }
+
+    /// Returns, for each token in `range`, the slot and the description of the fragment for which the relay counts.
+    pub fn list_range(&self, id: GroupId, range: KeyRange) -> impl Iterator<Item = (u32, InventoryEntry)> {
+        let slots = self.groups.get(&id).map_or(&[][..], |group| group.by_token.get_range(&self.entries, range));
+        let uptime_s = self.get_uptime_s();
+        slots.chunk_by(|&left, &right| self.get_prefix(left) == self.get_prefix(right)).map(move |token_slots| {
+            let Entry { prefix, index, flags, stored_at_s, .. } = self.entries[token_slots[0] as usize];
+            let age_s = u8::try_from(uptime_s.wrapping_sub(stored_at_s)).ok().filter(|_| flags & RECOVERED == 0);
+            (token_slots[0], InventoryEntry { prefix, index, age_s: age_s.unwrap_or(u8::MAX) })
+        })
+    }
+
+    pub fn compute_digest(&self, id: GroupId, range: KeyRange) -> Digest {
+        self.groups.get(&id).map(|group| group.by_token.compute_digest(&self.entries, range)).unwrap_or_default()
+    }
+
+    pub fn set_spare(&mut self, id: GroupId, prefix: TokenPrefix, is_spare: bool) {
+        let Some(group) = self.groups.get_mut(&id) else { return };
+        let Some(&slot) = group.by_token.get_range(&self.entries, prefix.into()).first() else { return };
+        let entry = &mut self.entries[slot as usize];
+        let old_weight = entry.weight();
+        entry.flags = if is_spare { entry.flags | SPARE } else { entry.flags & !SPARE };
+        group.by_token.replace_weight(old_weight, entry.weight());
+    }
+}

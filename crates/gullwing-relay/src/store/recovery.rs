@@ -1,0 +1,189 @@
+//! The reconstruction of the store's state from its files, after a shutdown, a crash or damage.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::token::TokenId;
+use gullwing_runtime::disk::Disk;
+
+use super::admission::Admission;
+use super::format::{RecordFile, read_header};
+use super::fragment_index::FragmentIndex;
+use super::metadata::Metadata;
+use super::record_log::{LogName, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
+use super::slot_file::{
+    JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, SlotFile, SlotRecord, decode_slot,
+};
+use super::state::State;
+use super::tombstone_table::{TombstoneRecord, TombstoneTable};
+use super::{StoreError, StoreLimits};
+
+fn get_record_length(name: LogName, parameters: &Parameters) -> usize {
+    match name {
+        LogName::Tombstones(_) => TOMBSTONE_RECORD_LENGTH,
+        LogName::Receipts(_) => get_receipt_record_length(parameters.coding),
+    }
+}
+
+/// Checks the headers of all existing files, and only then rewrites the damaged ones.
+fn repair_headers(disk: &dyn Disk, parameters: &Parameters) -> Result<(), StoreError> {
+    let mut damaged_files = Vec::new();
+    for file_name in disk.list_files()? {
+        let expected_length = match LogName::parse(&file_name) {
+            Some(name) => get_record_length(name, parameters),
+            None if file_name == SLOT_FILE_NAME => SLOT_LENGTH,
+            None => continue,
+        };
+        match read_header(disk, &file_name)? {
+            None => damaged_files.push(RecordFile::open(disk, &file_name, expected_length)?),
+            Some(record_length) if record_length == expected_length => {}
+            Some(record_length) => {
+                return Err(StoreError::WrongRecordLength { file_name, record_length, expected_length });
+            }
+        }
+    }
+    for file in damaged_files {
+        // A file without records gets its header with the first one, so a full disk cannot prevent a restart.
+        if file.count_records()? > 0 {
+            file.write_header()?;
+        }
+    }
+    Ok(())
+}
+
+/// Opens or creates the slot file, and returns it with its slot count.
+async fn open_slot_file(disk: &dyn Disk) -> Result<(RecordFile, u32), StoreError> {
+    let file = RecordFile::open(disk, SLOT_FILE_NAME, SLOT_LENGTH)?;
+    let existing_count =
+        u32::try_from(file.count_records()?).map_err(|_| io::Error::from(io::ErrorKind::FileTooLarge))?;
+    let slot_count = existing_count.max(METADATA_SLOT_COUNT);
+    if existing_count < slot_count {
+        file.write_header()?;
+        file.write_records(&vec![0; (slot_count - existing_count) as usize * SLOT_LENGTH], existing_count.into())?;
+    }
+    // An incomplete last slot may hold part of a fragment, which no deletion would erase.
+    file.truncate(slot_count.into())?;
+    // A killed process leaves unsynchronized writes, which this one is about to treat as stored.
+    file.sync_data().await?;
+    disk.sync_directory().await?;
+    Ok((file, slot_count))
+}
+
+pub(super) async fn recover_state(
+    disk: &dyn Disk,
+    parameters: &Parameters,
+    limits: StoreLimits,
+) -> Result<State, StoreError> {
+    repair_headers(disk, parameters)?;
+    let (file, slot_count) = open_slot_file(disk).await?;
+    let mut state = State {
+        parameters: parameters.clone(),
+        slots: SlotFile::new(file.clone(), slot_count),
+        fragments: FragmentIndex::new(parameters.coding.fragment_count, slot_count),
+        tombstones: BTreeMap::new(),
+        receipts: BTreeMap::new(),
+        journal_slots: Vec::new(),
+        open_journal_slots: HashMap::new(),
+        admission: Admission::new(limits.capacity_bytes),
+        metadata: Metadata::default(),
+        durable_metadata: Metadata::default(),
+        damaged_record_count: 0,
+    };
+    state.load_logs(disk)?;
+    let mut result = Ok(());
+    file.scan_records(0..slot_count.into(), |slot_number, bytes| {
+        if result.is_ok() {
+            result = state.load_slot(slot_number as u32, bytes);
+        }
+    })?;
+    result?;
+    state.fragments.finish_loading();
+    state.durable_metadata = state.metadata.clone();
+    for slot_number in state.journal_slots.clone() {
+        if let Some(SlotRecord::Journal(record)) = state.slots.read_slot(slot_number)?.decode() {
+            state.replay_journal_record(slot_number, *record)?;
+        }
+    }
+    Ok(state)
+}
+
+impl State {
+    fn load_logs(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        for name in disk.list_files()?.iter().filter_map(|file_name| LogName::parse(file_name)) {
+            let log = RecordLog::open(disk, name, get_record_length(name, &self.parameters))?;
+            match name {
+                LogName::Tombstones(epoch) => {
+                    self.tombstones.insert(epoch, TombstoneTable::load(log, &mut self.damaged_record_count)?);
+                }
+                LogName::Receipts(key_id) => self.get_receipt_table(key_id).log = log,
+            }
+        }
+        Ok(())
+    }
+
+    fn load_slot(&mut self, slot_number: u32, bytes: &[u8]) -> io::Result<()> {
+        if bytes == [0; SLOT_LENGTH] {
+            self.slots.release_slot(slot_number);
+            return Ok(());
+        }
+        match (decode_slot(bytes), slot_number < METADATA_SLOT_COUNT) {
+            (Some(SlotRecord::Fragment(fragment)), false) => {
+                let manifest = &fragment.manifest.public;
+                let token_id = manifest.token.compute_id();
+                // A checkpoint can make a tombstone durable before the erasure of its fragment.
+                let records = self
+                    .tombstones
+                    .get(&manifest.epoch)
+                    .map(|table| table.find_records((&token_id).into()))
+                    .transpose()?;
+                if records.iter().flatten().any(|record| record.token_id == token_id && record.is_verified_deletion()) {
+                    self.slots.erase_slot(slot_number);
+                } else {
+                    self.fragments.load_fragment(slot_number, (&token_id).into(), &fragment);
+                    self.admission.add_fragment(manifest);
+                }
+            }
+            (Some(SlotRecord::Journal(_)), false) => self.journal_slots.push(slot_number),
+            (Some(SlotRecord::Metadata(metadata)), true) => {
+                if metadata.sequence_number > self.metadata.sequence_number {
+                    self.metadata = metadata;
+                }
+            }
+            _ => {
+                self.damaged_record_count += 1;
+                self.slots.erase_slot(slot_number);
+            }
+        }
+        Ok(())
+    }
+
+    fn replay_journal_record(&mut self, slot_number: u32, record: JournalRecord) -> io::Result<()> {
+        let JournalRecord { tombstone, receipt } = record;
+        let records = self.find_tombstone_records(&tombstone.token_id)?;
+        if let Some(receipt) = receipt.filter(|_| !records.iter().any(|record| record.has_receipt)) {
+            self.get_receipt_table(receipt.manifest.token.issuer_key_id).journal_slots.push(slot_number);
+        }
+        if tombstone.is_verified_deletion() {
+            self.erase_fragments(&tombstone.token_id)?;
+        }
+        // Slots are not in write order, so the most advanced version is kept. It is appended even if the log has
+        // it, because the log's last append may not be durable.
+        let is_same_tombstone =
+            |record: &TombstoneRecord| (record.group, record.signature) == (tombstone.group, tombstone.signature);
+        let newest = records
+            .into_iter()
+            .filter(is_same_tombstone)
+            .find(|record| (record.evidence, record.has_receipt) > (tombstone.evidence, tombstone.has_receipt))
+            .unwrap_or(tombstone);
+        self.get_tombstone_table(newest.group.epoch)?.write_record(&newest)
+    }
+
+    fn erase_fragments(&mut self, token_id: &TokenId) -> io::Result<()> {
+        for stored in self.find_fragments(token_id)? {
+            self.unindex_fragment(stored.slot_number, &stored.fragment.manifest.public);
+            self.slots.erase_slot(stored.slot_number);
+        }
+        Ok(())
+    }
+}

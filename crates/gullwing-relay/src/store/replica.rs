@@ -1,0 +1,191 @@
+//! What anti-entropy, repair and maintenance need from storage.
+
+use std::collections::BTreeSet;
+
+use async_trait::async_trait;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::IssuerEntry;
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::tombstone::Tombstone;
+
+use super::inventory::truncate_hash;
+use super::state::{State, StoredFragment};
+use super::tombstone_table::{TombstoneRecord, TombstoneTable};
+use super::{Digest, GroupId, Inventory, KeyRange, PutOutcome, SlotStore, StoreError, TokenPrefix};
+
+/// The most grants that a fragment's slot holds.
+pub const MAX_GRANT_COUNT: usize = 25;
+
+/// The record that an operator has held, or was helped to, one index of a token. It is helped to no other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// A hash of the operator and the token. A collision can only cause a refusal, for one token.
+    pub operator_tag: [u8; 3],
+    /// The fragment index.
+    pub index: u8,
+}
+
+impl Grant {
+    /// Returns the grant of `index` of the token with `prefix` to `operator`.
+    pub fn new(prefix: TokenPrefix, operator: &AccountId, index: u8) -> Self {
+        Self { operator_tag: truncate_hash(compute_hash("gullwing/v1/repair-grant", &(prefix, operator))), index }
+    }
+
+    /// Returns whether the two grants give one operator different indexes.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.operator_tag == other.operator_tag && self.index != other.index
+    }
+}
+
+/// The fragment for which a relay counts, of one token.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InventoryEntry {
+    /// The token.
+    pub prefix: TokenPrefix,
+    /// The fragment index.
+    pub index: u8,
+    /// The seconds since the relay stored it, saturating.
+    pub age_s: u8,
+}
+
+/// A stored fragment with its repair history.
+#[derive(Debug, Clone)]
+pub struct HeldFragment {
+    /// The fragment.
+    pub fragment: Fragment,
+    /// The grants of its token that this relay knows, oldest first.
+    pub grants: Vec<Grant>,
+}
+
+/// The part of a store that the replication task uses. Changes are durable after [`super::Store::commit`].
+#[async_trait]
+pub trait Replica: Send + Sync {
+    /// Returns the groups that have fragments or replicated tombstones.
+    fn list_groups(&self) -> BTreeSet<GroupId>;
+
+    /// Summarizes `range` of one of a group's inventories. It takes constant time for [`KeyRange::ALL`].
+    fn compute_digest(&self, group: GroupId, inventory: Inventory, range: KeyRange) -> Digest;
+
+    /// Returns the first `limit` tokens in `range`.
+    fn list_fragments(&self, group: GroupId, range: KeyRange, limit: usize) -> Vec<InventoryEntry>;
+
+    /// Sets whether a fragment is left out of its group's digest, until the next restart.
+    fn set_spare(&self, group: GroupId, prefix: TokenPrefix, is_spare: bool);
+
+    /// Returns the fragment for which the relay counts.
+    fn read_held_fragment(&self, group: GroupId, prefix: TokenPrefix) -> Result<Option<HeldFragment>, StoreError>;
+
+    /// Replaces the grants of a held fragment by the first [`MAX_GRANT_COUNT`] of `grants`.
+    fn set_grants(&self, group: GroupId, prefix: TokenPrefix, grants: &[Grant]) -> Result<(), StoreError>;
+
+    /// Stores a verified fragment, also after the put cutoff, unless the store has any fragment of its token.
+    fn put_repaired_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError>;
+
+    /// Returns the first `limit` replicated tombstones with a fingerprint in `range`.
+    fn list_tombstones(&self, group: GroupId, range: KeyRange, limit: usize) -> Result<Vec<Tombstone>, StoreError>;
+
+    /// Returns every tombstone of the tokens with `prefix`, the most credible first.
+    fn find_tombstones(&self, group: GroupId, prefix: TokenPrefix) -> Result<Vec<Tombstone>, StoreError>;
+
+    /// Sets the first epoch whose answers can be final, unless it is already set. A new store gives no final answer
+    /// before this call and the next [`Replica::run_maintenance`].
+    fn initialize_intact_epoch(&self, epoch: Epoch);
+
+    /// Divides the capacity of a busy store among `issuers`, by escrow.
+    fn set_issuers(&self, issuers: &[IssuerEntry]);
+
+    /// Closes the epochs whose put cutoff has passed at `now`, erases the expired ones, and writes a checkpoint if
+    /// one is due. Calls must not overlap.
+    async fn run_maintenance(&self, now: Timestamp) -> Result<(), StoreError>;
+}
+
+impl State {
+    fn read_counted_fragment(
+        &mut self,
+        group: GroupId,
+        prefix: TokenPrefix,
+    ) -> Result<Option<StoredFragment>, StoreError> {
+        let Some((slot_number, _)) = self.fragments.list_range(group, prefix.into()).next() else { return Ok(None) };
+        Ok(self.read_fragment(slot_number)?)
+    }
+}
+
+#[async_trait]
+impl Replica for SlotStore {
+    fn list_groups(&self) -> BTreeSet<GroupId> {
+        let state = self.state.lock();
+        state.fragments.list_groups().chain(state.tombstones.values().flat_map(TombstoneTable::list_groups)).collect()
+    }
+
+    fn compute_digest(&self, group: GroupId, inventory: Inventory, range: KeyRange) -> Digest {
+        let state = self.state.lock();
+        match inventory {
+            Inventory::Fragments => state.fragments.compute_digest(group, range),
+            Inventory::Tombstones => {
+                state.tombstones.get(&group.epoch).map(|table| table.compute_digest(group, range)).unwrap_or_default()
+            }
+        }
+    }
+
+    fn list_fragments(&self, group: GroupId, range: KeyRange, limit: usize) -> Vec<InventoryEntry> {
+        self.state.lock().fragments.list_range(group, range).take(limit).map(|(_, entry)| entry).collect()
+    }
+
+    fn set_spare(&self, group: GroupId, prefix: TokenPrefix, is_spare: bool) {
+        self.state.lock().fragments.set_spare(group, prefix, is_spare);
+    }
+
+    fn read_held_fragment(&self, group: GroupId, prefix: TokenPrefix) -> Result<Option<HeldFragment>, StoreError> {
+        let stored = self.state.lock().read_counted_fragment(group, prefix)?;
+        Ok(stored.map(|stored| HeldFragment { grants: stored.slot.get_grants(), fragment: stored.fragment }))
+    }
+
+    fn set_grants(&self, group: GroupId, prefix: TokenPrefix, grants: &[Grant]) -> Result<(), StoreError> {
+        let mut state = self.state.lock();
+        if let Some(mut stored) = state.read_counted_fragment(group, prefix)? {
+            stored.slot.set_grants(grants);
+            state.slots.write_slot(stored.slot_number, stored.slot);
+        }
+        Ok(())
+    }
+
+    fn put_repaired_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
+        let mut state = self.state.lock();
+        if !state.find_fragments(&fragment.manifest.public.token.compute_id())?.is_empty() {
+            return Ok(PutOutcome::Duplicate);
+        }
+        state.put_fragment(fragment, State::check_capacity)
+    }
+
+    fn list_tombstones(&self, group: GroupId, range: KeyRange, limit: usize) -> Result<Vec<Tombstone>, StoreError> {
+        let state = self.state.lock();
+        let Some(table) = state.tombstones.get(&group.epoch) else { return Ok(Vec::new()) };
+        Ok(table.list_range(group, range, limit)?.iter().filter_map(TombstoneRecord::to_tombstone).collect())
+    }
+
+    fn find_tombstones(&self, group: GroupId, prefix: TokenPrefix) -> Result<Vec<Tombstone>, StoreError> {
+        let state = self.state.lock();
+        let Some(table) = state.tombstones.get(&group.epoch) else { return Ok(Vec::new()) };
+        let mut records = table.find_records(prefix)?;
+        records.retain(|record| record.group == group);
+        records.sort_by_key(|record| std::cmp::Reverse(record.evidence));
+        Ok(records.iter().filter_map(TombstoneRecord::to_tombstone).collect())
+    }
+
+    fn initialize_intact_epoch(&self, epoch: Epoch) {
+        self.state.lock().metadata.first_intact_epoch.get_or_insert(epoch);
+    }
+
+    fn set_issuers(&self, issuers: &[IssuerEntry]) {
+        self.state.lock().admission.set_issuers(issuers);
+    }
+
+    async fn run_maintenance(&self, now: Timestamp) -> Result<(), StoreError> {
+        self.update_metadata(now).await?;
+        self.erase_expired_epochs(now).await?;
+        self.write_checkpoint_if_due().await
+    }
+}

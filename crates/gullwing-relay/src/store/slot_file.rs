@@ -1,0 +1,203 @@
+//! The fixed-slot file: slot contents, allocation, and the writes that await a commit.
+//!
+//! Every change that a client waits for is one overwrite of a preallocated slot. So a commit is one `fdatasync`
+//! without a metadata update, and a deletion needs no free disk space.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::request::MAX_PAYLOAD_LENGTH;
+
+use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record, encode_record};
+use super::metadata::Metadata;
+use super::tombstone_table::TombstoneRecord;
+use super::{Grant, MAX_GRANT_COUNT, StoreError};
+
+pub(super) const SLOT_FILE_NAME: &str = "fragments.slots";
+const RECORD_LENGTH: usize = CHECKSUM_LENGTH + MAX_PAYLOAD_LENGTH;
+const GRANT_LENGTH: usize = 4;
+pub(super) const SLOT_LENGTH: usize = RECORD_LENGTH + MAX_GRANT_COUNT * GRANT_LENGTH;
+/// The first slots hold alternate versions of the [`Metadata`].
+pub(super) const METADATA_SLOT_COUNT: u32 = 2;
+/// The free slots that only a receipt may take when the file cannot grow.
+const RESERVED_SLOT_COUNT: usize = 16;
+/// The bounds of one extension of the file, in slots. The upper one bounds the delay that it adds to a commit.
+const MIN_GROWTH: u32 = 64;
+const MAX_GROWTH: u32 = 1024;
+
+/// The content of a slot. `F` is `&Fragment` when encoding.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum SlotRecord<F = Fragment> {
+    Fragment(F),
+    Journal(Box<JournalRecord>),
+    Metadata(Metadata),
+}
+
+/// A tombstone and a receipt that a checkpoint has not yet moved to their logs.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct JournalRecord {
+    pub tombstone: TombstoneRecord,
+    pub receipt: Option<ReceiptRecord>,
+}
+
+/// The bytes of a slot: a record, then a fragment's grants. The checksum omits the grants, so that a torn update
+/// of them cannot invalidate an acknowledged fragment.
+#[derive(Clone)]
+pub(super) struct Slot(Box<[u8; SLOT_LENGTH]>);
+
+impl Slot {
+    fn new_empty() -> Self {
+        Self(Box::new([0; SLOT_LENGTH]))
+    }
+
+    pub fn encode(record: &SlotRecord<&Fragment>) -> Result<Self, StoreError> {
+        let mut slot = Self::new_empty();
+        encode_record(record, &mut slot.0[..RECORD_LENGTH])?;
+        Ok(slot)
+    }
+
+    pub fn decode(&self) -> Option<SlotRecord> {
+        decode_slot(self.0.as_slice())
+    }
+
+    pub fn get_grants(&self) -> Vec<Grant> {
+        let (fields, _) = self.0[RECORD_LENGTH..].as_chunks::<GRANT_LENGTH>();
+        // The stored index is incremented, so that a zero-filled field is no grant.
+        fields
+            .iter()
+            .filter_map(|&[index, operator_tag @ ..]| Some(Grant { operator_tag, index: index.checked_sub(1)? }))
+            .collect()
+    }
+
+    pub fn set_grants(&mut self, grants: &[Grant]) {
+        let trailer = &mut self.0[RECORD_LENGTH..];
+        trailer.fill(0);
+        for (field, grant) in trailer.chunks_exact_mut(GRANT_LENGTH).zip(grants) {
+            field[0] = grant.index.saturating_add(1);
+            field[1..].copy_from_slice(&grant.operator_tag);
+        }
+    }
+}
+
+pub(super) fn decode_slot(bytes: &[u8]) -> Option<SlotRecord> {
+    decode_record(bytes.get(..RECORD_LENGTH)?)
+}
+
+/// New slot contents by slot number. `None` erases.
+type SlotWrites = BTreeMap<u32, Option<Slot>>;
+
+pub(super) struct SlotFile {
+    file: RecordFile,
+    slot_count: u32,
+    /// Allocated lowest first, which keeps a batch's writes close together and lets the file shrink.
+    free_slots: BTreeSet<u32>,
+    /// The writes since the last commit started.
+    pending_writes: SlotWrites,
+    /// The writes of a commit that is in progress, or that failed or was cancelled.
+    unsynced_writes: SlotWrites,
+}
+
+impl SlotFile {
+    pub fn new(file: RecordFile, slot_count: u32) -> Self {
+        Self {
+            file,
+            slot_count,
+            free_slots: BTreeSet::new(),
+            pending_writes: SlotWrites::new(),
+            unsynced_writes: SlotWrites::new(),
+        }
+    }
+
+    pub fn read_slot(&self, number: u32) -> io::Result<Slot> {
+        if let Some(write) = self.pending_writes.get(&number).or_else(|| self.unsynced_writes.get(&number)) {
+            return Ok(write.clone().unwrap_or_else(Slot::new_empty));
+        }
+        let mut slot = Slot::new_empty();
+        self.file.read_records(slot.0.as_mut_slice(), number.into())?;
+        Ok(slot)
+    }
+
+    pub fn write_slot(&mut self, number: u32, slot: Slot) {
+        self.pending_writes.insert(number, Some(slot));
+    }
+
+    /// Overwrites a slot with zeros, and releases it.
+    pub fn erase_slot(&mut self, number: u32) {
+        self.pending_writes.insert(number, None);
+        self.release_slot(number);
+    }
+
+    /// Makes a zero-filled slot available for allocation, unless it is a metadata slot.
+    pub fn release_slot(&mut self, number: u32) {
+        if number >= METADATA_SLOT_COUNT {
+            self.free_slots.insert(number);
+        }
+    }
+
+    pub fn allocate_slot(&mut self) -> io::Result<u32> {
+        if self.free_slots.len() <= RESERVED_SLOT_COUNT {
+            self.grow_file()?;
+        }
+        Ok(self.free_slots.pop_first().expect("growth adds free slots"))
+    }
+
+    /// Like [`Self::allocate_slot`], but takes a reserved slot if the file cannot grow.
+    pub fn allocate_reserved_slot(&mut self) -> io::Result<u32> {
+        self.allocate_slot().or_else(|error| self.free_slots.pop_first().ok_or(error))
+    }
+
+    /// Extends the file by writing zeros: a sparse extension would defer a full disk's error to a commit.
+    fn grow_file(&mut self) -> io::Result<()> {
+        let added_count = (self.slot_count / 4).clamp(MIN_GROWTH, MAX_GROWTH);
+        let slot_count = self.slot_count.checked_add(added_count).ok_or(io::ErrorKind::FileTooLarge)?;
+        if let Err(error) =
+            self.file.write_records(&vec![0; added_count as usize * SLOT_LENGTH], self.slot_count.into())
+        {
+            self.file.truncate(self.slot_count.into())?;
+            return Err(error);
+        }
+        self.free_slots.extend(self.slot_count..slot_count);
+        self.slot_count = slot_count;
+        Ok(())
+    }
+
+    /// Returns to the file system the end of a long run of durably erased slots.
+    pub fn shrink_file(&mut self) -> io::Result<()> {
+        let last_written = self.pending_writes.keys().next_back().max(self.unsynced_writes.keys().next_back());
+        let trailing_slots = self.free_slots.iter().rev().zip((0..self.slot_count).rev());
+        let free_count =
+            trailing_slots.take_while(|(free, number)| *free == number && Some(number) > last_written).count() as u32;
+        if free_count > 4 * MAX_GROWTH {
+            let slot_count = self.slot_count - free_count + MAX_GROWTH;
+            self.file.truncate(slot_count.into())?;
+            self.free_slots.split_off(&slot_count);
+            self.slot_count = slot_count;
+        }
+        Ok(())
+    }
+
+    /// Writes everything that is not known to be durable, and returns the file to synchronize, if there was any.
+    ///
+    /// That includes the writes of a failed commit, whose pages the kernel may have marked clean.
+    pub fn start_commit(&mut self) -> io::Result<Option<RecordFile>> {
+        self.unsynced_writes.append(&mut self.pending_writes);
+        let mut run = Vec::new();
+        let mut writes = self.unsynced_writes.iter().peekable();
+        while let Some((&number, write)) = writes.next() {
+            run.extend_from_slice(write.as_ref().map_or(&[0; SLOT_LENGTH], |slot| slot.0.as_slice()));
+            if writes.peek().is_none_or(|(next_number, _)| **next_number != number + 1) {
+                self.file.write_records(&run, u64::from(number) + 1 - (run.len() / SLOT_LENGTH) as u64)?;
+                run.clear();
+            }
+        }
+        Ok((!self.unsynced_writes.is_empty()).then(|| self.file.clone()))
+    }
+
+    /// Records that the file was synchronized after [`Self::start_commit`].
+    pub fn finish_commit(&mut self) {
+        self.unsynced_writes.clear();
+    }
+}

@@ -1,0 +1,198 @@
+//! The [`Store`] on a slot file and logs: locking, group commit and maintenance.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use gullwing_protocol::directory::PlacementGroup;
+use gullwing_protocol::fragment::{Fragment, PublicManifest};
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::mailbox::MailboxAddress;
+use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::token::{IssuerKeyId, TokenId};
+use gullwing_protocol::tombstone::Tombstone;
+use gullwing_runtime::disk::Disk;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::checkpoint::write_checkpoint;
+use super::record_log::{LogName, remove_log};
+use super::recovery::recover_state;
+use super::slot_file::{METADATA_SLOT_COUNT, Slot, SlotRecord};
+use super::state::State;
+use super::tombstone_table::TombstoneTable;
+use super::{GroupId, Page, PutOutcome, Replica, Store, StoreError, StoreLimits, StoreStatistics, TombstoneSource};
+
+/// A checkpoint is due when this many records wait for it, or after `CHECKPOINT_INTERVAL`.
+const CHECKPOINT_RECORD_COUNT: usize = 1024;
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
+/// The number of expired fragments after which their erasure is committed. It bounds the delay of concurrent puts.
+const EXPIRY_BATCH_LENGTH: usize = 1024;
+
+/// The store that relays run. Everything that a client waits for takes one `fdatasync` of one file.
+pub struct SlotStore {
+    disk: Arc<dyn Disk>,
+    pub(super) state: Mutex<State>,
+    commit_lock: tokio::sync::Mutex<()>,
+    /// The time of the last checkpoint. It is held while a log is appended to or removed.
+    checkpoint_lock: tokio::sync::Mutex<Instant>,
+}
+
+impl SlotStore {
+    /// Opens the store on `disk`, creating it if needed. Torn and damaged records are erased and counted. A file of
+    /// another format version is an error, and then nothing is changed.
+    pub async fn open(disk: Arc<dyn Disk>, parameters: &Parameters, limits: StoreLimits) -> Result<Self, StoreError> {
+        let state = recover_state(disk.as_ref(), parameters, limits).await?;
+        if state.damaged_record_count > 0 {
+            tracing::warn!(record_count = state.damaged_record_count, "skipped torn or damaged store records");
+        }
+        let store =
+            Self { disk, state: Mutex::new(state), commit_lock: ().into(), checkpoint_lock: Instant::now().into() };
+        store.commit().await?;
+        Ok(store)
+    }
+
+    /// Closes the retained epochs whose put cutoff has passed, and makes the metadata durable if it has changed.
+    pub(super) async fn update_metadata(&self, now: Timestamp) -> Result<(), StoreError> {
+        let metadata = {
+            let mut state = self.state.lock();
+            let calendar = state.parameters.calendar;
+            let last_closed_epoch = calendar.get_epoch(now - calendar.grace()) - 1;
+            if calendar.get_put_cutoff(last_closed_epoch) <= now {
+                state.metadata.close_epochs(last_closed_epoch - calendar.retention_epochs, last_closed_epoch);
+            }
+            if state.metadata == state.durable_metadata {
+                return Ok(());
+            }
+            // The slot with the durable version is never the one that is overwritten.
+            state.metadata.sequence_number = state.durable_metadata.sequence_number + 1;
+            let metadata = state.metadata.clone();
+            let slot_number = (metadata.sequence_number % u64::from(METADATA_SLOT_COUNT)) as u32;
+            state.slots.write_slot(slot_number, Slot::encode(&SlotRecord::Metadata(metadata.clone()))?);
+            metadata
+        };
+        self.commit().await?;
+        self.state.lock().durable_metadata = metadata;
+        Ok(())
+    }
+
+    pub(super) async fn erase_expired_epochs(&self, now: Timestamp) -> Result<(), StoreError> {
+        let oldest_epoch = self.state.lock().parameters.calendar.get_oldest_retained_epoch(now);
+        while self.state.lock().erase_expired_fragments(oldest_epoch, EXPIRY_BATCH_LENGTH) > 0 {
+            self.commit().await?;
+        }
+        let _guard = self.checkpoint_lock.lock().await;
+        let expired_epochs: Vec<_> =
+            self.state.lock().tombstones.range(..oldest_epoch).map(|(epoch, _)| *epoch).collect();
+        for epoch in expired_epochs {
+            remove_log(self.disk.as_ref(), LogName::Tombstones(epoch)).await?;
+            self.state.lock().tombstones.remove(&epoch);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn write_checkpoint_if_due(&self) -> Result<(), StoreError> {
+        let mut last_checkpoint = self.checkpoint_lock.lock().await;
+        let record_count: usize = self.state.lock().tombstones.values().map(TombstoneTable::count_tail_records).sum();
+        if record_count < CHECKPOINT_RECORD_COUNT && last_checkpoint.elapsed() < CHECKPOINT_INTERVAL {
+            return Ok(());
+        }
+        *last_checkpoint = Instant::now();
+        self.state.lock().slots.shrink_file()?;
+        write_checkpoint(&self.state, self.disk.as_ref()).await?;
+        self.commit().await
+    }
+}
+
+#[async_trait]
+impl Store for SlotStore {
+    fn put_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
+        self.state.lock().put_fragment(fragment, State::check_cutoff_and_capacity)
+    }
+
+    fn read_page(
+        &self,
+        epoch: Epoch,
+        address: &MailboxAddress,
+        start: &TokenId,
+        limit: usize,
+    ) -> Result<Page, StoreError> {
+        Ok(self.state.lock().read_page(epoch, address, start, limit)?)
+    }
+
+    fn read_fragments(&self, token_id: &TokenId) -> Result<Vec<Fragment>, StoreError> {
+        Ok(self.state.lock().find_fragments(token_id)?.into_iter().map(|stored| stored.fragment).collect())
+    }
+
+    fn add_tombstone(
+        &self,
+        epoch: Epoch,
+        group: PlacementGroup,
+        tombstone: &Tombstone,
+        source: TombstoneSource,
+    ) -> Result<Option<PublicManifest>, StoreError> {
+        self.state.lock().add_tombstone(GroupId { epoch, group }, tombstone, source)
+    }
+
+    fn add_receipt(&self, record: &ReceiptRecord) -> Result<bool, StoreError> {
+        self.state.lock().add_receipt(record)
+    }
+
+    fn has_receipt(&self, token_id: &TokenId) -> bool {
+        self.state
+            .lock()
+            .find_tombstone_records(token_id)
+            .is_ok_and(|records| records.iter().any(|record| record.has_receipt))
+    }
+
+    async fn commit(&self) -> Result<(), StoreError> {
+        let _guard = self.commit_lock.lock().await;
+        let file = {
+            let mut state = self.state.lock();
+            state.open_journal_slots.clear();
+            state.slots.start_commit()?
+        };
+        if let Some(file) = file {
+            file.sync_data().await?;
+            self.state.lock().slots.finish_commit();
+        }
+        Ok(())
+    }
+
+    fn get_statistics(&self) -> StoreStatistics {
+        self.state.lock().get_statistics()
+    }
+
+    fn list_receipt_keys(&self) -> Vec<(IssuerKeyId, u64)> {
+        self.state.lock().receipts.iter().map(|(key_id, table)| (*key_id, table.count_records())).collect()
+    }
+
+    async fn flush_receipts(&self, key_id: &IssuerKeyId) -> Result<u64, StoreError> {
+        let _guard = self.checkpoint_lock.lock().await;
+        if self.state.lock().receipts.get(key_id).is_some_and(|table| !table.journal_slots.is_empty()) {
+            write_checkpoint(&self.state, self.disk.as_ref()).await?;
+        }
+        Ok(self.state.lock().receipts.get(key_id).map_or(0, |table| table.log.record_count()))
+    }
+
+    fn read_receipts(
+        &self,
+        key_id: &IssuerKeyId,
+        positions: Range<u64>,
+    ) -> Result<Vec<(u64, ReceiptRecord)>, StoreError> {
+        let log = self.state.lock().receipts.get(key_id).map(|table| table.log.clone());
+        Ok(log.map(|log| log.read_records(positions)).transpose()?.unwrap_or_default())
+    }
+
+    async fn remove_receipts(&self, key_id: &IssuerKeyId) -> Result<(), StoreError> {
+        let _guard = self.checkpoint_lock.lock().await;
+        self.state.lock().receipts.remove(key_id);
+        Ok(remove_log(self.disk.as_ref(), LogName::Receipts(*key_id)).await?)
+    }
+
+    fn replica(&self) -> &dyn Replica {
+        self
+    }
+}

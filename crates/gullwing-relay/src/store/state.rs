@@ -1,0 +1,211 @@
+//! The store's mutable state, and the writing and reading of fragments.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+
+use gullwing_protocol::fragment::{Fragment, Manifest};
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::mailbox::MailboxAddress;
+use gullwing_protocol::placement::compute_placement_group;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::{IssuerKeyId, TokenId};
+
+use super::admission::Admission;
+use super::fragment_index::FragmentIndex;
+use super::metadata::Metadata;
+use super::record_log::{RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
+use super::slot_file::{SLOT_LENGTH, Slot, SlotFile, SlotRecord};
+use super::tombstone_table::TombstoneTable;
+use super::{GroupId, Page, PutOutcome, StoreError, StoreStatistics, TokenPrefix};
+
+/// The receipts of one issuer key.
+pub(super) struct ReceiptTable {
+    pub log: RecordLog,
+    /// The journal slots with the receipts that follow those of `log`.
+    pub journal_slots: Vec<u32>,
+}
+
+impl ReceiptTable {
+    pub fn count_records(&self) -> u64 {
+        self.log.record_count() + self.journal_slots.len() as u64
+    }
+}
+
+pub(super) struct StoredFragment {
+    pub slot_number: u32,
+    pub slot: Slot,
+    pub fragment: Fragment,
+}
+
+pub(super) struct State {
+    pub parameters: Parameters,
+    pub slots: SlotFile,
+    pub fragments: FragmentIndex,
+    pub tombstones: BTreeMap<Epoch, TombstoneTable>,
+    pub receipts: BTreeMap<IssuerKeyId, ReceiptTable>,
+    /// The slots with a journal record, oldest first.
+    pub journal_slots: Vec<u32>,
+    /// The journal slots that no commit or checkpoint has seen, to which a receipt can still be added.
+    pub open_journal_slots: HashMap<TokenId, u32>,
+    pub admission: Admission,
+    /// Decides which puts are refused.
+    pub metadata: Metadata,
+    /// Decides which answers are final.
+    pub durable_metadata: Metadata,
+    pub damaged_record_count: u64,
+}
+
+impl State {
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let fragment_count = self.fragments.len() as u64;
+        let receipt_count = self.receipts.values().map(ReceiptTable::count_records).sum();
+        let tombstone_record_count: u64 = self.tombstones.values().map(TombstoneTable::count_records).sum();
+        StoreStatistics {
+            fragment_count,
+            tombstone_count: self.tombstones.values().map(|table| table.len() as u64).sum(),
+            receipt_count,
+            used_bytes: fragment_count * SLOT_LENGTH as u64
+                + tombstone_record_count * TOMBSTONE_RECORD_LENGTH as u64
+                + receipt_count * get_receipt_record_length(self.parameters.coding) as u64,
+            capacity_bytes: self.admission.capacity_bytes(),
+            damaged_record_count: self.damaged_record_count,
+        }
+    }
+
+    /// Reads an indexed slot. A damaged one is erased and removed from the index, so that repair replaces it.
+    pub fn read_fragment(&mut self, slot_number: u32) -> io::Result<Option<StoredFragment>> {
+        let slot = self.slots.read_slot(slot_number)?;
+        if let Some(SlotRecord::Fragment(fragment)) = slot.decode() {
+            return Ok(Some(StoredFragment { slot_number, slot, fragment }));
+        }
+        self.damaged_record_count += 1;
+        self.fragments.remove(slot_number, None);
+        self.slots.erase_slot(slot_number);
+        Ok(None)
+    }
+
+    pub fn find_fragments(&mut self, token_id: &TokenId) -> io::Result<Vec<StoredFragment>> {
+        let mut fragments = Vec::with_capacity(1);
+        for slot_number in self.fragments.find_token_slots(token_id.into()) {
+            let stored = self.read_fragment(slot_number)?;
+            fragments.extend(stored.filter(|stored| stored.fragment.manifest.public.token.compute_id() == *token_id));
+        }
+        Ok(fragments)
+    }
+
+    /// Stores `fragment` if it is new, undeleted and accepted by `check_admission`.
+    pub fn put_fragment(
+        &mut self,
+        fragment: &Fragment,
+        check_admission: fn(&Self, &Manifest) -> Result<(), StoreError>,
+    ) -> Result<PutOutcome, StoreError> {
+        let token_id = fragment.manifest.public.token.compute_id();
+        for stored in self.find_fragments(&token_id)? {
+            if stored.fragment.manifest != fragment.manifest {
+                return Err(StoreError::TokenReused);
+            }
+            if stored.fragment.index == fragment.index {
+                // After an earlier process's failed fsync, the slot may exist in the page cache only.
+                self.slots.write_slot(stored.slot_number, stored.slot);
+                return Ok(PutOutcome::Duplicate);
+            }
+        }
+        if self.check_deletion(&token_id, &fragment.manifest)? {
+            return Ok(PutOutcome::AlreadyDeleted);
+        }
+        check_admission(self, &fragment.manifest)?;
+        let slot = Slot::encode(&SlotRecord::Fragment(fragment))?;
+        let slot_number = self.slots.allocate_slot()?;
+        self.slots.write_slot(slot_number, slot);
+        self.fragments.insert(slot_number, (&token_id).into(), fragment);
+        self.admission.add_fragment(&fragment.manifest.public);
+        Ok(PutOutcome::Stored)
+    }
+
+    pub fn check_capacity(&self, manifest: &Manifest) -> Result<(), StoreError> {
+        let Manifest { public, private } = manifest;
+        self.admission.check_put(self.get_statistics().used_bytes, &public.token.issuer_key_id, || {
+            self.fragments.find_mailbox_slots(public.into(), &private.address, TokenPrefix(0)).len()
+        })
+    }
+
+    pub fn check_cutoff_and_capacity(&self, manifest: &Manifest) -> Result<(), StoreError> {
+        if self.metadata.is_closed(manifest.public.epoch) {
+            return Err(StoreError::EpochClosed(manifest.public.epoch));
+        }
+        self.check_capacity(manifest)
+    }
+
+    /// Returns the mailbox's fragments from `start` on, in order: all of them, or more than `limit` of at least two
+    /// tokens.
+    fn read_mailbox(
+        &mut self,
+        group: GroupId,
+        address: &MailboxAddress,
+        start: &TokenId,
+        limit: usize,
+    ) -> io::Result<Vec<(TokenId, Fragment)>> {
+        let mut fragments: Vec<(TokenId, Fragment)> = Vec::new();
+        let mut next_prefix = Some(TokenPrefix::from(start));
+        while let Some(prefix) = next_prefix
+            && (fragments.len() <= limit || fragments.iter().all(|(token_id, _)| *token_id == fragments[0].0))
+        {
+            let candidates = self.fragments.find_mailbox_slots(group, address, prefix);
+            let mut runs = candidates
+                .chunk_by(|&left, &right| self.fragments.get_prefix(left) == self.fragments.get_prefix(right));
+            let missing_count = limit.saturating_sub(fragments.len()).saturating_add(1);
+            let slot_numbers: Vec<u32> = runs.by_ref().take(missing_count).flatten().copied().collect();
+            next_prefix = runs.next().map(|run| self.fragments.get_prefix(run[0]));
+            for slot_number in slot_numbers {
+                let Some(StoredFragment { fragment, .. }) = self.read_fragment(slot_number)? else { continue };
+                let token_id = fragment.manifest.public.token.compute_id();
+                if fragment.manifest.private.address == *address && token_id >= *start {
+                    fragments.push((token_id, fragment));
+                }
+            }
+        }
+        fragments.sort_by_key(|(token_id, fragment)| (*token_id, fragment.index));
+        fragments.dedup_by_key(|(token_id, fragment)| (*token_id, fragment.index));
+        Ok(fragments)
+    }
+
+    pub fn read_page(
+        &mut self,
+        epoch: Epoch,
+        address: &MailboxAddress,
+        start: &TokenId,
+        limit: usize,
+    ) -> io::Result<Page> {
+        let group = GroupId { epoch, group: compute_placement_group(epoch, address, self.parameters.group_count) };
+        let fragments = self.read_mailbox(group, address, start, limit)?;
+        let mut page_length = 0;
+        for token_fragments in fragments.chunk_by(|left, right| left.0 == right.0) {
+            if page_length + token_fragments.len() > limit && (page_length > 0 || limit == 0) {
+                break;
+            }
+            page_length += token_fragments.len();
+        }
+        Ok(Page {
+            next_start: fragments.get(page_length).map(|(token_id, _)| *token_id),
+            fragments: fragments.into_iter().take(page_length).map(|(_, fragment)| fragment).collect(),
+            is_final: self.durable_metadata.is_final(epoch),
+        })
+    }
+
+    /// Erases whole groups of epochs before `oldest_epoch`, until at least `min_count` fragments are erased.
+    /// Returns the number of erased fragments.
+    pub fn erase_expired_fragments(&mut self, oldest_epoch: Epoch, min_count: usize) -> usize {
+        let mut erased_count = 0;
+        while erased_count < min_count {
+            let Some(group) = self.fragments.list_groups().next().filter(|group| group.epoch < oldest_epoch) else {
+                break;
+            };
+            for slot_number in self.fragments.remove_group(group) {
+                self.slots.erase_slot(slot_number);
+                erased_count += 1;
+            }
+        }
+        self.admission.remove_epochs_before(oldest_epoch);
+        erased_count
+    }
+}

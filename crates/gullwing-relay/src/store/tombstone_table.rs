@@ -1,0 +1,265 @@
+//! The tombstones of one epoch: an append-only log, and an index of about 28 bytes per tombstone.
+//!
+//! A later record supersedes an earlier one with the same fingerprint. Nothing is removed before the epoch
+//! expires, so no tombstone can evict another.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher as _, RandomState};
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::fragment::PublicManifest;
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::signature::Signature;
+use gullwing_protocol::token::TokenId;
+use gullwing_protocol::tombstone::Tombstone;
+use hashbrown::HashTable;
+
+use super::format::{decode_record, encode_record};
+use super::inventory::{Digest, Element, GroupId, KeyRange, OrderedSet, TokenPrefix, truncate_hash};
+use super::record_log::{RecordLog, TOMBSTONE_RECORD_LENGTH};
+
+/// Identifies the manifest that a token paid for, without revealing any of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) struct ManifestDigest([u8; 16]);
+
+impl From<&PublicManifest> for ManifestDigest {
+    fn from(manifest: &PublicManifest) -> Self {
+        Self(truncate_hash(compute_hash("gullwing/v1/stored-manifest", manifest)))
+    }
+}
+
+/// The reason to believe a tombstone. Each value but `Verified` has its own quota.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) enum Evidence {
+    /// A client sent it, for a token of which the relay had no fragment.
+    Client,
+    /// One peer sent it.
+    Peer(RelayIndex),
+    /// This peer sent it after another one had.
+    Corroborated(RelayIndex),
+    /// The relay checked it against this manifest.
+    Verified(ManifestDigest),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct TombstoneRecord {
+    pub group: GroupId,
+    pub token_id: TokenId,
+    /// `None` in the record of a receipt whose token has no verified tombstone.
+    pub signature: Option<Signature>,
+    pub evidence: Evidence,
+    pub has_receipt: bool,
+}
+
+impl TombstoneRecord {
+    pub fn to_tombstone(&self) -> Option<Tombstone> {
+        Some(Tombstone { token_id: self.token_id, signature: self.signature? })
+    }
+
+    /// Returns whether the relay has verified an order to erase the token's fragments.
+    pub fn is_verified_deletion(&self) -> bool {
+        self.signature.is_some() && matches!(self.evidence, Evidence::Verified(_))
+    }
+
+    /// Returns whether anti-entropy passes the tombstone on. If one peer's word were enough, its forgeries would
+    /// fill the quotas of the honest relays that forward them.
+    fn is_replicated(&self) -> bool {
+        self.is_verified_deletion() || matches!(self.evidence, Evidence::Corroborated(_))
+    }
+
+    fn compute_fingerprint(&self) -> u64 {
+        let hash = compute_hash("gullwing/v1/tombstone-fingerprint", &(self.group, self.token_id, self.signature));
+        u64::from_be_bytes(truncate_hash(hash))
+    }
+}
+
+struct Entry {
+    fingerprint: u64,
+    /// A keyed hash of the token's prefix.
+    token_tag: u32,
+    /// The position of the newest record, in the log followed by the tail.
+    position: u32,
+}
+
+impl Element for Entry {
+    fn key(&self) -> u64 {
+        self.fingerprint
+    }
+
+    fn weight(&self) -> u64 {
+        self.fingerprint
+    }
+}
+
+/// Returns the hash table's hash of a token tag. The table uses both the lowest and the highest bits.
+fn widen_tag(token_tag: u32) -> u64 {
+    u64::from(token_tag) << 32 | u64::from(token_tag)
+}
+
+pub(super) struct TombstoneTable {
+    log: RecordLog,
+    /// The encoded records that follow those of `log`.
+    tail: Vec<u8>,
+    /// The first position that no checkpoint has copied, from which a record can be updated without appending.
+    first_mutable_position: u64,
+    entries: Vec<Entry>,
+    ids_by_token: HashTable<u32>,
+    replicated_sets: BTreeMap<GroupId, OrderedSet>,
+    unverified_counts: BTreeMap<Evidence, u32>,
+    hasher: RandomState,
+}
+
+impl TombstoneTable {
+    /// Indexes `log`, adding the number of its damaged records to `damaged_record_count`.
+    pub fn load(log: RecordLog, damaged_record_count: &mut u64) -> io::Result<Self> {
+        let mut table = Self {
+            log: log.clone(),
+            tail: Vec::new(),
+            first_mutable_position: log.record_count(),
+            entries: Vec::with_capacity(log.record_count() as usize),
+            ids_by_token: HashTable::with_capacity(log.record_count() as usize),
+            replicated_sets: BTreeMap::new(),
+            unverified_counts: BTreeMap::new(),
+            hasher: RandomState::new(),
+        };
+        let mut result = Ok(());
+        log.scan_records(0..log.record_count(), |position, record| match record {
+            Some(record) if result.is_ok() => result = table.load_record(position, &record),
+            Some(_) => {}
+            None => *damaged_record_count += 1,
+        })?;
+        table.replicated_sets.values_mut().for_each(|set| set.sort(&table.entries));
+        result.map(|()| table)
+    }
+
+    fn load_record(&mut self, position: u64, record: &TombstoneRecord) -> io::Result<()> {
+        let (id, is_newly_replicated) = self.index_record(record, position)?;
+        self.entries[id as usize].position = position as u32;
+        if is_newly_replicated {
+            self.replicated_sets.entry(record.group).or_default().push_unsorted(&self.entries, id);
+        }
+        Ok(())
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn count_tail_records(&self) -> usize {
+        self.tail.len() / TOMBSTONE_RECORD_LENGTH
+    }
+
+    pub fn count_records(&self) -> u64 {
+        self.log.record_count() + self.count_tail_records() as u64
+    }
+
+    pub fn count_unverified(&self, evidence: Evidence) -> u32 {
+        self.unverified_counts.get(&evidence).copied().unwrap_or(0)
+    }
+
+    fn find_ids(&self, token_tag: u32) -> impl Iterator<Item = u32> {
+        let candidates = self.ids_by_token.iter_hash(widen_tag(token_tag)).copied();
+        candidates.filter(move |&id| self.entries[id as usize].token_tag == token_tag)
+    }
+
+    fn get_tail_range(&self, position: u64) -> Option<std::ops::Range<usize>> {
+        let start = position.checked_sub(self.log.record_count())? as usize * TOMBSTONE_RECORD_LENGTH;
+        Some(start..start + TOMBSTONE_RECORD_LENGTH)
+    }
+
+    fn read_record(&self, id: u32) -> io::Result<Option<TombstoneRecord>> {
+        let position = u64::from(self.entries[id as usize].position);
+        match self.get_tail_range(position) {
+            Some(range) => Ok(decode_record(&self.tail[range])),
+            None => Ok(self.log.read_records(position..position + 1)?.pop().map(|(_, record)| record)),
+        }
+    }
+
+    fn read_records(&self, ids: &[u32]) -> io::Result<Vec<TombstoneRecord>> {
+        ids.iter().filter_map(|&id| self.read_record(id).transpose()).collect()
+    }
+
+    /// Returns the records of the tokens with `prefix`, oldest first.
+    pub fn find_records(&self, prefix: TokenPrefix) -> io::Result<Vec<TombstoneRecord>> {
+        let mut ids: Vec<_> = self.find_ids(self.hasher.hash_one(prefix) as u32).collect();
+        ids.sort_unstable();
+        ids.dedup();
+        let mut records = self.read_records(&ids)?;
+        records.retain(|record| TokenPrefix::from(&record.token_id) == prefix);
+        Ok(records)
+    }
+
+    /// Finds the entry of `record`, or adds one at `position`, and updates the quota counts. Returns the entry's id,
+    /// and whether it must join its group's replicated set.
+    fn index_record(&mut self, record: &TombstoneRecord, position: u64) -> io::Result<(u32, bool)> {
+        let fingerprint = record.compute_fingerprint();
+        let token_tag = self.hasher.hash_one(TokenPrefix::from(&record.token_id)) as u32;
+        let existing_id = self.find_ids(token_tag).find(|&id| self.entries[id as usize].fingerprint == fingerprint);
+        let previous = existing_id.map(|id| self.read_record(id)).transpose()?.flatten();
+        let id = existing_id.unwrap_or_else(|| {
+            let id = self.entries.len() as u32;
+            self.entries.push(Entry { fingerprint, token_tag, position: position as u32 });
+            self.ids_by_token
+                .insert_unique(widen_tag(token_tag), id, |&id| widen_tag(self.entries[id as usize].token_tag));
+            id
+        });
+        if let Some(count) = previous.as_ref().and_then(|previous| self.unverified_counts.get_mut(&previous.evidence)) {
+            *count = count.saturating_sub(1);
+        }
+        if !matches!(record.evidence, Evidence::Verified(_)) {
+            *self.unverified_counts.entry(record.evidence).or_default() += 1;
+        }
+        Ok((id, record.is_replicated() && !previous.is_some_and(|previous| previous.is_replicated())))
+    }
+
+    /// Adds `record`, replacing the one with the same group, token and signature.
+    pub fn write_record(&mut self, record: &TombstoneRecord) -> io::Result<()> {
+        let end_position = self.count_records();
+        let (id, is_newly_replicated) = self.index_record(record, end_position)?;
+        let entry = &mut self.entries[id as usize];
+        if u64::from(entry.position) < self.first_mutable_position {
+            entry.position = end_position as u32;
+        }
+        let position = entry.position.into();
+        let range = self.get_tail_range(position).expect("mutable positions are in the tail");
+        self.tail.resize(self.tail.len().max(range.end), 0);
+        self.tail[range.clone()].fill(0);
+        encode_record(record, &mut self.tail[range]).expect("every tombstone record fits TOMBSTONE_RECORD_LENGTH");
+        if is_newly_replicated {
+            let set = self.replicated_sets.entry(record.group).or_default();
+            // The set already has the entry if its previous record was damaged while the store was open.
+            set.remove(&self.entries, id);
+            set.insert(&self.entries, id);
+        }
+        Ok(())
+    }
+
+    /// Returns the log and the records to append to it, if there are any.
+    pub fn start_checkpoint(&mut self) -> Option<(RecordLog, Vec<u8>)> {
+        self.first_mutable_position = self.count_records();
+        (!self.tail.is_empty()).then(|| (self.log.clone(), self.tail.clone()))
+    }
+
+    /// Adopts the log to which the records of [`Self::start_checkpoint`] were appended.
+    pub fn finish_checkpoint(&mut self, log: RecordLog) {
+        self.tail =
+            self.tail.split_off((log.record_count() - self.log.record_count()) as usize * TOMBSTONE_RECORD_LENGTH);
+        self.log = log;
+    }
+
+    pub fn list_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.replicated_sets.keys().copied()
+    }
+
+    pub fn compute_digest(&self, group: GroupId, range: KeyRange) -> Digest {
+        self.replicated_sets.get(&group).map(|set| set.compute_digest(&self.entries, range)).unwrap_or_default()
+    }
+
+    /// Returns the first `limit` replicated records of `group` with a fingerprint in `range`.
+    pub fn list_range(&self, group: GroupId, range: KeyRange, limit: usize) -> io::Result<Vec<TombstoneRecord>> {
+        let ids = self.replicated_sets.get(&group).map_or(&[][..], |set| set.get_range(&self.entries, range));
+        self.read_records(&ids[..ids.len().min(limit)])
+    }
+}
