@@ -1,0 +1,224 @@
+//! The client's side of the onion transport: guards, circuits, the directory and the corrected clock.
+//!
+//! A [`Router`] opens [`Exchange`]s, which deliver requests on a circuit and fail over between guards and middles.
+//! The caller's task drives an exchange. The router itself runs one task per open guard link and one during a
+//! directory update, so a suspended client has no task and no timer.
+
+mod backoff;
+mod circuit;
+mod clock;
+mod directory;
+mod download;
+mod exchange;
+mod guard_link;
+mod guard_selection;
+mod options;
+mod overlap;
+mod round_trip;
+mod sample;
+mod synchronization;
+
+use std::sync::Arc;
+
+use gullwing_protocol::directory::{DirectoryError, DirectoryView};
+use gullwing_protocol::genesis::{Genesis, NetworkId};
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_runtime::clock::Clock;
+use gullwing_transport::cell::ForwardFailure;
+use gullwing_transport::link::Network;
+use gullwing_transport::onion::OnionError;
+use parking_lot::Mutex;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+use tokio::sync::watch;
+
+pub use self::backoff::Backoff;
+pub use self::circuit::CircuitKey;
+use self::circuit::CircuitTable;
+use self::clock::ClockOffset;
+pub use self::directory::DirectoryCache;
+pub use self::exchange::{Event, EventKind, Exchange, RequestId};
+use self::guard_link::GuardLinks;
+pub use self::options::{Hedging, RoutingOptions};
+use self::overlap::ContactLog;
+use self::sample::Samples;
+use self::synchronization::SynchronizationState;
+use crate::store::{Store, StoreError};
+
+/// The tables that a backup includes. The clock offset is excluded, because it belongs to the device.
+pub(crate) const BACKUP_TABLES: &[&str] =
+    &[sample::SAMPLES.name(), directory::SNAPSHOT.name(), directory::UPDATES.name()];
+
+/// The reason that a request, a directory update or a directory import failed.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum RoutingError {
+    /// No guard of the sample accepted a connection.
+    #[error("no guard relay is reachable: check the network connection, or import a newer directory file")]
+    NoGuard,
+    /// The directory has no active middle whose operator differs from the guard's.
+    #[error("the directory lists no usable middle relay")]
+    NoMiddle,
+    /// The destination is not in the directory.
+    #[error("the destination is not in the directory")]
+    UnknownDestination,
+    /// No complete response arrived.
+    #[error("the request timed out")]
+    Timeout,
+    /// Relays refused to forward the request.
+    #[error("the request was not forwarded: {0}")]
+    NotForwarded(#[from] ForwardFailure),
+    /// The request cannot be sealed.
+    #[error("the request cannot be sealed: {0}")]
+    Onion(#[from] OnionError),
+    /// A directory update or file does not verify.
+    #[error("the directory was rejected: {0}")]
+    Directory(Arc<DirectoryError>),
+    /// An imported directory cannot be persisted.
+    #[error(transparent)]
+    Store(Arc<StoreError>),
+}
+
+/// The dependencies of a [`Router`].
+pub struct RouterInputs {
+    /// The device's calendar clock, which may be wrong.
+    pub clock: Arc<dyn Clock>,
+    /// Opens links to guards.
+    pub network: Arc<dyn Network>,
+    /// Holds the guard samples, the clock offset and the directory.
+    pub store: Arc<dyn Store>,
+    /// The source of all randomness.
+    pub rng: StdRng,
+    /// The network's genesis and its verified directory versions.
+    pub directory_cache: Arc<DirectoryCache>,
+    /// The routing policy.
+    pub options: RoutingOptions,
+}
+
+/// One client's access to the network. Dropping the last clone stops all its tasks.
+#[derive(Clone)]
+pub struct Router(Arc<CoreOwner>);
+
+/// Stops the tasks, which hold references to the [`Core`], when no [`Router`] is left.
+struct CoreOwner(Arc<Core>);
+
+impl Drop for CoreOwner {
+    fn drop(&mut self) {
+        self.0.stop_tasks();
+    }
+}
+
+struct Core {
+    clock: Arc<dyn Clock>,
+    network: Arc<dyn Network>,
+    store: Arc<dyn Store>,
+    directory_cache: Arc<DirectoryCache>,
+    options: RoutingOptions,
+    /// Callers lock this inside store transactions, so its holder must not start a transaction.
+    state: Mutex<State>,
+    /// Signals that a guard link opened, closed or answered a probe.
+    link_changes: watch::Sender<()>,
+    /// Signals a new directory version or clock offset.
+    view_changes: watch::Sender<()>,
+    download_lock: tokio::sync::Mutex<()>,
+}
+
+struct State {
+    rng: StdRng,
+    directory: Arc<DirectoryView>,
+    clock_offset: ClockOffset,
+    samples: Samples,
+    links: GuardLinks,
+    circuits: CircuitTable,
+    contacts: ContactLog,
+    synchronization: SynchronizationState,
+}
+
+impl Core {
+    fn get_time(&self, state: &State) -> Timestamp {
+        state.clock_offset.correct_time(self.clock.now()).max(state.directory.timestamp())
+    }
+
+    fn stop_tasks(&self) {
+        let mut state = self.state.lock();
+        state.links.close_all();
+        state.synchronization.stop_task();
+        self.link_changes.send_replace(());
+    }
+}
+
+impl Router {
+    /// Loads the routing state from the store, or creates it. Opens no connection.
+    pub fn open(inputs: RouterInputs) -> Result<Self, StoreError> {
+        let RouterInputs { clock, network, store, mut rng, directory_cache, options } = inputs;
+        let state = State {
+            directory: directory::load_directory(&*store, &directory_cache)?,
+            clock_offset: ClockOffset::load(&*store)?,
+            samples: Samples::load_or_create(&*store, &mut rng)?,
+            links: GuardLinks::default(),
+            circuits: CircuitTable::default(),
+            contacts: ContactLog::default(),
+            synchronization: SynchronizationState::default(),
+            rng,
+        };
+        Ok(Self(Arc::new(CoreOwner(Arc::new(Core {
+            clock,
+            network,
+            store,
+            directory_cache,
+            options,
+            state: Mutex::new(state),
+            link_changes: watch::Sender::new(()),
+            view_changes: watch::Sender::new(()),
+            download_lock: tokio::sync::Mutex::new(()),
+        })))))
+    }
+
+    fn core(&self) -> &Arc<Core> {
+        &self.0.0
+    }
+
+    /// Returns the corrected calendar time, which is never before the directory's timestamp.
+    pub fn now(&self) -> Timestamp {
+        self.core().get_time(&self.core().state.lock())
+    }
+
+    /// Returns the epoch that contains [`Self::now`].
+    pub fn get_current_epoch(&self) -> Epoch {
+        self.genesis().parameters.calendar.get_epoch(self.now())
+    }
+
+    /// Returns this client's newest verified directory.
+    pub fn get_directory(&self) -> Arc<DirectoryView> {
+        self.core().get_directory()
+    }
+
+    /// Returns the network's founding document.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        self.core().directory_cache.genesis()
+    }
+
+    /// Returns the network's id.
+    pub fn network_id(&self) -> NetworkId {
+        self.core().directory_cache.network_id()
+    }
+
+    /// Returns an independent generator seeded from the router's.
+    pub fn fork_rng(&self) -> StdRng {
+        StdRng::from_rng(&mut self.core().state.lock().rng)
+    }
+
+    /// Closes every connection. Circuits keep their keys, and the next request reconnects.
+    pub fn suspend(&self) {
+        self.core().stop_tasks();
+    }
+
+    /// Returns a receiver that is notified when the directory or the clock offset changes.
+    pub fn subscribe_changes(&self) -> watch::Receiver<()> {
+        self.core().view_changes.subscribe()
+    }
+
+    /// Starts an exchange on the circuit `key`. Nothing is sent before [`Exchange::next_event`].
+    pub fn open_exchange(&self, key: CircuitKey) -> Exchange {
+        Exchange::new(self.clone(), key)
+    }
+}

@@ -1,0 +1,178 @@
+//! One guard and middle of a circuit, with the onion channels that run through them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::request::{ChannelBinding, Request, Response};
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
+use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer, SequenceNumber, pack_entries};
+use rand::RngExt as _;
+use rand::rngs::StdRng;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::{Hop, SilentHops};
+use crate::routing::guard_link::{GuardLink, LinkId};
+use crate::routing::{RequestId, RoutingError};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PathId {
+    pub guard: RelayIndex,
+    pub middle: RelayIndex,
+}
+
+/// Identifies one transmission of a request to a given destination.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct AttemptId {
+    pub path_id: PathId,
+    pub sequence_number: SequenceNumber,
+}
+
+/// What came back for an attempt.
+pub enum Outcome {
+    Response(Response),
+    /// The middle did not reach the destination, or the destination shed the request.
+    DestinationFailure(ForwardFailure),
+    /// The guard did not reach the middle, or one of them shed a cell of the path.
+    PathFailure(ForwardFailure),
+}
+
+/// A message from a link's task to an exchange.
+pub struct Delivery {
+    pub request_id: RequestId,
+    pub attempt_id: AttemptId,
+    pub outcome: Outcome,
+}
+
+/// Where the outcomes of an attempt go.
+pub struct ReplyRoute {
+    pub request_id: RequestId,
+    pub inbox: mpsc::Sender<Delivery>,
+}
+
+pub struct Path {
+    pub id: PathId,
+    /// The arrival of the last authentic cell from the middle.
+    pub last_reply_at: Option<Instant>,
+    /// Drawn again for each connection.
+    tag: Option<(LinkId, CircuitTag)>,
+    middle_channel: ClientChannel<MiddleLayer>,
+    destination_channels: Vec<(Destination, ClientChannel<DestinationLayer>)>,
+    routes: BTreeMap<(Destination, SequenceNumber), ReplyRoute>,
+}
+
+impl Path {
+    pub(super) fn new(id: PathId, directory: &DirectoryView, rng: &mut StdRng) -> Result<Self, RoutingError> {
+        let middle = directory.get_relay(id.middle).ok_or(RoutingError::NoMiddle)?;
+        Ok(Self {
+            id,
+            last_reply_at: None,
+            tag: None,
+            middle_channel: ClientChannel::new(&middle.node.onion_key, rng)?,
+            destination_channels: Vec::new(),
+            routes: BTreeMap::new(),
+        })
+    }
+
+    /// Seals a request for `destination`. Its outcomes follow `route` until [`Self::remove_route`].
+    pub fn seal_request(
+        &mut self,
+        destination: Destination,
+        build_request: impl FnOnce(ChannelBinding) -> Request,
+        route: ReplyRoute,
+        directory: &DirectoryView,
+        rng: &mut StdRng,
+    ) -> Result<(AttemptId, Forward), RoutingError> {
+        if self.find_channel(destination).is_none() {
+            let node = match destination {
+                Destination::Relay(index) => directory.get_relay(index).map(|relay| &relay.node),
+                Destination::Issuer(index) => directory.get_issuer(index).map(|issuer| &issuer.node),
+            };
+            let channel = ClientChannel::new(&node.ok_or(RoutingError::UnknownDestination)?.onion_key, rng)?;
+            self.destination_channels.reserve_exact(1);
+            self.destination_channels.push((destination, channel));
+        }
+        let channel = self.find_channel(destination).expect("the channel was just inserted");
+        let (sequence_number, layer) = channel.seal_request(&build_request(channel.binding()))?;
+        self.routes.insert((destination, sequence_number), route);
+        Ok((AttemptId { path_id: self.id, sequence_number }, Forward { destination, layer }))
+    }
+
+    pub fn remove_route(&mut self, destination: Destination, sequence_number: SequenceNumber) {
+        self.routes.remove(&(destination, sequence_number));
+        if self.routes.is_empty() {
+            // An emptied map keeps its root node allocated.
+            self.routes = BTreeMap::new();
+        }
+    }
+
+    /// Sends `forwards` to the middle in as few cells as possible.
+    pub(in crate::routing) fn send_forwards(
+        &mut self,
+        forwards: Vec<Forward>,
+        link: &GuardLink,
+        rng: &mut StdRng,
+    ) -> Result<(), RoutingError> {
+        self.tag.take_if(|(link_id, _)| *link_id != link.id);
+        let (_, tag) = *self.tag.get_or_insert_with(|| (link.id, CircuitTag(rng.random())));
+        for entries in pack_entries(forwards) {
+            let (_, layer) = self.middle_channel.seal_request(&entries)?;
+            link.send_cell(&Cell::ToGuard { tag, middle: self.id.middle, layer });
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_tag(&self, link_id: LinkId, tag: CircuitTag) -> bool {
+        self.tag == Some((link_id, tag))
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        layer: Result<Bytes, ForwardFailure>,
+        silent_hops: &mut SilentHops,
+        now: Instant,
+    ) {
+        match layer.map(|layer| self.middle_channel.open_response(&layer)) {
+            Ok(Ok(replies)) => {
+                self.last_reply_at = Some(now);
+                silent_hops.remove(Hop::Guard(self.id.guard));
+                silent_hops.remove(Hop::Middle(self.id.middle));
+                replies.into_iter().for_each(|reply| self.handle_reply(reply, silent_hops));
+            }
+            Ok(Err(error)) => tracing::debug!(%error, "ignored a response from a middle"),
+            Err(failure) => {
+                self.routes.keys().for_each(|&key| self.deliver_outcome(key, Outcome::PathFailure(failure)))
+            }
+        }
+    }
+
+    fn handle_reply(&mut self, Reply { destination, layer }: Reply, silent_hops: &mut SilentHops) {
+        let Some(channel) = self.find_channel(destination) else { return };
+        match layer.map(|layer| channel.open_response(&layer)) {
+            Ok(Ok((sequence_number, response))) => {
+                silent_hops.remove(Hop::Destination(destination));
+                self.deliver_outcome((destination, sequence_number), Outcome::Response(response));
+            }
+            Ok(Err(error)) => tracing::debug!(%error, "ignored a response from a destination"),
+            Err(failure) => {
+                let keys = (destination, SequenceNumber(0))..=(destination, SequenceNumber(u32::MAX));
+                for (&key, _) in self.routes.range(keys) {
+                    self.deliver_outcome(key, Outcome::DestinationFailure(failure));
+                }
+            }
+        }
+    }
+
+    fn deliver_outcome(&self, key: (Destination, SequenceNumber), outcome: Outcome) {
+        if let Some(ReplyRoute { request_id, inbox }) = self.routes.get(&key) {
+            let attempt_id = AttemptId { path_id: self.id, sequence_number: key.1 };
+            // A full inbox is equivalent to a lost cell.
+            let _ = inbox.try_send(Delivery { request_id: *request_id, attempt_id, outcome });
+        }
+    }
+
+    fn find_channel(&mut self, destination: Destination) -> Option<&mut ClientChannel<DestinationLayer>> {
+        self.destination_channels.iter_mut().find(|(other, _)| *other == destination).map(|(_, channel)| channel)
+    }
+}

@@ -1,0 +1,150 @@
+//! The handling of responses, refusals and timeouts, and the attribution of a failure to one hop.
+
+use gullwing_protocol::request::Response;
+use gullwing_transport::cell::ForwardFailure;
+use tokio::time::Instant;
+
+use super::request::{AttemptState, MAX_ATTEMPT_COUNT, PendingRequest};
+use super::{EventKind, Exchange, RequestId};
+use crate::routing::circuit::{Circuit, Delivery, Hop, Outcome};
+use crate::routing::{RoutingError, State};
+
+/// The number of reports that a destination did not take a request, after which the request fails. Each attempt
+/// uses another middle, so one middle cannot cause that.
+const MAX_DESTINATION_FAILURE_COUNT: usize = 2;
+/// The number of failed paths through one guard after which the circuit uses the next guard.
+const MAX_PATH_FAILURE_COUNT: usize = 3;
+
+impl Exchange {
+    pub(super) fn handle_delivery(&mut self, state: &mut State, delivery: Delivery) {
+        let Delivery { request_id, attempt_id, outcome } = delivery;
+        let Some(request) = self.requests.get_mut(&request_id) else {
+            if let (Some(request), Outcome::Response(Response::Push(fragment))) =
+                (self.subscriptions.get(&request_id), outcome)
+            {
+                self.events.push_back(request.build_event(EventKind::Fragment(fragment)));
+            }
+            return;
+        };
+        let Some(attempt_index) = request.attempts.iter().position(|attempt| attempt.id == attempt_id) else { return };
+        let attempt = &mut request.attempts[attempt_index];
+        let (circuit, now) = (state.circuits.get_circuit(self.key), Instant::now());
+        match outcome {
+            Outcome::Response(response) => self.handle_response(state, request_id, attempt_index, response),
+            _ if attempt.state != AttemptState::Sent => {}
+            Outcome::PathFailure(ForwardFailure::Overloaded) => attempt.state = AttemptState::Shed,
+            Outcome::PathFailure(failure) => {
+                record_path_failure(request, attempt_index, circuit, now);
+                if request.count_attempts(|attempt| attempt.state == AttemptState::PathFailed) >= MAX_ATTEMPT_COUNT {
+                    self.fail_request(circuit, request_id, failure.into());
+                }
+            }
+            Outcome::DestinationFailure(failure) => {
+                attempt.state = AttemptState::DestinationFailed;
+                circuit.silent_hops.insert(Hop::Destination(request.destination), now);
+                self.events.extend(request.mark_late());
+                let failure_count = request.count_attempts(|attempt| attempt.state == AttemptState::DestinationFailed);
+                if failure_count >= MAX_DESTINATION_FAILURE_COUNT {
+                    self.fail_request(circuit, request_id, failure.into());
+                }
+            }
+        }
+    }
+
+    fn handle_response(&mut self, state: &mut State, request_id: RequestId, attempt_index: usize, response: Response) {
+        let Some(request) = self.requests.get_mut(&request_id) else { return };
+        let (circuit, now) = (state.circuits.get_circuit(self.key), Instant::now());
+        let attempt = &mut request.attempts[attempt_index];
+        let link_round_trip_time =
+            state.links.get_link(attempt.link_id).map(|link| link.round_trip.smoothed()).unwrap_or_default();
+        let is_push = matches!(response, Response::Push(_));
+        if !is_push && std::mem::replace(&mut attempt.state, AttemptState::Answered) != AttemptState::Answered {
+            circuit.relay_round_trip.add_sample((now - attempt.sent_at).saturating_sub(link_round_trip_time));
+        }
+        let fragment_event = attempt.page.add_response(response);
+        let final_response = attempt.page.take_final_response();
+        if let Some(kind) = fragment_event {
+            self.events.push_back(request.build_event(kind));
+            if !is_push {
+                request.extend_deadline(link_round_trip_time, now);
+            }
+        }
+        if let Some(response) = final_response {
+            self.complete_request(circuit, request_id, response);
+        }
+    }
+
+    fn complete_request(&mut self, circuit: &mut Circuit, request_id: RequestId, response: Response) {
+        let Some(request) = self.requests.remove(&request_id) else { return };
+        let is_subscribed = request.is_subscription && matches!(response, Response::FetchEnd { .. });
+        self.events.push_back(request.build_event(EventKind::Completed(response)));
+        if is_subscribed {
+            let replaced = self.subscriptions.extract_if(.., |_, other| other.destination == request.destination);
+            replaced.for_each(|(_, other)| other.remove_routes(circuit));
+            self.subscriptions.insert(request_id, request);
+        } else {
+            request.remove_routes(circuit);
+        }
+    }
+
+    pub(super) fn fail_request(&mut self, circuit: &mut Circuit, request_id: RequestId, error: RoutingError) {
+        let Some(mut request) = self.requests.remove(&request_id) else { return };
+        request.remove_routes(circuit);
+        self.events.extend(request.mark_late());
+        self.events.push_back(request.build_event(EventKind::Failed(error)));
+    }
+
+    /// Fails the requests whose deadline has passed, and schedules a retry of those whose last attempt is late.
+    pub(super) fn handle_timeouts(&mut self, state: &mut State, now: Instant) {
+        let circuit = state.circuits.get_circuit(self.key);
+        let is_expired = |request: &&PendingRequest| request.deadline.is_some_and(|deadline| deadline <= now);
+        while let Some(request) = self.requests.values().find(is_expired) {
+            self.fail_request(circuit, request.id, RoutingError::Timeout);
+        }
+        let mut destinations =
+            self.requests.values().filter(|request| !request.attempts.is_empty()).map(|request| request.destination);
+        let first_destination = destinations.next();
+        let has_one_destination = destinations.all(|destination| Some(destination) == first_destination);
+        for request in self.requests.values_mut() {
+            if request.get_hedge_time(circuit, &state.links).is_none_or(|time| now < time) {
+                continue;
+            }
+            request.transmit_time = Some(now);
+            let attempt_index = request.attempts.len() - 1;
+            let attempt = &request.attempts[attempt_index];
+            let destination_hop = Hop::Destination(request.destination);
+            let is_guard_responsive = state.links.get_link(attempt.link_id).is_some_and(|link| link.is_responsive(now));
+            if !is_guard_responsive || attempt.state == AttemptState::Shed {
+                continue;
+            }
+            let last_reply_at = circuit.get_path(attempt.id.path_id).and_then(|path| path.last_reply_at);
+            if last_reply_at > Some(attempt.sent_at) || circuit.silent_hops.contains(destination_hop, now) {
+                circuit.silent_hops.insert(destination_hop, now);
+                self.events.extend(request.mark_late());
+                continue;
+            }
+            record_path_failure(request, attempt_index, circuit, now);
+            // Silence from the only destination, or on a second path, may as well be the destination's.
+            if has_one_destination || attempt_index > 0 {
+                self.events.extend(request.mark_late());
+            }
+        }
+    }
+}
+
+/// Marks the middle of an attempt as silent, and its guard too if several middles have failed behind it.
+fn record_path_failure(request: &mut PendingRequest, attempt_index: usize, circuit: &mut Circuit, now: Instant) {
+    let attempt = &mut request.attempts[attempt_index];
+    attempt.state = AttemptState::PathFailed;
+    let (path_id, sent_at) = (attempt.id.path_id, attempt.sent_at);
+    circuit.silent_hops.insert(Hop::Middle(path_id.middle), now);
+    let failure_count = request.count_attempts(|attempt| {
+        attempt.state == AttemptState::PathFailed && attempt.id.path_id.guard == path_id.guard
+    });
+    if failure_count >= MAX_PATH_FAILURE_COUNT {
+        circuit.silent_hops.insert(Hop::Guard(path_id.guard), now);
+    }
+    if request.count_attempts(|attempt| attempt.sent_at >= sent_at && attempt.state != AttemptState::PathFailed) == 0 {
+        request.transmit_time = Some(now);
+    }
+}

@@ -1,0 +1,159 @@
+//! The attempts and timers of one request.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::request::{ChannelBinding, Request, Response};
+use gullwing_transport::cell::Destination;
+use tokio::time::Instant;
+
+use super::{Event, EventKind, RequestId};
+use crate::routing::circuit::{AttemptId, Circuit};
+use crate::routing::guard_link::{GuardLinks, LinkId};
+use crate::routing::round_trip::MIN_MARGIN;
+
+/// The most transmissions of one request.
+pub const MAX_ATTEMPT_COUNT: usize = 8;
+/// The most fragments accepted for one attempt, which bounds what a dishonest relay can make the client hold.
+const MAX_PAGE_LENGTH: usize = 1024;
+/// The time without progress after which a request fails, on a link with a short round-trip time.
+const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+type RequestBuilder = Box<dyn Fn(ChannelBinding) -> Request + Send + Sync>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AttemptState {
+    /// Nothing has come back.
+    Sent,
+    /// Part of a page has arrived.
+    Answered,
+    /// The guard or middle shed load, so the retry waits for the timer.
+    Shed,
+    /// The middle reported that the destination did not take the request.
+    DestinationFailed,
+    /// The middle is unreachable or silent.
+    PathFailed,
+}
+
+/// One transmission of a request.
+pub struct Attempt {
+    pub id: AttemptId,
+    pub link_id: LinkId,
+    pub sent_at: Instant,
+    pub state: AttemptState,
+    /// The multiple of the hedge timeout after which this attempt is late: the backoff and its jitter.
+    pub timeout_factor: f64,
+    pub page: Page,
+}
+
+/// The responses to one attempt. Two attempts of a fetch may see different mailbox contents, so they are not merged.
+#[derive(Default)]
+pub struct Page {
+    fragment_hashes: BTreeSet<[u8; 32]>,
+    final_response: Option<Response>,
+}
+
+impl Page {
+    /// Records `response`, and returns the event for a fragment that is new.
+    pub fn add_response(&mut self, response: Response) -> Option<EventKind> {
+        match response {
+            Response::Push(fragment) => Some(EventKind::Fragment(fragment)),
+            Response::Fragment(fragment) => {
+                let is_new = self.fragment_hashes.len() < MAX_PAGE_LENGTH
+                    && self.fragment_hashes.insert(compute_hash("gullwing/v1/page-entry", &fragment));
+                is_new.then_some(EventKind::Fragment(fragment))
+            }
+            response => {
+                self.final_response = Some(response);
+                None
+            }
+        }
+    }
+
+    /// Returns the final response once every fragment that it announces has arrived.
+    pub fn take_final_response(&mut self) -> Option<Response> {
+        self.final_response.take_if(|response| match response {
+            Response::FetchEnd { fragment_count, .. } => self.fragment_hashes.len() >= usize::from(*fragment_count),
+            _ => true,
+        })
+    }
+}
+
+pub struct PendingRequest {
+    pub id: RequestId,
+    pub destination: Destination,
+    pub build_request: RequestBuilder,
+    pub attempts: Vec<Attempt>,
+    /// When the next attempt is due, or `None` while the last attempt's timer runs.
+    pub transmit_time: Option<Instant>,
+    /// When the request fails. Set by the first attempt, and extended by each fragment.
+    pub deadline: Option<Instant>,
+    pub is_late: bool,
+    pub is_subscription: bool,
+}
+
+impl PendingRequest {
+    pub fn new(id: RequestId, destination: Destination, build_request: RequestBuilder, start_time: Instant) -> Self {
+        Self {
+            id,
+            destination,
+            build_request,
+            attempts: Vec::new(),
+            transmit_time: Some(start_time),
+            deadline: None,
+            is_late: false,
+            is_subscription: false,
+        }
+    }
+
+    pub fn build_event(&self, kind: EventKind) -> Event {
+        Event { request_id: self.id, destination: self.destination, kind }
+    }
+
+    /// Returns the `Late` event, unless it was already returned.
+    pub fn mark_late(&mut self) -> Option<Event> {
+        (!std::mem::replace(&mut self.is_late, true)).then(|| self.build_event(EventKind::Late))
+    }
+
+    pub fn extend_deadline(&mut self, link_round_trip_time: Duration, now: Instant) {
+        self.deadline = Some(now + MIN_REQUEST_TIMEOUT.max(link_round_trip_time * 8));
+    }
+
+    /// Returns whether an attempt is due, by the timer or because the last attempt's guard stopped responding.
+    pub fn is_due(&self, links: &GuardLinks, now: Instant) -> bool {
+        let has_lost_link =
+            |attempt: &Attempt| !links.get_link(attempt.link_id).is_some_and(|link| link.is_responsive(now));
+        self.attempts.len() < MAX_ATTEMPT_COUNT
+            && self.transmit_time.map_or_else(|| self.attempts.last().is_some_and(has_lost_link), |time| time <= now)
+    }
+
+    /// Returns when the last attempt is late. That is deferred while replies keep arriving on its path, because
+    /// its own may be queued behind them.
+    pub fn get_hedge_time(&self, circuit: &mut Circuit, links: &GuardLinks) -> Option<Instant> {
+        let attempt = self.attempts.last().filter(|_| self.transmit_time.is_none())?;
+        let timeout = links.get_link(attempt.link_id)?.round_trip.smoothed() + circuit.relay_round_trip.get_timeout();
+        let hedge_time = attempt.sent_at + timeout.mul_f64(attempt.timeout_factor);
+        let last_reply_at = circuit.get_path(attempt.id.path_id)?.last_reply_at;
+        Some(last_reply_at.map_or(hedge_time, |time| (time + MIN_MARGIN).clamp(hedge_time, hedge_time + timeout * 4)))
+    }
+
+    /// Returns the times at which this request needs attention. Some may have passed.
+    pub fn list_timers(&self, circuit: &mut Circuit, links: &GuardLinks) -> [Option<Instant>; 4] {
+        let link = self.attempts.last().and_then(|attempt| links.get_link(attempt.link_id));
+        let probe_deadline = link.and_then(|link| link.get_probe_deadline());
+        [self.transmit_time, self.deadline, self.get_hedge_time(circuit, links), probe_deadline]
+    }
+
+    pub fn count_attempts(&self, predicate: impl Fn(&Attempt) -> bool) -> usize {
+        self.attempts.iter().filter(|attempt| predicate(attempt)).count()
+    }
+
+    pub fn remove_routes(&self, circuit: &mut Circuit) {
+        for attempt in &self.attempts {
+            if let Some(path) = circuit.get_path(attempt.id.path_id) {
+                path.remove_route(self.destination, attempt.id.sequence_number);
+            }
+        }
+    }
+}

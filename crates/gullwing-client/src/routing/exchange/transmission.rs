@@ -1,0 +1,163 @@
+//! The choice of a path for each attempt, and its transmission.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_protocol::request::Request;
+use gullwing_transport::cell::Forward;
+use rand::RngExt as _;
+use tokio::time::Instant;
+
+use super::request::{Attempt, AttemptState, Page, PendingRequest};
+use super::{Exchange, RequestId};
+use crate::routing::circuit::{Hop, PathId, ReplyRoute};
+use crate::routing::guard_link::{LINK_TIMEOUT, LinkId};
+use crate::routing::guard_selection::{LinkQuery, LinkSelection};
+use crate::routing::{RoutingError, State};
+
+/// The most requests of one exchange that are in flight and not late: about 55 KB of puts.
+const WINDOW_LENGTH: usize = 40;
+/// For how long after a cell from a guard or middle it is assumed to be running.
+const LIVENESS_PERIOD: Duration = Duration::from_secs(1);
+
+impl Exchange {
+    /// Sends the attempts that are due. Returns when to call again if they have to wait for a guard link.
+    pub(super) fn transmit_due_requests(&mut self, state: &mut State, now: Instant) -> Option<Instant> {
+        let request_ids = self.list_due_requests(state, now);
+        let started_at = self.link_wait_started_at.take().unwrap_or(now);
+        if request_ids.is_empty() {
+            return None;
+        }
+        let excluded_guards = &state.circuits.get_circuit(self.key).silent_hops.list_guards(now);
+        let parallel_count = self.get_parallel_count();
+        let query = LinkQuery { class: self.key.get_class(), started_at, parallel_count, excluded_guards };
+        match self.router.core().select_link(state, &query, now) {
+            LinkSelection::Ready(link_id) => self.transmit_requests(state, &request_ids, link_id, now),
+            LinkSelection::Pending(retry_time) if now < started_at + LINK_TIMEOUT => {
+                self.link_wait_started_at = Some(started_at);
+                return Some(retry_time);
+            }
+            LinkSelection::Pending(_) | LinkSelection::Unavailable => {
+                let circuit = state.circuits.get_circuit(self.key);
+                circuit.silent_hops.remove_guards();
+                while let Some(&request_id) = self.requests.keys().next() {
+                    self.fail_request(circuit, request_id, RoutingError::NoGuard);
+                }
+            }
+        }
+        None
+    }
+
+    fn list_due_requests(&self, state: &State, now: Instant) -> Vec<RequestId> {
+        let is_in_flight = |request: &&PendingRequest| !request.attempts.is_empty() && !request.is_late;
+        let free_count = WINDOW_LENGTH.saturating_sub(self.requests.values().filter(is_in_flight).count());
+        let due_requests = self.requests.values().filter(|request| request.is_due(&state.links, now));
+        let retries = due_requests.clone().filter(|request| !request.attempts.is_empty());
+        let first_attempts = due_requests.filter(|request| request.attempts.is_empty()).take(free_count);
+        retries.chain(first_attempts).map(|request| request.id).collect()
+    }
+
+    fn get_parallel_count(&self) -> usize {
+        self.router.core().options.get_parallel_count(self.key.direction())
+    }
+
+    fn transmit_requests(&mut self, state: &mut State, request_ids: &[RequestId], link_id: LinkId, now: Instant) {
+        let Some(guard) = state.links.get_link(link_id).map(|link| link.guard) else { return };
+        let paths = self.rank_paths(state, guard, now);
+        let preferred_path = paths.first().and_then(|&id| state.circuits.get_circuit(self.key).get_path(id));
+        let is_path_live =
+            preferred_path.and_then(|path| path.last_reply_at).is_some_and(|at| now < at + LIVENESS_PERIOD);
+        let mut forwards = BTreeMap::<PathId, Vec<Forward>>::new();
+        let mut has_retry = false;
+        for &request_id in request_ids {
+            let is_retry = !self.requests[&request_id].attempts.is_empty();
+            has_retry |= is_retry;
+            let copy_count = if is_retry || is_path_live { 1 } else { self.get_parallel_count() };
+            let result = (0..copy_count).try_for_each(|_| {
+                let (path_id, forward) = self.seal_attempt(state, request_id, &paths, link_id, now)?;
+                forwards.entry(path_id).or_default().push(forward);
+                Ok(())
+            });
+            if let Err(error) = result {
+                self.fail_request(state.circuits.get_circuit(self.key), request_id, error);
+            }
+        }
+        let Some(link) = state.links.get_link(link_id) else { return };
+        for (path_id, forwards) in forwards {
+            let path = state.circuits.get_circuit(self.key).get_path(path_id);
+            if let Some(Err(error)) = path.map(|path| path.send_forwards(forwards, link, &mut state.rng)) {
+                tracing::debug!(%error, "a cell was not sent");
+            }
+        }
+        self.probe_guard(state, link_id, has_retry, now);
+    }
+
+    /// Sends a probe, whose answer tells a silent guard from a silent middle. A poll's first attempt goes without
+    /// one unless the guard's status is out of date, because polls are most of a guard's load.
+    fn probe_guard(&self, state: &mut State, link_id: LinkId, has_retry: bool, now: Instant) {
+        let Some(link) = state.links.get_link_mut(link_id) else { return };
+        let device_time = self.router.core().clock.now();
+        let interval_ms = state.directory.parameters().directory_interval_ms;
+        let is_status_current =
+            link.status.is_some_and(|status| status.device_time.0.abs_diff(device_time.0) < interval_ms);
+        let idle_time = now - link.last_received_at;
+        let is_send = self.key.direction() == Direction::Send;
+        if !is_status_current
+            || (is_send && idle_time >= LIVENESS_PERIOD)
+            || (has_retry && idle_time >= link.round_trip.get_timeout())
+        {
+            link.send_probe(now);
+        }
+    }
+
+    /// Returns the paths through `guard` in the order of the middle sample, with silent middles last.
+    fn rank_paths(&self, state: &mut State, guard: RelayIndex, now: Instant) -> Vec<PathId> {
+        let get_operator = |relay| state.directory.get_relay(relay).map(|entry| entry.operator);
+        let circuit = state.circuits.get_circuit(self.key);
+        let mut middles =
+            circuit.get_middles(&mut state.samples, &state.directory, self.router.core().clock.now()).to_vec();
+        middles.retain(|&middle| get_operator(middle) != get_operator(guard));
+        middles.sort_by_key(|&middle| circuit.silent_hops.get_failure_time(Hop::Middle(middle), now));
+        middles.into_iter().map(|middle| PathId { guard, middle }).collect()
+    }
+
+    /// Adds an attempt on the first of `paths` that the request has used least.
+    fn seal_attempt(
+        &mut self,
+        state: &mut State,
+        request_id: RequestId,
+        paths: &[PathId],
+        link_id: LinkId,
+        now: Instant,
+    ) -> Result<(PathId, Forward), RoutingError> {
+        let request = self.requests.get_mut(&request_id).expect("only outstanding requests are due");
+        let count_uses = |path_id: &&PathId| request.count_attempts(|attempt| attempt.id.path_id == **path_id);
+        let path_id = *paths.iter().min_by_key(count_uses).ok_or(RoutingError::NoMiddle)?;
+        let circuit = state.circuits.get_circuit(self.key);
+        let path = circuit.get_or_create_path(path_id, &state.directory, &mut state.rng)?;
+        let build_request = |binding| {
+            let content = (request.build_request)(binding);
+            request.is_subscription = matches!(content, Request::Fetch { lease_s: 1.., .. });
+            content
+        };
+        let route = ReplyRoute { request_id, inbox: self.inbox_sender.clone() };
+        let (id, forward) =
+            path.seal_request(request.destination, build_request, route, &state.directory, &mut state.rng)?;
+        // The first retry is a failover, and keeps the timeout. Later ones back off, with jitter.
+        let timeout_factor = match request.count_attempts(|attempt| attempt.sent_at < now) {
+            0 | 1 => 1.0,
+            earlier_count => 1.5f64.powi(earlier_count as i32 - 2) * state.rng.random_range(1.0..1.5),
+        };
+        if let (None, Some(link)) = (request.deadline, state.links.get_link(link_id)) {
+            request.extend_deadline(link.round_trip.smoothed(), now);
+        }
+        request.transmit_time = None;
+        let page = Page::default();
+        request.attempts.push(Attempt { id, link_id, sent_at: now, state: AttemptState::Sent, timeout_factor, page });
+        for relay in [path_id.guard, path_id.middle] {
+            state.contacts.record_contact(self.key, relay, now);
+        }
+        Ok((path_id, forward))
+    }
+}

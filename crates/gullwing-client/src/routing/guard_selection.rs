@@ -1,0 +1,128 @@
+//! The choice of the first working guard of a sample, with hedged connections.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_protocol::directory::{OperatorClass, RelayIndex};
+use tokio::time::{Instant, timeout_at};
+
+use super::guard_link::{GuardLink, GuardLinks, LINK_TIMEOUT, LinkId};
+use super::{Core, Router, RoutingError, State};
+
+/// For how long a relay that failed is tried after the others. The directory lists it as inactive by then.
+pub(super) const FAILURE_MEMORY: Duration = Duration::from_secs(120);
+
+/// One operation's need for a guard link.
+pub(super) struct LinkQuery<'a> {
+    pub class: OperatorClass,
+    /// The start of the operation. A guard is not retried if a connection that started since then has failed.
+    pub started_at: Instant,
+    /// The number of connections to start without waiting for the hedge timer.
+    pub parallel_count: usize,
+    /// Guards that accept connections but did not forward the operation's cells.
+    pub excluded_guards: &'a [RelayIndex],
+}
+
+/// The result of a [`LinkQuery`].
+pub(super) enum LinkSelection {
+    /// The link is open and responsive.
+    Ready(LinkId),
+    /// Repeat the query at this time, or when a link changes.
+    Pending(Instant),
+    /// Every guard has failed, and the sample cannot grow yet.
+    Unavailable,
+}
+
+impl Router {
+    /// Waits until a guard of `class` is connected.
+    pub(crate) async fn connect(&self, class: OperatorClass) -> Result<(), RoutingError> {
+        let parallel_count = self.core().options.get_parallel_count(class.direction);
+        self.core().wait_for_link(class, parallel_count, |_| Some(())).await
+    }
+}
+
+impl Core {
+    /// Calls `poll_link` on the best link of `class` whenever a link changes, until it returns a value.
+    pub(super) async fn wait_for_link<T>(
+        self: &Arc<Self>,
+        class: OperatorClass,
+        parallel_count: usize,
+        mut poll_link: impl FnMut(&mut GuardLink) -> Option<T>,
+    ) -> Result<T, RoutingError> {
+        let query = LinkQuery { class, started_at: Instant::now(), parallel_count, excluded_guards: &[] };
+        let mut link_changes = self.link_changes.subscribe();
+        while query.started_at.elapsed() < LINK_TIMEOUT {
+            let retry_time = {
+                let (state, now) = (&mut *self.state.lock(), Instant::now());
+                match self.select_link(state, &query, now) {
+                    LinkSelection::Unavailable => break,
+                    LinkSelection::Pending(retry_time) => retry_time,
+                    LinkSelection::Ready(link_id) => {
+                        let link = state.links.get_link_mut(link_id).expect("a selected link exists");
+                        if let Some(value) = poll_link(link) {
+                            return Ok(value);
+                        }
+                        now + link.round_trip.get_timeout()
+                    }
+                }
+            };
+            let _ = timeout_at(retry_time, link_changes.changed()).await;
+        }
+        Err(RoutingError::NoGuard)
+    }
+
+    /// Returns the link to the most preferred responsive guard, or starts the connections that are due.
+    pub(super) fn select_link(self: &Arc<Self>, state: &mut State, query: &LinkQuery, now: Instant) -> LinkSelection {
+        state.links.close_timed_out(now);
+        loop {
+            let mut guards = state.samples.get_guards(&state.directory, query.class);
+            guards.retain(|guard| !query.excluded_guards.contains(guard));
+            if let Some(selection) = select_open_link(&mut state.links, &guards, now) {
+                return selection;
+            }
+            if let Some(hedge_time) = get_hedge_time(&state.links, &guards, query).filter(|&time| now < time) {
+                return LinkSelection::Pending(hedge_time);
+            }
+            let next_guard = find_next_guard(&state.links, &guards, query, now);
+            if let Some(guard) = next_guard.and_then(|guard| state.directory.get_relay(guard)) {
+                state.links.start_link(self, guard, now);
+            } else if !state.samples.try_grow_guards(query.class, self.clock.now()) {
+                let has_link = guards.iter().any(|&guard| state.links.find_link(guard).is_some());
+                let retry_time = now + state.links.connect_time.get_timeout().min(LINK_TIMEOUT);
+                return if has_link { LinkSelection::Pending(retry_time) } else { LinkSelection::Unavailable };
+            }
+        }
+    }
+}
+
+fn select_open_link(links: &mut GuardLinks, guards: &[RelayIndex], now: Instant) -> Option<LinkSelection> {
+    let ranked_links = || guards.iter().filter_map(|&guard| links.find_link(guard));
+    let link = ranked_links().find(|link| link.is_responsive(now))?;
+    // A preferred guard gets slightly more time than this one took. Otherwise the order of the sample would not
+    // decide between two connections that started together.
+    let allowed_time = (link.opened_at? - link.started_at) * 9 / 8;
+    let preferred_links = ranked_links().take_while(|other| other.id != link.id);
+    let deadline =
+        preferred_links.filter(|other| other.opened_at.is_none()).map(|other| other.started_at + allowed_time).max();
+    if let Some(deadline) = deadline.filter(|&deadline| !link.is_selected && now < deadline) {
+        return Some(LinkSelection::Pending(deadline));
+    }
+    let id = link.id;
+    links.get_link_mut(id)?.is_selected = true;
+    Some(LinkSelection::Ready(id))
+}
+
+/// Returns when the connections in progress are late, or `None` if another should start regardless.
+fn get_hedge_time(links: &GuardLinks, guards: &[RelayIndex], query: &LinkQuery) -> Option<Instant> {
+    let connecting_links =
+        guards.iter().filter_map(|&guard| links.find_link(guard)).filter(|link| link.opened_at.is_none());
+    let latest_start = connecting_links.clone().map(|link| link.started_at).max()?;
+    (connecting_links.count() >= query.parallel_count).then(|| latest_start + links.connect_time.get_timeout())
+}
+
+fn find_next_guard(links: &GuardLinks, guards: &[RelayIndex], query: &LinkQuery, now: Instant) -> Option<RelayIndex> {
+    let unconnected_guards = guards.iter().copied().filter(|&guard| links.find_link(guard).is_none());
+    unconnected_guards
+        .filter(|&guard| links.get_failure_time(guard).is_none_or(|time| time < query.started_at))
+        .min_by_key(|&guard| links.get_failure_time(guard).is_some_and(|time| now < time + FAILURE_MEMORY))
+}

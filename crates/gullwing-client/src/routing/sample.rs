@@ -1,0 +1,185 @@
+//! The ordered samples from which a client takes its guards and middles.
+//!
+//! Relays are ranked by a hash keyed with a persistent secret, so a ranking is uniformly random to everyone else,
+//! reveals nothing about a mailbox and survives restarts. Guards are also listed explicitly, so that a relay that
+//! joins later cannot displace one. A relay that drops traffic moves the client only within a sample.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::{DirectoryView, OperatorClass, RelayEntry, RelayIndex};
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::time::Timestamp;
+use rand::RngExt as _;
+use rand::rngs::StdRng;
+
+use super::CircuitKey;
+use crate::store::{Store, StoreError, Table};
+
+pub(super) const SAMPLES: Table<(), Samples> = Table::new("relay_samples");
+
+/// The number of active relays in a sample that has not grown.
+pub(super) const SAMPLE_LENGTH: usize = 5;
+/// The number of leading guards whose operators are the last choice as middles. A hedged request could otherwise
+/// reach one operator both from the client and with its destinations.
+const PRIMARY_GUARD_COUNT: usize = 2;
+const INITIAL_GROWTH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The rate limit of a sample's growth. The interval doubles with each added relay, so blocking a client for a day
+/// exposes it to fewer than 20 more.
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Growth {
+    added_count: u8,
+    grown_at: Timestamp,
+}
+
+impl Growth {
+    pub fn get_sample_length(&self) -> usize {
+        SAMPLE_LENGTH + usize::from(self.added_count)
+    }
+
+    /// Adds one relay if the interval has passed, and returns whether it did.
+    pub fn try_grow(&mut self, time: Timestamp) -> bool {
+        // A clock that was set back must not block growth until it catches up.
+        self.grown_at = self.grown_at.min(time);
+        let interval = INITIAL_GROWTH_INTERVAL * 2u32.saturating_pow(self.added_count.into());
+        let is_due = time >= self.grown_at + interval;
+        if is_due {
+            *self = Self { added_count: self.added_count.saturating_add(1), grown_at: time };
+        }
+        is_due
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct GuardSample {
+    class: OperatorClass,
+    members: Vec<RelayIndex>,
+    growth: Growth,
+    /// Drawn from directory version 0. It is drawn again from the first certified directory, or else the founding
+    /// relays would be the guards of every client.
+    is_provisional: bool,
+}
+
+/// The ranking secret and the guard sample of each class.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Samples {
+    secret: [u8; 32],
+    guard_samples: Vec<GuardSample>,
+    #[borsh(skip)]
+    is_modified: bool,
+}
+
+impl Samples {
+    pub fn load_or_create(store: &dyn Store, rng: &mut StdRng) -> Result<Self, StoreError> {
+        store.write(|transaction| {
+            if let Some(samples) = SAMPLES.get(transaction, &())? {
+                return Ok(samples);
+            }
+            let samples = Self { secret: rng.random(), guard_samples: Vec::new(), is_modified: false };
+            SAMPLES.put(transaction, &(), &samples)?;
+            Ok(samples)
+        })
+    }
+
+    /// Returns a copy to [`Self::save`] if a sample has changed since the last call.
+    pub fn take_modified(&mut self) -> Option<Self> {
+        std::mem::take(&mut self.is_modified).then(|| self.clone())
+    }
+
+    pub fn save(&self, store: &dyn Store) -> Result<(), StoreError> {
+        store.write(|transaction| SAMPLES.put(transaction, &(), self))
+    }
+
+    /// Returns the guards of `class` in order of preference, after replacing those that `directory` lists as
+    /// inactive. Inactive members fill the remainder if the class has too few active relays.
+    pub fn get_guards(&mut self, directory: &DirectoryView, class: OperatorClass) -> Vec<RelayIndex> {
+        let secret = self.secret;
+        let sample = self.get_guard_sample(class);
+        if sample.is_provisional && directory.version() > 0 {
+            sample.members.clear();
+            sample.is_provisional = false;
+        }
+        sample.members.retain(|&member| directory.get_relay(member).is_some());
+        let length = sample.growth.get_sample_length();
+        let (mut guards, inactive_members): (Vec<_>, Vec<_>) =
+            get_entries(directory, &sample.members).partition(|relay| relay.is_active());
+        if guards.len() < length {
+            let member_count = guards.len();
+            let mut additions =
+                rank_relays(directory, class, |relay| compute_hash("gullwing/v1/guard-rank", &(secret, relay.index)));
+            additions.retain(|relay| guards.iter().all(|guard| guard.operator != relay.operator));
+            guards.extend(additions.into_iter().take(length - member_count));
+            sample.members.extend(guards[member_count..].iter().map(|relay| relay.index));
+            self.is_modified |= guards.len() > member_count;
+        }
+        guards.into_iter().chain(inactive_members).take(length).map(|relay| relay.index).collect()
+    }
+
+    /// Adds a guard to the sample of `class` if the rate limit allows, and returns whether it did.
+    pub fn try_grow_guards(&mut self, class: OperatorClass, time: Timestamp) -> bool {
+        let has_grown = self.get_guard_sample(class).growth.try_grow(time);
+        self.is_modified |= has_grown;
+        has_grown
+    }
+
+    /// Stops using the guards that growth added. They stay listed, so the next growth adds the same ones.
+    pub fn reset_guard_growth(&mut self, class: OperatorClass) {
+        let growth = std::mem::take(&mut self.get_guard_sample(class).growth);
+        self.is_modified |= growth.added_count > 0;
+    }
+
+    /// Returns the first `length` middles of the circuit `key`, in order of preference.
+    pub fn get_middles(&mut self, directory: &DirectoryView, key: CircuitKey, length: usize) -> Vec<RelayIndex> {
+        let guards = self.get_guards(directory, key.get_class());
+        let guard_operators: Vec<_> =
+            get_entries(directory, &guards).take(PRIMARY_GUARD_COUNT).map(|guard| guard.operator).collect();
+        let put_opening = directory.parameters().calendar.get_put_opening(key.epoch());
+        let circuit_secret = compute_hash("gullwing/v1/middle-secret", &(self.secret, key));
+        let middles = rank_relays(directory, key.get_class(), |relay| {
+            let is_newer_than_address = relay.activity_changes.first().is_some_and(|&time| time > put_opening);
+            let rank = compute_hash("gullwing/v1/middle-rank", &(circuit_secret, relay.index));
+            (guard_operators.contains(&relay.operator), is_newer_than_address, rank)
+        });
+        middles.iter().take(length).map(|relay| relay.index).collect()
+    }
+
+    fn get_guard_sample(&mut self, class: OperatorClass) -> &mut GuardSample {
+        let index = self.guard_samples.iter().position(|sample| sample.class == class).unwrap_or_else(|| {
+            let sample = GuardSample { class, members: Vec::new(), growth: Growth::default(), is_provisional: true };
+            self.guard_samples.push(sample);
+            self.guard_samples.len() - 1
+        });
+        &mut self.guard_samples[index]
+    }
+}
+
+fn get_entries<'a>(directory: &'a DirectoryView, relays: &[RelayIndex]) -> impl Iterator<Item = &'a RelayEntry> {
+    relays.iter().filter_map(|&index| directory.get_relay(index))
+}
+
+/// Returns each operator's best active relay of `class`, in ascending order of `compute_rank`.
+fn rank_relays<K: Ord>(
+    directory: &DirectoryView,
+    class: OperatorClass,
+    compute_rank: impl Fn(&RelayEntry) -> K,
+) -> Vec<&RelayEntry> {
+    let mut relays: Vec<_> = get_entries(directory, directory.get_active_relays(class)).collect();
+    relays.sort_by_cached_key(|relay| compute_rank(relay));
+    let mut operators = BTreeSet::new();
+    relays.retain(|relay| operators.insert(relay.operator));
+    relays
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_of_failures_adds_fewer_than_twenty_relays() {
+        let mut growth = Growth::default();
+        let added_count = (1..86_400).filter(|second| growth.try_grow(Timestamp(second * 1_000))).count();
+        assert!((10..20).contains(&added_count), "added_count={added_count}");
+    }
+}

@@ -1,0 +1,147 @@
+//! Directory updates and clock correction through guards. No request waits for either.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use gullwing_protocol::directory::{Direction, OperatorClass};
+use gullwing_protocol::time::Parity;
+use gullwing_transport::cell::Cell;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::guard_link::{GuardStatus, LinkId};
+use super::{Core, Router, RoutingError, State};
+
+/// The pause after a background synchronization that a guard's false status caused.
+const FALSE_STATUS_PAUSE: Duration = Duration::from_secs(60);
+/// The age, in directory intervals, at which a guard is suspected of withholding newer versions.
+const STALE_INTERVAL_COUNT: u32 = 60;
+
+#[derive(Default)]
+pub(super) struct SynchronizationState {
+    task: Option<AbortOnDropHandle<()>>,
+    /// Until when one guard's disagreement with the clock is ignored, because other guards contradicted it.
+    clock_confirmed_until: Option<Instant>,
+    /// The receiver of the chunks of the download in progress.
+    pub download: Option<(LinkId, mpsc::WeakSender<Cell>)>,
+}
+
+impl SynchronizationState {
+    pub fn stop_task(&mut self) {
+        self.task = None;
+    }
+
+    pub fn handle_chunk(&self, link_id: LinkId, chunk: Cell) {
+        let download = self.download.as_ref().filter(|(download_link_id, _)| *download_link_id == link_id);
+        if let Some(sender) = download.and_then(|(_, sender)| sender.upgrade()) {
+            // A full queue is equivalent to a lost cell.
+            let _ = sender.try_send(chunk);
+        }
+    }
+}
+
+impl Router {
+    /// Asks a guard for its status, corrects the clock and updates the directory. The same happens in the
+    /// background whenever a guard link is in use.
+    pub async fn synchronize(&self) -> Result<(), RoutingError> {
+        self.synchronize_through(Direction::Receive).await
+    }
+
+    /// Like [`Self::synchronize`], through the current epoch's guard for `direction`.
+    pub(crate) async fn synchronize_through(&self, direction: Direction) -> Result<(), RoutingError> {
+        let (core, parameters) = (self.core(), &self.genesis().parameters);
+        let class = OperatorClass::for_circuit(parameters.calendar.get_epoch(self.now()), direction);
+        if let Ok(status) = core.query_status(class).await
+            && agrees_with_clock(&core.state.lock(), &status)
+            && core.update_directory(status).await.is_ok()
+        {
+            let age = self.now().saturating_duration_since(self.get_directory().timestamp());
+            let is_stale = age > Duration::from_millis(parameters.directory_interval_ms) * STALE_INTERVAL_COUNT;
+            if !is_stale || is_clock_confirmed(&core.state.lock()) {
+                return Ok(());
+            }
+        }
+        core.synchronize_with_all_classes().await
+    }
+}
+
+fn agrees_with_clock(state: &State, status: &GuardStatus) -> bool {
+    status.clock_sample.agrees_with(state.clock_offset, &state.directory.parameters().calendar)
+}
+
+fn is_clock_confirmed(state: &State) -> bool {
+    state.synchronization.clock_confirmed_until.is_some_and(|time| Instant::now() < time)
+}
+
+impl Core {
+    /// Starts a background synchronization if `status` contradicts the clock or announces a newer directory.
+    pub(super) fn handle_status(self: &Arc<Self>, state: &mut State, status: GuardStatus) {
+        let is_clock_disputed = !agrees_with_clock(state, &status) && !is_clock_confirmed(state);
+        let has_newer_directory = status.directory_version > state.directory.version();
+        if state.synchronization.task.is_some() || !(is_clock_disputed || has_newer_directory) {
+            return;
+        }
+        let core = self.clone();
+        state.synchronization.task = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            let result = if is_clock_disputed {
+                Box::pin(core.synchronize_with_all_classes()).await
+            } else {
+                core.update_directory(status).await
+            };
+            if let Err(error) = result {
+                tracing::debug!(%error, "the background synchronization failed");
+            }
+            core.state.lock().synchronization.stop_task();
+        })));
+    }
+
+    /// Returns a new status from the first working guard of `class`.
+    async fn query_status(self: &Arc<Self>, class: OperatorClass) -> Result<GuardStatus, RoutingError> {
+        let mut probed_link_ids = Vec::new();
+        self.wait_for_link(class, 1, |link| {
+            if !probed_link_ids.contains(&link.id) {
+                probed_link_ids.push(link.id);
+                link.status = None;
+            }
+            if link.status.is_none() {
+                link.send_probe(Instant::now());
+            }
+            link.status
+        })
+        .await
+    }
+
+    /// Sets the clock to the median of one guard per class, which have distinct operators, and takes the newest
+    /// directory that one of them serves.
+    async fn synchronize_with_all_classes(self: &Arc<Self>) -> Result<(), RoutingError> {
+        let classes = [Parity::Even, Parity::Odd]
+            .map(|parity| [Direction::Send, Direction::Receive].map(|direction| OperatorClass { parity, direction }));
+        let queries = classes.as_flattened().iter().map(|&class| self.query_status(class));
+        let statuses: Vec<GuardStatus> = join_all(queries).await.into_iter().flatten().collect();
+        self.correct_clock(&statuses)?;
+        let mut result = Err(RoutingError::NoGuard);
+        for status in statuses {
+            result = result.or(self.update_directory(status).await);
+        }
+        result
+    }
+
+    fn correct_clock(&self, statuses: &[GuardStatus]) -> Result<(), RoutingError> {
+        let samples: Vec<_> = statuses.iter().map(|status| status.clock_sample).collect();
+        let offset = {
+            let mut state = self.state.lock();
+            let offset = state.clock_offset.compute_median(&samples, &state.directory.parameters().calendar);
+            if offset == state.clock_offset {
+                let is_confirmed = statuses.iter().filter(|status| agrees_with_clock(&state, status)).count() > 1;
+                state.synchronization.clock_confirmed_until = is_confirmed.then(|| Instant::now() + FALSE_STATUS_PAUSE);
+                return Ok(());
+            }
+            state.clock_offset = offset;
+            offset
+        };
+        self.view_changes.send_replace(());
+        Ok(offset.save(&*self.store)?)
+    }
+}

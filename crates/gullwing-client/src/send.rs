@@ -1,0 +1,159 @@
+//! One attempt to save a message: seal it, put its fragments and hedge the late ones.
+//!
+//! Tokens are taken in the transaction that stores the sealed fragments, and every later attempt of the epoch repeats
+//! those fragments. A token therefore signs one manifest, whatever crashes.
+
+mod progress;
+mod upload;
+
+use std::sync::Arc;
+
+use gullwing_protocol::directory::{Direction, OperatorClass};
+use gullwing_protocol::envelope::SealError;
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::request::Refusal;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::SpendableToken;
+
+use self::progress::{PROGRESS, Progress};
+pub use self::progress::{Saved, SavedEnvelope, delete_progress, read_progress};
+use self::upload::Upload;
+use crate::routing::{Router, RoutingError};
+use crate::store::{Store, StoreError};
+use crate::tokens::{TokenError, TokenWallet};
+
+/// The reason that the last put of an attempt failed.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum PutError {
+    /// The preference list is shorter than n.
+    #[error("too few storage relays are active")]
+    TooFewRelays,
+    /// The relay refused the fragment.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// The relay was not reached.
+    #[error(transparent)]
+    Routing(RoutingError),
+}
+
+/// The reason that an attempt did not save the message.
+#[derive(Debug, thiserror::Error)]
+pub enum SendError {
+    /// An envelope has fewer than n acknowledgements.
+    #[error("{acknowledged_count} of {fragment_count} relays acknowledged the message: {cause}")]
+    Unacknowledged {
+        /// The lowest number of acknowledgements of an envelope.
+        acknowledged_count: usize,
+        /// n.
+        fragment_count: u8,
+        /// The last failure.
+        cause: PutError,
+    },
+    /// No guard was reached, so nothing was sealed or spent.
+    #[error(transparent)]
+    Routing(#[from] RoutingError),
+    /// Too few tokens are available. None was spent.
+    #[error(transparent)]
+    Token(#[from] TokenError),
+    /// The message cannot be sealed. No token was spent.
+    #[error(transparent)]
+    Seal(#[from] SealError),
+    /// The local store failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl SendError {
+    /// Returns whether a later attempt may succeed without the user's action.
+    pub fn is_retriable(&self) -> bool {
+        match self {
+            Self::Unacknowledged { .. } | Self::Routing(_) => true,
+            Self::Token(error) => error.is_retriable(),
+            Self::Seal(_) | Self::Store(_) => false,
+        }
+    }
+}
+
+/// Seals a message for an epoch with one token per envelope, and returns each envelope's n fragments. It runs inside
+/// a store transaction.
+pub type SealFunction<'a> = dyn Fn(Epoch, &[SpendableToken]) -> Result<Vec<Vec<Fragment>>, SealError> + Sync + 'a;
+
+/// A message of the outbox.
+pub struct OutgoingMessage<'a> {
+    /// The key of its stored progress.
+    pub id: MessageId,
+    /// The number of its envelopes.
+    pub envelope_count: usize,
+    /// Called once for each epoch in which it is sent.
+    pub seal: &'a SealFunction<'a>,
+}
+
+/// Puts messages on their storage relays.
+#[derive(Clone)]
+pub struct Sender {
+    router: Router,
+    wallet: TokenWallet,
+    store: Arc<dyn Store>,
+}
+
+impl Sender {
+    /// Creates a sender that pays with `wallet` and records its progress in `store`.
+    pub fn new(router: Router, wallet: TokenWallet, store: Arc<dyn Store>) -> Self {
+        Self { router, wallet, store }
+    }
+
+    /// Makes one attempt, which continues the earlier ones. It succeeds once n distinct relays have acknowledged the n
+    /// fragments of every envelope. The caller then calls [`delete_progress`]. Cancel-safe.
+    pub async fn send(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
+        let stored_progress = self.store.read(|transaction| PROGRESS.get(transaction, &message.id))?;
+        let progress = match stored_progress.filter(|progress| self.is_accepting_puts(progress.epoch)) {
+            Some(progress) => progress,
+            None => self.seal_message(message).await?,
+        };
+        let result = Upload::new(&self.router, &*self.store, message.id, progress).run().await;
+        if let Err(SendError::Unacknowledged { cause, .. }) = &result
+            && !matches!(cause, PutError::Routing(RoutingError::NoGuard))
+            && let Err(error) = Box::pin(self.router.synchronize_through(Direction::Send)).await
+        {
+            tracing::debug!(%error, "the clock and the directory were not updated for the next attempt");
+        }
+        result
+    }
+
+    /// Returns whether relays accept puts for `epoch`, with half of the grace as a margin for their clocks.
+    fn is_accepting_puts(&self, epoch: Epoch) -> bool {
+        let calendar = &self.router.genesis().parameters.calendar;
+        (calendar.get_put_opening(epoch)..calendar.get_put_cutoff(epoch) - calendar.grace() / 2)
+            .contains(&self.router.now())
+    }
+
+    async fn seal_message(&self, message: &OutgoingMessage<'_>) -> Result<Progress, SendError> {
+        loop {
+            self.wallet.prefetch(message.envelope_count).await?;
+            // Without a guard link nothing is sealed: an offline client would otherwise spend tokens in every epoch.
+            let epoch = self.router.get_current_epoch();
+            self.router.connect(OperatorClass::for_circuit(epoch, Direction::Send)).await?;
+            if self.is_accepting_puts(epoch)
+                && let Some(progress) = self.try_seal_message(message, epoch)?
+            {
+                return Ok(progress);
+            }
+        }
+    }
+
+    /// Returns `None` if a concurrent send took the tokens.
+    fn try_seal_message(&self, message: &OutgoingMessage, epoch: Epoch) -> Result<Option<Progress>, SendError> {
+        self.store.write(|transaction| {
+            if let Some(progress) = PROGRESS.get(transaction, &message.id)?.filter(|progress| progress.epoch == epoch) {
+                return Ok(Some(progress));
+            }
+            let Some(tokens) = self.wallet.take_tokens(transaction, epoch, message.envelope_count)? else {
+                return Ok(None);
+            };
+            let progress = Progress::new(epoch, (message.seal)(epoch, &tokens)?);
+            PROGRESS.put(transaction, &message.id, &progress)?;
+            Ok(Some(progress))
+        })
+    }
+}

@@ -1,0 +1,120 @@
+//! The durable record of a sealed message and its acknowledgements.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::fragment::{Fragment, Manifest};
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::TokenId;
+
+use crate::store::{StoreError, Table, Transaction};
+
+pub(super) const PROGRESS: Table<MessageId, Progress> = Table::new("send_progress");
+
+/// The acknowledgements of a message.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Saved {
+    /// The epoch of all its envelopes.
+    pub epoch: Epoch,
+    /// The distinct relays that acknowledged a fragment.
+    pub relays: Vec<NodeId>,
+    /// Its envelopes, in order.
+    pub envelopes: Vec<SavedEnvelope>,
+}
+
+/// The acknowledgements of one envelope.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SavedEnvelope {
+    /// The token that paid for it.
+    pub token_id: TokenId,
+    /// One distinct relay per acknowledged fragment, in index order.
+    pub relays: Vec<NodeId>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Progress {
+    pub epoch: Epoch,
+    /// Never empty.
+    pub envelopes: Vec<EnvelopeProgress>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct EnvelopeProgress {
+    pub fragments: Vec<Fragment>,
+    /// The fragment index that each relay was last sent.
+    pub assignments: Vec<(RelayIndex, u8)>,
+    /// By fragment index, the relay that counts for it. No relay appears twice.
+    pub holders: Vec<Option<NodeId>>,
+}
+
+impl EnvelopeProgress {
+    pub fn record_acknowledgement(&mut self, fragment_index: u8, relay: NodeId) {
+        if !self.is_holder(relay) {
+            self.holders[usize::from(fragment_index)].get_or_insert(relay);
+        }
+    }
+
+    pub fn is_holder(&self, relay: NodeId) -> bool {
+        self.holders.contains(&Some(relay))
+    }
+
+    pub fn is_acknowledged(&self, fragment_index: u8) -> bool {
+        self.holders[usize::from(fragment_index)].is_some()
+    }
+
+    pub fn get_assignment(&self, relay: RelayIndex) -> Option<u8> {
+        self.assignments.iter().find(|&&(other_relay, _)| other_relay == relay).map(|&(_, index)| index)
+    }
+
+    pub fn assign_fragment(&mut self, fragment_index: u8, relay: RelayIndex) {
+        self.assignments.retain(|&(other_relay, _)| other_relay != relay);
+        self.assignments.push((relay, fragment_index));
+    }
+}
+
+impl Progress {
+    pub fn new(epoch: Epoch, envelopes: Vec<Vec<Fragment>>) -> Self {
+        let build_envelope = |fragments: Vec<Fragment>| EnvelopeProgress {
+            holders: vec![None; fragments.len()],
+            assignments: Vec::new(),
+            fragments,
+        };
+        Self { epoch, envelopes: envelopes.into_iter().map(build_envelope).collect() }
+    }
+
+    /// Returns the first envelope's manifest. The others have the same address and placement group.
+    pub fn get_first_manifest(&self) -> &Manifest {
+        &self.envelopes[0].fragments[0].manifest
+    }
+
+    /// Returns the lowest number of acknowledged fragments of an envelope.
+    pub fn get_acknowledged_count(&self) -> usize {
+        self.envelopes.iter().map(|envelope| envelope.holders.iter().flatten().count()).min().unwrap_or(0)
+    }
+
+    pub fn build_summary(&self) -> Saved {
+        let summarize_envelope = |envelope: &EnvelopeProgress| SavedEnvelope {
+            token_id: envelope.fragments[0].manifest.public.token.compute_id(),
+            relays: envelope.holders.iter().flatten().copied().collect(),
+        };
+        let envelopes: Vec<_> = self.envelopes.iter().map(summarize_envelope).collect();
+        let mut relays = Vec::new();
+        for relay in envelopes.iter().flat_map(|envelope| &envelope.relays) {
+            if !relays.contains(relay) {
+                relays.push(*relay);
+            }
+        }
+        Saved { epoch: self.epoch, relays, envelopes }
+    }
+}
+
+/// Returns the acknowledgements that the finished attempts of a pending message obtained.
+pub fn read_progress(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Saved>, StoreError> {
+    Ok(PROGRESS.get(transaction, &id)?.map(|progress| progress.build_summary()))
+}
+
+/// Erases the sealed fragments of a message that is saved or cancelled.
+pub fn delete_progress(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+    PROGRESS.delete(transaction, &id).map(drop)
+}

@@ -1,0 +1,192 @@
+//! The assignment of a sealed message's fragments to storage relays.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_protocol::genesis::Coding;
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::signature::NodeId;
+use gullwing_transport::cell::Destination;
+
+use super::progress::{PROGRESS, Progress, delete_progress};
+use super::{PutError, Saved, SendError};
+use crate::routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router, RoutingError};
+use crate::store::{Store, StoreError};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct FragmentPosition {
+    envelope_index: usize,
+    fragment_index: u8,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Candidate {
+    index: RelayIndex,
+    id: NodeId,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Put {
+    position: FragmentPosition,
+    relay: Candidate,
+    is_late: bool,
+}
+
+/// One attempt's puts. Dropping it before the message is saved stores the acknowledgements so far.
+pub(super) struct Upload<'a> {
+    store: &'a dyn Store,
+    message_id: MessageId,
+    progress: Progress,
+    coding: Coding,
+    exchange: Exchange,
+    /// The preference list, with the relays to avoid last.
+    candidates: Vec<Candidate>,
+    puts: BTreeMap<RequestId, Put>,
+    /// The envelope indexes and relays of the puts that failed in this attempt.
+    failures: BTreeSet<(usize, RelayIndex)>,
+    relays_refusing_token: BTreeSet<RelayIndex>,
+    last_error: PutError,
+}
+
+impl<'a> Upload<'a> {
+    pub fn new(router: &Router, store: &'a dyn Store, message_id: MessageId, progress: Progress) -> Self {
+        let (epoch, manifest, directory) = (progress.epoch, progress.get_first_manifest(), router.get_directory());
+        let key = CircuitKey::Mailbox { epoch, direction: Direction::Send, address: manifest.private.address };
+        let exchange = router.open_exchange(key);
+        let candidates = exchange
+            .rank_relays(&directory.get_placement(epoch, manifest.public.group).preference_list)
+            .into_iter()
+            .filter_map(|index| Some(Candidate { index, id: directory.get_relay(index)?.node.id }))
+            .collect();
+        Self {
+            store,
+            message_id,
+            progress,
+            coding: directory.parameters().coding,
+            exchange,
+            candidates,
+            puts: BTreeMap::new(),
+            failures: BTreeSet::new(),
+            relays_refusing_token: BTreeSet::new(),
+            last_error: PutError::TooFewRelays,
+        }
+    }
+
+    pub async fn run(mut self) -> Result<Saved, SendError> {
+        for envelope_index in 0..self.progress.envelopes.len() {
+            self.submit_missing_fragments(envelope_index);
+        }
+        while !self.is_saved() {
+            let Some(event) = self.exchange.next_event().await else {
+                return Err(SendError::Unacknowledged {
+                    acknowledged_count: self.progress.get_acknowledged_count(),
+                    fragment_count: self.coding.fragment_count,
+                    cause: self.last_error.clone(),
+                });
+            };
+            self.handle_event(event);
+        }
+        Ok(self.progress.build_summary())
+    }
+
+    fn is_saved(&self) -> bool {
+        self.progress.get_acknowledged_count() == usize::from(self.coding.fragment_count)
+    }
+
+    fn handle_event(&mut self, Event { request_id, kind, .. }: Event) {
+        let Some(put) = self.puts.get_mut(&request_id) else { return };
+        let Put { position, relay, .. } = *put;
+        match kind {
+            EventKind::Fragment(_) => return,
+            EventKind::Late => put.is_late = true,
+            EventKind::Completed(Response::Saved) => self.handle_acknowledgement(request_id, position, relay),
+            EventKind::Completed(Response::Refused(refusal)) => {
+                self.handle_failure(request_id, PutError::Refused(refusal))
+            }
+            EventKind::Completed(_) => self.handle_failure(request_id, PutError::Refused(Refusal::Invalid)),
+            EventKind::Failed(error) => self.handle_failure(request_id, PutError::Routing(error)),
+        }
+        if !matches!(self.last_error, PutError::Routing(RoutingError::NoGuard)) {
+            self.submit_missing_fragments(position.envelope_index);
+        }
+    }
+
+    fn handle_acknowledgement(&mut self, request_id: RequestId, position: FragmentPosition, relay: Candidate) {
+        self.puts.remove(&request_id);
+        let envelope = &mut self.progress.envelopes[position.envelope_index];
+        envelope.record_acknowledgement(position.fragment_index, relay.id);
+        if envelope.is_acknowledged(position.fragment_index) {
+            for (hedge_id, _) in self.puts.extract_if(.., |_, put| put.position == position) {
+                self.exchange.cancel(hedge_id);
+            }
+        }
+    }
+
+    fn handle_failure(&mut self, request_id: RequestId, error: PutError) {
+        let Some(put) = self.puts.remove(&request_id) else { return };
+        self.failures.insert((put.position.envelope_index, put.relay.index));
+        if matches!(error, PutError::Refused(Refusal::TokenForged | Refusal::TokenExpired | Refusal::TokenReused)) {
+            self.relays_refusing_token.insert(put.relay.index);
+        }
+        self.last_error = error;
+    }
+
+    /// Submits a put for each unacknowledged fragment of an envelope whose puts are all late or failed.
+    fn submit_missing_fragments(&mut self, envelope_index: usize) {
+        for fragment_index in 0..self.coding.fragment_count {
+            let position = FragmentPosition { envelope_index, fragment_index };
+            if !self.progress.envelopes[envelope_index].is_acknowledged(fragment_index)
+                && self.puts.values().all(|put| put.position != position || put.is_late)
+                && let Some(relay) = self.select_relay(position)
+            {
+                let envelope = &mut self.progress.envelopes[envelope_index];
+                envelope.assign_fragment(fragment_index, relay.index);
+                let request = Request::Put(Box::new(envelope.fragments[usize::from(fragment_index)].clone()));
+                let request_id = self.exchange.submit(Destination::Relay(relay.index), move |_| request.clone());
+                self.puts.insert(request_id, Put { position, relay, is_late: false });
+            }
+        }
+    }
+
+    /// Returns the best candidate that has not been sent another fragment of the envelope. As the last resort, a
+    /// relay whose other fragment does not count gets this one too.
+    fn select_relay(&self, position: FragmentPosition) -> Option<Candidate> {
+        let FragmentPosition { envelope_index, fragment_index } = position;
+        let envelope = &self.progress.envelopes[envelope_index];
+        let envelope_puts = || self.puts.values().filter(|put| put.position.envelope_index == envelope_index);
+        let mut idle_relays = self.candidates.iter().copied().filter(|relay| {
+            !envelope.is_holder(relay.id)
+                && !self.failures.contains(&(envelope_index, relay.index))
+                && envelope_puts().all(|put| put.relay.index != relay.index)
+        });
+        let last_resort = idle_relays.clone().next().filter(|_| envelope_puts().all(|put| put.position != position));
+        idle_relays
+            .find(|relay| envelope.get_assignment(relay.index).is_none_or(|index| index == fragment_index))
+            .or(last_resort)
+    }
+
+    /// Stores the acknowledgements, unless the message was cancelled or sealed again. If more relays refused a token
+    /// than may be dishonest, the seal is discarded instead, so that the next attempt uses new tokens.
+    fn save_progress(&self) -> Result<(), StoreError> {
+        let max_dishonest_count = usize::from(self.coding.fragment_count - self.coding.required_count);
+        self.store.write(|transaction| match PROGRESS.get(transaction, &self.message_id)? {
+            Some(stored) if stored.get_first_manifest() != self.progress.get_first_manifest() => Ok(()),
+            Some(_) if self.relays_refusing_token.len() > max_dishonest_count => {
+                delete_progress(transaction, self.message_id)
+            }
+            Some(_) => PROGRESS.put(transaction, &self.message_id, &self.progress),
+            None => Ok(()),
+        })
+    }
+}
+
+impl Drop for Upload<'_> {
+    fn drop(&mut self) {
+        if !self.is_saved()
+            && let Err(error) = self.save_progress()
+        {
+            tracing::warn!(%error, "the progress of a pending message was not saved");
+        }
+    }
+}

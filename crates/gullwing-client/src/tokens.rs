@@ -1,0 +1,243 @@
+//! The client's stock of blind tokens, and the vouchers that refill it.
+
+mod redemption;
+
+use std::sync::Arc;
+
+use gullwing_protocol::directory::{Direction, DirectoryView};
+use gullwing_protocol::request::Refusal;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::{self, SpendableToken, TokenId, is_token_valid};
+use gullwing_protocol::voucher::Voucher;
+
+use crate::routing::{Router, RoutingError};
+use crate::store::{Store, StoreError, Table, Transaction};
+
+const TOKENS: Table<TokenId, SpendableToken> = Table::new("tokens");
+/// Each voucher's quota at its issuer's last answer. Other holders of the voucher may have lowered it since.
+const VOUCHERS: Table<Voucher, Option<u64>> = Table::new("vouchers");
+
+/// The tables that a backup includes. Tokens are excluded, because a restored one may have been spent.
+pub(crate) const BACKUP_TABLES: &[&str] = &[VOUCHERS.name()];
+
+/// The number of tokens that a refill provides: about half a day of typical use.
+const MAX_PREFETCH_COUNT: u64 = 32;
+/// A refill takes at most the remaining quota divided by this, because tokens expire and a quota does not.
+const PREFETCH_QUOTA_DIVISOR: u64 = 8;
+/// The most rounds of one redemption. Another is needed if the quota or the issuer's key changes during one.
+const MAX_ROUND_COUNT: usize = 3;
+
+/// The reason that tokens are not available.
+#[derive(Debug, thiserror::Error)]
+pub enum TokenError {
+    /// The client has too few tokens and no voucher.
+    #[error("no voucher is configured, and {missing_count} more token(s) are needed")]
+    NoVoucher {
+        /// The number of tokens needed beyond those held.
+        missing_count: usize,
+    },
+    /// The vouchers cannot cover the need. Nothing was redeemed.
+    #[error("the voucher is exhausted: {missing_count} more token(s) are needed, and {remaining_count} remain")]
+    VoucherExhausted {
+        /// The number of tokens needed beyond those held.
+        missing_count: usize,
+        /// The sum of the vouchers' quotas.
+        remaining_count: u64,
+    },
+    /// The directory does not list the voucher's issuer.
+    #[error("the voucher's issuer is not part of this network")]
+    UnknownIssuer,
+    /// The directory lists no key of the issuer that is valid now.
+    #[error("the voucher's issuer has no token key for epoch {0}")]
+    NoIssuerKey(Epoch),
+    /// The issuer refused the request.
+    #[error("the issuer refused the request: {0}")]
+    Refused(Refusal),
+    /// The issuer's response has the wrong type or signature count.
+    #[error("the issuer's response is malformed")]
+    MalformedResponse,
+    /// The issuer's key or signature is invalid.
+    #[error(transparent)]
+    Invalid(#[from] token::TokenError),
+    /// The issuer was not reached.
+    #[error("the issuer was not reached: {0}")]
+    Routing(#[from] RoutingError),
+    /// The local store failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl TokenError {
+    /// Returns whether the same request may succeed later without a new voucher.
+    pub fn is_retriable(&self) -> bool {
+        match self {
+            Self::NoVoucher { .. } | Self::VoucherExhausted { .. } | Self::UnknownIssuer | Self::Store(_) => false,
+            Self::Refused(refusal) => *refusal != Refusal::UnknownVoucher,
+            Self::NoIssuerKey(_) | Self::MalformedResponse | Self::Invalid(_) | Self::Routing(_) => true,
+        }
+    }
+}
+
+/// Holds tokens and redeems vouchers for more.
+#[derive(Clone)]
+pub struct TokenWallet {
+    router: Router,
+    store: Arc<dyn Store>,
+    redemption_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl TokenWallet {
+    /// Returns the wallet whose records are in `store`.
+    pub fn open(router: Router, store: Arc<dyn Store>) -> Self {
+        Self { router, store, redemption_lock: Arc::default() }
+    }
+
+    /// Stores a voucher. Vouchers are redeemed in the order in which they were added.
+    pub fn add_voucher(&self, voucher: Voucher) -> Result<(), StoreError> {
+        self.store.write(|transaction| VOUCHERS.put(transaction, &voucher, &None))
+    }
+
+    /// Stores tokens that were obtained elsewhere.
+    pub fn import_tokens(&self, tokens: &[SpendableToken]) -> Result<(), StoreError> {
+        self.store.write(|transaction| put_tokens(transaction, tokens))
+    }
+
+    /// Returns the number of tokens that are valid now.
+    pub fn get_token_count(&self) -> Result<usize, StoreError> {
+        self.count_tokens(usize::MAX)
+    }
+
+    /// Redeems the stored vouchers until `token_count` tokens are held.
+    pub async fn prefetch(&self, token_count: usize) -> Result<(), TokenError> {
+        let vouchers = self.store.read(|transaction| VOUCHERS.list(transaction))?;
+        self.redeem_vouchers(&vouchers, token_count, |_| token_count).await
+    }
+
+    /// Redeems `voucher`, without storing it, until `token_count` tokens are held.
+    pub async fn redeem_voucher(&self, voucher: &Voucher, token_count: usize) -> Result<(), TokenError> {
+        self.redeem_vouchers(&[(*voucher, None)], token_count, |_| token_count).await
+    }
+
+    /// Restocks ahead of need if few tokens are left. Otherwise it sends nothing.
+    pub async fn refill(&self) -> Result<(), TokenError> {
+        let get_target_count = |quota: u64| MAX_PREFETCH_COUNT.min(quota / PREFETCH_QUOTA_DIVISOR) as usize;
+        let vouchers = self.store.read(|transaction| VOUCHERS.list(transaction))?;
+        let max_quota = vouchers.iter().map(|(_, quota)| quota.unwrap_or(u64::MAX)).fold(0, u64::saturating_add);
+        self.redeem_vouchers(&vouchers, get_target_count(max_quota).div_ceil(2), get_target_count).await
+    }
+
+    /// Removes and returns the `token_count` oldest tokens that are valid for `epoch`, or none if fewer are held.
+    pub(crate) fn take_tokens(
+        &self,
+        transaction: &mut dyn Transaction,
+        epoch: Epoch,
+        token_count: usize,
+    ) -> Result<Option<Vec<SpendableToken>>, StoreError> {
+        let directory = self.router.get_directory();
+        let tokens = list_valid_tokens(transaction, &directory, epoch, token_count)?;
+        if tokens.len() < token_count {
+            return Ok(None);
+        }
+        for token in &tokens {
+            TOKENS.delete(transaction, &token.token().compute_id())?;
+        }
+        delete_expired_tokens(transaction, &directory)?;
+        Ok(Some(tokens))
+    }
+
+    /// Counts the tokens that are valid now, up to `limit`.
+    fn count_tokens(&self, limit: usize) -> Result<usize, StoreError> {
+        let (directory, epoch) = (self.router.get_directory(), self.router.get_current_epoch());
+        Ok(self.store.read(|transaction| list_valid_tokens(transaction, &directory, epoch, limit))?.len())
+    }
+
+    /// Unless `sufficient_count` tokens are held, redeems `vouchers` up to `get_target_count` of their total quota.
+    async fn redeem_vouchers(
+        &self,
+        vouchers: &[(Voucher, Option<u64>)],
+        sufficient_count: usize,
+        get_target_count: impl Fn(u64) -> usize,
+    ) -> Result<(), TokenError> {
+        if self.count_tokens(sufficient_count)? == sufficient_count {
+            return Ok(());
+        }
+        let _redemption_guard = self.redemption_lock.lock().await;
+        for round_number in 1.. {
+            let missing_count = sufficient_count - self.count_tokens(sufficient_count)?;
+            if missing_count == 0 {
+                break;
+            }
+            if vouchers.is_empty() {
+                return Err(TokenError::NoVoucher { missing_count });
+            }
+            match Box::pin(self.run_redemption_round(vouchers, &get_target_count)).await {
+                Err(TokenError::Refused(
+                    Refusal::VoucherExhausted | Refusal::UnknownIssuerKey | Refusal::TokenExpired,
+                )) if round_number < MAX_ROUND_COUNT => {}
+                result => return result,
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_redemption_round(
+        &self,
+        vouchers: &[(Voucher, Option<u64>)],
+        get_target_count: impl Fn(u64) -> usize,
+    ) -> Result<(), TokenError> {
+        // The choice of the issuer's key depends on the clock and the directory.
+        if let Err(RoutingError::NoGuard) = self.router.synchronize_through(Direction::Send).await {
+            return Err(RoutingError::NoGuard.into());
+        }
+        let (mut quotas, mut first_error) = (Vec::new(), None);
+        for &(voucher, _) in vouchers {
+            match self.fetch_quota(voucher).await {
+                Ok(quota) => quotas.push((voucher, quota)),
+                Err(error) => first_error = first_error.filter(TokenError::is_retriable).or(Some(error)),
+            }
+        }
+        let remaining_count = quotas.iter().map(|&(_, quota)| quota).fold(0, u64::saturating_add);
+        let target_count = get_target_count(remaining_count);
+        let mut missing_count = target_count - self.count_tokens(target_count)?;
+        if quotas.is_empty() || remaining_count < missing_count as u64 {
+            return Err(first_error.unwrap_or(TokenError::VoucherExhausted { missing_count, remaining_count }));
+        }
+        for (voucher, quota) in quotas {
+            let token_count = quota.min(missing_count as u64) as usize;
+            self.fetch_tokens(voucher, token_count).await?;
+            missing_count -= token_count;
+        }
+        Ok(())
+    }
+}
+
+fn put_tokens(transaction: &mut dyn Transaction, tokens: &[SpendableToken]) -> Result<(), StoreError> {
+    tokens.iter().try_for_each(|token| TOKENS.put(transaction, &token.token().compute_id(), token))
+}
+
+/// Returns the oldest tokens that are valid for `epoch`, at most `limit`, without reading a large stock whole.
+fn list_valid_tokens(
+    transaction: &mut dyn Transaction,
+    directory: &DirectoryView,
+    epoch: Epoch,
+    limit: usize,
+) -> Result<Vec<SpendableToken>, StoreError> {
+    let is_valid = |token: &SpendableToken| is_token_valid(token.key_epoch(), epoch, directory.parameters());
+    let mut records = TOKENS.list_first(transaction, limit)?;
+    if records.len() == limit && !records.iter().all(|(_, token)| is_valid(token)) {
+        records = TOKENS.list(transaction)?;
+    }
+    Ok(records.into_iter().map(|(_, token)| token).filter(is_valid).take(limit).collect())
+}
+
+/// Deletes the oldest tokens while they have expired by the certified time, which a wrong device clock cannot advance.
+fn delete_expired_tokens(transaction: &mut dyn Transaction, directory: &DirectoryView) -> Result<(), StoreError> {
+    let parameters = directory.parameters();
+    let certified_epoch = parameters.calendar.get_epoch(directory.timestamp());
+    while let Some((id, token)) = TOKENS.list_first(transaction, 1)?.pop()
+        && token.key_epoch() + parameters.token_lifetime_epochs <= certified_epoch
+    {
+        TOKENS.delete(transaction, &id)?;
+    }
+    Ok(())
+}

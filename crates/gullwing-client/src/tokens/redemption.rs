@@ -1,0 +1,159 @@
+//! The requests to an issuer.
+//!
+//! A batch of blinded tokens is stored before it is sent, and is repeated unchanged until the issuer answers it. The
+//! issuer debits a repeated batch once, so neither a crash nor a lost response costs quota.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::request::{MAX_TOKENS_PER_REQUEST, Refusal, Request, Response};
+use gullwing_protocol::token::{BlindSignature, IssuerKeyId, PendingToken, TokenVerifier, is_token_valid};
+use gullwing_protocol::voucher::Voucher;
+use gullwing_transport::cell::Destination;
+use rand::RngExt as _;
+
+use super::{TokenError, TokenWallet, VOUCHERS, put_tokens};
+use crate::routing::{CircuitKey, EventKind};
+use crate::store::Table;
+
+/// The unanswered batches, by a random id.
+const BATCHES: Table<BatchId, Batch> = Table::new("token_batches");
+
+type BatchId = u128;
+
+/// The id of the empty batch that reads a quota. It is never stored.
+const QUOTA_BATCH_ID: BatchId = 0;
+/// The most batches in flight. More would only queue at the issuer, and be retransmitted as late.
+const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Batch {
+    voucher: Voucher,
+    issuer_key_id: IssuerKeyId,
+    tokens: Vec<PendingToken>,
+}
+
+impl Batch {
+    fn build_request(&self) -> Request {
+        let blinded_tokens = self.tokens.iter().map(PendingToken::blinded_token).collect();
+        Request::IssueTokens { voucher: self.voucher.secret, issuer_key_id: self.issuer_key_id, blinded_tokens }
+    }
+}
+
+impl TokenWallet {
+    /// Completes the batches that an earlier redemption of `voucher` left, and returns its remaining quota.
+    pub(super) async fn fetch_quota(&self, voucher: Voucher) -> Result<u64, TokenError> {
+        let mut batches = self.store.read(|transaction| BATCHES.list(transaction))?;
+        batches.retain(|(_, batch)| batch.voucher == voucher);
+        self.submit_batches(voucher, batches).await?;
+        if self.store.read(|transaction| VOUCHERS.get(transaction, &voucher))? == Some(Some(0)) {
+            return Ok(0);
+        }
+        let issuer_key_id = self.select_key(&self.router.get_directory(), voucher)?.id();
+        self.submit_batches(voucher, vec![(QUOTA_BATCH_ID, Batch { voucher, issuer_key_id, tokens: Vec::new() })]).await
+    }
+
+    /// Redeems `voucher` for `token_count` more tokens.
+    pub(super) async fn fetch_tokens(&self, voucher: Voucher, token_count: usize) -> Result<(), TokenError> {
+        if token_count == 0 {
+            return Ok(());
+        }
+        let key = self.select_key(&self.router.get_directory(), voucher)?;
+        let mut rng = self.router.fork_rng();
+        let tokens: Vec<_> = (0..token_count).map(|_| key.blind_token(&mut rng)).collect::<Result<_, _>>()?;
+        let batches: Vec<(BatchId, Batch)> = tokens
+            .chunks(MAX_TOKENS_PER_REQUEST)
+            .map(|tokens| (rng.random(), Batch { voucher, issuer_key_id: key.id(), tokens: tokens.to_vec() }))
+            .collect();
+        self.store
+            .write(|transaction| batches.iter().try_for_each(|(id, batch)| BATCHES.put(transaction, id, batch)))?;
+        self.submit_batches(voucher, batches).await.map(drop)
+    }
+
+    /// Returns the issuer's newest key that is valid now. Every client chooses the same one.
+    fn select_key(&self, directory: &DirectoryView, voucher: Voucher) -> Result<Arc<TokenVerifier>, TokenError> {
+        let issuer = voucher.find_issuer(directory.directory()).ok_or(TokenError::UnknownIssuer)?;
+        let epoch = self.router.get_current_epoch();
+        let key = issuer.keys.iter().rfind(|key| is_token_valid(key.epoch, epoch, directory.parameters()));
+        let listed_key = key.and_then(|key| directory.get_issuer_key(&key.compute_id()));
+        Ok(listed_key.ok_or(TokenError::NoIssuerKey(epoch))?.verifier.clone())
+    }
+
+    /// Sends `batches` and stores their tokens. Returns the lowest quota that the issuer reported.
+    async fn submit_batches(&self, voucher: Voucher, mut batches: Vec<(BatchId, Batch)>) -> Result<u64, TokenError> {
+        let directory = self.router.get_directory();
+        let issuer_index = voucher.find_issuer(directory.directory()).ok_or(TokenError::UnknownIssuer)?.index;
+        let voucher_hash = compute_hash("gullwing/v1/voucher-circuit", &voucher);
+        let mut exchange =
+            self.router.open_exchange(CircuitKey::Voucher { epoch: self.router.get_current_epoch(), voucher_hash });
+        let mut submitted_batches = BTreeMap::new();
+        let mut result = Ok(u64::MAX);
+        loop {
+            while submitted_batches.len() < MAX_CONCURRENT_BATCH_COUNT
+                && let Some((batch_id, batch)) = batches.pop()
+            {
+                let request = batch.build_request();
+                let request_id = exchange.submit(Destination::Issuer(issuer_index), move |_| request.clone());
+                submitted_batches.insert(request_id, (batch_id, batch));
+            }
+            let Some(event) = exchange.next_event().await else { return result };
+            match event.kind {
+                EventKind::Completed(response) => {
+                    let (batch_id, batch) = submitted_batches.remove(&event.request_id).expect("a request ends once");
+                    let batch_result = self.handle_response(batch_id, &batch, response);
+                    result = result.and_then(|quota| Ok(quota.min(batch_result?)));
+                }
+                EventKind::Failed(error) => return Err(error.into()),
+                EventKind::Late | EventKind::Fragment(_) => {}
+            }
+        }
+    }
+
+    fn handle_response(&self, batch_id: BatchId, batch: &Batch, response: Response) -> Result<u64, TokenError> {
+        match response {
+            Response::Tokens { signatures, remaining_count } if signatures.len() == batch.tokens.len() => {
+                self.commit_batch(batch_id, batch, &signatures, remaining_count)?;
+                Ok(remaining_count)
+            }
+            Response::Refused(refusal) => {
+                // Only an overloaded issuer can have debited a batch that it may still sign.
+                if refusal != Refusal::Overloaded {
+                    self.store.write(|transaction| BATCHES.delete(transaction, &batch_id))?;
+                }
+                Err(TokenError::Refused(refusal))
+            }
+            _ => Err(TokenError::MalformedResponse),
+        }
+    }
+
+    fn commit_batch(
+        &self,
+        batch_id: BatchId,
+        batch: &Batch,
+        signatures: &[BlindSignature],
+        remaining_count: u64,
+    ) -> Result<(), TokenError> {
+        // A key leaves the directory long after its tokens have expired.
+        let tokens: Vec<_> = match self.router.get_directory().get_issuer_key(&batch.issuer_key_id) {
+            Some(key) => std::iter::zip(&batch.tokens, signatures)
+                .map(|(token, signature)| key.verifier.finalize_token(token, signature))
+                .collect::<Result<_, _>>()?,
+            None => Vec::new(),
+        };
+        self.store.write(|transaction| {
+            // Another process may have completed the batch, and spent its tokens.
+            if BATCHES.delete(transaction, &batch_id)? {
+                put_tokens(transaction, &tokens)?;
+            }
+            if let Some(quota) = VOUCHERS.get(transaction, &batch.voucher)?
+                && quota.is_none_or(|quota| remaining_count < quota)
+            {
+                VOUCHERS.put(transaction, &batch.voucher, &Some(remaining_count))?;
+            }
+            Ok(())
+        })
+    }
+}
