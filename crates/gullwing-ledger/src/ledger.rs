@@ -97,7 +97,7 @@ impl Ledger {
         });
         let (state, parameters) = (&mut self.state, self.view.parameters());
         let supply = state.compute_supply(parameters);
-        state.start_block(timestamp, parameters);
+        let gap_ms = state.start_block(timestamp);
         let outcomes = transactions.iter().zip(verdicts).map(|(transaction, verdict)| {
             let verdict = verdict?;
             state.check_action(transaction, parameters)?;
@@ -105,7 +105,7 @@ impl Ledger {
             Ok(())
         });
         let outcomes = outcomes.collect();
-        state.finish_block(parameters);
+        state.finish_block(gap_ms, parameters);
         let directory = state.publish_directory(self.view.directory(), parameters);
         assert_eq!(state.compute_supply(parameters), supply, "block {} changed the supply", state.height);
         if let Some(directory) = directory {

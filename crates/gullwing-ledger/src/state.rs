@@ -78,17 +78,19 @@ impl State {
         self.accounts.treasury + balances + escrow + parameters.relay_bond * self.registry.relays.len() as u64
     }
 
-    pub fn start_block(&mut self, timestamp: Timestamp, parameters: &Parameters) {
+    /// Returns the time since the previous block.
+    pub fn start_block(&mut self, timestamp: Timestamp) -> u64 {
         let gap_ms = timestamp.0.saturating_sub(self.timestamp.0);
-        let elapsed_ms = gap_ms.min(parameters.calendar.epoch_ms / MIN_BLOCKS_PER_EPOCH);
         self.height += 1;
         self.timestamp = self.timestamp.max(timestamp);
+        gap_ms
+    }
+
+    pub fn finish_block(&mut self, gap_ms: u64, parameters: &Parameters) {
+        let elapsed_ms = gap_ms.min(parameters.calendar.epoch_ms / MIN_BLOCKS_PER_EPOCH);
         for settlement in self.settlements.values_mut() {
             settlement.advance_time(self.timestamp, elapsed_ms, parameters);
         }
-    }
-
-    pub fn finish_block(&mut self, parameters: &Parameters) {
         let complete: Vec<_> = self.settlements.extract_if(.., |_, settlement| settlement.is_complete()).collect();
         for (key_id, settlement) in complete {
             self.pay_claims(key_id, settlement, parameters);

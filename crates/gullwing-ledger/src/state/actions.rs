@@ -178,8 +178,8 @@ impl State {
                 self.settlements.get_mut(key_id).expect(CHECKED).claims.insert(signer, Claim::new(*root));
             }
             Action::Audit(response) => {
-                let claims = &mut self.settlements.get_mut(&response.key_id).expect(CHECKED).claims;
-                claims.get_mut(&signer).expect(CHECKED).record_response(response.part_index, verdict.expect(CHECKED));
+                let settlement = self.settlements.get_mut(&response.key_id).expect(CHECKED);
+                settlement.record_response(&signer, response.part_index, verdict.expect(CHECKED));
             }
         }
     }

@@ -45,7 +45,7 @@ impl Claim {
         self.parts.clear();
     }
 
-    pub fn record_response(&mut self, part_index: u32, verdict: Result<VerifiedPart, AuditFailure>) {
+    fn record_part(&mut self, part_index: u32, verdict: Result<VerifiedPart, AuditFailure>) {
         match verdict {
             Ok(VerifiedPart { part_count, nullifiers }) => {
                 self.parts.insert(part_index, nullifiers.into());
@@ -65,11 +65,13 @@ pub(crate) struct Settlement {
     pub escrow: u64,
     pub phase: Phase,
     pub claims: BTreeMap<NodeId, Claim>,
+    /// Whether the current block has an audit response for this settlement.
+    has_new_response: bool,
 }
 
 impl Settlement {
     pub fn new(issuer: IssuerIndex, key: IssuerKey, escrow: u64) -> Self {
-        Self { issuer, key, escrow, phase: Phase::Collecting, claims: BTreeMap::new() }
+        Self { issuer, key, escrow, phase: Phase::Collecting, claims: BTreeMap::new(), has_new_response: false }
     }
 
     pub fn check_claim(&self, relay: &NodeId, root: &Commitment) -> Result<(), Rejection> {
@@ -90,6 +92,11 @@ impl Settlement {
         require_condition(is_new, Rejection::AlreadyApplied)
     }
 
+    pub fn record_response(&mut self, relay: &NodeId, part_index: u32, verdict: Result<VerifiedPart, AuditFailure>) {
+        self.has_new_response = true;
+        self.claims.get_mut(relay).expect("the response's check found the claim").record_part(part_index, verdict);
+    }
+
     /// Opens the audit window if this settlement awaits `beacon_round`.
     pub fn apply_beacon(&mut self, beacon_round: u64, beacon: GroupSignature, parameters: &Parameters) {
         if let Phase::AwaitingBeacon { round, bucket_bit_count } = self.phase
@@ -103,13 +110,15 @@ impl Settlement {
         }
     }
 
-    /// Opens the claim window when it is due, or takes `elapsed_ms` from the open window.
+    /// Opens the claim window when it is due, or takes `elapsed_ms` from the open window. A block with an audit
+    /// response takes nothing, so that the window does not close on a backlog of responses.
     pub fn advance_time(&mut self, now: Timestamp, elapsed_ms: u64, parameters: &Parameters) {
         match &mut self.phase {
             Phase::Collecting if now >= get_claim_opening(parameters, self.key.epoch) => {
                 let remaining_ms = parameters.calendar.epoch_ms * u64::from(parameters.claim_window_epochs);
                 self.phase = Phase::Claiming { remaining_ms };
             }
+            Phase::Auditing { .. } if self.has_new_response => self.has_new_response = false,
             Phase::Claiming { remaining_ms } | Phase::Auditing { remaining_ms, .. } => {
                 *remaining_ms = remaining_ms.saturating_sub(elapsed_ms);
             }
