@@ -62,11 +62,11 @@ pub fn init_issuer(data_directory: &Path, options: &InitOptions) -> Result<NodeD
         &data_directory.join(CONFIG_FILE_NAME),
         IssuerConfig::new(options).to_commented_toml().as_bytes(),
     )?;
-    read_descriptor(data_directory)
+    describe_issuer(data_directory)
 }
 
 /// Returns what the validators need to admit the issuer in `data_directory`.
-pub fn read_descriptor(data_directory: &Path) -> Result<NodeDescriptor, IssuerError> {
+pub fn describe_issuer(data_directory: &Path) -> Result<NodeDescriptor, IssuerError> {
     let identity = files::read_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
     Ok(build_descriptor(&identity, &files::read_toml(&data_directory.join(CONFIG_FILE_NAME))?))
 }
@@ -95,7 +95,7 @@ pub fn create_voucher(data_directory: &Path, token_count: u64) -> Result<Voucher
     if token_count == 0 {
         return Err(IssuerError::EmptyVoucher);
     }
-    let voucher = Voucher::generate(&read_descriptor(data_directory)?.id, &mut rand::rng());
+    let voucher = Voucher::generate(&describe_issuer(data_directory)?.id, &mut rand::rng());
     let file = VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count };
     files::write_toml(&get_voucher_path(data_directory, &(&voucher.secret).into()), &file)?;
     Ok(voucher)

@@ -17,7 +17,7 @@ mod service;
 pub use self::config::{InitOptions, IssuerConfig};
 pub use self::credentials::{Credentials, VoucherId};
 pub use self::data_directory::{
-    create_token_key, create_voucher, init_issuer, load_token_signer, read_descriptor, revoke_voucher,
+    create_token_key, create_voucher, describe_issuer, init_issuer, load_token_signer, revoke_voucher,
 };
 pub use self::error::IssuerError;
 pub use self::node::{IssuerInputs, run_issuer, run_node};
