@@ -90,3 +90,14 @@ impl Cipher {
         T::deserialize(&mut plaintext).map_err(|error| StoreError::Corrupt(error.to_string()))
     }
 }
+
+/// Runs `operation`, which derives keys from `passphrase`, where its blocking delays no async task.
+pub async fn run_key_derivation<T: Send + 'static>(
+    passphrase: &str,
+    operation: impl FnOnce(&str) -> Result<T, StoreError> + Send + 'static,
+) -> Result<T, StoreError> {
+    let passphrase = Zeroizing::new(passphrase.to_owned());
+    tokio::task::spawn_blocking(move || operation(&passphrase))
+        .await
+        .map_err(|error| StoreError::Backend(error.into()))?
+}

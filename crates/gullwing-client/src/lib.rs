@@ -1,7 +1,58 @@
-//! The Gullwing client library.
+//! The Gullwing client library: an identity with its contacts, mailboxes and messages.
+//!
+//! ```no_run
+//! use std::path::Path;
+//! use std::time::Duration;
+//!
+//! use gullwing_client::{Client, ClientOptions, ContactLink, Genesis, PollMode};
+//!
+//! # async fn run(passphrase: &str, voucher: &str, link: &str) -> Result<(), Box<dyn std::error::Error>> {
+//! let genesis = Genesis::from_toml(&std::fs::read_to_string("network.toml")?)?;
+//! let client = Client::create(Path::new("alice"), passphrase, genesis, ClientOptions::default()).await?;
+//! client.add_voucher(&voucher.parse()?)?;
+//! client.add_contact("bob", &ContactLink::parse(link, &client.network_id())?)?;
+//!
+//! let timeout = Duration::from_secs(20);
+//! let report = client.send("bob", b"Hello", timeout).await?;
+//! println!("{}: {:?}", report.id, report.status);
+//!
+//! for delivery in client.poll(PollMode::Full, timeout).await?.delivered {
+//!     println!("{}: {}", delivery.message.contact, String::from_utf8_lossy(&delivery.message.body));
+//! }
+//! client.suspend();
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Async methods use the network and need a Tokio runtime. Each commits its progress as it goes, so dropping its
+//! future or killing the process loses nothing. The other methods only run a short local transaction.
 
+mod backup;
 mod cipher;
+mod client;
+mod contacts;
+mod error;
+mod event;
+mod history;
+mod mailboxes;
+mod outbox;
+mod receive;
 pub mod routing;
 pub mod send;
 pub mod store;
 pub mod tokens;
+
+pub use gullwing_protocol::contact_link::ContactLink;
+pub use gullwing_protocol::genesis::Genesis;
+pub use gullwing_protocol::message::MessageId;
+pub use gullwing_protocol::voucher::Voucher;
+
+pub use self::client::{Client, ClientOptions, Environment};
+pub use self::contacts::Contact;
+pub use self::error::ClientError;
+pub use self::event::{Delivery, Event, PendingMessage};
+pub use self::history::{Message, MessageDirection};
+pub use self::mailboxes::{Mailbox, Retirement};
+pub use self::outbox::{EnvelopeReport, OutboxEntry, SendReport, SendStatus};
+pub use self::receive::{PollMode, PollReport};
+pub use self::routing::{DirectoryCache, RoutingOptions};

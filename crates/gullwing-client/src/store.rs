@@ -125,6 +125,16 @@ impl<K: BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize>
         transaction.get_record(self.name, &encode_value(key))?.map(|value| self.decode(&value)).transpose()
     }
 
+    /// Returns the record whose key `index` stores under `index_key`.
+    pub fn get_by_index<I: BorshSerialize + BorshDeserialize>(
+        &self,
+        transaction: &mut dyn Transaction,
+        index: &Table<I, K>,
+        index_key: &I,
+    ) -> Result<Option<V>, StoreError> {
+        index.get(transaction, index_key)?.map_or(Ok(None), |key| self.get(transaction, &key))
+    }
+
     pub fn contains(&self, transaction: &mut dyn Transaction, key: &K) -> Result<bool, StoreError> {
         Ok(transaction.get_record(self.name, &encode_value(key))?.is_some())
     }
@@ -140,6 +150,21 @@ impl<K: BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize>
     /// Returns all records in insertion order.
     pub fn list(&self, transaction: &mut dyn Transaction) -> Result<Vec<(K, V)>, StoreError> {
         self.list_first(transaction, usize::MAX)
+    }
+
+    /// Returns all values in insertion order.
+    pub fn list_values(&self, transaction: &mut dyn Transaction) -> Result<Vec<V>, StoreError> {
+        Ok(self.list(transaction)?.into_iter().map(|(_, value)| value).collect())
+    }
+
+    /// Deletes the records that satisfy `predicate`, and returns their keys.
+    pub fn delete_matching(
+        &self,
+        transaction: &mut dyn Transaction,
+        predicate: impl Fn(&K, &V) -> bool,
+    ) -> Result<Vec<K>, StoreError> {
+        let records = self.list(transaction)?.into_iter().filter(|(key, value)| predicate(key, value));
+        records.map(|(key, _)| self.delete(transaction, &key).map(|_| key)).collect()
     }
 
     /// Returns the `limit` oldest records.

@@ -1,0 +1,109 @@
+//! Encrypted backups of an identity.
+//!
+//! ```text
+//! "gullwing-backup\n" | version (u32, little-endian) | key header | sealed list of (table, records)
+//! ```
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use borsh::BorshDeserialize as _;
+use gullwing_protocol::hash::encode_value;
+
+use crate::cipher::{Cipher, KeyHeader, run_key_derivation};
+use crate::client::GENESIS;
+use crate::contacts::{CONTACTS, CONTACTS_BY_MAILBOX, CONTACTS_BY_NAME};
+use crate::history::HISTORY;
+use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES};
+use crate::outbox::OUTBOX;
+use crate::store::{SqliteStore, StoreError, Transaction};
+use crate::{Client, ClientError, ClientOptions, receive, routing, tokens};
+
+const MAGIC: &[u8] = b"gullwing-backup\n";
+const FORMAT_VERSION: u32 = 1;
+
+const IDENTITY_TABLES: &[&str] = &[
+    GENESIS.name(),
+    MAILBOXES.name(),
+    MAILBOX_SECRETS.name(),
+    CONTACTS.name(),
+    CONTACTS_BY_NAME.name(),
+    CONTACTS_BY_MAILBOX.name(),
+    HISTORY.name(),
+    OUTBOX.name(),
+];
+
+/// The keys and values of each table, in insertion order.
+type Snapshot = BTreeMap<String, Vec<(Vec<u8>, Vec<u8>)>>;
+
+fn list_tables() -> impl Iterator<Item = &'static str> {
+    [IDENTITY_TABLES, receive::BACKUP_TABLES, routing::BACKUP_TABLES, tokens::BACKUP_TABLES]
+        .into_iter()
+        .flatten()
+        .copied()
+}
+
+fn read_snapshot(transaction: &mut dyn Transaction) -> Result<Snapshot, StoreError> {
+    let read_table = |table: &'static str| {
+        let records = transaction.list_records(table, usize::MAX)?;
+        Ok((table.to_owned(), records.into_iter().map(|(key, value)| (key, value.to_vec())).collect()))
+    };
+    list_tables().map(read_table).collect()
+}
+
+fn write_snapshot(transaction: &mut dyn Transaction, snapshot: &Snapshot) -> Result<(), StoreError> {
+    for table in list_tables() {
+        for (key, value) in snapshot.get(table).into_iter().flatten() {
+            transaction.put_record(table, key, value)?;
+        }
+    }
+    Ok(())
+}
+
+fn encrypt_snapshot(snapshot: &Snapshot, passphrase: &str) -> Result<Vec<u8>, StoreError> {
+    let (cipher, key_header) = Cipher::create(passphrase)?;
+    let mut backup = [MAGIC, &encode_value(&(FORMAT_VERSION, key_header))].concat();
+    backup.extend(cipher.seal_value(&backup, snapshot));
+    Ok(backup)
+}
+
+fn decrypt_snapshot(backup: &[u8], passphrase: &str) -> Result<Snapshot, StoreError> {
+    let build_error = || StoreError::Corrupt("the file is not a Gullwing backup".into());
+    let mut remainder = backup.strip_prefix(MAGIC).ok_or_else(build_error)?;
+    let version = u32::deserialize(&mut remainder).map_err(|_| build_error())?;
+    if version > FORMAT_VERSION {
+        return Err(StoreError::UnsupportedVersion { version, supported_version: FORMAT_VERSION });
+    }
+    let key_header = KeyHeader::deserialize(&mut remainder).map_err(|_| build_error())?;
+    Cipher::unlock(passphrase, &key_header)?.open_value(&backup[..backup.len() - remainder.len()], remainder)
+}
+
+impl Client {
+    /// Returns the mailboxes, contacts, history, outbox, vouchers and guards, encrypted under `passphrase`.
+    ///
+    /// Tokens are left out. By the time of a restore they may be spent, and offering one again would show relays
+    /// that two envelopes have the same sender.
+    pub async fn create_backup(&self, passphrase: &str) -> Result<Vec<u8>, ClientError> {
+        let mut snapshot = self.store().read(read_snapshot)?;
+        // Only the store of a data directory holds the genesis.
+        snapshot.insert(GENESIS.name().to_owned(), vec![(encode_value(&()), encode_value(self.router().genesis()))]);
+        Ok(run_key_derivation(passphrase, move |passphrase| encrypt_snapshot(&snapshot, passphrase)).await?)
+    }
+
+    /// Creates the identity of `backup` in `data_directory`, under the backup's `passphrase`. Fails if an identity
+    /// exists there.
+    ///
+    /// Stop using the original first: whichever copy fetches a message deletes it from the network.
+    pub async fn restore_backup(
+        data_directory: &Path,
+        passphrase: &str,
+        backup: Vec<u8>,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        let create_store = move |directory: &Path, passphrase: &str| {
+            let snapshot = decrypt_snapshot(&backup, passphrase)?;
+            SqliteStore::create(directory, passphrase, |transaction| write_snapshot(transaction, &snapshot))
+        };
+        Self::load_data_directory(data_directory, passphrase, options, create_store).await
+    }
+}

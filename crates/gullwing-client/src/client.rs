@@ -1,0 +1,259 @@
+//! The construction of a [`Client`], and its tokens, directory and connections.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_protocol::genesis::{Genesis, NetworkId, Parameters};
+use gullwing_protocol::mailbox::MailboxSecret;
+use gullwing_protocol::token::SpendableToken;
+use gullwing_protocol::voucher::Voucher;
+use gullwing_runtime::clock::{Clock, SystemClock};
+use gullwing_transport::link::Network;
+use gullwing_transport::socket::TcpSockets;
+use gullwing_transport::tls::TlsNetwork;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::cipher::run_key_derivation;
+use crate::mailboxes::{FIRST_MAILBOX_NAME, MAILBOXES, get_first_open_epoch, insert_mailbox};
+use crate::outbox::ActiveSends;
+use crate::receive::PollGate;
+use crate::routing::{DirectoryCache, Router, RouterInputs, RoutingOptions};
+use crate::send::Sender;
+use crate::store::{SqliteStore, Store, StoreError, Table};
+use crate::tokens::TokenWallet;
+use crate::{ClientError, Event};
+
+/// The network of a data directory.
+pub(crate) const GENESIS: Table<(), Genesis> = Table::new("genesis");
+
+/// Longer timeouts are reduced to this one, which cannot overflow an [`Instant`].
+const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
+
+/// The settings of an application's client.
+#[derive(Debug, Clone, Default)]
+pub struct ClientOptions {
+    /// The `host:port` of a SOCKS5 proxy that carries every connection.
+    pub socks5_proxy: Option<String>,
+}
+
+/// The dependencies of a client, for a load generator or simulator that substitutes them.
+pub struct Environment {
+    /// The device's calendar clock.
+    pub clock: Arc<dyn Clock>,
+    /// Opens links to guards.
+    pub network: Arc<dyn Network>,
+    /// All state that survives a restart.
+    pub store: Arc<dyn Store>,
+    /// The source of all randomness.
+    pub rng: StdRng,
+    /// The network's genesis and directory, which the clients of one process can share.
+    pub directory_cache: Arc<DirectoryCache>,
+    /// The routing policy.
+    pub routing_options: RoutingOptions,
+}
+
+type EventHandler = Arc<dyn Fn(Event) + Send + Sync>;
+
+/// One identity on one network. Clones share their state, and dropping the last one stops all its tasks.
+#[derive(Clone)]
+pub struct Client(Arc<ClientState>);
+
+struct ClientState {
+    store: Arc<dyn Store>,
+    router: Router,
+    wallet: TokenWallet,
+    sender: Sender,
+    active_sends: ActiveSends,
+    poll_gate: PollGate,
+    event_handler: Mutex<Option<EventHandler>>,
+    refill_task: Mutex<Option<AbortOnDropHandle<()>>>,
+}
+
+impl Client {
+    /// Creates an identity in `data_directory`, encrypted under `passphrase`. Fails if one exists there.
+    pub async fn create(
+        data_directory: &Path,
+        passphrase: &str,
+        genesis: Genesis,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        genesis.validate()?;
+        let create_store = move |directory: &Path, passphrase: &str| {
+            SqliteStore::create(directory, passphrase, |transaction| GENESIS.put(transaction, &(), &genesis))
+        };
+        Self::load_data_directory(data_directory, passphrase, options, create_store).await
+    }
+
+    /// Opens the identity in `data_directory`. Other processes may have it open too.
+    pub async fn open(data_directory: &Path, passphrase: &str, options: ClientOptions) -> Result<Self, ClientError> {
+        Self::load_data_directory(data_directory, passphrase, options, SqliteStore::open).await
+    }
+
+    pub(crate) async fn load_data_directory(
+        data_directory: &Path,
+        passphrase: &str,
+        options: ClientOptions,
+        open_store: impl FnOnce(&Path, &str) -> Result<SqliteStore, StoreError> + Send + 'static,
+    ) -> Result<Self, ClientError> {
+        let directory = data_directory.to_owned();
+        let store: Arc<dyn Store> =
+            Arc::new(run_key_derivation(passphrase, move |passphrase| open_store(&directory, passphrase)).await?);
+        let genesis = store
+            .read(|transaction| GENESIS.get(transaction, &()))?
+            .ok_or_else(|| StoreError::Corrupt("the genesis record is missing".into()))?;
+        Self::new(Environment {
+            clock: Arc::new(SystemClock),
+            network: Arc::new(TlsNetwork::for_client(Arc::new(TcpSockets { socks5_proxy: options.socks5_proxy }))),
+            store,
+            rng: rand::make_rng(),
+            directory_cache: DirectoryCache::new(Arc::new(genesis)),
+            routing_options: RoutingOptions::default(),
+        })
+    }
+
+    /// Opens the identity in `environment.store`, or creates one if the store is empty. Opens no connection.
+    pub fn new(environment: Environment) -> Result<Self, ClientError> {
+        Self::load_environment(environment, MailboxSecret::generate)
+    }
+
+    /// Like [`Client::new`], but a new identity's first mailbox is that of `secret`.
+    pub fn with_mailbox(environment: Environment, secret: MailboxSecret) -> Result<Self, ClientError> {
+        Self::load_environment(environment, |_| secret)
+    }
+
+    fn load_environment(
+        environment: Environment,
+        create_secret: impl FnOnce(&mut StdRng) -> MailboxSecret,
+    ) -> Result<Self, ClientError> {
+        let Environment { clock, network, store, rng, directory_cache, routing_options: options } = environment;
+        let router =
+            Router::open(RouterInputs { clock, network, store: store.clone(), rng, directory_cache, options })?;
+        let (now, mut rng) = (router.now(), router.fork_rng());
+        store.write(|transaction| match MAILBOXES.count(transaction)? {
+            0 => {
+                let first_epoch = get_first_open_epoch(&router.genesis().parameters, &router.genesis().directory);
+                insert_mailbox(transaction, FIRST_MAILBOX_NAME, create_secret(&mut rng), first_epoch, now, &mut rng)
+            }
+            _ => Ok(()),
+        })?;
+        let wallet = TokenWallet::open(router.clone(), store.clone());
+        Ok(Self(Arc::new(ClientState {
+            sender: Sender::new(router.clone(), wallet.clone(), store.clone()),
+            store,
+            router,
+            wallet,
+            active_sends: ActiveSends::default(),
+            poll_gate: PollGate::default(),
+            event_handler: Mutex::default(),
+            refill_task: Mutex::default(),
+        })))
+    }
+
+    /// Returns the id with which a [`crate::ContactLink`] of this network is encoded and parsed.
+    pub fn network_id(&self) -> NetworkId {
+        self.router().network_id()
+    }
+
+    /// Replaces the function that is called for each [`Event`], right after its commit. It runs on the task that
+    /// polls or sends, so it must return quickly. If it owns a clone of this client, the client is never dropped.
+    pub fn set_event_handler(&self, handler: impl Fn(Event) + Send + Sync + 'static) {
+        *self.0.event_handler.lock() = Some(Arc::new(handler));
+    }
+
+    /// Closes all connections and stops all background tasks. The next async call reconnects.
+    pub fn suspend(&self) {
+        *self.0.refill_task.lock() = None;
+        self.router().suspend();
+    }
+
+    /// Stores a voucher, from which tokens are fetched as needed. Each envelope costs one token.
+    pub fn add_voucher(&self, voucher: &Voucher) -> Result<(), ClientError> {
+        Ok(self.wallet().add_voucher(*voucher)?)
+    }
+
+    /// Stores tokens that were obtained elsewhere.
+    pub fn import_tokens(&self, tokens: Vec<SpendableToken>) -> Result<(), ClientError> {
+        Ok(self.wallet().import_tokens(&tokens)?)
+    }
+
+    /// Returns the number of tokens that are valid now.
+    pub fn count_tokens(&self) -> Result<usize, ClientError> {
+        Ok(self.wallet().get_token_count()?)
+    }
+
+    /// Redeems the stored vouchers until `token_count` tokens are held.
+    pub async fn prefetch_tokens(&self, token_count: usize) -> Result<(), ClientError> {
+        Ok(self.wallet().prefetch(token_count).await?)
+    }
+
+    /// Fetches a batch of tokens if few are left, so that sends do not depend on an issuer. A saved message starts
+    /// this in the background; await it before suspending or exiting.
+    pub async fn refill_tokens(&self) -> Result<(), ClientError> {
+        Ok(self.wallet().refill().await?)
+    }
+
+    /// Verifies and adopts a directory file, for a client that can reach none of the relays that it knows.
+    pub fn import_directory(&self, file: &[u8]) -> Result<(), ClientError> {
+        Ok(self.router().import_directory(file)?)
+    }
+
+    /// Returns the newest certified directory as a file for [`Client::import_directory`].
+    pub fn export_directory(&self) -> Vec<u8> {
+        self.router().export_directory()
+    }
+
+    pub(crate) fn start_token_refill(&self) {
+        let mut refill_task = self.0.refill_task.lock();
+        if refill_task.as_ref().is_none_or(AbortOnDropHandle::is_finished) {
+            let wallet = self.wallet().clone();
+            *refill_task = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                if let Err(error) = wallet.refill().await {
+                    tracing::debug!(%error, "the background token refill failed");
+                }
+            })));
+        }
+    }
+
+    pub(crate) fn emit_event(&self, build_event: impl FnOnce() -> Event) {
+        let handler = self.0.event_handler.lock().clone();
+        if let Some(handler) = handler {
+            handler(build_event());
+        }
+    }
+
+    pub(crate) fn parameters(&self) -> &Parameters {
+        &self.router().genesis().parameters
+    }
+
+    pub(crate) fn store(&self) -> &dyn Store {
+        &*self.0.store
+    }
+
+    pub(crate) fn router(&self) -> &Router {
+        &self.0.router
+    }
+
+    pub(crate) fn wallet(&self) -> &TokenWallet {
+        &self.0.wallet
+    }
+
+    pub(crate) fn sender(&self) -> &Sender {
+        &self.0.sender
+    }
+
+    pub(crate) fn active_sends(&self) -> &ActiveSends {
+        &self.0.active_sends
+    }
+
+    pub(crate) fn poll_gate(&self) -> &PollGate {
+        &self.0.poll_gate
+    }
+}
+
+pub(crate) fn compute_deadline(timeout: Duration) -> Instant {
+    Instant::now() + timeout.min(MAX_TIMEOUT)
+}

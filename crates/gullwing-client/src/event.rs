@@ -1,0 +1,41 @@
+//! What a client reports while it sends and receives.
+
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::TokenId;
+
+use crate::history::Message;
+use crate::outbox::SendReport;
+
+/// The argument of the handler of [`crate::Client::set_event_handler`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Event {
+    /// A message was committed to the history.
+    Delivered(Delivery),
+    /// More of a message arrived, but not enough to rebuild it.
+    Pending(PendingMessage),
+    /// A message of the outbox was saved.
+    Saved(SendReport),
+}
+
+/// A newly received message.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Delivery {
+    /// The message, as the history lists it.
+    pub message: Message,
+    /// The envelopes that carried it.
+    pub token_ids: Vec<TokenId>,
+}
+
+/// A message that cannot be rebuilt yet. Later polls try again.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PendingMessage {
+    /// The id, if one of several envelopes has been opened. The counts are then of envelopes, otherwise of fragments.
+    pub id: Option<MessageId>,
+    /// The epoch in which it was sent.
+    pub epoch: Epoch,
+    /// How many have arrived intact.
+    pub available_count: usize,
+    /// How many are needed.
+    pub required_count: usize,
+}

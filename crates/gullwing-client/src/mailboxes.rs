@@ -1,0 +1,243 @@
+//! The unrelated mailboxes of one identity.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::contact_link::ContactLink;
+use gullwing_protocol::define_bytes_type;
+use gullwing_protocol::directory::Directory;
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::key_chain::KeyChain;
+use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
+use gullwing_protocol::message::MessageKind;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::voucher::Voucher;
+use rand::rngs::StdRng;
+
+use crate::contacts::{CONTACTS, ContactRecord, find_contact};
+use crate::error::validate_name;
+use crate::outbox::OutboxRecord;
+use crate::store::{StoreError, Table, Transaction};
+use crate::{Client, ClientError};
+
+/// The name of the mailbox that a new identity has.
+pub(crate) const FIRST_MAILBOX_NAME: &str = "default";
+
+pub(crate) const MAILBOXES: Table<MailboxId, MailboxRecord> = Table::new("mailboxes");
+/// Separate from [`MAILBOXES`], because decoding a secret derives its public keys.
+pub(crate) const MAILBOX_SECRETS: Table<MailboxId, MailboxSecrets> = Table::new("mailbox_secrets");
+
+define_bytes_type!(
+    /// The hash of a mailbox's public keys.
+    redacted MailboxId, 32
+);
+
+impl From<&MailboxKeys> for MailboxId {
+    fn from(keys: &MailboxKeys) -> Self {
+        Self(compute_hash("gullwing/v1/mailbox-id", keys))
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MailboxRecord {
+    pub id: MailboxId,
+    pub name: String,
+    pub created_at: Timestamp,
+    /// No earlier epoch can hold a message.
+    pub first_epoch: Epoch,
+    /// The last epoch that is polled, if the mailbox is retired.
+    pub last_epoch: Option<Epoch>,
+    pub is_published: bool,
+    voucher: Option<Voucher>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct MailboxSecrets {
+    pub secret: MailboxSecret,
+    pub key_chain: KeyChain,
+}
+
+/// A mailbox, as the application sees it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Mailbox {
+    /// The local name.
+    pub name: String,
+    /// Whether it is used when no mailbox is named.
+    pub is_default: bool,
+    /// Whether its link is public.
+    pub is_published: bool,
+    /// If it is retired, the last epoch whose messages are received.
+    pub last_epoch: Option<Epoch>,
+}
+
+/// When a retired mailbox stops receiving.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Retirement {
+    /// After the retention period, so that a contact that is offline now loses no message.
+    #[default]
+    Graceful,
+    /// After the current epoch, for a mailbox that is being flooded.
+    Immediate,
+}
+
+/// Returns the oldest epoch that may still accept puts. It comes from the certified time of `directory`, because a
+/// device clock that is ahead would make a new mailbox overlook its first messages.
+pub(crate) fn get_first_open_epoch(parameters: &Parameters, directory: &Directory) -> Epoch {
+    parameters.calendar.get_epoch(directory.timestamp - parameters.calendar.grace())
+}
+
+pub(crate) fn insert_mailbox(
+    transaction: &mut dyn Transaction,
+    name: &str,
+    secret: MailboxSecret,
+    first_epoch: Epoch,
+    now: Timestamp,
+    rng: &mut StdRng,
+) -> Result<(), StoreError> {
+    let id = secret.keys().into();
+    let name = name.to_owned();
+    let record =
+        MailboxRecord { id, name, created_at: now, first_epoch, last_epoch: None, is_published: false, voucher: None };
+    MAILBOXES.put(transaction, &id, &record)?;
+    MAILBOX_SECRETS.put(transaction, &id, &MailboxSecrets { secret, key_chain: KeyChain::generate(first_epoch, rng) })
+}
+
+/// The default mailbox is the oldest one in use, and is not published unless all are.
+fn find_default_mailbox(mailboxes: &[MailboxRecord]) -> Option<&MailboxRecord> {
+    mailboxes.iter().filter(|mailbox| mailbox.last_epoch.is_none()).min_by_key(|mailbox| mailbox.is_published)
+}
+
+/// Returns the mailbox with `name`, or the default one, unless it is retired.
+pub(crate) fn find_mailbox_in_use(
+    transaction: &mut dyn Transaction,
+    name: Option<&str>,
+) -> Result<MailboxRecord, ClientError> {
+    let mailboxes = MAILBOXES.list_values(transaction)?;
+    let mailbox = match name {
+        Some(name) => mailboxes.iter().find(|mailbox| mailbox.name == name),
+        None => find_default_mailbox(&mailboxes),
+    };
+    match mailbox.cloned() {
+        Some(mailbox) if mailbox.last_epoch.is_none() => Ok(mailbox),
+        Some(mailbox) => Err(ClientError::RetiredMailbox(mailbox.name)),
+        None => Err(ClientError::UnknownMailbox(name.unwrap_or(FIRST_MAILBOX_NAME).to_owned())),
+    }
+}
+
+/// Erases the keys that open only envelopes older than `oldest_epoch`, and retired mailboxes with no later epoch.
+pub(crate) fn erase_expired_keys(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+    let is_expired = |_: &_, mailbox: &MailboxRecord| mailbox.last_epoch.is_some_and(|epoch| epoch < oldest_epoch);
+    for id in MAILBOXES.delete_matching(transaction, is_expired)? {
+        MAILBOX_SECRETS.delete(transaction, &id)?;
+    }
+    for (id, mut secrets) in MAILBOX_SECRETS.list(transaction)? {
+        secrets.key_chain.erase_keys_before(oldest_epoch);
+        MAILBOX_SECRETS.put(transaction, &id, &secrets)?;
+    }
+    Ok(())
+}
+
+impl Client {
+    /// Returns the link with which others write to `mailbox`, or to the default mailbox.
+    pub fn get_link(&self, mailbox: Option<&str>) -> Result<ContactLink, ClientError> {
+        self.store().read(|transaction| {
+            let mailbox = find_mailbox_in_use(transaction, mailbox)?;
+            let secrets =
+                MAILBOX_SECRETS.get(transaction, &mailbox.id)?.ok_or(ClientError::UnknownMailbox(mailbox.name))?;
+            Ok(ContactLink { keys: *secrets.secret.keys(), voucher: mailbox.voucher })
+        })
+    }
+
+    /// Returns the mailboxes, oldest first. A retired one is listed until its keys are erased.
+    pub fn list_mailboxes(&self) -> Result<Vec<Mailbox>, ClientError> {
+        let records = self.store().read(|transaction| MAILBOXES.list_values(transaction))?;
+        let default_id = find_default_mailbox(&records).map(|mailbox| mailbox.id);
+        let build_mailbox = |MailboxRecord { id, name, is_published, last_epoch, .. }| Mailbox {
+            name,
+            is_default: Some(id) == default_id,
+            is_published,
+            last_epoch,
+        };
+        Ok(records.into_iter().map(build_mailbox).collect())
+    }
+
+    /// Creates a mailbox that shares no key with the others. Each mailbox is polled separately.
+    pub fn create_mailbox(&self, name: &str) -> Result<(), ClientError> {
+        validate_name(name)?;
+        let first_epoch = get_first_open_epoch(self.parameters(), self.router().get_directory().directory());
+        let (now, mut rng) = (self.router().now(), self.router().fork_rng());
+        self.store().write(|transaction| {
+            if MAILBOXES.list_values(transaction)?.iter().any(|mailbox| mailbox.name == name) {
+                return Err(ClientError::DuplicateMailbox(name.to_owned()));
+            }
+            Ok(insert_mailbox(transaction, name, MailboxSecret::generate(&mut rng), first_epoch, now, &mut rng)?)
+        })
+    }
+
+    /// Marks a mailbox as public and returns its link. Any relay can then recognize its addresses, so it is only
+    /// polled: a push would let a relay time a message to find the recipient.
+    ///
+    /// `voucher` becomes part of the link, and pays for senders that have no tokens. Anyone can spend it.
+    pub fn publish_mailbox(&self, name: &str, voucher: Option<Voucher>) -> Result<ContactLink, ClientError> {
+        self.store().write(|transaction| {
+            let mut mailbox = find_mailbox_in_use(transaction, Some(name))?;
+            mailbox.is_published = true;
+            mailbox.voucher = voucher.or(mailbox.voucher);
+            MAILBOXES.put(transaction, &mailbox.id, &mailbox).map_err(ClientError::from)
+        })?;
+        self.get_link(Some(name))
+    }
+
+    /// Makes `contact` write to `mailbox` from now on, without a new invitation. The notice is queued in the
+    /// outbox, and every later message repeats it until the contact has written to `mailbox`.
+    pub fn move_contact(&self, contact: &str, mailbox: &str) -> Result<(), ClientError> {
+        let (now, mut rng) = (self.router().now(), self.router().fork_rng());
+        self.store().write(|transaction| {
+            let mailbox_id = find_mailbox_in_use(transaction, Some(mailbox))?.id;
+            let contact = find_contact(transaction, contact)?;
+            Ok(announce_move(transaction, contact, mailbox_id, now, &mut rng)?)
+        })
+    }
+
+    /// Retires a mailbox, and erases its keys once its last messages have expired. Its contacts are moved to
+    /// `successor` as by [`Client::move_contact`]. Without a successor they are not told.
+    pub fn retire_mailbox(
+        &self,
+        name: &str,
+        successor: Option<&str>,
+        retirement: Retirement,
+    ) -> Result<(), ClientError> {
+        let (calendar, now, mut rng) = (self.parameters().calendar, self.router().now(), self.router().fork_rng());
+        let remaining_epochs = if retirement == Retirement::Graceful { calendar.retention_epochs } else { 0 };
+        self.store().write(|transaction| {
+            let mut mailbox = find_mailbox_in_use(transaction, Some(name))?;
+            mailbox.last_epoch = Some(calendar.get_epoch(now + calendar.grace()) + remaining_epochs);
+            MAILBOXES.put(transaction, &mailbox.id, &mailbox)?;
+            if find_default_mailbox(&MAILBOXES.list_values(transaction)?).is_none() {
+                return Err(ClientError::LastMailbox(mailbox.name));
+            }
+            if successor.is_some() {
+                let successor_id = find_mailbox_in_use(transaction, successor)?.id;
+                let contacts = CONTACTS.list_values(transaction)?;
+                for contact in contacts.into_iter().filter(|contact| contact.local_mailbox == mailbox.id) {
+                    announce_move(transaction, contact, successor_id, now, &mut rng)?;
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+fn announce_move(
+    transaction: &mut dyn Transaction,
+    mut contact: ContactRecord,
+    mailbox_id: MailboxId,
+    now: Timestamp,
+    rng: &mut StdRng,
+) -> Result<(), StoreError> {
+    if contact.local_mailbox != mailbox_id {
+        contact.move_local_mailbox(mailbox_id);
+        contact.save(transaction)?;
+        OutboxRecord::new(contact.id, MessageKind::Control, now, &[], rng).save(transaction)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,162 @@
+//! Polls and subscriptions.
+//!
+//! Each address, which is one mailbox in one epoch, is handled separately. A [`plan`] decides from the stored
+//! [`progress`] what to ask. A [`session`] then fetches from its [`sources`], collects fragments in the
+//! [`assembler`], commits envelopes to the [`inbox`] and sends the [`acknowledgements`].
+
+mod acknowledgements;
+mod assembler;
+mod follow;
+mod inbox;
+mod plan;
+mod poll_gate;
+mod progress;
+mod retry_schedule;
+mod session;
+mod sources;
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use gullwing_protocol::time::Epoch;
+use tokio::time::{Instant, timeout_at};
+
+pub(crate) use self::inbox::BACKUP_TABLES;
+use self::plan::{Plan, Purpose, list_addresses};
+pub(crate) use self::poll_gate::PollGate;
+use self::session::{Outcome, Session};
+use crate::client::compute_deadline;
+use crate::event::{Delivery, PendingMessage};
+use crate::mailboxes::erase_expired_keys;
+use crate::outbox::UNCLAIMED_REPORTS;
+use crate::store::{StoreError, Table};
+use crate::{Client, ClientError};
+
+/// The epoch before which all receive state and keys have been erased.
+const OLDEST_EPOCH: Table<(), Epoch> = Table::new("oldest_epoch");
+
+/// How many relays a poll asks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PollMode {
+    /// As few as reveal a saved message, in one cell per address. The poll widens by itself when it finds a
+    /// fragment, after a long gap, and a few times per epoch.
+    Routine,
+    /// Every relay that may hold a fragment, after updating the clock and the directory.
+    Full,
+}
+
+/// The result of [`Client::poll`].
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct PollReport {
+    /// The messages that this call committed, in the order of their timestamps.
+    pub delivered: Vec<Delivery>,
+    /// The messages that cannot be rebuilt yet.
+    pub pending: Vec<PendingMessage>,
+    /// Whether enough relays answered in time. If not, more messages may be waiting.
+    pub is_complete: bool,
+}
+
+impl Client {
+    /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once, within
+    /// `timeout`. The event handler gets each message as soon as it is committed.
+    ///
+    /// Overlapping calls are merged, and each message is in the report of exactly one.
+    pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
+        let deadline = compute_deadline(timeout);
+        let (report, outbox_result) = tokio::join!(self.receive_messages(mode, deadline), self.retry_outbox(timeout));
+        if let Err(error) = outbox_result {
+            tracing::warn!(%error, "the outbox was not retried");
+        }
+        let mut report = report?;
+        report.delivered.sort_by_key(|delivery| delivery.message.timestamp);
+        Ok(report)
+    }
+
+    /// Returns how many envelopes were deleted unread because they did not decrypt or authenticate.
+    pub fn count_discarded_envelopes(&self) -> Result<u64, ClientError> {
+        Ok(self.store().read(inbox::count_discarded_envelopes)?)
+    }
+
+    async fn receive_messages(&self, mode: PollMode, deadline: Instant) -> Result<PollReport, StoreError> {
+        let mut report = PollReport::default();
+        match timeout_at(deadline, self.poll_gate().acquire_permit(mode)).await {
+            Ok(Some(permit)) => {
+                if mode == PollMode::Full {
+                    self.synchronize_router(deadline).await;
+                }
+                let mut outcome = self.poll_addresses(mode, deadline).await?;
+                if outcome.is_stale {
+                    self.synchronize_router(deadline).await;
+                    report.delivered = outcome.delivered;
+                    outcome = self.poll_addresses(mode, deadline).await?;
+                }
+                if outcome.is_complete {
+                    permit.record_completion();
+                }
+                report.delivered.extend(outcome.delivered);
+                report.is_complete = outcome.is_complete;
+                self.erase_expired_state()?;
+            }
+            Ok(None) => report.is_complete = true,
+            Err(_elapsed) => {}
+        }
+        report.pending = self.list_pending_messages()?;
+        Ok(report)
+    }
+
+    /// Updates the clock and the directory in at most half of the time left. A poll can go on without that.
+    async fn synchronize_router(&self, deadline: Instant) {
+        let timeout = deadline.saturating_duration_since(Instant::now()) / 2;
+        if let Ok(Err(error)) = tokio::time::timeout(timeout, self.router().synchronize()).await {
+            tracing::debug!(%error, "polling with the cached directory");
+        }
+    }
+
+    async fn poll_addresses(&self, mode: PollMode, deadline: Instant) -> Result<Outcome, StoreError> {
+        let purpose = Purpose::Poll(mode);
+        let addresses = list_addresses(self, purpose)?;
+        // Every session is opened before the first one runs, so that each knows the relays that the others meet.
+        let mut sessions = Vec::new();
+        for address in &addresses {
+            sessions.extend(Plan::load(self, *address, purpose)?.map(|plan| Session::open(self, plan)));
+        }
+        let mut total = Outcome { delivered: Vec::new(), is_complete: true, is_stale: false };
+        for outcome in try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline))).await? {
+            total.delivered.extend(outcome.delivered);
+            total.is_complete &= outcome.is_complete;
+            total.is_stale |= outcome.is_stale;
+        }
+        total.is_stale |= list_addresses(self, purpose)?.iter().any(|address| !addresses.contains(address));
+        Ok(total)
+    }
+
+    fn list_pending_messages(&self) -> Result<Vec<PendingMessage>, StoreError> {
+        let oldest_epoch = self.parameters().calendar.get_oldest_retained_epoch(self.router().now());
+        self.store().read(|transaction| {
+            let mut pending = progress::list_pending_envelopes(transaction, self.parameters().coding)?;
+            pending.extend(inbox::list_partial_messages(transaction)?);
+            pending.retain(|message| message.epoch >= oldest_epoch);
+            Ok(pending)
+        })
+    }
+
+    /// Erases the keys and records of expired epochs. Erasure is irreversible, so the certified time must agree.
+    fn erase_expired_state(&self) -> Result<(), StoreError> {
+        let time = self.router().now().min(self.router().get_directory().timestamp());
+        let oldest_epoch = self.parameters().calendar.get_oldest_retained_epoch(time);
+        if self.store().read(|transaction| OLDEST_EPOCH.get(transaction, &()))?.unwrap_or_default() >= oldest_epoch {
+            return Ok(());
+        }
+        self.store().write(|transaction| {
+            erase_expired_keys(transaction, oldest_epoch)?;
+            inbox::delete_expired_records(transaction, oldest_epoch)?;
+            progress::PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
+            acknowledgements::ACKNOWLEDGEMENTS
+                .delete_matching(transaction, |_, entry| entry.address.epoch < oldest_epoch)?;
+            UNCLAIMED_REPORTS.delete_matching(transaction, |_, report| {
+                report.envelopes.iter().all(|envelope| envelope.epoch < oldest_epoch)
+            })?;
+            OLDEST_EPOCH.put(transaction, &(), &oldest_epoch)
+        })
+    }
+}

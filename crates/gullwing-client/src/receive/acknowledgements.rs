@@ -1,0 +1,135 @@
+//! The durable queue of tombstones and receipts.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::tombstone::Tombstone;
+use gullwing_transport::cell::Destination;
+
+use super::assembler::EnvelopeId;
+use super::plan::Plan;
+use super::progress::AddressId;
+use super::retry_schedule::RetrySchedule;
+use super::sources::submit_authorized_request;
+use crate::routing::{EventKind, Exchange, RequestId};
+use crate::store::{StoreError, Table, Transaction};
+
+pub const ACKNOWLEDGEMENTS: Table<(EnvelopeId, RelayIndex), Acknowledgement> = Table::new("acknowledgements");
+
+/// The most acknowledgements that await an answer on one circuit.
+const MAX_IN_FLIGHT_COUNT: usize = 192;
+
+/// What the client owes one relay for one envelope.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Acknowledgement {
+    pub envelope_id: EnvelopeId,
+    pub relay: RelayIndex,
+    pub address: AddressId,
+    pub tombstone: Tombstone,
+    /// Absent if another relay was paid for the same index.
+    pub receipt: Option<ReceiptRecord>,
+    pub retry: RetrySchedule,
+}
+
+impl Acknowledgement {
+    pub fn key(&self) -> (EnvelopeId, RelayIndex) {
+        (self.envelope_id, self.relay)
+    }
+}
+
+/// Sends stored acknowledgements during one session.
+#[derive(Default)]
+pub struct AcknowledgementQueue {
+    waiting: VecDeque<Acknowledgement>,
+    in_flight: BTreeMap<RequestId, InFlight>,
+    completed: Vec<Acknowledgement>,
+    failed: Vec<Acknowledgement>,
+}
+
+struct InFlight {
+    entry: Acknowledgement,
+    has_sent_manifest: bool,
+}
+
+impl AcknowledgementQueue {
+    pub fn extend(&mut self, entries: Vec<Acknowledgement>) {
+        self.waiting.extend(entries);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.in_flight.is_empty()
+    }
+
+    /// Returns whether fetching should pause until more acknowledgements are sent.
+    pub fn is_full(&self) -> bool {
+        self.waiting.len() >= MAX_IN_FLIGHT_COUNT
+    }
+
+    pub fn submit_requests(&mut self, exchange: &mut Exchange, plan: &Plan) {
+        while self.in_flight.len() < MAX_IN_FLIGHT_COUNT
+            && let Some(entry) = self.waiting.pop_front()
+        {
+            let tombstone = entry.tombstone.clone();
+            let receipt = entry.receipt.as_ref().map(|record| Box::new(record.receipt.clone()));
+            let build_request = move |authorization| Request::Acknowledge {
+                authorization,
+                tombstone: tombstone.clone(),
+                receipt: receipt.clone(),
+            };
+            if let Some(request_id) = submit_authorized_request(exchange, plan, entry.relay, build_request) {
+                self.in_flight.insert(request_id, InFlight { entry, has_sent_manifest: false });
+            }
+        }
+    }
+
+    /// Handles the event of a request, if it is an acknowledgement.
+    pub fn handle_event(&mut self, exchange: &mut Exchange, request_id: RequestId, kind: &EventKind) {
+        if matches!(kind, EventKind::Late | EventKind::Fragment(_)) {
+            return;
+        }
+        let Some(InFlight { entry, has_sent_manifest }) = self.in_flight.remove(&request_id) else { return };
+        match kind {
+            EventKind::Completed(Response::Refused(Refusal::UnknownManifest)) => match entry.receipt.clone() {
+                Some(record) if !has_sent_manifest => {
+                    let request = Request::SubmitReceipt(Box::new(record));
+                    let request_id = exchange.submit(Destination::Relay(entry.relay), move |_| request.clone());
+                    self.in_flight.insert(request_id, InFlight { entry, has_sent_manifest: true });
+                }
+                _ => self.completed.push(entry),
+            },
+            EventKind::Completed(Response::Saved | Response::Refused(Refusal::Invalid)) => self.completed.push(entry),
+            _ => self.failed.push(entry),
+        }
+    }
+
+    /// Returns whether enough results have accumulated for a transaction of their own. A result that a crash
+    /// loses only repeats an idempotent request.
+    pub fn should_save_results(&self) -> bool {
+        let result_count = self.completed.len() + self.failed.len();
+        result_count >= MAX_IN_FLIGHT_COUNT || (result_count > 0 && self.is_empty())
+    }
+
+    /// Deletes the completed acknowledgements and postpones the failed ones.
+    pub fn save_results(&mut self, transaction: &mut dyn Transaction, now: Timestamp) -> Result<(), StoreError> {
+        for entry in self.completed.drain(..) {
+            ACKNOWLEDGEMENTS.delete(transaction, &entry.key())?;
+        }
+        for mut entry in self.failed.drain(..) {
+            if ACKNOWLEDGEMENTS.contains(transaction, &entry.key())? {
+                entry.retry.record_attempt(now);
+                ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves the unanswered acknowledgements to a later session.
+    pub fn abandon_requests(&mut self) {
+        self.waiting.clear();
+        self.failed.extend(std::mem::take(&mut self.in_flight).into_values().map(|request| request.entry));
+    }
+}

@@ -1,0 +1,153 @@
+//! The verification of fragments and their grouping by envelope.
+
+use std::collections::BTreeMap;
+
+use gullwing_protocol::define_bytes_type;
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::fragment::{Fragment, VerifiedFragment, verify_fragment, verify_put};
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::mailbox::EpochKey;
+use gullwing_protocol::token::TokenId;
+use tokio::time::Instant;
+
+use super::acknowledgements::Acknowledgement;
+use super::progress::{PendingEnvelope, count_distinct};
+
+/// The most envelopes in memory, at about 4 kB each. Past it unopened ones are dropped, and a later poll
+/// fetches them again.
+const MAX_ASSEMBLY_COUNT: usize = 1024;
+
+define_bytes_type!(
+    /// The hash of a manifest. Unlike a token id, it differs between envelopes that reuse one token.
+    redacted EnvelopeId, 32
+);
+
+/// Why a fragment was skipped.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Rejection {
+    /// It is corrupt, unpaid or addressed to another mailbox.
+    Invalid,
+    /// Its token is forged, or the directory is out of date.
+    UnknownIssuerKey,
+}
+
+/// The fragments of one envelope that a session has seen.
+pub struct Assembly {
+    pub id: EnvelopeId,
+    pub token_id: TokenId,
+    pub fragments: Vec<VerifiedFragment>,
+    /// The relay that served each of `fragments`.
+    pub relays: Vec<RelayIndex>,
+    /// Whether a fragment arrived since the inbox last examined the envelope.
+    pub is_modified: bool,
+    /// The number of `fragments` whose acknowledgement is stored. Zero until the envelope is opened.
+    pub committed_count: usize,
+    /// Sent when the search ends: a tombstone that spread earlier would cost the other holders their receipts.
+    pub acknowledgements: Vec<Acknowledgement>,
+    /// From when further relays are asked for the missing indexes, if at all.
+    pub search_start: Option<Instant>,
+}
+
+impl Assembly {
+    pub fn is_opened(&self) -> bool {
+        self.committed_count > 0
+    }
+
+    pub fn count_indexes(&self) -> usize {
+        count_distinct(self.fragments.iter().map(|fragment| fragment.index))
+    }
+}
+
+#[derive(Default)]
+pub struct Assembler {
+    assemblies: BTreeMap<EnvelopeId, Assembly>,
+    has_overflowed: bool,
+}
+
+impl Assembler {
+    /// Verifies and keeps a fragment for the address of `key`, and returns its token id.
+    ///
+    /// The token is verified too, so that a relay cannot invent pending envelopes or pages at no cost.
+    pub fn add_fragment(
+        &mut self,
+        relay: RelayIndex,
+        fragment: Fragment,
+        key: &EpochKey,
+        directory: &DirectoryView,
+        search_start: Option<Instant>,
+    ) -> Result<TokenId, Rejection> {
+        let manifest = &fragment.manifest;
+        if manifest.public.epoch != key.epoch() || manifest.private.address != key.address() {
+            return Err(Rejection::Invalid);
+        }
+        let id = EnvelopeId(compute_hash("gullwing/v1/envelope-id", &manifest.public));
+        let token_id = manifest.public.token.compute_id();
+        let fragment = if self.assemblies.contains_key(&id) {
+            verify_fragment(fragment, directory.parameters().coding)
+        } else {
+            let issuer_key =
+                directory.get_issuer_key(&manifest.public.token.issuer_key_id).ok_or(Rejection::UnknownIssuerKey)?;
+            verify_put(fragment, &issuer_key.verifier, directory.parameters()).map(VerifiedFragment::from)
+        };
+        let fragment = fragment.map_err(|_| Rejection::Invalid)?;
+
+        let assembly = self.assemblies.entry(id).or_insert_with(|| Assembly {
+            id,
+            token_id,
+            fragments: Vec::new(),
+            relays: Vec::new(),
+            is_modified: false,
+            committed_count: 0,
+            acknowledgements: Vec::new(),
+            search_start: None,
+        });
+        let mut served = assembly.relays.iter().zip(&assembly.fragments);
+        if !served.any(|(holder, held)| (*holder, held.index) == (relay, fragment.index)) {
+            assembly.fragments.push(fragment);
+            assembly.relays.push(relay);
+            assembly.is_modified = true;
+            assembly.search_start = assembly.search_start.or(search_start);
+        }
+        self.enforce_capacity();
+        Ok(token_id)
+    }
+
+    /// Pages ascend by token id, so the lowest unopened envelope is the least likely to be completed.
+    fn enforce_capacity(&mut self) {
+        if self.assemblies.len() > MAX_ASSEMBLY_COUNT
+            && let Some((_, id)) =
+                self.iter().filter(|entry| !entry.is_opened()).map(|entry| (entry.token_id, entry.id)).min()
+        {
+            self.assemblies.remove(&id);
+            self.has_overflowed = true;
+        }
+    }
+
+    /// Returns whether an unopened envelope was dropped.
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Assembly> {
+        self.assemblies.values()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Assembly> {
+        self.assemblies.values_mut()
+    }
+
+    /// Removes the opened envelopes for which `is_search_finished`, and returns their acknowledgements.
+    pub fn take_acknowledgements(&mut self, is_search_finished: impl Fn(&Assembly) -> bool) -> Vec<Acknowledgement> {
+        let finished =
+            self.assemblies.extract_if(.., |_, assembly| assembly.is_opened() && is_search_finished(assembly));
+        finished.flat_map(|(_, assembly)| assembly.acknowledgements).collect()
+    }
+
+    pub fn list_pending_envelopes(&self) -> Vec<PendingEnvelope> {
+        let build_envelope = |assembly: &Assembly| {
+            let fragments = assembly.fragments.iter().cloned().map(VerifiedFragment::into_inner);
+            PendingEnvelope(assembly.relays.iter().copied().zip(fragments).collect())
+        };
+        self.iter().filter(|assembly| !assembly.is_opened()).map(build_envelope).collect()
+    }
+}

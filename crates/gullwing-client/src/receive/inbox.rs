@@ -1,0 +1,174 @@
+//! The transaction that turns fragments into history entries and queued acknowledgements.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::envelope::{OpenedEnvelope, open_envelope};
+use gullwing_protocol::message::{MessageId, MessageKind, MessagePart};
+use gullwing_protocol::receipt::{Receipt, ReceiptRecord, ReceiptSigner};
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::TokenId;
+
+use super::acknowledgements::{ACKNOWLEDGEMENTS, Acknowledgement};
+use super::assembler::{Assembly, EnvelopeId};
+use super::plan::Plan;
+use super::retry_schedule::RetrySchedule;
+use crate::contacts::{ContactId, record_sender};
+use crate::event::{Delivery, PendingMessage};
+use crate::history::{HISTORY, HistoryRecord, MessageDirection};
+use crate::store::{StoreError, Table, Transaction};
+
+/// Never deleted, because a sender may seal a pending message again in any later epoch. Only the two parties know
+/// an id, so nobody else can suppress a message by using its id first.
+const DELIVERED_IDS: Table<MessageId, ()> = Table::new("delivered_ids");
+const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::new("envelopes");
+const PARTIAL_MESSAGES: Table<(ContactId, MessageId, u16), PartialMessage> = Table::new("partial_messages");
+const DISCARDED_COUNT: Table<(), u64> = Table::new("discarded_count");
+
+/// The tables that a backup needs in order to deliver and pay for nothing twice.
+pub const BACKUP_TABLES: &[&str] =
+    &[DELIVERED_IDS.name(), ENVELOPES.name(), PARTIAL_MESSAGES.name(), ACKNOWLEDGEMENTS.name()];
+
+/// An opened envelope, remembered until it expires so that a late or stale fragment is only acknowledged.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct EnvelopeRecord {
+    epoch: Epoch,
+    /// Absent if the envelope did not decrypt.
+    receipt_signer: Option<ReceiptSigner>,
+    paid_relays: BTreeMap<u8, RelayIndex>,
+}
+
+impl EnvelopeRecord {
+    /// Returns the one receipt of `relay`, unless another relay was paid for `index`.
+    fn issue_receipt(&mut self, plan: &Plan, relay: RelayIndex, index: u8) -> Option<Receipt> {
+        let (signer, entry) = (self.receipt_signer.as_ref()?, plan.directory.get_relay(relay)?);
+        let paid_index = self.paid_relays.iter().find_map(|(index, paid)| (*paid == relay).then_some(*index));
+        let index = paid_index.unwrap_or(index);
+        (*self.paid_relays.entry(index).or_insert(relay) == relay).then(|| signer.sign_receipt(index, &entry.node.id))
+    }
+}
+
+/// The parts received so far, keyed by sender, message id and part count.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct PartialMessage {
+    newest_epoch: Epoch,
+    parts: BTreeMap<u16, (TokenId, Vec<u8>)>,
+}
+
+/// Opens the envelope of `assembly` if it is new and has k fragments, and queues the acknowledgements of an
+/// opened one. Returns the message that it completes.
+pub fn commit_assembly(
+    transaction: &mut dyn Transaction,
+    plan: &Plan,
+    assembly: &mut Assembly,
+) -> Result<Option<Delivery>, StoreError> {
+    assembly.is_modified = false;
+    let (mut record, delivery) = match ENVELOPES.get(transaction, &assembly.id)? {
+        Some(record) => {
+            // The session that opened the envelope has searched for its holders.
+            assembly.search_start = assembly.search_start.filter(|_| assembly.is_opened());
+            (record, None)
+        }
+        None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(None),
+        None => open_assembly(transaction, plan, assembly)?,
+    };
+    let tombstone = plan.key.sign_tombstone(assembly.token_id);
+    for (fragment, &relay) in assembly.fragments.iter().zip(&assembly.relays).skip(assembly.committed_count) {
+        let receipt = record.issue_receipt(plan, relay, fragment.index);
+        let entry = Acknowledgement {
+            envelope_id: assembly.id,
+            relay,
+            address: plan.address,
+            tombstone: tombstone.clone(),
+            receipt: receipt.map(|receipt| ReceiptRecord { manifest: fragment.manifest.public.clone(), receipt }),
+            retry: RetrySchedule::default(),
+        };
+        ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
+        assembly.acknowledgements.push(entry);
+    }
+    assembly.committed_count = assembly.fragments.len();
+    ENVELOPES.put(transaction, &assembly.id, &record)?;
+    Ok(delivery)
+}
+
+fn open_assembly(
+    transaction: &mut dyn Transaction,
+    plan: &Plan,
+    assembly: &Assembly,
+) -> Result<(EnvelopeRecord, Option<Delivery>), StoreError> {
+    let (delivery, receipt_signer) =
+        match open_envelope(&assembly.fragments, plan.coding(), &plan.secrets.secret, &plan.secrets.key_chain) {
+            Ok(envelope) => {
+                (accept_envelope(transaction, plan, &envelope, assembly.token_id)?, Some(envelope.receipt_signer))
+            }
+            Err(error) => {
+                tracing::debug!(%error, "discarding an envelope");
+                let discarded_count = count_discarded_envelopes(transaction)? + 1;
+                DISCARDED_COUNT.put(transaction, &(), &discarded_count)?;
+                (None, None)
+            }
+        };
+    Ok((EnvelopeRecord { epoch: plan.address.epoch, receipt_signer, paid_relays: BTreeMap::new() }, delivery))
+}
+
+fn accept_envelope(
+    transaction: &mut dyn Transaction,
+    plan: &Plan,
+    envelope: &OpenedEnvelope,
+    token_id: TokenId,
+) -> Result<Option<Delivery>, StoreError> {
+    let MessagePart { id, kind, sent_at, part_index, part_count, ref body } = envelope.part;
+    if DELIVERED_IDS.contains(transaction, &id)? {
+        return Ok(None);
+    }
+    let Some(contact) = record_sender(transaction, envelope, plan.address.epoch, &plan.mailbox)? else {
+        return Ok(None);
+    };
+    if kind == MessageKind::Control {
+        return Ok(None);
+    }
+
+    let partial_key = (contact.id, id, part_count);
+    let mut partial = PARTIAL_MESSAGES.get(transaction, &partial_key)?.unwrap_or_default();
+    partial.newest_epoch = partial.newest_epoch.max(plan.address.epoch);
+    partial.parts.insert(part_index, (token_id, body.clone()));
+    if partial.parts.len() < part_count.into() {
+        PARTIAL_MESSAGES.put(transaction, &partial_key, &partial)?;
+        return Ok(None);
+    }
+    PARTIAL_MESSAGES.delete(transaction, &partial_key)?;
+
+    let (token_ids, bodies): (Vec<_>, Vec<_>) = partial.parts.into_values().unzip();
+    let record = HistoryRecord {
+        contact_id: contact.id,
+        mailbox: plan.mailbox.name.clone(),
+        timestamp: sent_at,
+        body: bodies.concat(),
+    };
+    let history_key = (MessageDirection::Incoming, id);
+    HISTORY.put(transaction, &history_key, &record)?;
+    DELIVERED_IDS.put(transaction, &id, &())?;
+    Ok(Some(Delivery { message: record.into_message(history_key, contact.name), token_ids }))
+}
+
+pub fn count_discarded_envelopes(transaction: &mut dyn Transaction) -> Result<u64, StoreError> {
+    Ok(DISCARDED_COUNT.get(transaction, &())?.unwrap_or(0))
+}
+
+pub fn list_partial_messages(transaction: &mut dyn Transaction) -> Result<Vec<PendingMessage>, StoreError> {
+    let reports =
+        PARTIAL_MESSAGES.list(transaction)?.into_iter().map(|((_, id, part_count), partial)| PendingMessage {
+            id: Some(id),
+            epoch: partial.newest_epoch,
+            available_count: partial.parts.len(),
+            required_count: part_count.into(),
+        });
+    Ok(reports.collect())
+}
+
+pub fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+    ENVELOPES.delete_matching(transaction, |_, record| record.epoch < oldest_epoch)?;
+    PARTIAL_MESSAGES.delete_matching(transaction, |_, partial| partial.newest_epoch < oldest_epoch)?;
+    Ok(())
+}

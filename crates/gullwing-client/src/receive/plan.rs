@@ -1,0 +1,202 @@
+//! The decision of what to ask about one address.
+
+use std::sync::Arc;
+
+use gullwing_protocol::directory::{DirectoryView, PlacementGroup, RelayEntry, RelayIndex};
+use gullwing_protocol::genesis::Coding;
+use gullwing_protocol::mailbox::EpochKey;
+use gullwing_protocol::placement::{Placement, compute_placement_group};
+use gullwing_protocol::time::{Epoch, Timestamp};
+use rand::RngExt as _;
+
+use super::PollMode;
+use super::acknowledgements::{ACKNOWLEDGEMENTS, Acknowledgement};
+use super::progress::{AddressId, PROGRESS, Progress};
+use crate::Client;
+use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxRecord, MailboxSecrets};
+use crate::store::{StoreError, Transaction};
+
+/// The range, in epochs, of the time after which a routine poll becomes a full one.
+const FULL_POLL_INTERVAL: std::ops::Range<f64> = 0.25..0.5;
+
+/// Why an address is visited.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Poll(PollMode),
+    Follow,
+}
+
+/// Which relays are asked before any fragment is seen.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Scope {
+    /// This many from the top of the preference list.
+    Top(usize),
+    /// The active put candidates and the preference list.
+    All,
+}
+
+/// Returns the addresses that can hold a message now, newest first for each mailbox.
+pub fn list_addresses(client: &Client, purpose: Purpose) -> Result<Vec<AddressId>, StoreError> {
+    let (calendar, now) = (client.parameters().calendar, client.router().now());
+    // Before its start, an epoch gets puts only from senders whose clock is ahead. Routine polls leave those for later.
+    let is_routine = purpose == Purpose::Poll(PollMode::Routine);
+    let newest_epoch = calendar.get_epoch(if is_routine { now } else { now + calendar.grace() });
+    let mailboxes = client.store().read(|transaction| MAILBOXES.list_values(transaction))?;
+    let addresses = mailboxes.iter().flat_map(|mailbox| {
+        let first_epoch = mailbox.first_epoch.max(calendar.get_oldest_retained_epoch(now));
+        let last_epoch = mailbox.last_epoch.unwrap_or(newest_epoch).min(newest_epoch);
+        (first_epoch.0..=last_epoch.0).rev().map(|epoch| AddressId { mailbox_id: mailbox.id, epoch: Epoch(epoch) })
+    });
+    Ok(addresses.collect())
+}
+
+/// The inputs of one session, all from one instant and one directory version.
+pub struct Plan {
+    pub address: AddressId,
+    pub mailbox: MailboxRecord,
+    pub secrets: MailboxSecrets,
+    pub key: Arc<EpochKey>,
+    pub directory: Arc<DirectoryView>,
+    pub group: PlacementGroup,
+    pub placement: Arc<Placement>,
+    pub now: Timestamp,
+    pub progress: Progress,
+    /// The queued acknowledgements that are due.
+    pub acknowledgements: Vec<Acknowledgement>,
+    pub scope: Scope,
+    /// Whether the pending envelopes are searched for again, at relays with a final answer too.
+    pub is_retrying_pending: bool,
+    pub is_subscription: bool,
+}
+
+impl Plan {
+    /// Returns `None` if there is nothing to send for `address`.
+    pub fn load(client: &Client, address: AddressId, purpose: Purpose) -> Result<Option<Self>, StoreError> {
+        let (directory, now) = (client.router().get_directory(), client.router().now());
+        let is_explicit = purpose == Purpose::Poll(PollMode::Full);
+        let plan =
+            client.store().read(|transaction| Self::read_state(transaction, address, directory, now, is_explicit))?;
+        let Some(mut plan) = plan else { return Ok(None) };
+        plan.is_subscription = purpose == Purpose::Follow && !plan.mailbox.is_published && !plan.is_past_cutoff();
+        plan.scope = plan.select_scope(is_explicit, client.router().fork_rng().random_range(FULL_POLL_INTERVAL));
+        if plan.scope == Scope::Top(0) && plan.acknowledgements.is_empty() {
+            // A newer directory may be all that closing the epoch was waiting for.
+            plan.save_progress(client, plan.progress.clone())?;
+            return Ok(None);
+        }
+        Ok(Some(plan))
+    }
+
+    fn read_state(
+        transaction: &mut dyn Transaction,
+        address: AddressId,
+        directory: Arc<DirectoryView>,
+        now: Timestamp,
+        is_explicit: bool,
+    ) -> Result<Option<Self>, StoreError> {
+        let progress = PROGRESS.get(transaction, &address)?.unwrap_or_default();
+        let mut acknowledgements = ACKNOWLEDGEMENTS.list_values(transaction)?;
+        acknowledgements.retain(|entry| {
+            entry.address == address
+                && is_relay_active(&directory, entry.relay)
+                && (is_explicit || entry.retry.is_due(now))
+        });
+        if progress.is_closed && acknowledgements.is_empty() {
+            return Ok(None);
+        }
+        let Some(mailbox) = MAILBOXES.get(transaction, &address.mailbox_id)? else { return Ok(None) };
+        let Some(secrets) = MAILBOX_SECRETS.get(transaction, &address.mailbox_id)? else { return Ok(None) };
+        let key = Arc::new(secrets.secret.derive_epoch_key(directory.network_id(), address.epoch));
+        let group = compute_placement_group(address.epoch, &key.address(), directory.parameters().group_count);
+        Ok(Some(Self {
+            placement: directory.get_placement(address.epoch, group),
+            is_retrying_pending: !progress.pending.is_empty() && (is_explicit || progress.pending_retry.is_due(now)),
+            is_subscription: false,
+            scope: Scope::Top(0),
+            address,
+            mailbox,
+            secrets,
+            key,
+            directory,
+            group,
+            now,
+            progress,
+            acknowledgements,
+        }))
+    }
+
+    fn select_scope(&self, is_explicit: bool, full_poll_interval: f64) -> Scope {
+        let Coding { required_count, fragment_count } = self.coding();
+        if self.progress.is_closed {
+            Scope::Top(0)
+        } else if self.is_past_cutoff() {
+            let is_open = is_explicit || !self.progress.is_exhausted(&self.placement, self.coding());
+            if is_open && self.list_relays().iter().any(|relay| self.is_candidate(*relay)) {
+                Scope::All
+            } else {
+                Scope::Top(0)
+            }
+        } else if is_explicit || self.is_retrying_pending || self.is_full_poll_due(full_poll_interval) {
+            Scope::All
+        } else if self.is_subscription {
+            Scope::Top(fragment_count.into())
+        } else {
+            // The fewest holders of which one is sure to be honest.
+            Scope::Top((fragment_count - required_count + 1).into())
+        }
+    }
+
+    fn is_full_poll_due(&self, interval_epochs: f64) -> bool {
+        let calendar = self.directory.parameters().calendar;
+        let first_use = self.mailbox.created_at.max(calendar.get_start(self.address.epoch));
+        let elapsed_ms = self.now.0.abs_diff(self.progress.last_full_poll.unwrap_or(first_use).0);
+        elapsed_ms as f64 >= calendar.epoch_ms as f64 * interval_epochs
+    }
+
+    pub fn coding(&self) -> Coding {
+        self.directory.parameters().coding
+    }
+
+    fn get_put_cutoff(&self) -> Timestamp {
+        self.directory.parameters().calendar.get_put_cutoff(self.address.epoch)
+    }
+
+    pub fn is_past_cutoff(&self) -> bool {
+        self.now >= self.get_put_cutoff()
+    }
+
+    /// Returns whether `relay` belongs to [`Scope::All`].
+    pub fn is_candidate(&self, relay: RelayIndex) -> bool {
+        self.placement.preference_list.contains(&relay) || self.placement.put_candidates.contains(&relay)
+    }
+
+    /// Returns the active relays that may hold an unseen fragment, the most likely first.
+    pub fn list_relays(&self) -> Vec<RelayIndex> {
+        let Placement { preference_list, members, .. } = &*self.placement;
+        let is_finality_used = self.is_past_cutoff() && !self.is_retrying_pending;
+        let relays = preference_list.iter().chain(members.iter().filter(|relay| !preference_list.contains(relay)));
+        relays
+            .copied()
+            .filter(|relay| is_relay_active(&self.directory, *relay))
+            .filter(|relay| !(is_finality_used && self.progress.final_relays.contains(relay)))
+            .collect()
+    }
+
+    /// Stores `progress`, and closes the epoch if nothing more can arrive. Only a directory that is newer than the
+    /// cutoff lists all put candidates.
+    pub fn save_progress(&mut self, client: &Client, mut progress: Progress) -> Result<(), StoreError> {
+        if self.directory.timestamp() >= self.get_put_cutoff() && progress.is_exhausted(&self.placement, self.coding())
+        {
+            progress = Progress { is_closed: true, ..Progress::default() };
+        }
+        if progress != self.progress {
+            client.store().write(|transaction| PROGRESS.put(transaction, &self.address, &progress))?;
+            self.progress = progress;
+        }
+        Ok(())
+    }
+}
+
+fn is_relay_active(directory: &DirectoryView, relay: RelayIndex) -> bool {
+    directory.get_relay(relay).is_some_and(RelayEntry::is_active)
+}

@@ -1,0 +1,97 @@
+//! The merging of overlapping polls.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::sync::{Mutex, MutexGuard};
+
+use super::PollMode;
+
+/// How long a poll waits for the running one, which may be waiting for a silent relay, before it runs beside it.
+const MAX_SERIAL_WAIT: Duration = Duration::from_millis(400);
+
+/// Admits at most two polls at once. A waiting poll is merged only into one that started after it was requested,
+/// because an earlier one may have missed a message that was saved in between.
+#[derive(Default)]
+pub struct PollGate {
+    primary_slot: Mutex<()>,
+    secondary_slot: Mutex<()>,
+    request_count: AtomicU64,
+    /// By [`PollMode`], the `request_count` at the start of the newest complete poll of at least that mode.
+    served_counts: [AtomicU64; 2],
+}
+
+/// The permission to run one poll.
+pub struct PollPermit<'a> {
+    _slot: MutexGuard<'a, ()>,
+    served_counts: &'a [AtomicU64],
+    request_count: u64,
+}
+
+impl PollGate {
+    /// Waits for a slot. Returns `None` if another poll has served this request meanwhile.
+    pub async fn acquire_permit(&self, mode: PollMode) -> Option<PollPermit<'_>> {
+        let request_index = self.request_count.fetch_add(1, Ordering::SeqCst);
+        let slot = tokio::select! {
+            biased;
+            slot = self.primary_slot.lock() => slot,
+            slot = async {
+                tokio::time::sleep(MAX_SERIAL_WAIT).await;
+                self.secondary_slot.lock().await
+            } => slot,
+        };
+        (self.served_counts[mode as usize].load(Ordering::SeqCst) <= request_index).then(|| PollPermit {
+            _slot: slot,
+            served_counts: &self.served_counts[..=mode as usize],
+            request_count: self.request_count.load(Ordering::SeqCst),
+        })
+    }
+}
+
+impl PollPermit<'_> {
+    /// Serves the requests that were made before this permit was granted.
+    pub fn record_completion(self) {
+        for served_count in self.served_counts {
+            served_count.fetch_max(self.request_count, Ordering::SeqCst);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+    use crate::PollMode::{Full, Routine};
+
+    /// Requests all `modes` at once, and returns which of them ran.
+    async fn run_polls(modes: &[PollMode]) -> Vec<bool> {
+        let gate = PollGate::default();
+        let run_poll = async |mode: &PollMode| {
+            let Some(permit) = gate.acquire_permit(*mode).await else { return false };
+            tokio::time::sleep(MAX_SERIAL_WAIT / 10).await;
+            permit.record_completion();
+            true
+        };
+        join_all(modes.iter().map(run_poll)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn merges_requests_into_a_poll_that_starts_after_them() {
+        assert_eq!(run_polls(&[Routine; 4]).await, [true, true, false, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn never_merges_a_full_poll_into_a_routine_poll() {
+        assert_eq!(run_polls(&[Routine, Routine, Full, Full]).await, [true, true, true, false]);
+        assert_eq!(run_polls(&[Routine, Full, Routine]).await, [true, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn admits_one_poll_beside_a_stalled_poll() {
+        let gate = PollGate::default();
+        let permits = (gate.acquire_permit(Routine).await, gate.acquire_permit(Routine).await);
+        assert!(permits.0.is_some() && permits.1.is_some());
+        assert!(tokio::time::timeout(MAX_SERIAL_WAIT * 10, gate.acquire_permit(Routine)).await.is_err());
+    }
+}

@@ -1,0 +1,86 @@
+//! What the client remembers about one address between polls.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::genesis::Coding;
+use gullwing_protocol::placement::Placement;
+use gullwing_protocol::time::{Epoch, Timestamp};
+
+use super::retry_schedule::RetrySchedule;
+use crate::event::PendingMessage;
+use crate::mailboxes::MailboxId;
+use crate::store::{StoreError, Table, Transaction};
+
+/// A record is always replaced whole. Merging two concurrent polls' records could keep a relay's final answer
+/// without the fragments that it served.
+pub const PROGRESS: Table<AddressId, Progress> = Table::new("receive_progress");
+
+/// One mailbox in one epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct AddressId {
+    pub mailbox_id: MailboxId,
+    pub epoch: Epoch,
+}
+
+/// The fewer than k fragments of one envelope, each with the relay that served it.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PendingEnvelope(pub Vec<(RelayIndex, Fragment)>);
+
+impl PendingEnvelope {
+    fn count_indexes(&self) -> usize {
+        count_distinct(self.0.iter().map(|(_, fragment)| fragment.index))
+    }
+
+    pub fn build_report(&self, epoch: Epoch, coding: Coding) -> PendingMessage {
+        PendingMessage {
+            id: None,
+            epoch,
+            available_count: self.count_indexes(),
+            required_count: coding.required_count.into(),
+        }
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    /// Whether the address is never fetched again.
+    pub is_closed: bool,
+    /// The relays that gave a final answer, all of whose fragments are delivered or in `pending`.
+    pub final_relays: BTreeSet<RelayIndex>,
+    pub pending: Vec<PendingEnvelope>,
+    /// When all relays are asked again for `pending`, since a repair can follow a final answer.
+    pub pending_retry: RetrySchedule,
+    pub last_full_poll: Option<Timestamp>,
+}
+
+impl Progress {
+    /// Returns whether no undelivered envelope, seen or not, can still reach k fragments.
+    ///
+    /// A saved envelope has at least k honest holders. Each has either given its fragment with a final answer or
+    /// is counted here as outstanding, so n-k false "empty" answers cannot satisfy this condition.
+    pub fn is_exhausted(&self, placement: &Placement, coding: Coding) -> bool {
+        let candidates = placement.put_candidates.iter().chain(&placement.preference_list);
+        let outstanding_count = count_distinct(candidates.filter(|relay| !self.final_relays.contains(relay)));
+        let held_count = self.pending.iter().map(PendingEnvelope::count_indexes).max().unwrap_or(0);
+        held_count + outstanding_count < coding.required_count.into()
+    }
+}
+
+pub fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> usize {
+    items.collect::<BTreeSet<_>>().len()
+}
+
+/// Reports the pending envelopes of all addresses that are still open.
+pub fn list_pending_envelopes(
+    transaction: &mut dyn Transaction,
+    coding: Coding,
+) -> Result<Vec<PendingMessage>, StoreError> {
+    let records = PROGRESS.list(transaction)?;
+    let reports = records.iter().flat_map(|(address, progress)| {
+        progress.pending.iter().map(|envelope| envelope.build_report(address.epoch, coding))
+    });
+    Ok(reports.collect())
+}

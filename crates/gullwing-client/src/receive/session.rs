@@ -1,0 +1,300 @@
+//! One visit to one address, on that address's circuit.
+
+use std::mem;
+use std::time::Duration;
+
+use futures::FutureExt as _;
+use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_protocol::fragment::Fragment;
+use gullwing_transport::cell::Destination;
+use tokio::time::{Instant, timeout_at};
+
+use super::acknowledgements::AcknowledgementQueue;
+use super::assembler::{Assembler, Assembly, Rejection};
+use super::inbox::commit_assembly;
+use super::plan::{Plan, Scope};
+use super::retry_schedule::RetrySchedule;
+use super::sources::{PAGE_LENGTH, Source, SourceState, list_sources};
+use crate::Client;
+use crate::event::{Delivery, Event};
+use crate::routing::{self, CircuitKey, EventKind, Exchange};
+use crate::store::StoreError;
+
+/// How long the other pushes of an envelope may take before more relays are asked. It covers a sender's hedge.
+const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// With this many envelopes in memory, only the relay that is furthest behind is asked for its next page.
+const PAGING_WINDOW: usize = 4 * PAGE_LENGTH as usize;
+
+/// The most events that share one transaction.
+const MAX_BATCH_LENGTH: usize = 512;
+
+/// The most pending envelopes that are stored per address, at up to k-1 fragments each. With more, no answer counts
+/// as final, so the epoch stays open and later polls fetch them again.
+const MAX_STORED_PENDING_COUNT: usize = 256;
+
+/// The result of fetching.
+pub struct Outcome {
+    pub delivered: Vec<Delivery>,
+    /// Whether enough relays answered.
+    pub is_complete: bool,
+    /// Whether a current clock and directory may find more.
+    pub is_stale: bool,
+}
+
+pub struct Session<'a> {
+    client: &'a Client,
+    plan: Plan,
+    exchange: Exchange,
+    sources: Vec<Source>,
+    assembler: Assembler,
+    acknowledgements: AcknowledgementQueue,
+    delivered: Vec<Delivery>,
+    has_unknown_issuer_key: bool,
+}
+
+impl<'a> Session<'a> {
+    /// Selects the circuit, and sends nothing yet.
+    pub fn open(client: &'a Client, plan: Plan) -> Self {
+        let circuit_key = CircuitKey::Mailbox {
+            epoch: plan.address.epoch,
+            direction: Direction::Receive,
+            address: plan.key.address(),
+        };
+        Self {
+            client,
+            plan,
+            exchange: client.router().open_exchange(circuit_key),
+            sources: Vec::new(),
+            assembler: Assembler::default(),
+            acknowledgements: AcknowledgementQueue::default(),
+            delivered: Vec::new(),
+            has_unknown_issuer_key: false,
+        }
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// Fetches, commits and acknowledges what the relays hold now.
+    pub async fn fetch_messages(&mut self, deadline: Instant) -> Result<Outcome, StoreError> {
+        self.sources = list_sources(&self.exchange, &self.plan);
+        self.acknowledgements.extend(mem::take(&mut self.plan.acknowledgements));
+        let search_start = self.plan.is_retrying_pending.then(Instant::now);
+        for (relay, fragment) in self.plan.progress.pending.iter().flat_map(|envelope| envelope.0.clone()) {
+            // A stored fragment fails verification only once its issuer key has expired, and is then dropped.
+            self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, search_start).ok();
+        }
+        self.run_until_idle(deadline).await?;
+
+        let placement = self.client.router().get_directory().get_placement(self.plan.address.epoch, self.plan.group);
+        let unknown_count = placement.preference_list.iter().filter(|relay| !self.plan.is_candidate(**relay)).count();
+        let is_complete = self.has_enough_answers();
+        // A saved message is still seen if the poll overlooked no more relays than may be lost.
+        let coding = self.plan.coding();
+        let tolerated_count = if is_complete { coding.fragment_count - coding.required_count } else { 0 };
+        let is_stale = self.has_unknown_issuer_key || unknown_count > tolerated_count.into();
+        Ok(Outcome { delivered: mem::take(&mut self.delivered), is_complete, is_stale })
+    }
+
+    /// Handles pushes after [`Session::fetch_messages`]. Returns before `deadline` if the link is lost or an
+    /// envelope stays incomplete, since both call for a new fetch.
+    pub async fn receive_pushes(&mut self, deadline: Instant) -> Result<(), StoreError> {
+        let pending_count = self.plan.progress.pending.len();
+        while self.plan.progress.pending.len() <= pending_count
+            && Instant::now() < deadline
+            && let Ok(Some(event)) = timeout_at(deadline, self.exchange.wait_for_push()).await
+        {
+            self.handle_event(event);
+            self.run_until_idle(deadline).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_until_idle(&mut self, deadline: Instant) -> Result<(), StoreError> {
+        loop {
+            self.commit_changes()?;
+            let now = Instant::now();
+            self.submit_requests(now);
+            let next_search =
+                self.assembler.iter().filter_map(|assembly| assembly.search_start).filter(|start| *start > now).min();
+            if now >= deadline || (next_search.is_none() && !self.is_awaiting_answers()) {
+                break;
+            }
+            match timeout_at(next_search.unwrap_or(deadline).min(deadline), self.wait_for_event()).await {
+                Ok(Some(event)) => self.handle_event(event),
+                Ok(None) => break,
+                Err(_elapsed) => {}
+            }
+            for _ in 1..MAX_BATCH_LENGTH {
+                let Some(Some(event)) = self.wait_for_event().now_or_never() else { break };
+                self.handle_event(event);
+            }
+        }
+        self.acknowledgements.abandon_requests();
+        self.commit_changes()?;
+        self.save_progress()
+    }
+
+    async fn wait_for_event(&mut self) -> Option<routing::Event> {
+        if self.plan.is_subscription { self.exchange.wait_for_push().await } else { self.exchange.next_event().await }
+    }
+
+    fn handle_event(&mut self, routing::Event { request_id, destination, kind }: routing::Event) {
+        match (destination, kind) {
+            (Destination::Relay(relay), EventKind::Fragment(fragment)) => self.handle_fragment(relay, *fragment),
+            (_, kind) => {
+                self.sources.iter_mut().for_each(|source| source.handle_event(request_id, &kind));
+                self.acknowledgements.handle_event(&mut self.exchange, request_id, &kind);
+            }
+        }
+    }
+
+    fn handle_fragment(&mut self, relay: RelayIndex, fragment: Fragment) {
+        let Some(source) = self.sources.iter_mut().find(|source| source.relay == relay) else { return };
+        let is_push = self.plan.is_subscription && source.is_finished();
+        let search_start = Instant::now() + if is_push { PUSH_TIMEOUT } else { Duration::ZERO };
+        let result =
+            self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, Some(search_start));
+        source.record_fragment(result.ok());
+        self.has_unknown_issuer_key |= result == Err(Rejection::UnknownIssuerKey);
+    }
+
+    /// Commits the new fragments and the results of acknowledgements in one transaction, then reports deliveries.
+    fn commit_changes(&mut self) -> Result<(), StoreError> {
+        if !self.acknowledgements.should_save_results() && !self.assembler.iter().any(|assembly| assembly.is_modified) {
+            return Ok(());
+        }
+        let now = self.client.router().now();
+        let mut deliveries = self.client.store().write(|transaction| {
+            self.acknowledgements.save_results(transaction, now)?;
+            let modified = self.assembler.iter_mut().filter(|assembly| assembly.is_modified);
+            modified
+                .filter_map(|assembly| commit_assembly(transaction, &self.plan, assembly).transpose())
+                .collect::<Result<Vec<_>, _>>()
+        })?;
+        deliveries.sort_by_key(|delivery| delivery.message.timestamp);
+        for delivery in &deliveries {
+            self.client.emit_event(|| Event::Delivered(delivery.clone()));
+        }
+        if !self.plan.is_subscription {
+            self.delivered.extend(deliveries);
+        }
+        Ok(())
+    }
+
+    fn submit_requests(&mut self, now: Instant) {
+        match self.plan.scope {
+            Scope::All => self.ask_sources(usize::MAX, |source| source.is_candidate),
+            Scope::Top(relay_count) => {
+                let asked_count = self.count_sources(|source| source.is_responsive() || source.is_finished());
+                self.ask_sources(relay_count.saturating_sub(asked_count), |source| source.is_candidate);
+            }
+        }
+        self.ask_sources(self.count_missing_holders(now, |assembly| !assembly.is_opened()), |_| true);
+        self.ask_sources(self.count_missing_holders(now, Assembly::is_opened), |source| source.is_likely_holder);
+
+        let fragment_count = usize::from(self.plan.coding().fragment_count);
+        self.acknowledgements.extend(self.assembler.take_acknowledgements(|assembly| {
+            let is_expected = self.sources.iter().any(|source| source.is_responsive() && source.may_serve(assembly));
+            assembly.count_indexes() == fragment_count
+                || assembly.search_start.is_none_or(|start| start <= now && !is_expected)
+        }));
+        self.acknowledgements.submit_requests(&mut self.exchange, &self.plan);
+        self.request_next_pages();
+    }
+
+    /// Starts fetching from the first `count` unasked sources that satisfy `predicate`.
+    fn ask_sources(&mut self, count: usize, predicate: impl Fn(&Source) -> bool) {
+        let unasked =
+            self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked && predicate(source));
+        unasked.take(count).for_each(|source| source.request_page(&mut self.exchange, &self.plan));
+    }
+
+    /// Returns how many more relays must be asked for each envelope that satisfies `predicate` to reach n indexes.
+    fn count_missing_holders(&self, now: Instant, predicate: impl Fn(&Assembly) -> bool) -> usize {
+        let count_missing = |assembly: &Assembly| {
+            let expected_count =
+                self.count_sources(|source| source.is_responsive() && !source.is_delayed && source.may_serve(assembly));
+            usize::from(self.plan.coding().fragment_count).saturating_sub(assembly.count_indexes() + expected_count)
+        };
+        let searched = self.assembler.iter().filter(|assembly| assembly.search_start.is_some_and(|start| start <= now));
+        searched.filter(|assembly| predicate(assembly)).map(count_missing).max().unwrap_or(0)
+    }
+
+    fn request_next_pages(&mut self) {
+        if self.acknowledgements.is_full() {
+            return;
+        }
+        // A late relay with a backlog holds the others back too, or its envelopes would overflow the assembler.
+        let paging =
+            self.sources.iter().filter(|source| source.is_responsive() || (source.is_late() && source.has_backlog()));
+        let lowest_cursor = paging.map(|source| source.cursor).min();
+        let is_window_open = self.assembler.iter().len() < PAGING_WINDOW;
+        for source in &mut self.sources {
+            if source.state == SourceState::Paused && (is_window_open || Some(source.cursor) == lowest_cursor) {
+                source.request_page(&mut self.exchange, &self.plan);
+            }
+        }
+    }
+
+    /// Returns whether to keep waiting. Late relays are awaited only if their answers could change the result.
+    fn is_awaiting_answers(&self) -> bool {
+        if !self.acknowledgements.is_empty() || self.sources.iter().any(Source::is_responsive) {
+            return true;
+        }
+        let can_be_completed = |assembly: &Assembly| {
+            let late_count = self.count_sources(|source| source.is_late() && source.may_serve(assembly));
+            assembly.search_start.is_some()
+                && assembly.count_indexes() + late_count >= self.plan.coding().required_count.into()
+        };
+        self.sources.iter().any(Source::is_late)
+            && (!self.has_enough_answers() || self.assembler.iter().any(can_be_completed))
+    }
+
+    /// Returns whether an honest holder of every saved envelope has listed all its fragments.
+    fn has_enough_answers(&self) -> bool {
+        match self.plan.scope {
+            Scope::Top(relay_count) => self.count_sources(Source::is_finished) >= relay_count,
+            Scope::All => {
+                self.count_sources(|source| source.is_candidate && !source.is_finished())
+                    < self.plan.coding().required_count.into()
+            }
+        }
+    }
+
+    fn count_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
+        self.sources.iter().filter(|source| predicate(source)).count()
+    }
+
+    fn save_progress(&mut self) -> Result<(), StoreError> {
+        let plan = &self.plan;
+        if plan.scope == Scope::Top(0) {
+            return Ok(());
+        }
+        let mut progress = plan.progress.clone();
+        progress.pending = self.assembler.list_pending_envelopes();
+        if self.assembler.has_overflowed() || progress.pending.len() > MAX_STORED_PENDING_COUNT {
+            progress.pending.truncate(MAX_STORED_PENDING_COUNT);
+            progress.final_relays.clear();
+        } else if plan.is_past_cutoff() {
+            progress
+                .final_relays
+                .extend(self.sources.iter().filter(|source| source.has_final_answer()).map(|source| source.relay));
+        }
+        if progress.pending.is_empty() {
+            progress.pending_retry = RetrySchedule::default();
+        } else if plan.is_retrying_pending {
+            progress.pending_retry.record_attempt(plan.now);
+        }
+        if plan.scope == Scope::All && self.has_enough_answers() {
+            progress.last_full_poll = Some(plan.now);
+        }
+        for envelope in progress.pending.iter().filter(|envelope| !plan.progress.pending.contains(envelope)) {
+            self.client.emit_event(|| Event::Pending(envelope.build_report(plan.address.epoch, plan.coding())));
+        }
+        self.plan.is_retrying_pending = false;
+        self.plan.save_progress(self.client, progress)
+    }
+}

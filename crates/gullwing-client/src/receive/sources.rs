@@ -1,0 +1,164 @@
+//! The storage relays of one session, and the paging of each.
+
+use std::time::Duration;
+
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::request::{MailboxAuthorization, Request, Response};
+use gullwing_protocol::token::TokenId;
+use gullwing_transport::cell::Destination;
+
+use super::assembler::Assembly;
+use super::plan::Plan;
+use crate::routing::{EventKind, Exchange, RequestId};
+
+/// The number of fragments requested per page.
+pub const PAGE_LENGTH: u16 = 32;
+
+/// For how long a relay pushes after a fetch. It is the same for all clients, so that it identifies none.
+pub const LEASE: Duration = Duration::from_secs(LEASE_S as u64);
+const LEASE_S: u16 = 60;
+
+/// How many pages without a valid fragment in their range a relay may send. Every other page advances past a
+/// paid token, so a lying relay cannot prolong a session at no cost.
+const MAX_INVALID_PAGE_COUNT: u8 = 3;
+
+/// How far past the first n relays the holders of an already opened envelope are searched for. A fragment lies
+/// further down only after more hedges than this, and anti-entropy deletes it there.
+const HEDGE_DEPTH: usize = 2;
+
+/// Submits a request that proves possession of the mailbox. Returns `None` if `relay` has left the directory.
+pub fn submit_authorized_request(
+    exchange: &mut Exchange,
+    plan: &Plan,
+    relay: RelayIndex,
+    build_request: impl Fn(MailboxAuthorization) -> Request + Send + Sync + 'static,
+) -> Option<RequestId> {
+    let (key, relay_id) = (plan.key.clone(), plan.directory.get_relay(relay)?.node.id);
+    Some(
+        exchange.submit(Destination::Relay(relay), move |binding| {
+            build_request(key.sign_authorization(&relay_id, &binding))
+        }),
+    )
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SourceState {
+    Unasked,
+    Fetching(RequestId),
+    /// The answer is overdue, so other relays are asked as if it will not come.
+    Late(RequestId),
+    /// There is a next page, which has not been requested.
+    Paused,
+    Finished,
+    Failed,
+}
+
+pub struct Source {
+    pub relay: RelayIndex,
+    pub state: SourceState,
+    /// Whether a full poll asks it.
+    pub is_candidate: bool,
+    /// Whether its requests are delayed, because its operator has just met the client for another address.
+    pub is_delayed: bool,
+    /// Whether it is worth asking only to give it a receipt and a tombstone.
+    pub is_likely_holder: bool,
+    /// All token ids below this one have been listed.
+    pub cursor: TokenId,
+    /// The lowest valid token id from `cursor` that the current page has contained.
+    lowest_token_id: Option<TokenId>,
+    invalid_page_count: u8,
+    /// Whether every page was final and every fragment valid. A put can land behind the cursor until a page is
+    /// final, and a fragment that was corrupted in one answer may be intact in the next.
+    is_final: bool,
+}
+
+/// Returns the sources of `plan` in the order in which to ask them.
+pub fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
+    let relays = plan.list_relays();
+    let likely_holders = &relays[..relays.len().min(usize::from(plan.coding().fragment_count) + HEDGE_DEPTH)];
+    let build_source = |relay| {
+        let is_delayed = exchange.has_overlap(relay);
+        Source {
+            relay,
+            state: SourceState::Unasked,
+            is_candidate: plan.is_candidate(relay),
+            is_delayed,
+            is_likely_holder: likely_holders.contains(&relay) && !is_delayed && !exchange.is_silent(relay),
+            cursor: TokenId([0; 32]),
+            lowest_token_id: None,
+            invalid_page_count: 0,
+            is_final: true,
+        }
+    };
+    exchange.rank_relays(&relays).into_iter().map(build_source).collect()
+}
+
+impl Source {
+    pub fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan) {
+        let (start, lease_s) = (self.cursor, if plan.is_subscription { LEASE_S } else { 0 });
+        let build_request = move |authorization| Request::Fetch { authorization, start, limit: PAGE_LENGTH, lease_s };
+        let request_id = submit_authorized_request(exchange, plan, self.relay, build_request);
+        self.state = request_id.map_or(SourceState::Failed, SourceState::Fetching);
+    }
+
+    /// Records a fragment, with its token id if it is valid.
+    pub fn record_fragment(&mut self, token_id: Option<TokenId>) {
+        self.is_final &= token_id.is_some();
+        let unlisted_token_id = token_id.filter(|token_id| *token_id >= self.cursor);
+        self.lowest_token_id = self.lowest_token_id.into_iter().chain(unlisted_token_id).min();
+    }
+
+    /// Handles the event of a request, if it is this source's fetch.
+    pub fn handle_event(&mut self, request_id: RequestId, kind: &EventKind) {
+        if self.state != SourceState::Fetching(request_id) && self.state != SourceState::Late(request_id) {
+            return;
+        }
+        self.state = match *kind {
+            EventKind::Fragment(_) => self.state,
+            EventKind::Late => SourceState::Late(request_id),
+            EventKind::Completed(Response::FetchEnd { next_start, is_final, .. }) => {
+                self.is_final &= is_final;
+                next_start.map_or(SourceState::Finished, |next_start| self.advance_cursor(next_start))
+            }
+            EventKind::Completed(_) | EventKind::Failed(_) => SourceState::Failed,
+        };
+    }
+
+    fn advance_cursor(&mut self, next_start: TokenId) -> SourceState {
+        if self.lowest_token_id.take().is_none_or(|token_id| token_id >= next_start) {
+            self.invalid_page_count += 1;
+        }
+        if next_start <= self.cursor || self.invalid_page_count > MAX_INVALID_PAGE_COUNT {
+            return SourceState::Failed;
+        }
+        self.cursor = next_start;
+        SourceState::Paused
+    }
+
+    /// Returns whether more of its answer is expected soon.
+    pub fn is_responsive(&self) -> bool {
+        matches!(self.state, SourceState::Fetching(_) | SourceState::Paused)
+    }
+
+    pub fn is_late(&self) -> bool {
+        matches!(self.state, SourceState::Late(_))
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.state == SourceState::Finished
+    }
+
+    pub fn has_final_answer(&self) -> bool {
+        self.is_finished() && self.is_final
+    }
+
+    /// Returns whether it has sent only valid pages and has more.
+    pub fn has_backlog(&self) -> bool {
+        self.cursor != TokenId([0; 32]) && self.invalid_page_count == 0 && !self.is_finished()
+    }
+
+    /// Returns whether its remaining pages may add a fragment to `assembly`.
+    pub fn may_serve(&self, assembly: &Assembly) -> bool {
+        self.cursor <= assembly.token_id && !assembly.relays.contains(&self.relay)
+    }
+}
