@@ -86,7 +86,8 @@ impl BorshSerialize for BlindedSigningKey {
 impl borsh::BorshDeserialize for BlindedSigningKey {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let (scalar, hash_prefix) = borsh::BorshDeserialize::deserialize_reader(reader)?;
-        let private_key = ExpandedSecretKey { scalar: Scalar::from_bytes_mod_order(scalar), hash_prefix };
+        let scalar = Scalar::from_canonical_bytes(scalar).into_option().ok_or(std::io::ErrorKind::InvalidData)?;
+        let private_key = ExpandedSecretKey { scalar, hash_prefix };
         Ok(Self { public_key: VerifyingKey::from(&private_key), private_key })
     }
 }

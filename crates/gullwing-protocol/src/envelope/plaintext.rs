@@ -83,3 +83,65 @@ pub(super) fn decode_plaintext(
     }
     Ok(content)
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::message::{MessageId, MessageKind, split_message};
+    use crate::time::Timestamp;
+
+    const CODING: Coding = Coding { required_count: 3, fragment_count: 5 };
+    const INFO: [u8; 32] = [0; 32];
+
+    fn create_mailboxes() -> [MailboxSecret; 3] {
+        [1, 2, 3].map(|byte| MailboxSecret::from_bytes([byte; 32]))
+    }
+
+    fn build_content(sender: &MailboxSecret, previous_sender: &MailboxSecret) -> Content {
+        let part =
+            split_message(MessageId([0; 16]), MessageKind::Content, Timestamp(0), b"text", CODING).unwrap().remove(0);
+        Content { sender: *sender.keys(), previous_sender: Some(*previous_sender.keys()), advertised_key: None, part }
+    }
+
+    fn encode_as(author: &MailboxSecret, content: &Content, recipient: &MailboxSecret) -> Vec<u8> {
+        encode_value(&(
+            [compute_mac(author, recipient.keys(), &content.compute_digest(&INFO, recipient.keys())); 2],
+            content,
+        ))
+    }
+
+    #[test]
+    fn rejects_a_sender_or_previous_sender_that_the_author_does_not_hold() {
+        let [author, victim, recipient] = create_mailboxes();
+        for content in [build_content(&victim, &author), build_content(&author, &victim)] {
+            let result = decode_plaintext(&encode_as(&author, &content, &recipient), &INFO, CODING, &recipient);
+            assert_eq!(result.err(), Some(OpenError::SenderForged));
+        }
+    }
+
+    #[test]
+    fn rejects_parts_of_no_valid_message() {
+        let [author, _, recipient] = create_mailboxes();
+        for (part_index, part_count, body_length) in [(0, 0, 1), (2, 2, 1), (0, 64, 1), (62, 63, 127), (0, 1, 1056)] {
+            let mut content = build_content(&author, &author);
+            content.part = MessagePart { part_index, part_count, body: vec![0; body_length], ..content.part };
+            let result = decode_plaintext(&encode_as(&author, &content, &recipient), &INFO, CODING, &recipient);
+            assert_eq!(result.err(), Some(OpenError::Malformed));
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn rejects_any_changed_or_truncated_plaintext(index: prop::sample::Index, difference in 1u8..) {
+            let [author, _, recipient] = create_mailboxes();
+            let is_accepted = |plaintext: &[u8]| decode_plaintext(plaintext, &INFO, CODING, &recipient).is_ok();
+            let mut plaintext = encode_as(&author, &build_content(&author, &author), &recipient);
+            let offset = index.index(plaintext.len());
+            prop_assert!(is_accepted(&plaintext) && !is_accepted(&plaintext[..offset]));
+            plaintext[offset] ^= difference;
+            prop_assert!(!is_accepted(&plaintext));
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Each decoder accepts only the canonical encoding of a value, and no input makes it panic.
+
+use std::sync::LazyLock;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::contact_link::ContactLink;
+use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::request::{ChannelBinding, Refusal, Request, Response};
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::token::{BlindSignature, IssuerKey, Modulus, TokenId, TokenVerifier};
+use gullwing_protocol::voucher::Voucher;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::fixture::{EPOCH, Fixture, NETWORK_ID, RELAY_ID, create_rng};
+
+struct Sample {
+    encoding: Vec<u8>,
+    reencode_bytes: fn(&[u8]) -> Option<Vec<u8>>,
+}
+
+fn build_sample<T: BorshSerialize + BorshDeserialize>(value: &T) -> Sample {
+    Sample {
+        encoding: encode_value(value),
+        reencode_bytes: |bytes| Some(encode_value(&borsh::from_slice::<T>(bytes).ok()?)),
+    }
+}
+
+static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
+    let fixture = Fixture::new();
+    let (fragments, record, token_id) = (fixture.seal_part(), fixture.build_record(), TokenId([6; 32]));
+    let epoch_key = fixture.recipient.derive_epoch_key(&NETWORK_ID, EPOCH);
+    let authorization = epoch_key.sign_authorization(&RELAY_ID, &ChannelBinding([5; 32]));
+    let pending = fixture.verifier.blind_token(&mut create_rng()).unwrap();
+    let voucher = Voucher::generate(&RELAY_ID, &mut create_rng());
+    let (tombstone, receipt) = (epoch_key.sign_tombstone(token_id), Some(record.receipt.clone().into()));
+    let (issuer_key_id, blinded_tokens) = (pending.issuer_key_id(), vec![pending.blinded_token()]);
+    vec![
+        build_sample(&Request::Put(fragments[0].clone().into())),
+        build_sample(&Request::Fetch { authorization: authorization.clone(), start: token_id, limit: 8, lease_s: 60 }),
+        build_sample(&Request::Acknowledge { authorization, tombstone, receipt }),
+        build_sample(&Request::SubmitReceipt(record.into())),
+        build_sample(&Request::IssueTokens { voucher: voucher.secret, issuer_key_id, blinded_tokens }),
+        build_sample(&Response::Push(fragments[0].clone().into())),
+        build_sample(&Response::FetchEnd { fragment_count: 1, next_start: Some(token_id), is_final: true }),
+        build_sample(&Response::Tokens { signatures: vec![BlindSignature([1; 256])], remaining_count: 2 }),
+        build_sample(&Response::Refused(Refusal::CatchingUp)),
+        build_sample(&ContactLink { keys: *fixture.sender.keys(), voucher: Some(voucher) }),
+        build_sample(&fixture.open_fragments(&fragments).unwrap().receipt_signer),
+        build_sample(&(fixture.sender, fixture.key_chain.advertise_key(EPOCH), fixture.key_chain)),
+        build_sample(&(fixture.token, pending)),
+        build_sample(&fixture.part),
+    ]
+});
+
+proptest! {
+    #[test]
+    fn decodes_only_canonical_encodings(index: Index, removed_count in 0..3usize, inserted in vec(any::<u8>(), 0..3), noise: Vec<u8>) {
+        for Sample { encoding, reencode_bytes } in &*SAMPLES {
+            prop_assert_eq!(reencode_bytes(encoding), Some(encoding.clone()));
+            let offset = index.index(encoding.len());
+            prop_assert_eq!(reencode_bytes(&encoding[..offset]), None);
+            let edited = [&encoding[..offset], &inserted, encoding.get(offset + removed_count..).unwrap_or_default()].concat();
+            for bytes in [&edited, &noise] {
+                prop_assert!(reencode_bytes(bytes).is_none_or(|reencoded| reencoded == *bytes));
+            }
+        }
+    }
+
+    #[test]
+    fn an_arbitrary_modulus_and_signature_yield_no_token(modulus: [u8; 256], signature: [u8; 256]) {
+        let token = TokenVerifier::new(&IssuerKey { epoch: EPOCH, modulus: Modulus(modulus) })
+            .and_then(|verifier| verifier.finalize_token(&verifier.blind_token(&mut create_rng())?, &BlindSignature(signature)));
+        prop_assert!(token.is_err());
+    }
+
+    #[test]
+    fn parses_only_hexadecimal_ids_of_the_exact_length(text in "[0-9a-f]{62,66}|[0-9a-f]{63}[g-zé]") {
+        let is_valid = text.len() == 64 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        prop_assert_eq!(text.parse::<NodeId>().ok().map(|id| id.to_string()), is_valid.then_some(text));
+    }
+}

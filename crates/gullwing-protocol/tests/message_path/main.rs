@@ -1,0 +1,11 @@
+//! Tests of the message path's formats and cryptography.
+
+mod coding;
+mod decoders;
+mod envelope;
+mod fixture;
+mod specification;
+mod text_codes;
+mod token;
+mod vectors;
+mod verification;

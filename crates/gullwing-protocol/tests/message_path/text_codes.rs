@@ -1,0 +1,92 @@
+use bech32::{Bech32m, Hrp};
+use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT as BASE_POINT, EIGHT_TORSION};
+use gullwing_protocol::contact_link::{ContactLink, LinkError};
+use gullwing_protocol::genesis::NetworkId;
+use gullwing_protocol::mailbox::MailboxSecret;
+use gullwing_protocol::text_code::TextCodeError;
+use gullwing_protocol::voucher::{Voucher, VoucherError};
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+
+use crate::fixture::{NETWORK_ID, RELAY_ID, create_rng};
+
+fn build_link(seed: [u8; 32], has_voucher: bool) -> ContactLink {
+    let voucher = has_voucher.then(|| Voucher::generate(&RELAY_ID, &mut create_rng()));
+    ContactLink { keys: *MailboxSecret::from_bytes(seed).keys(), voucher }
+}
+
+fn parse_link(text: &str) -> Result<ContactLink, LinkError> {
+    ContactLink::parse(text, &NETWORK_ID)
+}
+
+fn encode_raw_link(bytes: &[u8]) -> String {
+    bech32::encode::<Bech32m>(Hrp::parse("gwlink").unwrap(), bytes).unwrap()
+}
+
+proptest! {
+    #[test]
+    fn parses_a_pasted_link(
+        seed: [u8; 32],
+        has_voucher: bool,
+        insertions in prop::collection::vec((any::<Index>(), select(&["\r\n> ", "=\n", " ", "\u{200b}", "\u{ad}", "-\n", "\u{feff}"][..])), 0..12),
+        uppercase_count in 0..400usize,
+        (opening, closing) in select(&[("", "."), ("<", ">"), ("My link: “", "”, see you"), ("`", "`!\nSent from my phone")][..]),
+    ) {
+        let link = build_link(seed, has_voucher);
+        let mut pieces: Vec<_> = link.encode(&NETWORK_ID).chars().map(String::from).collect();
+        pieces.iter_mut().take(uppercase_count).for_each(|piece| piece.make_ascii_uppercase());
+        for (index, insertion) in insertions {
+            index.get_mut(&mut pieces).push_str(insertion);
+        }
+        prop_assert_eq!(parse_link(&[opening, &pieces.concat(), closing].concat()), Ok(link));
+    }
+
+    #[test]
+    fn rejects_a_mistyped_link(seed: [u8; 32], has_voucher: bool, index: Index, replacement in "[a-z0-9]?") {
+        let original = build_link(seed, has_voucher).encode(&NETWORK_ID);
+        let (mut text, offset) = (original.clone(), index.index(original.len()));
+        text.replace_range(offset..=offset, &replacement);
+        prop_assert!(text == original || matches!(parse_link(&text), Err(LinkError::Text(_))));
+    }
+
+    #[test]
+    fn rejects_arbitrary_text(text in "(gwlink1|gwvoucher1|[a-z0-9]{0,200}|\\PC{0,20}){0,4}") {
+        prop_assert!(parse_link(&text).is_err() && text.parse::<Voucher>().is_err());
+    }
+
+    #[test]
+    fn parses_any_displayed_voucher(bytes: [u8; 32]) {
+        let voucher: Voucher = borsh::from_slice(&bytes).unwrap();
+        prop_assert_eq!(format!(" {voucher}\n").to_uppercase().parse(), Ok(voucher));
+    }
+}
+
+#[test]
+fn names_the_cause_of_each_parse_failure() {
+    let [text, other_text] = [1, 2].map(|byte| build_link([byte; 32], false).encode(&NETWORK_ID));
+    assert_eq!(ContactLink::parse(&text, &NetworkId([0; 32])), Err(LinkError::WrongNetwork));
+    assert_eq!(text.parse::<Voucher>(), Err(VoucherError(TextCodeError::MissingPrefix { prefix: "gwvoucher" })));
+    assert_eq!(parse_link(&format!("{text} <{text}>")), Ok(build_link([1; 32], false)));
+    for (text, expected) in [
+        (text[..100].to_owned(), TextCodeError::Truncated { character_count: 100, expected_count: text.len() }),
+        (text.replace('q', "p"), TextCodeError::Checksum),
+        (format!("{text} or {other_text}"), TextCodeError::Ambiguous),
+        (encode_raw_link(&[2; 150]), TextCodeError::UnsupportedVersion { version: 2 }),
+        (" ".repeat(20_000), TextCodeError::TooLong { length: 20_000 }),
+    ] {
+        assert_eq!(parse_link(&text), Err(LinkError::Text(expected)));
+    }
+}
+
+#[test]
+fn rejects_keys_with_a_torsion_component() {
+    let parse_keys = |root_key: [u8; 32], encryption_key: [u8; 32]| {
+        parse_link(&encode_raw_link(&[&[1], &NETWORK_ID.0[..4], &root_key, &encryption_key, &[0; 32]].concat())).err()
+    };
+    let (root_key, encryption_key) = (BASE_POINT.compress().0, BASE_POINT.to_montgomery().0);
+    assert_eq!(parse_keys(root_key, encryption_key), None);
+    for point in EIGHT_TORSION[1..].iter().map(|torsion| BASE_POINT + torsion).chain(EIGHT_TORSION) {
+        assert_eq!(parse_keys(point.compress().0, encryption_key), Some(LinkError::InvalidKey));
+        assert_eq!(parse_keys(root_key, point.to_montgomery().0), Some(LinkError::InvalidKey));
+    }
+}

@@ -1,0 +1,97 @@
+//! Property tests and test vectors of cells and onion layers.
+
+#[path = "../../gullwing-protocol/tests/message_path/specification.rs"]
+mod specification;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::request::Request;
+use gullwing_protocol::signature::SigningKey;
+use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::token::{IssuerKeyId, VoucherSecret};
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
+use gullwing_transport::onion::{
+    ClientChannel, DestinationLayer, Layer, MiddleLayer, OnionError, OnionSecret, ServerChannel,
+};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use self::specification::read_bytes;
+
+fn derive_secret() -> OnionSecret {
+    OnionSecret::derive(&SigningKey::from_seed(&[9; 32]))
+}
+
+fn open_first_request<L: Layer>(layer: &[u8]) -> Result<(ServerChannel<L>, L::Request), OnionError> {
+    let mut channel = ServerChannel::<L>::accept(&derive_secret(), &ServerChannel::<L>::read_channel_id(layer)?)?;
+    let (_, request) = channel.open_request(layer)?;
+    Ok((channel, request))
+}
+
+/// Returns `bytes` with one byte changed, truncated, and extended.
+fn list_corruptions(bytes: &[u8], index: Index, difference: u8) -> [Vec<u8>; 3] {
+    let (mut changed, offset) = (bytes.to_vec(), index.index(bytes.len()));
+    changed[offset] ^= difference;
+    [changed, bytes[..offset].to_vec(), [bytes, &[difference]].concat()]
+}
+
+proptest! {
+    #[test]
+    fn decodes_only_canonical_cells(number: u64, payload: Vec<u8>, index: Index, difference in 1u8..) {
+        let (tag, time, layer) = (CircuitTag(number), Timestamp(number), || Bytes::from(payload.clone()));
+        for cell in [
+            Cell::ToGuard { tag, middle: RelayIndex(1), layer: layer() },
+            Cell::ToMiddle { tag, layer: layer() },
+            Cell::ToDestination { tag, layer: layer() },
+            Cell::FromDestination { tag, layer: Ok(layer()) },
+            Cell::FromMiddle { tag, layer: Err(ForwardFailure::Overloaded) },
+            Cell::FromGuard { tag, layer: Ok(layer()) },
+            Cell::StatusRequest,
+            Cell::Status { time, directory_version: number },
+            Cell::DirectoryRequest { since: time, first_chunk_index: 1 },
+            Cell::DirectoryChunk { version: number, chunk_index: 1, chunk_count: 2, bytes: layer() },
+            Cell::Peer(layer()),
+        ] {
+            let [changed, truncated, extended] = list_corruptions(&cell.encode(), index, difference);
+            prop_assert_eq!(Cell::decode(&cell.encode()).unwrap(), cell);
+            prop_assert!(Cell::decode(&truncated).is_err() && Cell::decode(&extended).is_err());
+            for frame in [&changed, &payload] {
+                prop_assert!(Cell::decode(frame).ok().is_none_or(|cell| cell.encode() == frame));
+            }
+        }
+    }
+
+    #[test]
+    fn opens_only_intact_layers(payloads in vec(vec(any::<u8>(), 0..300), 0..5), index: Index, difference in 1u8..) {
+        let destination = Destination::Relay(RelayIndex(1));
+        let forwards: Vec<_> = payloads.into_iter().map(|payload| Forward { destination, layer: payload.into() }).collect();
+        let replies: Vec<_> = forwards.iter().map(|forward| Reply { destination, layer: Ok(forward.layer.clone()) }).collect();
+        let mut client = ClientChannel::<MiddleLayer>::new(&derive_secret().public_key(), &mut rand::rng()).unwrap();
+
+        let (_, request_layer) = client.seal_request(&forwards).unwrap();
+        let (server, opened) = open_first_request::<MiddleLayer>(&request_layer).unwrap();
+        prop_assert_eq!(opened, forwards);
+        for layer in list_corruptions(&request_layer, index, difference) {
+            prop_assert!(open_first_request::<MiddleLayer>(&layer).is_err() && open_first_request::<DestinationLayer>(&layer).is_err());
+        }
+
+        let response_layer = server.seal_response(&replies, &mut rand::rng()).unwrap();
+        prop_assert_eq!(client.open_response(&response_layer), Ok(replies));
+        for layer in list_corruptions(&response_layer, index, difference) {
+            prop_assert!(client.open_response(&layer).is_err());
+        }
+    }
+}
+
+#[test]
+fn opens_the_specified_request_cell() {
+    assert_eq!(read_bytes("onion_key"), derive_secret().public_key().0);
+    let Ok(Cell::ToDestination { tag: CircuitTag(10), layer }) = Cell::decode(&read_bytes("request_cell")) else {
+        panic!("expected a ToDestination cell with tag 10");
+    };
+    let (channel, request) = open_first_request::<DestinationLayer>(&layer).unwrap();
+    let (voucher, issuer_key_id) = (VoucherSecret([8; 16]), IssuerKeyId([0; 16]));
+    assert_eq!(request, Request::IssueTokens { voucher, issuer_key_id, blinded_tokens: Vec::new() });
+    assert_eq!(read_bytes("channel_binding"), channel.binding().0);
+}
