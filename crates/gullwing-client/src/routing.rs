@@ -115,7 +115,7 @@ struct Core {
     options: RoutingOptions,
     /// Callers lock this inside store transactions, so its holder must not start a transaction.
     state: Mutex<State>,
-    /// Signals that a guard link opened, closed or answered a probe.
+    /// Signals that a guard link opened, closed or answered a probe, or that a background synchronization ended.
     link_changes: watch::Sender<()>,
     /// Signals a new directory version or clock offset.
     view_changes: watch::Sender<()>,

@@ -49,6 +49,14 @@ impl Router {
         self.synchronize_through(Direction::Receive).await
     }
 
+    /// Waits for the end of a background synchronization, which [`Self::suspend`] would abort. Starts none.
+    pub async fn wait_for_synchronization(&self) {
+        let mut link_changes = self.core().link_changes.subscribe();
+        while self.core().state.lock().synchronization.task.is_some() {
+            let _ = link_changes.changed().await;
+        }
+    }
+
     /// Like [`Self::synchronize`], through the current epoch's guard for `direction`.
     pub(crate) async fn synchronize_through(&self, direction: Direction) -> Result<(), RoutingError> {
         let (core, parameters) = (self.core(), &self.genesis().parameters);
@@ -94,6 +102,7 @@ impl Core {
                 tracing::debug!(%error, "the background synchronization failed");
             }
             core.state.lock().synchronization.stop_task();
+            core.link_changes.send_replace(());
         })));
     }
 

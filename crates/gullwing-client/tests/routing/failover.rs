@@ -1,0 +1,166 @@
+//! Sends and fetches under failures. Durations are simulated, so they count round trips and timers exactly.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gullwing_client::routing::{Backoff, CircuitKey, EventKind, Hedging, RoutingError, RoutingOptions};
+use gullwing_client::send::{SendError, read_progress};
+use gullwing_protocol::directory::Direction;
+use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageId};
+use gullwing_protocol::request::Request;
+use gullwing_protocol::token::TokenId;
+use gullwing_transport::cell::Destination;
+use tokio::time::{Instant, sleep};
+
+use crate::device::{Device, find_route};
+use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
+
+#[tokio::test(start_paused = true)]
+async fn saves_with_five_cells_and_one_round_trip_after_the_handshake() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 2);
+    assert_eq!(device.save_message(0).await, Duration::from_millis(550));
+    assert_eq!(device.save_message(1).await, Duration::from_millis(250));
+    assert_eq!(network.lock().nodes.observations.len(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn saves_despite_every_combination_of_a_silent_guard_middle_and_storage_relays() {
+    let route = find_route().await;
+    let hops = [&[route.guard][..], &[route.middle], &route.preference_list[..2]];
+    for (hedging, is_silence_detected) in
+        [Hedging::Timer, Hedging::Immediate].into_iter().flat_map(|hedging| [(hedging, false), (hedging, true)])
+    {
+        for mask in 1..8 {
+            let network = TestNetwork::new();
+            let silent_hops = (0..3).filter(|bit| mask >> bit & 1 == 1);
+            network.lock().faults.silent_relays.extend(silent_hops.flat_map(|bit| hops[bit]));
+            network.lock().faults.is_silence_detected = is_silence_detected;
+            let device = Device::new(&network, 1).restart_with(RoutingOptions { hedging, ..RoutingOptions::default() });
+            let duration = device.save_message(0).await;
+            println!("{hedging:?} is_silence_detected={is_silence_detected} mask={mask:03b}: {duration:?}");
+            assert!(duration < Duration::from_millis(1700));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_guard_that_goes_silent_on_an_open_link() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let device = Device::new(&network, 2);
+    device.save_message(0).await;
+    sleep(Duration::from_secs(5)).await;
+    network.lock().faults.silent_relays.insert(route.guard);
+    assert!(device.save_message(1).await < Duration::from_millis(800));
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_guard_that_answers_probes_but_forwards_nothing() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.lock().faults.dropping_guards.insert(route.guard);
+    assert!(Device::new(&network, 1).save_message(0).await < Duration::from_secs(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_acknowledgements_stay_pending_and_resume_after_a_restart_with_the_same_token() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.lock().faults.silent_relays.extend(&route.preference_list[4..]);
+    let device = Device::new(&network, 2);
+    let error = device.send_bytes(0, 10).await.unwrap_err();
+    assert!(
+        matches!(error, SendError::Unacknowledged { acknowledged_count: 4, .. }) && error.is_retriable(),
+        "{error}"
+    );
+
+    let device = device.restart();
+    let progress = device.store.read(|transaction| read_progress(transaction, MessageId([0; 16]))).unwrap();
+    assert_eq!(progress.unwrap().relays.len(), 4);
+    network.lock().faults.silent_relays.remove(&route.preference_list[9]);
+    device.save_message(0).await;
+    assert_eq!(device.wallet.get_token_count().unwrap(), 1);
+    assert!(network.lock().nodes.fragments.values().all(|fragments| fragments.len() == 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn seals_a_pending_message_again_after_its_epoch_closes() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.lock().faults.silent_relays.extend(&route.preference_list[4..]);
+    let device = Device::new(&network, 2);
+    device.send_bytes(0, 10).await.unwrap_err();
+    network.lock().faults.silent_relays.clear();
+    sleep(DAY).await;
+    let saved = device.send_bytes(0, 10).await.unwrap();
+    device.assert_stored(&saved);
+    assert_eq!((saved.epoch, device.wallet.get_token_count().unwrap()), (FIRST_EPOCH + 1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_hour_offline_across_a_rollover_spends_nothing_and_bounds_connections() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 1);
+    sleep(DAY / 2 - HOUR / 2).await;
+    network.lock().faults.is_device_offline = true;
+    let (started_at, mut backoff) = (Instant::now(), Backoff::new(Duration::from_secs(1), Duration::from_secs(60)));
+    while started_at.elapsed() < HOUR {
+        assert!(matches!(device.send_bytes(0, 10).await, Err(SendError::Routing(RoutingError::NoGuard))));
+        sleep(backoff.next_delay(&mut device.router.fork_rng())).await;
+    }
+    let connection_count = network.lock().connections.len();
+    assert!(connection_count < 1000, "connection_count={connection_count}");
+    network.lock().faults.is_device_offline = false;
+    assert!(device.save_message(0).await < Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfers_the_longest_message_despite_lost_repeated_and_reordered_cells() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let device = Device::new(&network, 100);
+    network.lock().faults.loss_probability = 0.1;
+    device.assert_stored(&device.send_bytes(0, MAX_MESSAGE_LENGTH).await.unwrap());
+
+    let relay = route.preference_list[0];
+    network.lock().nodes.fragments.get_mut(&relay).unwrap().truncate(4);
+    let key = CircuitKey::Mailbox {
+        epoch: FIRST_EPOCH,
+        direction: Direction::Receive,
+        address: device.derive_address(FIRST_EPOCH),
+    };
+    let relay_id = device.router.get_directory().get_relay(relay).unwrap().node.id;
+    for _ in 0..20 {
+        let mut exchange = device.router.open_exchange(key);
+        let epoch_key = device.recipient.derive_epoch_key(&device.router.network_id(), FIRST_EPOCH);
+        exchange.submit(Destination::Relay(relay), move |binding| Request::Fetch {
+            authorization: epoch_key.sign_authorization(&relay_id, &binding),
+            start: TokenId([0; 32]),
+            limit: 64,
+            lease_s: 0,
+        });
+        let mut token_ids = BTreeSet::new();
+        while let Some(event) = exchange.next_event().await {
+            match event.kind {
+                EventKind::Fragment(fragment) => _ = token_ids.insert(fragment.manifest.public.token.compute_id()),
+                EventKind::Completed(_) => assert_eq!(token_ids.len(), 4),
+                EventKind::Late => {}
+                EventKind::Failed(error) => panic!("{error}"),
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspending_or_dropping_a_router_closes_its_links_and_ends_its_tasks() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 2);
+    let assert_idle = async || {
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(network.lock().open_link_count, 0);
+        assert_eq!(tokio::runtime::Handle::current().metrics().num_alive_tasks(), 0);
+    };
+    device.save_message(0).await;
+    assert_eq!(network.lock().open_link_count, 1);
+    device.router.suspend();
+    assert_idle().await;
+    device.save_message(1).await;
+    drop(device);
+    assert_idle().await;
+}

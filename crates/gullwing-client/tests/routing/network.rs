@@ -1,0 +1,191 @@
+//! A simulated network with round-trip times and faults.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::channel::mpsc;
+use futures::stream::BoxStream;
+use futures::{SinkExt as _, StreamExt as _};
+use gullwing_protocol::certificate::SIGNATURE_DOMAIN;
+use gullwing_protocol::directory::{CertifiedDirectory, DirectoryView, NodeDescriptor, RelayIndex};
+use gullwing_protocol::genesis::{
+    FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, GroupSignature, Parameters, ValidatorEntry,
+    build_genesis,
+};
+use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
+use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_transport::cell::Cell;
+use gullwing_transport::link::{Link, LinkProtocol, Network};
+use gullwing_transport::onion::OnionSecret;
+use parking_lot::{Mutex, MutexGuard};
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::time::{Instant, sleep};
+
+use crate::nodes::Nodes;
+
+pub const DEVICE_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
+pub const HOUR: Duration = Duration::from_secs(3600);
+pub const DAY: Duration = Duration::from_secs(86_400);
+pub const FIRST_EPOCH: Epoch = Epoch(100);
+const RELAY_COUNT: u8 = 60;
+
+pub static TOKEN_SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| TokenSigner::generate(FIRST_EPOCH));
+
+#[derive(Default)]
+pub struct Faults {
+    /// Relays that drop everything.
+    pub silent_relays: BTreeSet<RelayIndex>,
+    /// Whether guards and middles know which relays are silent.
+    pub is_silence_detected: bool,
+    /// Guards that answer probes and forward nothing.
+    pub dropping_guards: BTreeSet<RelayIndex>,
+    pub is_device_offline: bool,
+    /// The probability that a cell to the device is lost, and also that it is repeated later.
+    pub loss_probability: f64,
+    pub clock_advances: BTreeMap<RelayIndex, Duration>,
+}
+
+pub struct NetworkState {
+    pub faults: Faults,
+    pub nodes: Nodes,
+    /// The guard of each connection attempt.
+    pub connections: Vec<RelayIndex>,
+    pub open_link_count: usize,
+    rng: StdRng,
+}
+
+#[derive(Clone)]
+pub struct TestNetwork {
+    pub genesis: Arc<Genesis>,
+    state: Arc<Mutex<NetworkState>>,
+    started_at: Instant,
+}
+
+fn get_group_secret() -> blst::min_sig::SecretKey {
+    blst::min_sig::SecretKey::key_gen(&[7; 32], &[]).unwrap()
+}
+
+fn build_node(seed: u8) -> (NodeDescriptor, OnionSecret) {
+    let identity = SigningKey::from_seed(&[seed; 32]);
+    let secret = OnionSecret::derive(&identity);
+    let address = format!("node-{seed}.test:1");
+    (NodeDescriptor { id: NodeId(identity.public_key()), onion_key: secret.public_key(), address }, secret)
+}
+
+impl TestNetwork {
+    /// Creates a network at noon of [`FIRST_EPOCH`].
+    pub fn new() -> Self {
+        let (relays, relay_secrets): (Vec<_>, Vec<_>) = (0..RELAY_COUNT).map(build_node).unzip();
+        let ((issuer, issuer_secret), (validator, _)) = (build_node(RELAY_COUNT), build_node(RELAY_COUNT + 1));
+        let calendar = Calendar::new(Timestamp(0), DAY.as_millis() as u64);
+        let keys = vec![TOKEN_SIGNER.public_key().clone()];
+        let plan = GenesisPlan {
+            parameters: Parameters { group_count: 128, ..Parameters::new(calendar) },
+            timestamp: calendar.get_start(FIRST_EPOCH) + DAY / 2,
+            group_key: GroupKey(get_group_secret().sk_to_pk().to_bytes()),
+            validators: vec![ValidatorEntry {
+                id: validator.id,
+                address: validator.address,
+                consensus_address: "consensus.test:1".into(),
+            }],
+            relays: relays.into_iter().map(|node| FoundingRelay { operator: AccountId(node.id.0), node }).collect(),
+            issuers: vec![FoundingIssuer { node: issuer, keys, escrow: 1000, balance: 0 }],
+            treasury: 0,
+        };
+        let genesis = Arc::new(build_genesis(plan).unwrap());
+        let state = NetworkState {
+            faults: Faults::default(),
+            nodes: Nodes::new(DirectoryView::from_genesis(&genesis), relay_secrets, issuer_secret),
+            connections: Vec::new(),
+            open_link_count: 0,
+            rng: StdRng::seed_from_u64(0),
+        };
+        Self { genesis, state: Arc::new(Mutex::new(state)), started_at: Instant::now() }
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, NetworkState> {
+        self.state.lock()
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.genesis.directory.timestamp + self.started_at.elapsed()
+    }
+
+    /// Certifies the next directory version, in which the activity of `changed_relays` is inverted.
+    pub fn publish_directory(&self, changed_relays: &[RelayIndex]) -> Arc<DirectoryView> {
+        let current = &mut self.lock().nodes.directory;
+        let mut directory = current.directory().clone();
+        directory.version += 1;
+        directory.timestamp = self.get_time();
+        for relay in directory.relays.iter_mut().filter(|relay| changed_relays.contains(&relay.index)) {
+            relay.activity_changes.push(directory.timestamp);
+        }
+        let message = directory.compute_statement().compute_message(current.network_id());
+        let signature = GroupSignature(get_group_secret().sign(&message, SIGNATURE_DOMAIN, &[]).to_bytes());
+        *current = current.verify_successor(CertifiedDirectory { directory, signature }).unwrap();
+        current.clone()
+    }
+
+    /// Returns the cells that `guard` sends back for `cell`, each with its delay.
+    fn exchange_cell(&self, guard: RelayIndex, cell: Cell) -> Vec<(Duration, Cell)> {
+        let NetworkState { faults, nodes, rng, .. } = &mut *self.lock();
+        if faults.is_device_offline || faults.silent_relays.contains(&guard) {
+            return Vec::new();
+        }
+        let mut responses = nodes.handle_cell(guard, cell, faults, self.get_time());
+        responses.retain(|_| !rng.random_bool(faults.loss_probability));
+        let repeats: Vec<_> = responses.iter().filter(|_| rng.random_bool(faults.loss_probability)).cloned().collect();
+        responses.extend(repeats.into_iter().map(|(delay, cell)| (delay + Duration::from_millis(20), cell)));
+        responses
+    }
+
+    fn serve_link(&self, guard: RelayIndex, peer: NodeId) -> Link {
+        let ((request_sender, mut requests), (response_sender, responses)) =
+            (mpsc::unbounded::<bytes::Bytes>(), mpsc::unbounded());
+        let network = self.clone();
+        self.lock().open_link_count += 1;
+        tokio::spawn(async move {
+            while let Some(frame) = requests.next().await {
+                for (delay, cell) in network.exchange_cell(guard, Cell::decode(&frame).unwrap()) {
+                    let response_sender = response_sender.clone();
+                    tokio::spawn(async move {
+                        sleep(DEVICE_ROUND_TRIP_TIME + delay).await;
+                        let _ = response_sender.unbounded_send(Ok(cell.encode()));
+                    });
+                }
+            }
+            network.lock().open_link_count -= 1;
+        });
+        Link {
+            peer: Some(peer),
+            sink: Box::pin(request_sender.sink_map_err(io::Error::other)),
+            stream: responses.boxed(),
+        }
+    }
+}
+
+#[async_trait]
+impl Network for TestNetwork {
+    async fn connect(&self, peer: NodeId, _: &str, _: LinkProtocol) -> io::Result<Link> {
+        let (guard, is_dropped) = {
+            let mut state = self.lock();
+            let guard = state.nodes.directory.find_relay(&peer).unwrap().index;
+            state.connections.push(guard);
+            (guard, state.faults.is_device_offline || state.faults.silent_relays.contains(&guard))
+        };
+        if is_dropped {
+            return std::future::pending().await;
+        }
+        sleep(2 * DEVICE_ROUND_TRIP_TIME).await;
+        Ok(self.serve_link(guard, peer))
+    }
+
+    async fn listen(&self, _: &str, _: LinkProtocol) -> io::Result<BoxStream<'static, Link>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}

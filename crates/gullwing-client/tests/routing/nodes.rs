@@ -1,0 +1,160 @@
+//! Minimal guards, middles, storage relays and an issuer, which record what they observe.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::token::BlindedToken;
+use gullwing_transport::cell::{Cell, Destination, Forward, ForwardFailure, Reply};
+use gullwing_transport::onion::{ChannelId, DestinationLayer, Layer, MiddleLayer, OnionSecret, ServerChannel};
+
+use crate::network::{Faults, TOKEN_SIGNER};
+
+const RELAY_ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
+/// Small enough that every directory update needs several requests.
+const CHUNK_LENGTH: usize = 1;
+
+/// A request cell that reached its middle.
+#[derive(Debug, Clone)]
+pub struct Observation {
+    pub guard: RelayIndex,
+    pub middle: RelayIndex,
+    pub destinations: Vec<Destination>,
+    /// Those of the middle's layer and of each destination's.
+    pub channel_ids: Vec<ChannelId>,
+}
+
+pub struct Nodes {
+    pub directory: Arc<DirectoryView>,
+    pub observations: Vec<Observation>,
+    pub fragments: BTreeMap<RelayIndex, Vec<Fragment>>,
+    pub voucher_quota: u64,
+    debited_tokens: BTreeSet<BlindedToken>,
+    relay_secrets: Vec<OnionSecret>,
+    issuer_secret: OnionSecret,
+}
+
+fn accept_channel<L: Layer>(secret: &OnionSecret, layer: &[u8]) -> ServerChannel<L> {
+    ServerChannel::accept(secret, &read_channel_id(layer)).unwrap()
+}
+
+fn read_channel_id(layer: &[u8]) -> ChannelId {
+    ChannelId(*layer.first_chunk().unwrap())
+}
+
+impl Nodes {
+    pub fn new(directory: Arc<DirectoryView>, relay_secrets: Vec<OnionSecret>, issuer_secret: OnionSecret) -> Self {
+        let (observations, fragments, debited_tokens) = Default::default();
+        Self { directory, observations, fragments, voucher_quota: 1000, debited_tokens, relay_secrets, issuer_secret }
+    }
+
+    /// Returns the answers of `guard` to `cell`, each with the time that relays add.
+    pub fn handle_cell(
+        &mut self,
+        guard: RelayIndex,
+        cell: Cell,
+        faults: &Faults,
+        time: Timestamp,
+    ) -> Vec<(Duration, Cell)> {
+        match cell {
+            Cell::StatusRequest => {
+                let time = time + faults.clock_advances.get(&guard).copied().unwrap_or_default();
+                vec![(Duration::ZERO, Cell::Status { time, directory_version: self.directory.version() })]
+            }
+            Cell::DirectoryRequest { since, first_chunk_index } => {
+                let update = self.directory.encode_update(since).unwrap();
+                let (version, chunk_count) = (self.directory.version(), update.len().div_ceil(CHUNK_LENGTH) as u16);
+                let chunks = (0..).zip(update.chunks(CHUNK_LENGTH).map(Bytes::copy_from_slice));
+                let cells = chunks.map(|(chunk_index, bytes)| Cell::DirectoryChunk {
+                    version,
+                    chunk_index,
+                    chunk_count,
+                    bytes,
+                });
+                cells.skip(first_chunk_index.into()).take(64).map(|cell| (Duration::ZERO, cell)).collect()
+            }
+            Cell::ToGuard { .. } if faults.dropping_guards.contains(&guard) => Vec::new(),
+            Cell::ToGuard { tag, middle, .. } if faults.silent_relays.contains(&middle) => {
+                let refusal = Cell::FromGuard { tag, layer: Err(ForwardFailure::Unreachable) };
+                Vec::from_iter(faults.is_silence_detected.then_some((Duration::ZERO, refusal)))
+            }
+            Cell::ToGuard { tag, middle, layer } => {
+                let mut channel = accept_channel::<MiddleLayer>(&self.relay_secrets[middle.0 as usize], &layer);
+                let (_, forwards) = channel.open_request(&layer).unwrap();
+                let destinations = forwards.iter().map(|forward| forward.destination).collect();
+                let layers = forwards.iter().map(|forward| &forward.layer).chain([&layer]);
+                let channel_ids = layers.map(|layer| read_channel_id(layer)).collect();
+                self.observations.push(Observation { guard, middle, destinations, channel_ids });
+                let seal_reply = |reply| Ok(channel.seal_response(&vec![reply], &mut rand::rng()).unwrap());
+                let replies = forwards.into_iter().flat_map(|forward| self.forward_request(forward, faults, time));
+                replies.map(|(delay, reply)| (delay, Cell::FromGuard { tag, layer: seal_reply(reply) })).collect()
+            }
+            other => panic!("a client sent {other:?}"),
+        }
+    }
+
+    fn forward_request(&mut self, forward: Forward, faults: &Faults, time: Timestamp) -> Vec<(Duration, Reply)> {
+        let Forward { destination, layer } = forward;
+        let secret = match destination {
+            Destination::Relay(relay) if faults.silent_relays.contains(&relay) => {
+                let refusal = Reply { destination, layer: Err(ForwardFailure::Unreachable) };
+                return Vec::from_iter(faults.is_silence_detected.then_some((RELAY_ROUND_TRIP_TIME, refusal)));
+            }
+            Destination::Relay(relay) => &self.relay_secrets[relay.0 as usize],
+            Destination::Issuer(_) => &self.issuer_secret,
+        };
+        let mut channel = accept_channel::<DestinationLayer>(secret, &layer);
+        let (sequence_number, request) = channel.open_request(&layer).unwrap();
+        let seal_response =
+            |response| Ok(channel.seal_response(&(sequence_number, response), &mut rand::rng()).unwrap());
+        let responses = self.handle_request(destination, request, time).into_iter();
+        responses
+            .map(|response| (2 * RELAY_ROUND_TRIP_TIME, Reply { destination, layer: seal_response(response) }))
+            .collect()
+    }
+
+    fn handle_request(&mut self, destination: Destination, request: Request, time: Timestamp) -> Vec<Response> {
+        match (destination, request) {
+            (Destination::Relay(relay), Request::Put(fragment)) => vec![self.store_fragment(relay, *fragment, time)],
+            (Destination::Relay(relay), Request::Fetch { .. }) => {
+                let fragments = self.fragments.entry(relay).or_default();
+                let end =
+                    Response::FetchEnd { fragment_count: fragments.len() as u16, next_start: None, is_final: false };
+                // The summary precedes its page, as it can after reordering.
+                [end].into_iter().chain(fragments.iter().cloned().map(Box::new).map(Response::Fragment)).collect()
+            }
+            (Destination::Issuer(_), Request::IssueTokens { blinded_tokens, .. }) => {
+                vec![self.issue_tokens(&blinded_tokens)]
+            }
+            other => panic!("a client sent {other:?}"),
+        }
+    }
+
+    fn store_fragment(&mut self, relay: RelayIndex, fragment: Fragment, time: Timestamp) -> Response {
+        let (calendar, epoch) = (self.directory.parameters().calendar, fragment.manifest.public.epoch);
+        if !(calendar.get_put_opening(epoch)..calendar.get_put_cutoff(epoch)).contains(&time) {
+            return Response::Refused(Refusal::EpochClosed);
+        }
+        let fragments = self.fragments.entry(relay).or_default();
+        if !fragments.contains(&fragment) {
+            fragments.push(fragment);
+        }
+        Response::Saved
+    }
+
+    fn issue_tokens(&mut self, tokens: &[BlindedToken]) -> Response {
+        let new_count = tokens.iter().filter(|token| !self.debited_tokens.contains(token)).count() as u64;
+        let Some(remaining_count) = self.voucher_quota.checked_sub(new_count) else {
+            return Response::Refused(Refusal::VoucherExhausted);
+        };
+        self.voucher_quota = remaining_count;
+        self.debited_tokens.extend(tokens);
+        let signatures = tokens.iter().map(|token| TOKEN_SIGNER.sign_blinded(token).unwrap()).collect();
+        Response::Tokens { signatures, remaining_count }
+    }
+}

@@ -1,0 +1,90 @@
+//! The client rules that keep one relay from linking addresses.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gullwing_client::routing::CircuitKey;
+use gullwing_protocol::directory::Direction;
+use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
+use gullwing_transport::cell::Destination;
+use gullwing_transport::onion::ChannelId;
+use tokio::time::sleep;
+
+use crate::device::{Device, find_route};
+use crate::network::{FIRST_EPOCH, HOUR, TestNetwork};
+
+fn take_channel_ids(network: &TestNetwork) -> BTreeSet<ChannelId> {
+    network.lock().nodes.observations.drain(..).flat_map(|observation| observation.channel_ids).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn channels_outlive_a_connection_but_not_a_change_of_path_or_address() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let mut device = Device::new(&network, 4);
+    device.save_message(0).await;
+    let channel_ids = take_channel_ids(&network);
+
+    device.router.suspend();
+    device.save_message(1).await;
+    assert_eq!(take_channel_ids(&network), channel_ids);
+
+    let recipient = std::mem::replace(&mut device.recipient, MailboxSecret::generate(&mut rand::rng()));
+    device.save_message(2).await;
+    assert!(take_channel_ids(&network).is_disjoint(&channel_ids));
+
+    device.recipient = recipient;
+    network.lock().faults.silent_relays.insert(route.middle);
+    device.save_message(3).await;
+    assert!(take_channel_ids(&network).is_disjoint(&channel_ids));
+}
+
+#[tokio::test(start_paused = true)]
+async fn guard_and_middle_survive_restarts_and_directory_versions() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let mut device = Device::new(&network, 5);
+    for id in 0..5 {
+        device = device.restart();
+        device.save_message(id).await;
+        sleep(HOUR).await;
+        network.publish_directory(&[]);
+    }
+    let observations = &network.lock().nodes.observations;
+    assert!(
+        observations.iter().all(|observation| (observation.guard, observation.middle) == (route.guard, route.middle))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_relay_is_avoided_only_on_the_circuit_where_it_was_silent() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let (device, relay) = (Device::new(&network, 2), route.preference_list[0]);
+    network.lock().faults.silent_relays.insert(relay);
+    device.save_message(0).await;
+    network.lock().nodes.observations.clear();
+    device.save_message(1).await;
+    assert!(
+        network
+            .lock()
+            .nodes
+            .observations
+            .iter()
+            .all(|observation| observation.destinations != [Destination::Relay(relay)])
+    );
+
+    let other_key =
+        CircuitKey::Mailbox { epoch: FIRST_EPOCH, direction: Direction::Send, address: MailboxAddress([1; 32]) };
+    assert!(!device.router.open_exchange(other_key).is_silent(relay));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_or_middle_overlaps_with_the_storage_of_the_next_epoch_for_a_short_time() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let device = Device::new(&network, 1);
+    device.save_message(0).await;
+    let key =
+        CircuitKey::Mailbox { epoch: FIRST_EPOCH + 1, direction: Direction::Send, address: MailboxAddress([1; 32]) };
+    let exchange = device.router.open_exchange(key);
+    assert!(exchange.has_overlap(route.guard) && exchange.has_overlap(route.middle));
+    sleep(Duration::from_secs(60)).await;
+    assert!(!exchange.has_overlap(route.middle));
+}
