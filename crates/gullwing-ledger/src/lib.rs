@@ -3,6 +3,7 @@
 //! Validators order [`transaction::Transaction`]s into blocks and apply each finalized block to a [`Ledger`].
 //! `docs/credit.md` describes the rules, and `docs/ledger-formats.md` the bytes.
 
+pub mod api;
 pub mod audit;
 pub mod executor;
 mod ledger;

@@ -6,6 +6,7 @@
 
 pub mod cell;
 pub mod host;
+pub mod ledger_client;
 pub mod link;
 pub mod onion;
 pub mod socket;

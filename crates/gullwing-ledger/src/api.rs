@@ -1,0 +1,80 @@
+//! The validators' request and response API. Each frame of a ledger link is one Borsh-encoded [`Frame`].
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::time::Timestamp;
+
+use crate::Rejection;
+use crate::report::{CertifiedAnswer, Query};
+use crate::transaction::Transaction;
+
+/// The most requests of one link that a validator processes at a time. It reads further ones as it answers.
+pub const MAX_CONCURRENT_REQUESTS: usize = 256;
+/// A validator closes a link that has no request for this long.
+pub const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// Returns the time between a relay's heartbeats to each validator.
+pub fn get_heartbeat_interval(parameters: &Parameters) -> Duration {
+    Duration::from_millis((parameters.directory_interval_ms / 4).clamp(1_000, 15_000))
+}
+
+/// Returns how long a validator holds a [`Request::GetDirectory`] while it has no newer version.
+pub fn get_directory_poll_timeout(parameters: &Parameters) -> Duration {
+    2 * get_heartbeat_interval(parameters)
+}
+
+/// A request or a response. Responses can arrive in any order.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Frame<T> {
+    /// Chosen by the caller, and repeated in the response.
+    pub request_id: u64,
+    /// A [`Request`] or a [`Response`].
+    pub body: T,
+}
+
+/// A call to one validator.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Orders a transaction, and waits for its outcome.
+    Submit(Box<Transaction>),
+    /// Reports that the relay that authenticated the link is running.
+    Heartbeat,
+    /// Tests the link.
+    Ping,
+    /// Waits for a certified directory that is newer than the caller's.
+    GetDirectory {
+        /// The timestamp of the caller's version.
+        since: Timestamp,
+    },
+    /// Reads certified state.
+    Query {
+        /// What to read.
+        query: Query,
+        /// A height that the validator waits for, if it is only a few blocks behind.
+        min_height: u64,
+    },
+}
+
+/// A validator's answer.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// The result of [`Request::Submit`]. It is not certified.
+    Outcome {
+        /// The height at which the result was determined.
+        height: u64,
+        /// Whether a finalized block applied the transaction.
+        result: Result<(), Rejection>,
+    },
+    /// The validator received the heartbeat or ping.
+    Acknowledged,
+    /// A directory update, or `None` if no newer version appeared within the poll timeout.
+    Directory(Option<Vec<u8>>),
+    /// The result of [`Request::Query`].
+    Answer(Box<CertifiedAnswer>),
+    /// The validator is behind the committee, or the committee has no quorum.
+    CatchingUp,
+    /// The validator's mempool is full.
+    Overloaded,
+}

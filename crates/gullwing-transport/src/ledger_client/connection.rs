@@ -1,0 +1,171 @@
+//! Concurrent requests on one link to one validator.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt as _;
+use gullwing_ledger::api::{Frame, LINK_IDLE_TIMEOUT, MAX_CONCURRENT_REQUESTS, Request, Response};
+use gullwing_protocol::genesis::ValidatorEntry;
+use gullwing_protocol::hash::encode_value;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::link::{FrameStream, Link, LinkProtocol, Network, write_frames};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long after a failure a validator is asked last.
+const FAILURE_PENALTY: Duration = Duration::from_secs(30);
+/// A submission that waits this long is followed by a ping, which distinguishes a slow answer from a dead link.
+const LIVENESS_CHECK_DELAY: Duration = Duration::from_secs(1);
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(4);
+/// The slowest upload, in bytes per second, for which a liveness check allows.
+const MIN_UPLOAD_RATE: u64 = 32 << 10;
+
+pub(super) struct ValidatorConnection {
+    entry: ValidatorEntry,
+    network: Arc<dyn Network>,
+    /// Locked while connecting, so that concurrent requests share one link.
+    session: tokio::sync::Mutex<Option<Arc<Session>>>,
+    failed_at: Mutex<Option<Instant>>,
+}
+
+impl ValidatorConnection {
+    pub(super) fn new(entry: ValidatorEntry, network: Arc<dyn Network>) -> Self {
+        Self { entry, network, session: tokio::sync::Mutex::default(), failed_at: Mutex::default() }
+    }
+
+    pub(super) fn address(&self) -> &str {
+        &self.entry.address
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        self.session.try_lock().is_ok_and(|session| session.as_ref().is_some_and(|session| session.is_usable()))
+    }
+
+    pub(super) fn has_failed_recently(&self) -> bool {
+        self.failed_at.lock().is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
+    }
+
+    pub(super) async fn send_request(&self, request: &Request, timeout: Duration) -> io::Result<Response> {
+        let result = async {
+            let session = tokio::time::timeout(CONNECT_TIMEOUT, self.open_session()).await??;
+            session.send_request(request, timeout).await
+        }
+        .await;
+        *self.failed_at.lock() = result.is_err().then(Instant::now);
+        result
+    }
+
+    async fn open_session(&self) -> io::Result<Arc<Session>> {
+        let mut slot = self.session.lock().await;
+        if let Some(session) = slot.as_ref().filter(|session| session.is_usable()) {
+            return Ok(Arc::clone(session));
+        }
+        *slot = None;
+        let link = self.network.connect(self.entry.id, &self.entry.address, LinkProtocol::Ledger).await?;
+        Ok(Arc::clone(slot.insert(Arc::new(Session::start(link)))))
+    }
+}
+
+struct PendingRequest {
+    frame_length: u64,
+    response: oneshot::Sender<Response>,
+}
+
+type PendingRequests = Mutex<BTreeMap<u64, PendingRequest>>;
+
+struct Session {
+    frames: mpsc::Sender<Bytes>,
+    pending_requests: Arc<PendingRequests>,
+    next_request_id: AtomicU64,
+    /// Leaves the validator one free slot, in which it answers liveness checks.
+    request_slots: Semaphore,
+    /// When the validator may close the link as idle, or `None` if the last request failed.
+    expires_at: Mutex<Option<Instant>>,
+    _task: AbortOnDropHandle<io::Result<()>>,
+}
+
+fn compute_expiry() -> Instant {
+    Instant::now() + LINK_IDLE_TIMEOUT / 2
+}
+
+impl Session {
+    fn start(link: Link) -> Self {
+        let (frames, queue) = mpsc::channel(MAX_CONCURRENT_REQUESTS);
+        let pending_requests = Arc::default();
+        let responses = route_responses(link.stream, Arc::clone(&pending_requests));
+        let task = tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                result = responses => result,
+                result = write_frames(queue, link.sink) => result,
+            }
+        });
+        Self {
+            frames,
+            pending_requests,
+            next_request_id: AtomicU64::new(0),
+            request_slots: Semaphore::new(MAX_CONCURRENT_REQUESTS - 1),
+            expires_at: Mutex::new(Some(compute_expiry())),
+            _task: AbortOnDropHandle::new(task),
+        }
+    }
+
+    fn is_usable(&self) -> bool {
+        !self.frames.is_closed() && *self.expires_at.lock() > Some(Instant::now())
+    }
+
+    async fn send_request(&self, request: &Request, timeout: Duration) -> io::Result<Response> {
+        let exchange = async {
+            let _slot = self.request_slots.acquire().await;
+            tokio::select! {
+                biased;
+                result = self.exchange_frames(request) => result,
+                Err(error) = self.check_liveness(), if matches!(request, Request::Submit(_)) => Err(error),
+            }
+        };
+        let result = tokio::time::timeout(timeout, exchange).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        *self.expires_at.lock() = result.is_ok().then(compute_expiry);
+        result
+    }
+
+    async fn check_liveness(&self) -> io::Result<Response> {
+        tokio::time::sleep(LIVENESS_CHECK_DELAY).await;
+        let queued_length: u64 = self.pending_requests.lock().values().map(|request| request.frame_length).sum();
+        let timeout = LIVENESS_TIMEOUT + Duration::from_secs(queued_length / MIN_UPLOAD_RATE);
+        tokio::time::timeout(timeout, self.exchange_frames(&Request::Ping)).await?
+    }
+
+    async fn exchange_frames(&self, request: &Request) -> io::Result<Response> {
+        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let frame = encode_value(&Frame { request_id, body: request });
+        let (response, receiver) = oneshot::channel();
+        {
+            let mut pending_requests = self.pending_requests.lock();
+            pending_requests.retain(|_, request| !request.response.is_closed());
+            pending_requests.insert(request_id, PendingRequest { frame_length: frame.len() as u64, response });
+        }
+        let _ = self.frames.send(frame.into()).await;
+        tokio::select! {
+            biased;
+            Ok(response) = receiver => Ok(response),
+            () = self.frames.closed() => Err(io::Error::new(io::ErrorKind::ConnectionAborted, "the link closed")),
+        }
+    }
+}
+
+async fn route_responses(mut stream: FrameStream, pending_requests: Arc<PendingRequests>) -> io::Result<()> {
+    while let Some(bytes) = stream.try_next().await? {
+        let Frame { request_id, body } = borsh::from_slice(&bytes)?;
+        if let Some(request) = pending_requests.lock().remove(&request_id) {
+            let _ = request.response.send(body);
+        }
+    }
+    Ok(())
+}
