@@ -167,7 +167,8 @@ impl TokenWallet {
             if missing_count == 0 {
                 break;
             }
-            if vouchers.is_empty() {
+            // Stored tokens that look expired may be valid by the corrected clock, which a round obtains first.
+            if vouchers.is_empty() && self.store.read(|transaction| TOKENS.count(transaction))? < sufficient_count {
                 return Err(TokenError::NoVoucher { missing_count });
             }
             match Box::pin(self.run_redemption_round(vouchers, &get_target_count)).await {
@@ -199,6 +200,9 @@ impl TokenWallet {
         let remaining_count = quotas.iter().map(|&(_, quota)| quota).fold(0, u64::saturating_add);
         let target_count = get_target_count(remaining_count);
         let mut missing_count = target_count - self.count_tokens(target_count)?;
+        if vouchers.is_empty() {
+            return if missing_count == 0 { Ok(()) } else { Err(TokenError::NoVoucher { missing_count }) };
+        }
         if quotas.is_empty() || remaining_count < missing_count as u64 {
             return Err(first_error.unwrap_or(TokenError::VoucherExhausted { missing_count, remaining_count }));
         }
