@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout_at};
 pub(crate) use self::inbox::BACKUP_TABLES;
 use self::plan::{Plan, Purpose, list_addresses};
 pub(crate) use self::poll_gate::PollGate;
-use self::session::{Outcome, Session};
+use self::session::Session;
 use crate::client::compute_deadline;
 use crate::event::{Delivery, PendingMessage};
 use crate::mailboxes::erase_expired_keys;
@@ -84,17 +84,14 @@ impl Client {
                 if mode == PollMode::Full {
                     self.synchronize_router(deadline).await;
                 }
-                let mut outcome = self.poll_addresses(mode, deadline).await?;
-                if outcome.is_stale {
+                let is_stale = self.poll_addresses(mode, deadline, &mut report).await?;
+                if is_stale {
                     self.synchronize_router(deadline).await;
-                    report.delivered = outcome.delivered;
-                    outcome = self.poll_addresses(mode, deadline).await?;
+                    self.poll_addresses(mode, deadline, &mut report).await?;
                 }
-                if outcome.is_complete {
+                if report.is_complete {
                     permit.record_completion();
                 }
-                report.delivered.extend(outcome.delivered);
-                report.is_complete = outcome.is_complete;
                 self.erase_expired_state()?;
             }
             Ok(None) => report.is_complete = true,
@@ -112,22 +109,35 @@ impl Client {
         }
     }
 
-    async fn poll_addresses(&self, mode: PollMode, deadline: Instant) -> Result<Outcome, StoreError> {
+    /// Adds one visit to each address to `report`. Returns whether its clock or directory proved to be stale.
+    async fn poll_addresses(
+        &self,
+        mode: PollMode,
+        deadline: Instant,
+        report: &mut PollReport,
+    ) -> Result<bool, StoreError> {
         let purpose = Purpose::Poll(mode);
-        let addresses = list_addresses(self, purpose)?;
+        let (addresses, directory) = (list_addresses(self, purpose)?, self.router().get_directory());
         // Every session is opened before the first one runs, so that each knows the relays that the others meet.
         let mut sessions = Vec::new();
         for address in &addresses {
             sessions.extend(Plan::load(self, *address, purpose)?.map(|plan| Session::open(self, plan)));
         }
-        let mut total = Outcome { delivered: Vec::new(), is_complete: true, is_stale: false };
-        for outcome in try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline))).await? {
-            total.delivered.extend(outcome.delivered);
-            total.is_complete &= outcome.is_complete;
-            total.is_stale |= outcome.is_stale;
+        let deliveries = try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline))).await?;
+        report.delivered.extend(deliveries.into_iter().flatten());
+        report.is_complete = sessions.iter().all(Session::has_enough_answers);
+        // A phone suspends right after its poll, which would abort every directory download.
+        timeout_at(deadline, self.router().wait_for_synchronization()).await.ok();
+        let has_new_directory = self.router().get_directory().version() != directory.version();
+        for address in list_addresses(self, purpose)? {
+            if !addresses.contains(&address)
+                || (has_new_directory
+                    && Plan::load(self, address, purpose)?.is_some_and(|plan| plan.has_returned_candidate(&directory)))
+            {
+                return Ok(true);
+            }
         }
-        total.is_stale |= list_addresses(self, purpose)?.iter().any(|address| !addresses.contains(address));
-        Ok(total)
+        Ok(sessions.iter().any(Session::is_stale))
     }
 
     fn list_pending_messages(&self) -> Result<Vec<PendingMessage>, StoreError> {

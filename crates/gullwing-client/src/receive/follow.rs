@@ -84,11 +84,12 @@ impl Client {
             // Other addresses that are due now open their sessions first, so that overlaps are known.
             tokio::task::yield_now().await;
             let start = Instant::now();
-            let outcome = session.fetch_messages(start + FETCH_TIMEOUT).await?;
-            if outcome.is_stale {
+            session.fetch_messages(start + FETCH_TIMEOUT).await?;
+            if session.is_stale() {
                 self.synchronize_router(start + interval).await;
             }
-            let needs_retry = !outcome.is_complete || outcome.is_stale || !session.plan().progress.pending.is_empty();
+            let needs_retry =
+                !session.has_enough_answers() || session.is_stale() || !session.plan().progress.pending.is_empty();
             let retry_time = start + backoff.next_delay(&mut rng).min(interval);
             let next_visit = if needs_retry { retry_time } else { start + interval };
             if session.plan().is_subscription {

@@ -170,6 +170,12 @@ impl Plan {
         self.placement.preference_list.contains(&relay) || self.placement.put_candidates.contains(&relay)
     }
 
+    /// Returns whether this plan needs the answer of a relay that was not active in `old_directory`.
+    pub fn has_returned_candidate(&self, old_directory: &DirectoryView) -> bool {
+        let has_returned = |relay| self.is_candidate(relay) && !is_relay_active(old_directory, relay);
+        self.scope == Scope::All && self.list_relays().into_iter().any(has_returned)
+    }
+
     /// Returns the active relays that may hold an unseen fragment, the most likely first.
     pub fn list_relays(&self) -> Vec<RelayIndex> {
         let Placement { preference_list, members, .. } = &*self.placement;

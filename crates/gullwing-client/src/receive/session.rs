@@ -33,15 +33,6 @@ const MAX_BATCH_LENGTH: usize = 512;
 /// as final, so the epoch stays open and later polls fetch them again.
 const MAX_STORED_PENDING_COUNT: usize = 256;
 
-/// The result of fetching.
-pub struct Outcome {
-    pub delivered: Vec<Delivery>,
-    /// Whether enough relays answered.
-    pub is_complete: bool,
-    /// Whether a current clock and directory may find more.
-    pub is_stale: bool,
-}
-
 pub struct Session<'a> {
     client: &'a Client,
     plan: Plan,
@@ -78,7 +69,7 @@ impl<'a> Session<'a> {
     }
 
     /// Fetches, commits and acknowledges what the relays hold now.
-    pub async fn fetch_messages(&mut self, deadline: Instant) -> Result<Outcome, StoreError> {
+    pub async fn fetch_messages(&mut self, deadline: Instant) -> Result<Vec<Delivery>, StoreError> {
         self.sources = list_sources(&self.exchange, &self.plan);
         self.acknowledgements.extend(mem::take(&mut self.plan.acknowledgements));
         let search_start = self.plan.is_retrying_pending.then(Instant::now);
@@ -87,15 +78,25 @@ impl<'a> Session<'a> {
             self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, search_start).ok();
         }
         self.run_until_idle(deadline).await?;
+        Ok(mem::take(&mut self.delivered))
+    }
 
+    /// Returns whether a session with the current directory may find more than this one did.
+    pub fn is_stale(&self) -> bool {
         let placement = self.client.router().get_directory().get_placement(self.plan.address.epoch, self.plan.group);
-        let unknown_count = placement.preference_list.iter().filter(|relay| !self.plan.is_candidate(**relay)).count();
-        let is_complete = self.has_enough_answers();
+        let unknown_count = placement
+            .preference_list
+            .iter()
+            .filter(|relay| !self.plan.placement.preference_list.contains(relay))
+            .count();
         // A saved message is still seen if the poll overlooked no more relays than may be lost.
         let coding = self.plan.coding();
-        let tolerated_count = if is_complete { coding.fragment_count - coding.required_count } else { 0 };
-        let is_stale = self.has_unknown_issuer_key || unknown_count > tolerated_count.into();
-        Ok(Outcome { delivered: mem::take(&mut self.delivered), is_complete, is_stale })
+        let tolerated_count = if self.has_enough_answers() && self.plan.progress.pending.is_empty() {
+            coding.fragment_count - coding.required_count
+        } else {
+            0
+        };
+        self.has_unknown_issuer_key || unknown_count > tolerated_count.into()
     }
 
     /// Handles pushes after [`Session::fetch_messages`]. Returns before `deadline` if the link is lost or an
@@ -254,7 +255,7 @@ impl<'a> Session<'a> {
     }
 
     /// Returns whether an honest holder of every saved envelope has listed all its fragments.
-    fn has_enough_answers(&self) -> bool {
+    pub fn has_enough_answers(&self) -> bool {
         match self.plan.scope {
             Scope::Top(relay_count) => self.count_sources(Source::is_finished) >= relay_count,
             Scope::All => {

@@ -14,6 +14,7 @@ use gullwing_transport::cell::{Cell, Destination, Forward, ForwardFailure, Reply
 use gullwing_transport::onion::{ChannelId, DestinationLayer, Layer, MiddleLayer, OnionSecret, ServerChannel};
 
 use crate::network::{Faults, TOKEN_SIGNER};
+use crate::storage::StorageState;
 
 const RELAY_ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
 /// Small enough that every directory update needs several requests.
@@ -33,6 +34,7 @@ pub struct Nodes {
     pub directory: Arc<DirectoryView>,
     pub observations: Vec<Observation>,
     pub fragments: BTreeMap<RelayIndex, Vec<Fragment>>,
+    pub storage: StorageState,
     pub voucher_quota: u64,
     debited_tokens: BTreeSet<BlindedToken>,
     relay_secrets: Vec<OnionSecret>,
@@ -49,8 +51,17 @@ fn read_channel_id(layer: &[u8]) -> ChannelId {
 
 impl Nodes {
     pub fn new(directory: Arc<DirectoryView>, relay_secrets: Vec<OnionSecret>, issuer_secret: OnionSecret) -> Self {
-        let (observations, fragments, debited_tokens) = Default::default();
-        Self { directory, observations, fragments, voucher_quota: 1000, debited_tokens, relay_secrets, issuer_secret }
+        let (observations, fragments, storage, debited_tokens) = Default::default();
+        Self {
+            directory,
+            observations,
+            fragments,
+            storage,
+            voucher_quota: 1000,
+            debited_tokens,
+            relay_secrets,
+            issuer_secret,
+        }
     }
 
     /// Returns the answers of `guard` to `cell`, each with the time that relays add.
@@ -121,13 +132,7 @@ impl Nodes {
     fn handle_request(&mut self, destination: Destination, request: Request, time: Timestamp) -> Vec<Response> {
         match (destination, request) {
             (Destination::Relay(relay), Request::Put(fragment)) => vec![self.store_fragment(relay, *fragment, time)],
-            (Destination::Relay(relay), Request::Fetch { .. }) => {
-                let fragments = self.fragments.entry(relay).or_default();
-                let end =
-                    Response::FetchEnd { fragment_count: fragments.len() as u16, next_start: None, is_final: false };
-                // The summary precedes its page, as it can after reordering.
-                [end].into_iter().chain(fragments.iter().cloned().map(Box::new).map(Response::Fragment)).collect()
-            }
+            (Destination::Relay(relay), request) => self.handle_recipient_request(relay, request, time),
             (Destination::Issuer(_), Request::IssueTokens { blinded_tokens, .. }) => {
                 vec![self.issue_tokens(&blinded_tokens)]
             }

@@ -1,0 +1,14 @@
+//! The client against a scripted network, on simulated time.
+
+mod device;
+mod failover;
+mod identity;
+mod network;
+mod nodes;
+mod privacy;
+mod receive;
+mod storage;
+mod store;
+mod synchronization;
+mod tokens;
+mod user;

@@ -1,0 +1,255 @@
+//! Polls under silent and lying relays, crashes and long gaps.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicIsize, Ordering};
+use std::time::Duration;
+
+use gullwing_client::PollMode::{Full, Routine};
+use gullwing_client::store::{AccessMode, Store, StoreError, Transaction};
+use gullwing_client::{Event, PollReport};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::network::{DAY, HOUR, TestNetwork};
+use crate::storage::StorageFault;
+use crate::user::{TIMEOUT, User, create_conversation};
+
+fn list_pending_counts(report: &PollReport) -> Vec<(usize, usize)> {
+    report.pending.iter().map(|pending| (pending.available_count, pending.required_count)).collect()
+}
+
+fn assert_acknowledged(network: &TestNetwork, envelope_count: usize) {
+    let nodes = &network.lock().nodes;
+    assert_eq!((nodes.count_fragments(), nodes.storage.receipts.len()), (0, 5 * envelope_count));
+}
+
+async fn count_routine_fetches(network: &TestNetwork, user: &User) -> usize {
+    network.lock().nodes.storage.fetch_count = 0;
+    assert!(user.run_poll(Routine).await.is_complete);
+    network.lock().nodes.storage.fetch_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_one_cell_for_an_empty_routine_poll_and_widens_after_a_gap() {
+    let (network, _, bob) = create_conversation();
+    assert_eq!(count_routine_fetches(&network, &bob).await, 3);
+    assert_eq!(network.lock().nodes.observations.len(), 1);
+    sleep(12 * HOUR - TIMEOUT).await;
+    assert_eq!(count_routine_fetches(&network, &bob).await, 10);
+    assert_eq!(count_routine_fetches(&network, &bob).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_each_holder_one_fetch_and_one_acknowledgement() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "hello").await;
+    assert_eq!(count_routine_fetches(&network, &bob).await, 5);
+    assert_eq!(network.lock().nodes.storage.acknowledgement_count, 5);
+    assert_eq!(bob.list_received_texts(), ["hello"]);
+    assert_acknowledged(&network, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delivers_within_the_simulated_latency_target_whichever_relay_is_silent() {
+    for relay in TestNetwork::new().genesis.directory.relays.iter().map(|relay| relay.index) {
+        let (network, alice, bob) = create_conversation();
+        alice.save_text("bob", "hello").await;
+        network.set_silent_relays(&[relay]);
+        let (start, latencies) = (Instant::now(), Arc::new(Mutex::new(Vec::new())));
+        let recorded_latencies = latencies.clone();
+        bob.set_event_handler(move |event| {
+            assert!(matches!(event, Event::Delivered(_)));
+            recorded_latencies.lock().push(start.elapsed());
+        });
+        bob.run_poll(Routine).await;
+        assert!(
+            matches!(latencies.lock()[..], [latency] if latency <= Duration::from_millis(1500)),
+            "{relay:?}: {latencies:?}"
+        );
+        assert!(start.elapsed() <= Duration::from_millis(2500), "{relay:?}: {:?}", start.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delivers_despite_any_two_lying_holders() {
+    for fault in [StorageFault::AnswersEmpty, StorageFault::CorruptsFragments, StorageFault::PagesEndlessly] {
+        for first_index in 0..4 {
+            let (network, alice, bob) = create_conversation();
+            let holders = alice.save_text("bob", "hello").await;
+            network.set_storage_fault(&holders[first_index..][..2], fault);
+            assert_eq!(bob.receive_texts(Routine).await, ["hello"], "{fault:?}");
+            let storage = &network.lock().nodes.storage;
+            assert_eq!(storage.receipts.len(), if fault == StorageFault::PagesEndlessly { 5 } else { 3 });
+            assert!(storage.fetch_count <= 16, "{fault:?}: fetch_count={}", storage.fetch_count);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_pending_fragments_across_a_restart_and_the_cutoff() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "hello").await;
+    network.set_silent_relays(&holders[..3]);
+    assert_eq!(list_pending_counts(&bob.run_poll(Routine).await), [(2, 3)]);
+    bob.suspend();
+    sleep(DAY).await;
+    network.publish_directory(&[]);
+    assert_eq!(list_pending_counts(&bob.run_poll(Full).await), [(2, 3)]);
+
+    network.set_silent_relays(&holders[1..]);
+    let report = User::open(&network, bob.store.clone(), 3).run_poll(Routine).await;
+    assert_eq!((report.delivered.len(), report.pending.len()), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_an_epoch_open_while_the_honest_holders_are_inactive() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "hello").await;
+    network.set_storage_fault(&holders[3..], StorageFault::AnswersEmpty);
+    sleep(DAY).await;
+    network.publish_directory(&holders[..3]);
+    assert!(bob.receive_texts(Full).await.is_empty());
+    bob.suspend();
+    sleep(DAY).await;
+    network.publish_directory(&holders[..3]);
+    assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn does_not_accept_a_corrupt_answer_as_final() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "hello").await;
+    sleep(DAY).await;
+    network.publish_directory(&[]);
+    network.set_storage_fault(&holders, StorageFault::CorruptsFragments);
+    assert!(bob.receive_texts(Full).await.is_empty());
+    network.lock().nodes.storage.faults.clear();
+    assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn receives_seven_epochs_and_then_asks_only_for_the_current_one() {
+    for has_validators in [true, false] {
+        let (network, alice, bob) = create_conversation();
+        let texts: Vec<_> = (0..7).map(|day| format!("day {day}")).collect();
+        for text in &texts {
+            alice.save_text("bob", text).await;
+            alice.suspend();
+            sleep(DAY).await;
+        }
+        if has_validators {
+            network.publish_directory(&[]);
+        }
+        assert_eq!(bob.receive_texts(Routine).await, texts);
+        assert_acknowledged(&network, 7);
+        assert_eq!(count_routine_fetches(&network, &bob).await, 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_a_backlog_with_a_silent_holder_and_lost_cells() {
+    let (network, alice, bob) = create_conversation();
+    let texts: Vec<_> = (0..8).map(|index| index.to_string().repeat(64 << 10)).collect();
+    let mut holders = Vec::new();
+    for text in &texts {
+        holders = alice.save_text("bob", text).await;
+    }
+    network.set_silent_relays(&holders[..1]);
+    network.lock().faults.loss_probability = 0.01;
+    assert!(bob.receive_texts(Routine).await == texts);
+}
+
+#[tokio::test(start_paused = true)]
+async fn continues_a_backlog_over_polls_with_short_timeouts() {
+    let (_network, alice, bob) = create_conversation();
+    let text = "x".repeat(64 << 10);
+    alice.save_text("bob", &text).await;
+    let timeout = Duration::from_millis(1200);
+    let report = bob.poll(Routine, timeout / 2).await.unwrap();
+    assert!(
+        !report.is_complete && report.delivered.is_empty() && report.pending.iter().any(|pending| pending.id.is_some())
+    );
+    for _ in 0..4 {
+        bob.suspend();
+        let start = Instant::now();
+        bob.poll(Routine, timeout).await.unwrap();
+        assert!(start.elapsed() <= timeout);
+    }
+    assert!(bob.list_received_texts() == [text]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_delivers_nor_pays_twice_for_stale_and_copied_fragments() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "hello").await;
+    let fragments = network.lock().nodes.fragments.clone();
+    bob.delete_message(bob.run_poll(Full).await.delivered[0].message.id).unwrap();
+    let rotated = (0..5).map(|index| (holders[index], fragments[&holders[(index + 1) % 5]].clone()));
+    network.lock().nodes.fragments = rotated.collect();
+    assert_eq!(bob.run_poll(Full).await, PollReport { is_complete: true, ..PollReport::default() });
+    assert_acknowledged(&network, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pays_a_holder_after_a_restart_even_if_it_has_deleted_the_fragment() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "hello").await;
+    network.set_storage_fault(&holders[..1], StorageFault::RefusesAcknowledgements);
+    assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
+    assert_eq!(network.lock().nodes.storage.receipts.len(), 4);
+    network.lock().nodes.storage.faults.clear();
+    network.lock().nodes.fragments.clear();
+    sleep(TIMEOUT).await;
+    User::open(&network, bob.store.clone(), 3).run_poll(Routine).await;
+    assert_acknowledged(&network, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delivers_once_to_overlapping_polls_of_two_clients_on_one_store() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "hello").await;
+    let second_process = User::open(&network, bob.store.clone(), 3);
+    let polls = [&bob, &bob, &bob, &second_process].map(|user| user.receive_texts(Routine));
+    assert_eq!(futures::future::join_all(polls).await.concat(), ["hello"]);
+    assert_acknowledged(&network, 1);
+}
+
+/// Fails every write transaction after the first `remaining_count`, as if the process had been killed.
+struct FailingStore {
+    inner: Arc<dyn Store>,
+    remaining_count: AtomicIsize,
+}
+
+impl Store for FailingStore {
+    fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
+        if mode == AccessMode::Write && self.remaining_count.fetch_sub(1, Ordering::Relaxed) <= 0 {
+            return Err(StoreError::Backend("injected failure".into()));
+        }
+        self.inner.begin_transaction(mode)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stores_each_message_once_after_a_crash_at_any_transaction() {
+    let texts = ["short".to_owned(), "long ".repeat(400)];
+    for write_count in 1.. {
+        let (network, alice, bob) = create_conversation();
+        for text in &texts {
+            alice.save_text("bob", text).await;
+        }
+        let store = Arc::new(FailingStore { inner: bob.store.clone(), remaining_count: isize::MAX.into() });
+        let crashing_process = User::open(&network, store.clone(), 3);
+        store.remaining_count.store(write_count - 1, Ordering::Relaxed);
+        let has_finished = crashing_process.poll(Routine, TIMEOUT).await.is_ok();
+        drop(crashing_process);
+
+        bob.run_poll(Full).await;
+        assert_eq!(bob.list_received_texts(), texts, "write_count={write_count}");
+        let capacity = network.genesis.parameters.coding.body_capacity();
+        assert_acknowledged(&network, texts.iter().map(|text| text.len().div_ceil(capacity)).sum());
+        if has_finished {
+            assert!(write_count > 3, "the poll made only {write_count} writes");
+            break;
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The local store and backups.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt as _;
+use std::path::Path;
+
+use gullwing_client::store::{AccessMode, MemoryStore, SqliteStore, Store, StoreError};
+use gullwing_client::{Client, ClientError, ClientOptions};
+
+use crate::network::TestNetwork;
+
+const PASSPHRASE: &str = "fixture passphrase";
+
+fn create_store(directory: &Path) -> Box<dyn Store> {
+    Box::new(SqliteStore::create(directory, PASSPHRASE, |_| Ok(())).unwrap())
+}
+
+fn read_all_files(directory: &Path) -> Vec<u8> {
+    fs::read_dir(directory).unwrap().flat_map(|entry| fs::read(entry.unwrap().path()).unwrap()).collect()
+}
+
+fn contains_bytes(content: &[u8], pattern: &[u8]) -> bool {
+    content.windows(pattern.len()).any(|window| window == pattern)
+}
+
+fn open_database(directory: &Path) -> rusqlite::Connection {
+    rusqlite::Connection::open(directory.join("client.db")).unwrap()
+}
+
+async fn create_client(directory: &Path) -> Result<Client, ClientError> {
+    Client::create(directory, PASSPHRASE, (*TestNetwork::new().genesis).clone(), ClientOptions::default()).await
+}
+
+async fn restore_backup(directory: &Path, backup: &[u8]) -> Result<Client, ClientError> {
+    Client::restore_backup(directory, PASSPHRASE, backup.to_vec(), ClientOptions::default()).await
+}
+
+#[test]
+fn both_stores_keep_insertion_order_and_roll_back() {
+    let directory = tempfile::tempdir().unwrap();
+    for store in [Box::new(MemoryStore::default()), create_store(directory.path())] {
+        let mut transaction = store.begin_transaction(AccessMode::Write).unwrap();
+        for (table, key, value) in [("a", 3, 0), ("b", 1, 0), ("a", 2, 0), ("a", 1, 0), ("a", 3, 9)] {
+            transaction.put_record(table, &[key], &[value]).unwrap();
+        }
+        assert!(transaction.delete_record("a", &[2]).unwrap() && !transaction.delete_record("a", &[2]).unwrap());
+        transaction.commit().unwrap();
+
+        let mut transaction = store.begin_transaction(AccessMode::Write).unwrap();
+        transaction.delete_record("a", &[3]).unwrap();
+        transaction.put_record("a", &[3], &[7]).unwrap();
+        transaction.put_record("b", &[4], &[7]).unwrap();
+        drop(transaction);
+
+        let mut transaction = store.begin_transaction(AccessMode::Read).unwrap();
+        assert_eq!(transaction.list_records("a", 9).unwrap(), [(vec![3], vec![9].into()), (vec![1], vec![0].into())]);
+        assert_eq!((transaction.list_records("a", 1).unwrap().len(), transaction.count_records("b").unwrap()), (1, 1));
+    }
+}
+
+#[test]
+fn serializes_the_transactions_of_two_connections() {
+    let directory = tempfile::tempdir().unwrap();
+    let stores = [create_store(directory.path()), Box::new(SqliteStore::open(directory.path(), PASSPHRASE).unwrap())];
+    let increment_counter = |store: &dyn Store| {
+        store.write(|transaction| {
+            let count = transaction.get_record("counter", &[])?.map_or(0, |value| value[0]);
+            transaction.put_record("counter", &[], &[count + 1]).map(|()| count)
+        })
+    };
+    std::thread::scope(|scope| {
+        for store in &stores {
+            scope.spawn(|| (0..50).try_for_each(|_| increment_counter(store.as_ref()).map(drop)).unwrap());
+        }
+    });
+    assert_eq!(increment_counter(stores[0].as_ref()).unwrap(), 100);
+}
+
+#[tokio::test]
+async fn stores_no_plaintext_and_erases_the_ciphertext_of_a_deleted_message() {
+    let directory = tempfile::tempdir().unwrap();
+    let client = create_client(directory.path()).await.unwrap();
+    client.add_contact("confidential name", &client.get_link(None).unwrap()).unwrap();
+    let id = client.enqueue_message("confidential name", "confidential text".repeat(1000).as_bytes()).unwrap();
+    let query = "SELECT ciphertext FROM records ORDER BY position DESC";
+    let ciphertext: Vec<u8> = open_database(directory.path()).query_row(query, [], |row| row.get(0)).unwrap();
+    let count_stored_chunks = || {
+        let content = read_all_files(directory.path());
+        assert!(!contains_bytes(&content, b"confidential") && !contains_bytes(&content, b"history"));
+        ciphertext.chunks_exact(32).step_by(8).filter(|chunk| contains_bytes(&content, chunk)).count()
+    };
+    assert!(count_stored_chunks() > 50);
+    client.delete_message(id).unwrap();
+    assert_eq!(count_stored_chunks(), 0);
+    assert!(client.list_outbox().unwrap().is_empty());
+    for entry in fs::read_dir(directory.path()).unwrap() {
+        assert_eq!(entry.unwrap().metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+}
+
+#[tokio::test]
+async fn refuses_to_overwrite_an_identity_or_to_modify_a_newer_format() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = |passphrase| SqliteStore::open(directory.path(), passphrase);
+    assert!(matches!(open_store(PASSPHRASE), Err(StoreError::NotFound(_))));
+    assert!(
+        SqliteStore::create(directory.path(), PASSPHRASE, |_| Err(StoreError::Backend("interrupted".into()))).is_err()
+    );
+    let backup = create_client(directory.path()).await.unwrap().create_backup(PASSPHRASE).await.unwrap();
+
+    let content = read_all_files(directory.path());
+    for result in [create_client(directory.path()).await, restore_backup(directory.path(), &backup).await] {
+        assert!(matches!(result, Err(ClientError::Store(StoreError::AlreadyExists(_)))));
+    }
+    assert!(matches!(open_store("another passphrase"), Err(StoreError::IncorrectPassphrase)));
+    assert!(read_all_files(directory.path()) == content);
+
+    open_database(directory.path()).pragma_update(None, "user_version", 2).unwrap();
+    let content = read_all_files(directory.path());
+    assert!(matches!(open_store(PASSPHRASE), Err(StoreError::UnsupportedVersion { version: 2, .. })));
+    assert!(read_all_files(directory.path()) == content);
+}
+
+#[tokio::test]
+async fn rejects_a_damaged_backup_and_creates_nothing() {
+    let [original, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let backup = create_client(original.path()).await.unwrap().create_backup(PASSPHRASE).await.unwrap();
+    for (index, expected_error) in [(0, "not a Gullwing backup"), (17, "newer"), (backup.len() - 1, "authentication")] {
+        let mut damaged = backup.clone();
+        damaged[index] ^= 1;
+        let error = restore_backup(directory.path(), &damaged).await.err().unwrap().to_string();
+        assert!(error.contains(expected_error), "{error}");
+    }
+    assert!(restore_backup(directory.path(), &backup[..30]).await.is_err());
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}

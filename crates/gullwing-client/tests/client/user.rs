@@ -1,0 +1,107 @@
+//! Whole clients on the scripted network.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_client::store::{MemoryStore, Store};
+use gullwing_client::{
+    Client, DirectoryCache, Environment, MessageDirection, PollMode, PollReport, RoutingOptions, SendStatus,
+};
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::time::Timestamp;
+use gullwing_runtime::clock::Clock;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+
+use crate::network::{TOKEN_SIGNER, TestNetwork};
+use crate::storage::StorageFault;
+
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+impl Clock for TestNetwork {
+    fn now(&self) -> Timestamp {
+        self.get_time()
+    }
+}
+
+impl TestNetwork {
+    pub fn set_silent_relays(&self, relays: &[RelayIndex]) {
+        self.lock().faults.silent_relays = relays.iter().copied().collect();
+    }
+
+    pub fn set_storage_fault(&self, relays: &[RelayIndex], fault: StorageFault) {
+        self.lock().nodes.storage.faults = relays.iter().map(|relay| (*relay, fault)).collect();
+    }
+}
+
+pub struct User {
+    client: Client,
+    pub store: Arc<dyn Store>,
+    network: TestNetwork,
+}
+
+impl Deref for User {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+/// Returns a network with Alice, who has the contact `bob`, and Bob.
+pub fn create_conversation() -> (TestNetwork, User, User) {
+    let network = TestNetwork::new();
+    let (alice, bob) = (User::new(&network, 1), User::new(&network, 2));
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    (network, alice, bob)
+}
+
+impl User {
+    pub fn new(network: &TestNetwork, seed: u64) -> Self {
+        Self::open(network, Arc::new(MemoryStore::default()), seed)
+    }
+
+    pub fn open(network: &TestNetwork, store: Arc<dyn Store>, seed: u64) -> Self {
+        let environment = Environment {
+            clock: Arc::new(network.clone()),
+            network: Arc::new(network.clone()),
+            store: store.clone(),
+            rng: StdRng::seed_from_u64(seed),
+            directory_cache: DirectoryCache::new(network.genesis.clone()),
+            routing_options: RoutingOptions::default(),
+        };
+        Self { client: Client::new(environment).unwrap(), store, network: network.clone() }
+    }
+
+    pub fn mint_tokens(&self, token_count: usize) {
+        self.import_tokens((0..token_count).map(|_| TOKEN_SIGNER.mint_token(&mut rand::rng())).collect()).unwrap();
+    }
+
+    /// Saves `text` with new tokens, and returns the relays that hold it.
+    pub async fn save_text(&self, contact: &str, text: &str) -> Vec<RelayIndex> {
+        self.mint_tokens(text.len().div_ceil(self.network.genesis.parameters.coding.body_capacity()));
+        let report = self.send(contact, text.as_bytes(), TIMEOUT).await.unwrap();
+        assert_eq!(report.status, SendStatus::Saved, "{report:?}");
+        let directory = &self.network.lock().nodes.directory;
+        report.relays.iter().map(|id| directory.find_relay(id).unwrap().index).collect()
+    }
+
+    pub async fn run_poll(&self, mode: PollMode) -> PollReport {
+        self.poll(mode, TIMEOUT).await.unwrap()
+    }
+
+    pub async fn receive_texts(&self, mode: PollMode) -> Vec<String> {
+        let deliveries = self.run_poll(mode).await.delivered;
+        deliveries.into_iter().map(|delivery| String::from_utf8(delivery.message.body).unwrap()).collect()
+    }
+
+    pub fn list_received_texts(&self) -> Vec<String> {
+        let messages = self
+            .list_history(None)
+            .unwrap()
+            .into_iter()
+            .filter(|message| message.direction == MessageDirection::Incoming);
+        messages.map(|message| String::from_utf8(message.body).unwrap()).collect()
+    }
+}
