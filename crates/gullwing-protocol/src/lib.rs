@@ -18,6 +18,7 @@ pub mod mailbox;
 pub mod message;
 pub mod placement;
 pub mod receipt;
+pub mod repair;
 pub mod request;
 mod secret;
 pub mod signature;

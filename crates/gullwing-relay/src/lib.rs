@@ -1,3 +1,4 @@
 //! The Gullwing relay: guard, middle and storage.
 
+pub mod replication;
 pub mod store;

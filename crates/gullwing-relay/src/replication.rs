@@ -1,0 +1,80 @@
+//! Anti-entropy, repair, catch-up and hand-over among the storage relays of each placement group.
+//!
+//! A relay runs a *round* for each group in which it stores anything. A round asks the group's other relays for
+//! digests, fetches the tombstones that this relay lacks, finds the tokens that lack an index, and rebuilds those that
+//! are this relay's to rebuild. A relay only ever changes its own store, so there is no coordinator to trust.
+
+mod audit;
+mod catch_up;
+mod census;
+mod helper;
+mod maintenance;
+mod metrics;
+mod node;
+mod probe;
+mod repair;
+mod roster;
+mod round;
+mod rpc;
+mod scheduler;
+mod server;
+#[cfg(test)]
+mod tests;
+mod tombstones;
+pub mod wire;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::genesis::Genesis;
+use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_runtime::clock::Clock;
+use rand::rngs::StdRng;
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
+
+pub use self::catch_up::CatchUpStatus;
+pub use self::metrics::ReplicationMetrics;
+use crate::store::Store;
+
+/// The inputs of [`run_replication`].
+pub struct ReplicationContext {
+    /// The network.
+    pub genesis: Arc<Genesis>,
+    /// The relay's identity key.
+    pub identity: SigningKey,
+    /// The relay's store.
+    pub store: Arc<dyn Store>,
+    /// The calendar.
+    pub clock: Arc<dyn Clock>,
+    /// The source of nonces, samples and timer phases.
+    pub rng: StdRng,
+    /// The current directory.
+    pub directory: watch::Receiver<Arc<DirectoryView>>,
+    /// The content of each peer cell, with the authenticated identity of its sender.
+    pub inbound: mpsc::Receiver<(NodeId, Bytes)>,
+    /// The content of the peer cells to send. They may be dropped.
+    pub outbound: mpsc::Sender<(RelayIndex, Bytes)>,
+    /// Tells the mailbox service which fetches it may answer.
+    pub catch_up: CatchUpStatus,
+    /// Traffic and repair counters.
+    pub metrics: ReplicationMetrics,
+    /// Starts the hand-over. From then on the caller must refuse puts.
+    pub retirement: CancellationToken,
+}
+
+/// Maintains the store and replicates its content. Returns when, after `context.retirement` is cancelled, other
+/// relays hold everything that this one must hand over.
+pub async fn run_replication(mut context: ReplicationContext) {
+    let node = node::Node::new(&mut context);
+    let catch_up = catch_up::CatchUp::new(&node, context.catch_up);
+    let scheduler = scheduler::Scheduler::new(&node, context.genesis.directory.timestamp, catch_up);
+    tokio::select! {
+        biased;
+        () = server::serve_peers(&node, context.inbound) => {}
+        () = scheduler.run_rounds(context.directory) => {}
+        () = node.rpc.send_packets(context.outbound, || node.build_header()) => {}
+        () = maintenance::maintain_store(&node) => {}
+    }
+}

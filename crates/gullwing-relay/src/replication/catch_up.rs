@@ -1,0 +1,126 @@
+//! The period after a start in which a relay must not report a mailbox as empty.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_protocol::directory::{PlacementGroup, RelayEntry};
+use gullwing_protocol::time::{Epoch, Timestamp};
+use parking_lot::RwLock;
+use tokio::time::Instant;
+
+use super::node::Node;
+use super::round::RoundOutcome;
+use crate::store::GroupId;
+
+/// The least time after which slow peers no longer delay the catch-up.
+const MIN_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(6);
+/// The longest wait for a directory as new as the peers'.
+const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
+/// The number of versions by which the directories of running relays may differ.
+const DIRECTORY_LAG: u32 = 2;
+/// For how long after a relay first became active, unreachable peers are taken to be starting for the first time too.
+const FOUNDING_PERIOD: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+struct Progress {
+    is_complete: bool,
+    finished_groups: BTreeSet<GroupId>,
+}
+
+/// Which groups a relay has compared with its reachable peers since it started.
+#[derive(Clone, Default)]
+pub struct CatchUpStatus(Arc<RwLock<Progress>>);
+
+impl CatchUpStatus {
+    /// Returns whether the relay may answer fetches in `group` of `epoch`.
+    pub fn is_caught_up(&self, epoch: Epoch, group: PlacementGroup) -> bool {
+        let progress = self.0.read();
+        progress.is_complete || progress.finished_groups.contains(&GroupId { epoch, group })
+    }
+
+    /// Returns whether the relay may answer every fetch.
+    pub fn is_complete(&self) -> bool {
+        self.0.read().is_complete
+    }
+}
+
+pub(super) struct CatchUp<'a> {
+    node: &'a Node,
+    status: CatchUpStatus,
+    process_start_time: Timestamp,
+    /// When the relay first found itself in its directory.
+    listed_at: Option<Instant>,
+    pending_groups: BTreeSet<GroupId>,
+    has_peer_fragments: bool,
+    has_unreachable_group: bool,
+}
+
+impl<'a> CatchUp<'a> {
+    pub fn new(node: &'a Node, status: CatchUpStatus) -> Self {
+        Self {
+            node,
+            status,
+            process_start_time: node.clock.now(),
+            listed_at: None,
+            pending_groups: BTreeSet::new(),
+            has_peer_fragments: false,
+            has_unreachable_group: false,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.status.is_complete()
+    }
+
+    pub fn add_group(&mut self, group: GroupId) {
+        self.pending_groups.insert(group);
+    }
+
+    pub fn record_round(&mut self, group: GroupId, outcome: &RoundOutcome) {
+        if self.pending_groups.remove(&group) {
+            self.has_peer_fragments |= outcome.has_peer_fragments;
+            self.has_unreachable_group |= !outcome.has_majority;
+            self.status.0.write().finished_groups.insert(group);
+        }
+    }
+
+    /// Ends the catch-up if nothing is left to wait for. Otherwise returns the time at which the wait ends, if any.
+    pub fn poll_completion(&mut self) -> Option<Instant> {
+        if self.is_complete() {
+            return None;
+        }
+        let directory = self.node.get_directory();
+        let entry = directory.find_relay(&self.node.id)?;
+        let timeout = if !self.pending_groups.is_empty() {
+            self.node.timers.round_interval.max(MIN_CATCH_UP_TIMEOUT)
+        } else if directory.version() + u64::from(DIRECTORY_LAG) < self.node.rpc.estimate_directory_version() {
+            DIRECTORY_TIMEOUT
+        } else {
+            Duration::ZERO
+        };
+        let deadline = *self.listed_at.get_or_insert_with(Instant::now) + timeout;
+        if Instant::now() < deadline {
+            return Some(deadline);
+        }
+        self.node.replica().initialize_intact_epoch(self.find_first_intact_epoch(entry));
+        self.pending_groups.clear();
+        *self.status.0.write() = Progress { is_complete: true, finished_groups: BTreeSet::new() };
+        None
+    }
+
+    /// Returns the first epoch in which a store that this process created cannot lack an acknowledged fragment.
+    fn find_first_intact_epoch(&self, entry: &RelayEntry) -> Epoch {
+        let parameters = &self.node.parameters;
+        let first_active_at = entry.activity_changes.first().copied().unwrap_or(Timestamp(u64::MAX));
+        let previous_activity = self.process_start_time.saturating_duration_since(first_active_at);
+        let is_unconfirmed = self.has_unreachable_group || !self.pending_groups.is_empty();
+        if !previous_activity.is_zero()
+            && (self.has_peer_fragments || (is_unconfirmed && previous_activity > FOUNDING_PERIOD))
+        {
+            parameters.calendar.get_epoch(self.process_start_time + parameters.calendar.grace()) + 1
+        } else {
+            Epoch(0)
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The search for the tokens of a group that lack an index.
+//!
+//! The members' fragment digests of a range sum to zero if each of its tokens has each index exactly once. So only
+//! ranges with a nonzero sum are split and listed. A duplicate or unrecoverable fragment would keep its range nonzero,
+//! so its holder marks it as spare, which removes it from the digest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use super::roster::Roster;
+use super::wire::{MAX_LISTED_FRAGMENTS, Request, Response};
+use crate::store::{Digest, Inventory, InventoryEntry, KeyRange, TokenPrefix};
+
+const CONCURRENT_RANGE_COUNT: usize = 16;
+/// The most ranges that one round visits.
+const MAX_RANGE_COUNT: usize = 8192;
+/// The number of incomplete tokens, of 24 bytes each, at which a census stops. The next round finds the rest.
+const MAX_DEFECT_COUNT: usize = 16_384;
+/// A range is not split for a minority's large counts once the majority has at most this many tokens in it.
+const MIN_SPLIT_COUNT: u32 = 4;
+
+/// A token that lacks an index and can be repaired.
+pub(super) struct Defect {
+    pub prefix: TokenPrefix,
+    pub missing_count: usize,
+    /// The number of better-ranked candidates without a fragment, if this relay is a candidate without one.
+    pub candidate_position: Option<u8>,
+}
+
+#[derive(Default)]
+pub(super) struct Census {
+    /// Fewest survivors first.
+    pub defects: Vec<Defect>,
+    /// This relay's tokens that lack an index, perhaps because they were deleted elsewhere.
+    pub incomplete_prefixes: Vec<TokenPrefix>,
+    /// The roster positions of the candidates that could repair a defect.
+    pub candidate_positions: BTreeSet<usize>,
+    /// Whether a recoverable token would lose an index with this relay, or the census could not tell.
+    pub has_sole_copy: bool,
+}
+
+/// A range with each member's digest of it, by roster position.
+type RangeDigests = (KeyRange, Vec<Digest>);
+
+/// For each token, the roster position and the entry of each holder, in rank order.
+type Holders = BTreeMap<TokenPrefix, Vec<(usize, InventoryEntry)>>;
+
+struct Search<'a> {
+    roster: &'a Roster<'a>,
+    is_exhaustive: bool,
+    /// The positions of the members that failed a request. They count as holding nothing, so that they cannot stall
+    /// the census; the probe before each repair corrects that for an honest one.
+    failed_positions: Mutex<BTreeSet<usize>>,
+    census: Mutex<Census>,
+}
+
+pub(super) async fn take_census(roster: &Roster<'_>, is_exhaustive: bool) -> Census {
+    let search = Search { roster, is_exhaustive, failed_positions: Mutex::default(), census: Mutex::default() };
+    // Tombstones may have erased local fragments since the roster's summaries.
+    let local_digest = roster.node.replica().compute_digest(roster.group, Inventory::Fragments, KeyRange::ALL);
+    let digests =
+        roster.members.iter().map(|member| if member.is_local { local_digest } else { member.summary.fragments });
+    let mut ranges = vec![(KeyRange::ALL, digests.collect::<Vec<_>>())];
+    ranges.retain(|(_, digests)| search.needs_visit(digests));
+    let mut range_count = 0;
+    while !ranges.is_empty() && range_count < MAX_RANGE_COUNT && !search.census.lock().is_full() {
+        let batch = ranges.split_off(ranges.len().saturating_sub(CONCURRENT_RANGE_COUNT));
+        range_count += batch.len();
+        ranges.extend(
+            join_all(batch.iter().map(|(range, digests)| search.visit_range(*range, digests)))
+                .await
+                .into_iter()
+                .flatten(),
+        );
+    }
+    let mut census = search.census.into_inner();
+    census.has_sole_copy |= !ranges.is_empty() || !search.failed_positions.into_inner().is_empty();
+    census.defects.sort_by_key(|defect| std::cmp::Reverse(defect.missing_count));
+    census
+}
+
+impl Census {
+    fn is_full(&self) -> bool {
+        self.defects.len().max(self.incomplete_prefixes.len()) >= MAX_DEFECT_COUNT
+    }
+}
+
+fn count_indexes<'a>(holders: impl Iterator<Item = &'a (usize, InventoryEntry)>) -> usize {
+    holders.fold(0_u64, |mask, (_, entry)| mask | 1 << entry.index).count_ones() as usize
+}
+
+impl Search<'_> {
+    /// Returns a token count that fewer than k lying members cannot inflate: this relay's, or the k-th largest.
+    fn get_credible_count(&self, digests: &[Digest]) -> u32 {
+        let local_count =
+            self.roster.members.iter().zip(digests).find(|(member, _)| member.is_local).map(|(_, digest)| digest.count);
+        let mut counts: Vec<_> = digests.iter().map(|digest| digest.count).collect();
+        counts.sort_unstable();
+        local_count.max(counts.into_iter().nth_back(self.roster.node.required_count() - 1)).unwrap_or(0)
+    }
+
+    fn needs_visit(&self, digests: &[Digest]) -> bool {
+        let counted_digests = self.roster.members.iter().zip(digests).filter(|(member, _)| member.is_counted);
+        let sum = counted_digests.map(|(_, digest)| digest.sum).fold(0, u64::wrapping_add);
+        (self.is_exhaustive || sum != 0) && self.get_credible_count(digests) > 0
+    }
+
+    /// Sends `request` to the members that have anything in its range, and returns the results by roster position.
+    async fn query_members<T>(
+        &self,
+        digests: &[Digest],
+        request: Request,
+        parse_response: fn(Response) -> Option<T>,
+    ) -> Vec<Option<T>> {
+        let request = &request;
+        join_all(self.roster.members.iter().enumerate().map(|(position, member)| async move {
+            if digests[position].count == 0 || self.failed_positions.lock().contains(&position) {
+                return None;
+            }
+            let result = self.roster.query_member(member, request.clone()).await.and_then(parse_response);
+            if result.is_none() {
+                self.failed_positions.lock().insert(position);
+            }
+            result
+        }))
+        .await
+    }
+
+    /// Lists `range`, or returns those of its parts that need a visit.
+    async fn visit_range(&self, range: KeyRange, digests: &[Digest]) -> Vec<RangeDigests> {
+        let is_large = digests.iter().any(|digest| digest.count as usize > MAX_LISTED_FRAGMENTS);
+        let Some(parts) = range.split().filter(|_| is_large && self.get_credible_count(digests) > MIN_SPLIT_COUNT)
+        else {
+            for (prefix, holders) in self.list_holders(range, digests).await {
+                self.classify_token(prefix, &holders);
+            }
+            return Vec::new();
+        };
+        let parse_response = |response| if let Response::Digests(digests) = response { Some(digests) } else { None };
+        let results =
+            self.query_members(digests, Request::SplitRange(Inventory::Fragments, range), parse_response).await;
+        let get_digests = |index: usize| {
+            results
+                .iter()
+                .map(|result| result.as_ref().map_or_else(Digest::default, |digests| digests[index]))
+                .collect::<Vec<_>>()
+        };
+        let parts = parts.into_iter().enumerate().map(|(index, part)| (part, get_digests(index)));
+        parts.filter(|(_, digests)| self.needs_visit(digests)).collect()
+    }
+
+    async fn list_holders(&self, range: KeyRange, digests: &[Digest]) -> Holders {
+        let parse_response = |response| if let Response::Fragments(entries) = response { Some(entries) } else { None };
+        let results = self.query_members(digests, Request::ListFragments(range), parse_response).await;
+        let is_valid = |entry: &InventoryEntry| {
+            entry.index < self.roster.node.fragment_count() && (range.first..=range.last).contains(&entry.prefix.0)
+        };
+        let mut tokens = Holders::new();
+        for (position, entries) in results.into_iter().enumerate() {
+            for entry in entries.into_iter().flatten().filter(is_valid) {
+                let holders = tokens.entry(entry.prefix).or_default();
+                // A relay counts for one index of a token, however many it lists.
+                if holders.last().is_none_or(|&(last_position, _)| last_position != position) {
+                    holders.push((position, entry));
+                }
+            }
+        }
+        tokens
+    }
+
+    fn classify_token(&self, prefix: TokenPrefix, holders: &[(usize, InventoryEntry)]) {
+        let Roster { node, group, ref members, .. } = *self.roster;
+        let counted_holders = || holders.iter().filter(|(position, _)| members[*position].is_counted);
+        let is_mature = |entry: &InventoryEntry| entry.age_s >= node.timers.min_repair_age_s;
+        let missing_count = usize::from(node.fragment_count()) - count_indexes(counted_holders());
+        let is_recoverable = count_indexes(holders.iter()) >= node.required_count();
+        let mut census = self.census.lock();
+        if let Some((local_position, local_entry)) = holders.iter().find(|(position, _)| members[*position].is_local) {
+            let primary = counted_holders().find(|(_, entry)| entry.index == local_entry.index);
+            let is_duplicate = primary.is_some_and(|(position, _)| position < local_position);
+            node.replica().set_spare(group, prefix, is_duplicate || (!is_recoverable && is_mature(local_entry)));
+            census.has_sole_copy |= is_recoverable && primary.is_none();
+            if missing_count > 0 && is_mature(local_entry) {
+                census.incomplete_prefixes.push(prefix);
+            }
+        }
+        if missing_count > 0
+            && count_indexes(holders.iter().filter(|(_, entry)| is_mature(entry))) >= node.required_count()
+        {
+            let is_free = |position: &usize| {
+                let member = &members[*position];
+                // A relay may succeed its operator's uncounted relay, at the same index.
+                member.is_candidate
+                    && holders.iter().all(|(holder, _)| holder != position)
+                    && counted_holders().all(|(holder, _)| members[*holder].operator != member.operator)
+            };
+            let candidates = (0..members.len()).filter(is_free);
+            let candidate_position =
+                candidates.clone().position(|position| members[position].is_local).map(|position| position as u8);
+            census.candidate_positions.extend(candidates);
+            census.defects.push(Defect { prefix, missing_count, candidate_position });
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The state that the replication task's rounds and request handlers share.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_protocol::directory::{DirectoryView, RelayEntry};
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::clock::Clock;
+use parking_lot::Mutex;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+use tokio::sync::{Notify, watch};
+use tokio_util::sync::CancellationToken;
+
+use super::audit::Suspicions;
+use super::helper::HelperState;
+use super::repair::RepairLimiter;
+use super::rpc::Rpc;
+use super::wire::{Header, Summary};
+use super::{ReplicationContext, ReplicationMetrics};
+use crate::store::{GroupId, Inventory, KeyRange, Replica, Store, TokenPrefix};
+
+/// Intervals that follow the directory interval, down to floors that network timeouts set. The values in the
+/// descriptions are those of the default directory interval.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Timers {
+    /// Between the rounds of a group with fragments: 60 s.
+    pub round_interval: Duration,
+    /// Before an unfinished round is repeated, and before the next candidate takes over a repair: 15 s.
+    pub retry_interval: Duration,
+    /// After which a silent member counts as departed, although the directory lists it as active: 30 s.
+    pub departure_timeout: Duration,
+    /// The age below which a token may lack indexes because its sender is still putting them: 10 s.
+    pub min_repair_age_s: u8,
+}
+
+impl Timers {
+    fn new(parameters: &Parameters) -> Self {
+        let interval = Duration::from_millis(parameters.directory_interval_ms).min(Duration::from_secs(60));
+        Self {
+            round_interval: interval.max(Duration::from_secs(4)),
+            retry_interval: (interval / 4).max(Duration::from_secs(1)),
+            departure_timeout: (interval / 2).max(Duration::from_secs(2)),
+            min_repair_age_s: (interval / 6).as_secs().max(3) as u8,
+        }
+    }
+}
+
+pub(super) struct Node {
+    pub id: NodeId,
+    pub parameters: Parameters,
+    pub timers: Timers,
+    pub store: Arc<dyn Store>,
+    pub clock: Arc<dyn Clock>,
+    pub rng: Mutex<StdRng>,
+    pub rpc: Rpc,
+    pub metrics: ReplicationMetrics,
+    pub retirement: CancellationToken,
+    pub helper: HelperState,
+    pub repair_limiter: RepairLimiter,
+    pub suspicions: Mutex<Suspicions>,
+    /// The groups for which a peer has asked for a round, and whether for an exhaustive one.
+    pub requested_rounds: Mutex<BTreeMap<GroupId, bool>>,
+    pub round_requested: Notify,
+    directory: watch::Receiver<Arc<DirectoryView>>,
+}
+
+impl Node {
+    pub fn new(context: &mut ReplicationContext) -> Self {
+        let parameters = context.genesis.parameters.clone();
+        Self {
+            id: NodeId(context.identity.public_key()),
+            timers: Timers::new(&parameters),
+            parameters,
+            store: Arc::clone(&context.store),
+            clock: Arc::clone(&context.clock),
+            rpc: Rpc::new(&mut context.rng, context.metrics.clone()),
+            rng: Mutex::new(StdRng::from_rng(&mut context.rng)),
+            metrics: context.metrics.clone(),
+            retirement: context.retirement.clone(),
+            helper: HelperState::new(context.identity.clone()),
+            repair_limiter: RepairLimiter::new(),
+            suspicions: Mutex::default(),
+            requested_rounds: Mutex::default(),
+            round_requested: Notify::new(),
+            directory: context.directory.clone(),
+        }
+    }
+
+    pub fn get_directory(&self) -> Arc<DirectoryView> {
+        Arc::clone(&self.directory.borrow())
+    }
+
+    pub fn replica(&self) -> &dyn Replica {
+        self.store.replica()
+    }
+
+    pub fn has_fragment(&self, group: GroupId, prefix: TokenPrefix) -> bool {
+        !self.replica().list_fragments(group, prefix.into(), 1).is_empty()
+    }
+
+    /// Returns k.
+    pub fn required_count(&self) -> usize {
+        self.parameters.coding.required_count.into()
+    }
+
+    /// Returns n.
+    pub fn fragment_count(&self) -> u8 {
+        self.parameters.coding.fragment_count
+    }
+
+    /// Returns the numbers of the epochs that can have fragments now.
+    pub fn get_live_epochs(&self) -> RangeInclusive<u32> {
+        let (calendar, now) = (self.parameters.calendar, self.clock.now());
+        calendar.get_oldest_retained_epoch(now).0..=calendar.get_epoch(now + calendar.grace()).0
+    }
+
+    pub fn build_header(&self) -> Header {
+        Header { directory_version: self.directory.borrow().version(), is_retiring: self.retirement.is_cancelled() }
+    }
+
+    pub fn build_summary(&self, group: GroupId) -> Summary {
+        Summary {
+            fragments: self.replica().compute_digest(group, Inventory::Fragments, KeyRange::ALL),
+            tombstones: self.replica().compute_digest(group, Inventory::Tombstones, KeyRange::ALL),
+            suspects: self.suspicions.lock().list_suspects(group),
+        }
+    }
+
+    /// Returns, in rank order, this relay and the other members of `group` that are active or were heard recently.
+    pub fn list_members<'a>(&self, directory: &'a DirectoryView, group: GroupId) -> Vec<&'a RelayEntry> {
+        let placement = directory.get_placement(group.epoch, group.group);
+        let members = placement.members.iter().filter_map(|&index| directory.get_relay(index));
+        let was_heard =
+            |relay: &RelayEntry| self.rpc.get_peer_status(relay.index).was_heard_within(self.timers.round_interval);
+        members.filter(|relay| relay.node.id == self.id || relay.is_active() || was_heard(relay)).collect()
+    }
+
+    /// Returns whether the fragments of `relay` count towards the n of a token. If not, it can still be a helper.
+    pub fn is_counted(&self, group: GroupId, relay: &RelayEntry) -> bool {
+        let is_retiring = match relay.node.id == self.id {
+            true => self.retirement.is_cancelled(),
+            false => self.rpc.get_peer_status(relay.index).header.is_retiring,
+        };
+        relay.is_active() && !is_retiring && !self.suspicions.lock().is_excluded(group, relay.index)
+    }
+}

@@ -1,0 +1,210 @@
+//! The new holder's side of a repair.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt as _;
+use futures::future::join_all;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::fragment::{Fragment, verify_put};
+use gullwing_protocol::repair::combine_terms;
+use itertools::Itertools as _;
+use parking_lot::Mutex;
+use rand::RngExt as _;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep_until};
+
+use super::census::Defect;
+use super::node::Node;
+use super::probe::{Holder, Probe, probe_token};
+use super::roster::Roster;
+use super::wire::{Request, Response, TermRequest};
+use crate::store::{Grant, GroupId, PutOutcome, StoreError, TokenPrefix};
+
+/// The least time between the starts of two repairs: 1,000 fragments per second.
+const REPAIR_SPACING: Duration = Duration::from_millis(1);
+const MAX_CONCURRENT_REPAIRS: usize = 128;
+/// The most sets of helpers that are tried for one token in one round.
+const MAX_ATTEMPT_COUNT: usize = 10;
+/// The most subsets of a token's holders that are examined for distinct indexes and operators.
+const MAX_SUBSET_COUNT: usize = 512;
+
+/// Bounds the rate and the concurrency of a relay's repairs, over all groups.
+pub(super) struct RepairLimiter {
+    permits: Semaphore,
+    next_start: Mutex<Instant>,
+}
+
+impl RepairLimiter {
+    pub fn new() -> Self {
+        Self { permits: Semaphore::new(MAX_CONCURRENT_REPAIRS), next_start: Mutex::new(Instant::now()) }
+    }
+
+    async fn acquire_permit(&self) -> SemaphorePermit<'_> {
+        let permit = self.permits.acquire().await.expect("the semaphore is never closed");
+        let start = {
+            let mut next_start = self.next_start.lock();
+            *next_start = (*next_start + REPAIR_SPACING).max(Instant::now());
+            *next_start
+        };
+        sleep_until(start).await;
+        permit
+    }
+}
+
+/// Returns the sets of `size` holders with distinct indexes and operators, those with earlier holders first.
+pub(super) fn list_helper_sets(holders: &[Holder], size: usize) -> Vec<Vec<&Holder>> {
+    let is_valid = |set: &Vec<&Holder>| {
+        set.iter().map(|holder| holder.index).all_unique() && set.iter().map(|holder| holder.operator).all_unique()
+    };
+    holders.iter().combinations(size).take(MAX_SUBSET_COUNT).filter(is_valid).collect()
+}
+
+/// Returns the unverified shard at `missing_index`, or the helpers that sent no term.
+pub(super) async fn request_shard(
+    node: &Node,
+    group: GroupId,
+    prefix: TokenPrefix,
+    missing_index: u8,
+    helpers: &[&Holder],
+) -> Result<Vec<u8>, Vec<RelayIndex>> {
+    let nonce = node.rng.lock().random();
+    let request = TermRequest {
+        prefix,
+        missing_index,
+        helpers: helpers.iter().map(|holder| (holder.relay, holder.index)).collect(),
+        nonce,
+    };
+    let responses = join_all(
+        helpers.iter().map(|holder| node.rpc.call_peer(holder.relay, group, Request::GetTerm(request.clone()))),
+    )
+    .await;
+    let (terms, failed_helpers): (Vec<_>, Vec<_>) = std::iter::zip(helpers, responses)
+        .map(|(holder, response)| if let Some(Response::Term(term)) = response { Ok(term) } else { Err(holder.relay) })
+        .partition_result();
+    if failed_helpers.is_empty() { Ok(combine_terms(node.parameters.coding, &terms)) } else { Err(failed_helpers) }
+}
+
+/// When this relay first saw each defect that a better-ranked candidate should repair.
+pub(super) type DefectTimes = BTreeMap<TokenPrefix, Instant>;
+
+/// Rebuilds the `defects` for which it is this relay's turn. With m indexes missing, the first m candidates start at
+/// once, and each further m one retry interval later.
+pub(super) async fn repair_defects(roster: &Roster<'_>, defects: &[Defect], first_seen_times: &mut DefectTimes) {
+    let previous_times = std::mem::take(first_seen_times);
+    let mut due_prefixes = Vec::new();
+    for defect in defects {
+        let Some(position) = defect.candidate_position else { continue };
+        let turn = (usize::from(position) / defect.missing_count) as u32;
+        let first_seen_at = previous_times.get(&defect.prefix).copied().unwrap_or_else(Instant::now);
+        if turn > 0 {
+            first_seen_times.insert(defect.prefix, first_seen_at);
+        }
+        if first_seen_at.elapsed() >= roster.node.timers.retry_interval * turn {
+            due_prefixes.push(defect.prefix);
+        }
+    }
+    let batch = &RepairBatch {
+        roster,
+        successful_helpers: Mutex::default(),
+        deadline: Mutex::new(Instant::now() + roster.node.timers.round_interval),
+    };
+    futures::stream::iter(due_prefixes)
+        .take_while(|_| std::future::ready(Instant::now() < *batch.deadline.lock()))
+        .for_each_concurrent(MAX_CONCURRENT_REPAIRS, |prefix| async move {
+            let _permit = roster.node.repair_limiter.acquire_permit().await;
+            // Boxed, so that a repair that waits for a permit takes little memory.
+            if Box::pin(batch.repair_token(prefix)).await.is_err() {
+                *batch.deadline.lock() = Instant::now();
+            }
+        })
+        .await;
+}
+
+struct RepairBatch<'a> {
+    roster: &'a Roster<'a>,
+    /// The helpers of the last success. They are tried first, so a lying holder spoils few attempts.
+    successful_helpers: Mutex<Vec<RelayIndex>>,
+    /// No repair starts after it. A full or failing store ends the batch early, and the next candidate takes over.
+    deadline: Mutex<Instant>,
+}
+
+impl RepairBatch<'_> {
+    async fn repair_token(&self, prefix: TokenPrefix) -> Result<(), StoreError> {
+        let Roster { node, group, .. } = *self.roster;
+        let mut probe = probe_token(node, group, prefix).await;
+        let Some((index, grants)) = self.select_index(&mut probe).filter(|_| !node.has_fragment(group, prefix)) else {
+            return Ok(());
+        };
+        let successful_helpers = self.successful_helpers.lock().clone();
+        probe.holders.sort_by_key(|holder| (!successful_helpers.contains(&holder.relay), !holder.is_counted));
+        if let Some(fragment) = self.rebuild_fragment(&probe, index).await
+            && node.replica().put_repaired_fragment(&fragment)? == PutOutcome::Stored
+        {
+            node.replica().set_grants(group, prefix, &grants)?;
+            node.store.commit().await?;
+            node.metrics.repaired_fragments.inc();
+        }
+        Ok(())
+    }
+
+    /// Returns the missing index that this relay should take, and the grants to store with it. Removes the holders
+    /// of this relay's operator, which cannot help it.
+    fn select_index(&self, probe: &mut Probe) -> Option<(u8, Vec<Grant>)> {
+        let is_holder = |relay| probe.holders.iter().any(|holder| holder.relay == relay);
+        let mut candidates =
+            self.roster.members.iter().filter(|member| member.is_candidate && !is_holder(member.index));
+        let (position, local) = candidates.find_position(|member| member.is_local)?;
+        let grants = probe.merge_grants(Vec::new())?;
+        let indexes: Vec<_> = (0..self.roster.node.fragment_count())
+            .filter(|&index| !probe.is_index_held(index, None) && probe.is_allowed(&grants, &local.operator, index))
+            .collect();
+        probe.holders.retain(|holder| holder.operator != local.operator);
+        Some((indexes[position.checked_rem(indexes.len())?], grants))
+    }
+
+    async fn rebuild_fragment(&self, probe: &Probe, index: u8) -> Option<Fragment> {
+        let Roster { node, group, .. } = *self.roster;
+        let mut unavailable_helpers = BTreeSet::new();
+        let mut helper_sets = list_helper_sets(&probe.holders, node.required_count());
+        if let Some((_, other_sets)) = helper_sets.split_first_mut() {
+            rand::seq::SliceRandom::shuffle(other_sets, &mut *node.rng.lock());
+        }
+        let mut helper_sets = helper_sets.into_iter();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let helpers =
+                helper_sets.find(|set| set.iter().all(|holder| !unavailable_helpers.contains(&holder.relay)))?;
+            let manifest_source = helpers[probe.prefix.0 as usize % helpers.len()].relay;
+            let (manifest, shard) = futures::join!(
+                node.rpc.call_peer(manifest_source, group, Request::GetManifest(probe.prefix)),
+                request_shard(node, group, probe.prefix, index, &helpers),
+            );
+            match (manifest, shard) {
+                (Some(Response::Manifest(manifest)), Ok(data)) => {
+                    let fragment = Fragment { manifest: *manifest, index, data };
+                    if self.is_valid_fragment(&fragment, probe.prefix) {
+                        *self.successful_helpers.lock() = helpers.iter().map(|holder| holder.relay).collect();
+                        return Some(fragment);
+                    }
+                }
+                (_, Ok(_)) => unavailable_helpers.extend([manifest_source]),
+                (_, Err(failed_helpers)) => unavailable_helpers.extend(failed_helpers),
+            }
+            node.metrics.failed_repair_attempts.inc();
+        }
+        None
+    }
+
+    /// Applies every check of a put, so that colluding holders cannot use repair for unpaid storage.
+    fn is_valid_fragment(&self, fragment: &Fragment, prefix: TokenPrefix) -> bool {
+        let Roster { node, group, .. } = *self.roster;
+        let manifest = &fragment.manifest.public;
+        let directory = node.get_directory();
+        GroupId::from(manifest) == group
+            && TokenPrefix::from(&manifest.token.compute_id()) == prefix
+            && node.get_live_epochs().contains(&group.epoch.0)
+            && directory
+                .get_issuer_key(&manifest.token.issuer_key_id)
+                .is_some_and(|key| verify_put(fragment.clone(), &key.verifier, &node.parameters).is_ok())
+    }
+}

@@ -1,0 +1,109 @@
+//! The members of a group that take part in one round.
+
+use futures::future::join_all;
+use gullwing_protocol::directory::{RelayEntry, RelayIndex};
+use gullwing_protocol::signature::AccountId;
+
+use super::node::Node;
+use super::server::answer_query;
+use super::wire::{Request, Response, Summary};
+use crate::store::GroupId;
+
+/// This relay, or a peer that answered at the start of the round.
+pub(super) struct Member {
+    pub index: RelayIndex,
+    pub operator: AccountId,
+    pub is_local: bool,
+    /// See [`Node::is_counted`].
+    pub is_counted: bool,
+    /// Whether it is counted and on the preference list, and so may take a repair.
+    pub is_candidate: bool,
+    pub summary: Summary,
+}
+
+pub(super) struct Roster<'a> {
+    pub node: &'a Node,
+    pub group: GroupId,
+    /// In rank order.
+    pub members: Vec<Member>,
+    /// The number of active members that gave no summary.
+    pub absent_count: usize,
+    /// Whether one of them has been silent for less than the departure timeout, so that its indexes are unknown.
+    pub has_undecided_member: bool,
+    /// Whether one of them refused, as it does until its directory lists this relay as a member.
+    pub has_refusal: bool,
+}
+
+impl<'a> Roster<'a> {
+    /// Asks each member of `group` for its summary.
+    pub async fn collect(node: &'a Node, group: GroupId) -> Self {
+        let directory = node.get_directory();
+        let relays = node.list_members(&directory, group);
+        let is_local = |relay: &RelayEntry| relay.node.id == node.id;
+        let responses = join_all(
+            relays.iter().map(|relay| query_relay(node, group, relay.index, is_local(relay), Request::GetSummary)),
+        )
+        .await;
+        let mut roster =
+            Self { node, group, members: Vec::new(), absent_count: 0, has_undecided_member: false, has_refusal: false };
+        let mut summaries = Vec::new();
+        for (relay, response) in relays.into_iter().zip(responses) {
+            if let Some(Response::Summary(summary)) = response {
+                summaries.push((relay, summary));
+            } else if relay.is_active() {
+                let silence = node.rpc.get_peer_status(relay.index).get_silence_duration();
+                roster.absent_count += 1;
+                roster.has_refusal |= response.is_some();
+                roster.has_undecided_member |= silence.is_some_and(|duration| duration < node.timers.departure_timeout);
+            }
+        }
+        let reports = summaries.iter().map(|(relay, summary)| (relay.operator, summary.suspects.as_slice()));
+        node.suspicions.lock().update_exclusions(
+            group,
+            reports,
+            usize::from(node.fragment_count()) - node.required_count(),
+        );
+        let placement = directory.get_placement(group.epoch, group.group);
+        for (relay, summary) in summaries {
+            let is_counted = node.is_counted(group, relay);
+            let is_candidate = is_counted && placement.preference_list.contains(&relay.index);
+            roster.members.push(Member {
+                index: relay.index,
+                operator: relay.operator,
+                is_local: is_local(relay),
+                is_counted,
+                is_candidate,
+                summary,
+            });
+        }
+        roster
+    }
+
+    pub fn list_peers(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| !member.is_local)
+    }
+
+    /// Returns the members that keep every tombstone of the group: the n best-ranked candidates. Without churn they
+    /// are the relays to which recipients send tombstones anyway.
+    pub fn list_tombstone_replicas(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.is_candidate).take(self.node.fragment_count().into())
+    }
+
+    pub fn has_majority(&self) -> bool {
+        self.members.len() > self.absent_count
+    }
+
+    pub async fn query_member(&self, member: &Member, request: Request) -> Option<Response> {
+        query_relay(self.node, self.group, member.index, member.is_local, request).await
+    }
+}
+
+async fn query_relay(
+    node: &Node,
+    group: GroupId,
+    index: RelayIndex,
+    is_local: bool,
+    request: Request,
+) -> Option<Response> {
+    if is_local { answer_query(node, group, &request).ok() } else { node.rpc.call_peer(index, group, request).await }
+}

@@ -1,0 +1,154 @@
+//! One round of anti-entropy and repair in one group.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use gullwing_protocol::directory::RelayIndex;
+use rand::RngExt as _;
+use rand::seq::IndexedRandom as _;
+use tokio::time::Instant;
+
+use super::audit::{audit_token, list_doubtful_peers};
+use super::census::{Census, take_census};
+use super::node::Node;
+use super::repair::{DefectTimes, repair_defects};
+use super::roster::Roster;
+use super::tombstones::{FetchedDigests, fetch_tombstones, look_up_tombstones};
+use super::wire::Request;
+use crate::store::{GroupId, KeyRange, TokenPrefix};
+
+/// One in this many rounds audits a random token.
+const AUDIT_PERIOD: u32 = 32;
+/// One in this many rounds lists every token.
+const EXHAUSTIVE_PERIOD: u32 = 512;
+/// The consecutive unfinished rounds after which a round stops waiting for peers to act.
+const MAX_WAIT_ROUND_COUNT: u32 = 3;
+
+/// What a relay remembers of a group between rounds.
+#[derive(Default)]
+pub(super) struct GroupHistory {
+    /// Whether the next census lists every range. A lying member can choose its digests so that the sums are zero,
+    /// so they are not trusted when there is other evidence of a loss.
+    pub is_exhaustive: bool,
+    pub unfinished_round_count: u32,
+    fetched_digests: FetchedDigests,
+    defect_times: DefectTimes,
+    /// The fragment count of each counted member at the last census.
+    fragment_counts: Option<BTreeMap<RelayIndex, u32>>,
+    /// Since when the census has been postponed for a silent member.
+    postponed_since: Option<Instant>,
+}
+
+pub(super) struct RoundOutcome {
+    /// Whether nothing remains to be done. For a retiring relay, that includes the hand-over.
+    pub is_finished: bool,
+    pub has_majority: bool,
+    pub has_peer_fragments: bool,
+}
+
+pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHistory) -> RoundOutcome {
+    node.metrics.replication_rounds.inc();
+    let is_retiring = node.retirement.is_cancelled();
+    let roster = Roster::collect(node, group).await;
+    let erased_count = node.metrics.erased_stale_fragments.get();
+    fetch_tombstones(&roster, &mut history.fetched_digests).await;
+    let mut is_finished = !history.postpone_census(&roster) && restore_redundancy(&roster, history, is_retiring).await;
+    if node.metrics.erased_stale_fragments.get() != erased_count {
+        is_finished &= node.store.commit().await.is_ok();
+    }
+    is_finished &= !roster.has_refusal || history.unfinished_round_count > 2 * MAX_WAIT_ROUND_COUNT;
+    history.unfinished_round_count = if is_finished { 0 } else { history.unfinished_round_count.saturating_add(1) };
+    let has_peer_fragments = roster.list_peers().any(|peer| peer.summary.fragments.count > 0);
+    RoundOutcome { is_finished, has_majority: roster.has_majority(), has_peer_fragments }
+}
+
+impl GroupHistory {
+    /// Returns whether to wait for a silent member. The wait is bounded, since a member can be silent intermittently.
+    fn postpone_census(&mut self, roster: &Roster<'_>) -> bool {
+        self.postponed_since = roster.has_undecided_member.then(|| self.postponed_since.unwrap_or_else(Instant::now));
+        self.postponed_since.is_some_and(|time| time.elapsed() < roster.node.timers.departure_timeout)
+    }
+
+    /// Returns whether a member has gained or lost a large part of the group since the last census.
+    fn update_fragment_counts(&mut self, roster: &Roster<'_>) -> bool {
+        let counted_members =
+            roster.members.iter().filter(|member| member.is_counted && member.summary.fragments.count > 0);
+        let counts: BTreeMap<_, _> =
+            counted_members.map(|member| (member.index, member.summary.fragments.count)).collect();
+        let threshold = roster.node.build_summary(roster.group).fragments.count / 2;
+        let Some(previous_counts) = self.fragment_counts.replace(counts.clone()) else { return false };
+        let get_change = |relay| {
+            i64::from(counts.get(relay).copied().unwrap_or(0))
+                - i64::from(previous_counts.get(relay).copied().unwrap_or(0))
+        };
+        // Puts and deletions change every holder's count alike.
+        let local_change =
+            roster.members.iter().find(|member| member.is_local).map_or(0, |member| get_change(&member.index));
+        let is_large = |change: i64| change.unsigned_abs().min(change.abs_diff(local_change)) > threshold.into();
+        counts.keys().chain(previous_counts.keys()).map(get_change).any(is_large)
+    }
+}
+
+/// Takes a census and acts on it. Returns whether nothing remains to be done.
+async fn restore_redundancy(roster: &Roster<'_>, history: &mut GroupHistory, is_retiring: bool) -> bool {
+    let Roster { node, group, .. } = *roster;
+    if !is_retiring && !roster.members.iter().any(|member| member.is_local && member.is_counted) {
+        return true;
+    }
+    let is_exhaustive = history.update_fragment_counts(roster) || history.is_exhaustive || is_retiring;
+    let mut census = take_census(roster, is_exhaustive).await;
+    look_up_tombstones(roster, &census.incomplete_prefixes).await;
+    let erased_prefixes: BTreeSet<_> =
+        census.incomplete_prefixes.extract_if(.., |prefix| !node.has_fragment(group, *prefix)).collect();
+    census.defects.retain(|defect| !erased_prefixes.contains(&defect.prefix));
+
+    let are_tombstones_replicated = request_rounds(roster, &census, is_exhaustive).await;
+    repair_defects(roster, &census.defects, &mut history.defect_times).await;
+    let is_overdue = history.unfinished_round_count >= MAX_WAIT_ROUND_COUNT;
+    history.is_exhaustive = is_exhaustive && !census.defects.is_empty();
+    if is_retiring {
+        return roster.has_majority() && !census.has_sole_copy && (are_tombstones_replicated || is_overdue);
+    }
+    let doubtful_peers = list_doubtful_peers(roster);
+    let is_audit_due = is_overdue || !doubtful_peers.is_empty() || node.rng.lock().random_ratio(1, AUDIT_PERIOD);
+    if is_audit_due && let Some(prefix) = select_audited_token(roster, &census) {
+        audit_token(roster, prefix, &doubtful_peers).await;
+    }
+    history.is_exhaustive |= node.rng.lock().random_ratio(1, EXHAUSTIVE_PERIOD);
+    census.defects.is_empty()
+}
+
+/// Asks for a round at the peers that have something to rebuild or to fetch, since a relay without fragments of a group
+/// runs few or none by itself. Returns whether every tombstone replica has at least as many tombstones as this relay.
+async fn request_rounds(roster: &Roster<'_>, census: &Census, is_exhaustive: bool) -> bool {
+    let tombstone_count =
+        roster.members.iter().find(|member| member.is_local).map_or(0, |member| member.summary.tombstones.count);
+    let lagging_replicas: Vec<_> =
+        roster.list_tombstone_replicas().filter(|member| member.summary.tombstones.count < tombstone_count).collect();
+    let is_retiring = roster.node.retirement.is_cancelled();
+    let idle_replicas = lagging_replicas.iter().filter(|member| is_retiring || member.summary.fragments.count == 0);
+    let mut requests: BTreeMap<_, _> = idle_replicas.map(|member| (member.index, false)).collect();
+    if !census.defects.is_empty() {
+        let candidates = census.candidate_positions.iter().map(|&position| &roster.members[position]);
+        requests.extend(candidates.filter(|member| !member.is_local).map(|member| (member.index, is_exhaustive)));
+    }
+    let rpc = &roster.node.rpc;
+    join_all(
+        requests
+            .into_iter()
+            .map(|(peer, is_exhaustive)| rpc.call_peer(peer, roster.group, Request::StartRound { is_exhaustive })),
+    )
+    .await;
+    lagging_replicas.is_empty()
+}
+
+/// Returns a random stored token, preferring one whose repair a false claim may be blocking.
+fn select_audited_token(roster: &Roster<'_>, census: &Census) -> Option<TokenPrefix> {
+    let mut rng = roster.node.rng.lock();
+    census.incomplete_prefixes.choose(&mut *rng).copied().or_else(|| {
+        let ranges = [KeyRange { first: rng.random(), last: u64::MAX }, KeyRange::ALL];
+        let entry =
+            ranges.into_iter().find_map(|range| roster.node.replica().list_fragments(roster.group, range, 1).pop())?;
+        (entry.age_s >= roster.node.timers.min_repair_age_s).then_some(entry.prefix)
+    })
+}

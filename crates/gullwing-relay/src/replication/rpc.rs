@@ -1,0 +1,210 @@
+//! Requests to peers over lossy links: batching per peer, flow control, retransmission and failure detection.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::hash::encode_value;
+use parking_lot::Mutex;
+use rand::Rng as _;
+use rand::rngs::StdRng;
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::ReplicationMetrics;
+use super::wire::{Header, Message, Request, Response, encode_packets};
+use crate::store::GroupId;
+
+/// How long a message waits for others to the same peer.
+const BATCH_DELAY: Duration = Duration::from_millis(3);
+const TRANSMISSION_COUNT: u32 = 3;
+const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(700);
+/// For how long after a timeout requests to a silent peer fail without being sent.
+const SILENCE_BACKOFF: Duration = Duration::from_secs(2);
+/// The expected length of the responses that one peer may have outstanding, in bytes: about 48 cells.
+const WINDOW_LENGTH: usize = 64_000;
+
+/// The kind of traffic, for the metrics.
+#[derive(Clone, Copy)]
+pub(super) enum TrafficClass {
+    AntiEntropy,
+    Repair,
+}
+
+impl Request {
+    pub(super) fn get_traffic_class(&self) -> TrafficClass {
+        match self {
+            Self::ProbeToken(_) | Self::GetManifest(_) | Self::GetTerm(_) => TrafficClass::Repair,
+            _ => TrafficClass::AntiEntropy,
+        }
+    }
+
+    fn estimate_response_length(&self) -> u32 {
+        match self {
+            Self::GetSummary | Self::StartRound { .. } | Self::ProbeToken(_) => 100,
+            Self::SplitRange(..) => 250,
+            Self::GetTerm(_) => 500,
+            Self::GetManifest(_) => 850,
+            Self::ListFragments(_) | Self::ListTombstones(_) | Self::FindTombstones(_) => 1300,
+        }
+    }
+}
+
+/// What is known of a peer's liveness.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PeerStatus {
+    /// The header of its last packet.
+    pub header: Header,
+    last_heard_at: Option<Instant>,
+    /// The start of the first and the end of the last request that timed out since its last packet.
+    silence: Option<(Instant, Instant)>,
+}
+
+impl PeerStatus {
+    pub fn was_heard_within(&self, duration: Duration) -> bool {
+        self.silence.is_none() && self.last_heard_at.is_some_and(|time| time.elapsed() < duration)
+    }
+
+    /// Returns for how long requests to the peer have timed out, or `None` if it has sent a packet since.
+    pub fn get_silence_duration(&self) -> Option<Duration> {
+        self.silence.map(|(start, end)| end - start)
+    }
+}
+
+struct Peer {
+    status: PeerStatus,
+    window: Arc<Semaphore>,
+    /// Terms have their own window: a helper answers only after its own probes, which would otherwise wait behind
+    /// its own requests for terms.
+    term_window: Arc<Semaphore>,
+}
+
+impl Default for Peer {
+    fn default() -> Self {
+        let [window, term_window] = [(); 2].map(|()| Arc::new(Semaphore::new(WINDOW_LENGTH)));
+        Self { status: PeerStatus::default(), window, term_window }
+    }
+}
+
+#[derive(Default)]
+struct RpcState {
+    next_id: u32,
+    peers: BTreeMap<RelayIndex, Peer>,
+    pending_requests: HashMap<(RelayIndex, u32), oneshot::Sender<Response>>,
+    outbox: BTreeMap<RelayIndex, Vec<Vec<u8>>>,
+}
+
+pub(super) struct Rpc {
+    state: Mutex<RpcState>,
+    message_queued: Notify,
+    metrics: ReplicationMetrics,
+}
+
+impl Rpc {
+    pub fn new(rng: &mut StdRng, metrics: ReplicationMetrics) -> Self {
+        // A random first id keeps a late response to the previous process from matching a request of this one.
+        let state = RpcState { next_id: rng.next_u32(), ..RpcState::default() };
+        Self { state: Mutex::new(state), message_queued: Notify::new(), metrics }
+    }
+
+    pub fn get_peer_status(&self, peer: RelayIndex) -> PeerStatus {
+        self.state.lock().peers.get(&peer).map(|peer| peer.status).unwrap_or_default()
+    }
+
+    /// Returns the median of the directory versions that peers have reported.
+    pub fn estimate_directory_version(&self) -> u64 {
+        let state = self.state.lock();
+        let statuses = state.peers.values().map(|peer| peer.status).filter(|status| status.last_heard_at.is_some());
+        let mut versions: Vec<_> = statuses.map(|status| status.header.directory_version).collect();
+        versions.sort_unstable();
+        versions.get(versions.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// Returns the answer of `peer` to `request`, or `None` after a timeout.
+    pub async fn call_peer(&self, peer: RelayIndex, group: GroupId, request: Request) -> Option<Response> {
+        let is_term = matches!(request, Request::GetTerm(_));
+        let window = {
+            let mut state = self.state.lock();
+            let peer = state.peers.entry(peer).or_default();
+            Arc::clone(if is_term { &peer.term_window } else { &peer.window })
+        };
+        let _permit = window.acquire_many(request.estimate_response_length()).await.ok()?;
+        if self.get_peer_status(peer).silence.is_some_and(|(_, end)| end.elapsed() < SILENCE_BACKOFF) {
+            return None;
+        }
+        let started_at = Instant::now();
+        let (id, mut receiver) = self.register_request(peer);
+        let traffic_class = request.get_traffic_class();
+        let message = Message::Request { id, group, request };
+        // A helper may wait for a timeout of its own before it answers.
+        let interval = RETRANSMISSION_INTERVAL * if is_term { TRANSMISSION_COUNT + 1 } else { 1 };
+        for _ in 0..TRANSMISSION_COUNT {
+            self.queue_message(peer, &message, traffic_class);
+            if let Ok(response) = timeout(interval, &mut receiver).await {
+                return response.ok();
+            }
+        }
+        self.record_timeout(peer, id, started_at);
+        None
+    }
+
+    fn register_request(&self, peer: RelayIndex) -> (u32, oneshot::Receiver<Response>) {
+        let (sender, receiver) = oneshot::channel();
+        let mut state = self.state.lock();
+        let id = state.next_id;
+        state.next_id = id.wrapping_add(1);
+        state.pending_requests.insert((peer, id), sender);
+        (id, receiver)
+    }
+
+    fn record_timeout(&self, peer: RelayIndex, id: u32, started_at: Instant) {
+        let mut state = self.state.lock();
+        state.pending_requests.remove(&(peer, id));
+        let status = &mut state.peers.entry(peer).or_default().status;
+        if status.last_heard_at.is_none_or(|time| time <= started_at) {
+            status.silence = Some((status.silence.map_or(started_at, |(start, _)| start), Instant::now()));
+        }
+    }
+
+    pub fn handle_header(&self, peer: RelayIndex, header: Header) {
+        self.state.lock().peers.entry(peer).or_default().status =
+            PeerStatus { header, last_heard_at: Some(Instant::now()), silence: None };
+    }
+
+    pub fn handle_response(&self, peer: RelayIndex, id: u32, response: Response) {
+        if let Some(sender) = self.state.lock().pending_requests.remove(&(peer, id)) {
+            sender.send(response).ok();
+        }
+    }
+
+    pub fn queue_message(&self, peer: RelayIndex, message: &Message, traffic_class: TrafficClass) {
+        let encoded_message = encode_value(message);
+        let counter = match traffic_class {
+            TrafficClass::AntiEntropy => &self.metrics.anti_entropy_sent_bytes,
+            TrafficClass::Repair => &self.metrics.repair_sent_bytes,
+        };
+        counter.inc_by(encoded_message.len() as u64);
+        self.state.lock().outbox.entry(peer).or_default().push(encoded_message);
+        self.message_queued.notify_one();
+    }
+
+    /// Sends the queued messages of each peer in as few packets as possible. Never returns.
+    pub async fn send_packets(&self, outbound: mpsc::Sender<(RelayIndex, Bytes)>, build_header: impl Fn() -> Header) {
+        loop {
+            while self.state.lock().outbox.is_empty() {
+                self.message_queued.notified().await;
+            }
+            sleep(BATCH_DELAY).await;
+            let outbox = std::mem::take(&mut self.state.lock().outbox);
+            let header = build_header();
+            for (peer, messages) in outbox {
+                for packet in encode_packets(header, &messages) {
+                    self.metrics.replication_sent_packets.inc();
+                    outbound.send((peer, packet)).await.ok();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! The decision when each group has a round.
+//!
+//! The periodic rounds of all groups start together, so that their requests to one peer share packets. A relay that
+//! stores nothing sends nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt as _;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::time::{Epoch, Timestamp};
+use rand::RngExt as _;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use super::catch_up::CatchUp;
+use super::node::Node;
+use super::round::{GroupHistory, RoundOutcome, run_round};
+use crate::store::GroupId;
+
+/// The most concurrent rounds. One takes about 10 KB, and up to 1 MB while it has defects.
+const MAX_CONCURRENT_ROUNDS: usize = 128;
+/// A group with tombstones but no fragments has one periodic round in this many round intervals.
+const TOMBSTONE_ROUND_PERIOD: u64 = 4;
+/// The least time between the rounds of a group is the retry interval divided by this. It bounds what peers' requests
+/// for rounds can cost.
+const ROUND_SPACING_DIVISOR: u32 = 3;
+/// The unfinished rounds of a group after which it is retried at the round interval.
+const MAX_QUICK_RETRY_COUNT: u32 = 12;
+
+#[derive(Default)]
+struct GroupSchedule {
+    active_members: Vec<RelayIndex>,
+    /// Moved into the round while one runs.
+    history: GroupHistory,
+    is_running: bool,
+    last_started_at: Option<Instant>,
+    due_at: Option<Instant>,
+}
+
+pub(super) struct Scheduler<'a> {
+    node: &'a Node,
+    genesis_time: Timestamp,
+    catch_up: CatchUp<'a>,
+    groups: BTreeMap<GroupId, GroupSchedule>,
+    /// The groups that are due and not running.
+    queue: BTreeSet<(Instant, GroupId)>,
+    rounds: FuturesUnordered<BoxFuture<'a, (GroupId, GroupHistory, RoundOutcome)>>,
+    /// The groups that a retiring relay has not handed over yet.
+    hand_over_groups: Option<BTreeSet<GroupId>>,
+}
+
+impl<'a> Scheduler<'a> {
+    pub fn new(node: &'a Node, genesis_time: Timestamp, catch_up: CatchUp<'a>) -> Self {
+        Self {
+            node,
+            genesis_time,
+            catch_up,
+            groups: BTreeMap::new(),
+            queue: BTreeSet::new(),
+            rounds: FuturesUnordered::new(),
+            hand_over_groups: None,
+        }
+    }
+
+    /// Runs rounds until the relay is retiring and has handed everything over.
+    pub async fn run_rounds(mut self, mut directory: watch::Receiver<Arc<DirectoryView>>) {
+        let node = self.node;
+        let mut next_tick = Instant::now() + node.timers.round_interval.mul_f64(node.rng.lock().random());
+        let mut tick_count = 0_u64;
+        self.update_groups();
+        while !self.hand_over_groups.as_ref().is_some_and(BTreeSet::is_empty) {
+            let deadlines = [self.start_due_rounds(), self.catch_up.poll_completion()];
+            tokio::select! {
+                biased;
+                () = node.retirement.cancelled(), if self.hand_over_groups.is_none() => self.start_hand_over(),
+                Ok(()) = directory.changed() => self.update_groups(),
+                Some((group, history, outcome)) = self.rounds.next() => self.finish_round(group, history, &outcome),
+                () = sleep_until(deadlines.into_iter().flatten().fold(next_tick, Instant::min)) => {}
+                () = node.round_requested.notified() => self.schedule_requested_rounds(),
+            }
+            if next_tick <= Instant::now() {
+                next_tick = Instant::now() + node.timers.round_interval;
+                tick_count += 1;
+                self.schedule_periodic_rounds(tick_count.is_multiple_of(TOMBSTONE_ROUND_PERIOD));
+            }
+        }
+    }
+
+    /// Follows the calendar and the directory, and schedules the groups whose active members have changed.
+    fn update_groups(&mut self) {
+        let epochs = self.node.get_live_epochs();
+        let is_live = |group: &GroupId| epochs.contains(&group.epoch.0);
+        self.groups.retain(|group, schedule| is_live(group) || schedule.is_running || schedule.due_at.is_some());
+        self.hand_over_groups.iter_mut().for_each(|groups| groups.retain(is_live));
+        self.node.suspicions.lock().remove_epochs_before(Epoch(*epochs.start()));
+        let directory = self.node.get_directory();
+        let Some(entry) = directory.find_relay(&self.node.id) else { return };
+        let (calendar, genesis_time) = (self.node.parameters.calendar, self.genesis_time);
+        for epoch in epochs.map(Epoch).filter(|&epoch| calendar.get_put_cutoff(epoch) > genesis_time) {
+            for &group in directory.get_relay_groups(epoch, entry.index).iter() {
+                self.update_group(&directory, GroupId { epoch, group });
+            }
+        }
+    }
+
+    fn update_group(&mut self, directory: &DirectoryView, group: GroupId) {
+        let mut members = directory.get_placement(group.epoch, group.group).members.clone();
+        members.retain(|&index| directory.get_relay(index).is_some_and(|relay| relay.is_active()));
+        let schedule = self.groups.entry(group).or_default();
+        if schedule.active_members == members {
+            return;
+        }
+        let is_new = std::mem::replace(&mut schedule.active_members, members).is_empty();
+        if is_new && self.catch_up.is_complete() {
+            // If the group has anything for a new member, its holders ask for a round.
+            return;
+        }
+        if is_new {
+            self.catch_up.add_group(group);
+        }
+        self.schedule_round(group, Duration::ZERO);
+    }
+
+    fn list_stored_groups(&self) -> BTreeSet<GroupId> {
+        let epochs = self.node.get_live_epochs();
+        self.node.replica().list_groups().into_iter().filter(|group| epochs.contains(&group.epoch.0)).collect()
+    }
+
+    fn schedule_periodic_rounds(&mut self, includes_tombstone_groups: bool) {
+        self.update_groups();
+        for group in self.list_stored_groups() {
+            if includes_tombstone_groups || self.node.build_summary(group).fragments.count > 0 {
+                self.schedule_round(group, Duration::ZERO);
+            }
+        }
+    }
+
+    fn schedule_requested_rounds(&mut self) {
+        let requests = std::mem::take(&mut *self.node.requested_rounds.lock());
+        for (group, is_exhaustive) in requests {
+            self.groups.entry(group).or_default().history.is_exhaustive |= is_exhaustive;
+            self.schedule_round(group, Duration::ZERO);
+        }
+    }
+
+    fn start_hand_over(&mut self) {
+        let mut groups = self.list_stored_groups();
+        // A running round may still store a repaired fragment.
+        groups.extend(self.groups.iter().filter(|(_, schedule)| schedule.is_running).map(|(group, _)| *group));
+        groups.iter().for_each(|&group| self.schedule_round(group, Duration::ZERO));
+        self.hand_over_groups = Some(groups);
+    }
+
+    fn schedule_round(&mut self, group: GroupId, delay: Duration) {
+        let schedule = self.groups.entry(group).or_default();
+        let earliest_start =
+            schedule.last_started_at.map(|time| time + self.node.timers.retry_interval / ROUND_SPACING_DIVISOR);
+        let due_at = earliest_start.into_iter().fold(Instant::now() + delay, Instant::max);
+        let due_at = schedule.due_at.into_iter().fold(due_at, Instant::min);
+        if let Some(previous_due_at) = schedule.due_at.replace(due_at) {
+            self.queue.remove(&(previous_due_at, group));
+        }
+        if !schedule.is_running {
+            self.queue.insert((due_at, group));
+        }
+    }
+
+    /// Starts the rounds that are due. Returns when the next one is, unless it must wait for a running one.
+    fn start_due_rounds(&mut self) -> Option<Instant> {
+        let (node, now) = (self.node, Instant::now());
+        while self.rounds.len() < MAX_CONCURRENT_ROUNDS {
+            let &(due_at, group) = self.queue.first()?;
+            if due_at > now {
+                return Some(due_at);
+            }
+            self.queue.pop_first();
+            let schedule = self.groups.entry(group).or_default();
+            (schedule.is_running, schedule.due_at, schedule.last_started_at) = (true, None, Some(now));
+            let mut history = std::mem::take(&mut schedule.history);
+            self.rounds.push(Box::pin(async move {
+                let outcome = run_round(node, group, &mut history).await;
+                (group, history, outcome)
+            }));
+        }
+        None
+    }
+
+    fn finish_round(&mut self, group: GroupId, mut history: GroupHistory, outcome: &RoundOutcome) {
+        self.catch_up.record_round(group, outcome);
+        let timers = self.node.timers;
+        let retry_delay = if history.unfinished_round_count <= MAX_QUICK_RETRY_COUNT {
+            timers.retry_interval
+        } else {
+            timers.round_interval
+        };
+        let schedule = self.groups.entry(group).or_default();
+        history.is_exhaustive |= schedule.history.is_exhaustive;
+        (schedule.history, schedule.is_running) = (history, false);
+        if let Some(due_at) = schedule.due_at {
+            self.queue.insert((due_at, group));
+        } else if let Some(groups) = self.hand_over_groups.as_mut().filter(|_| outcome.is_finished) {
+            // A round that started before the retirement has a successor, and so does not get here.
+            groups.remove(&group);
+        }
+        if !outcome.is_finished && self.node.get_live_epochs().contains(&group.epoch.0) {
+            self.schedule_round(group, retry_delay);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The content of a peer cell: a header, then requests and responses of any groups until the end of the cell.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::fragment::Manifest;
+use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::tombstone::Tombstone;
+use gullwing_transport::cell::MAX_CHUNK_LENGTH;
+
+use crate::store::{Digest, Grant, GroupId, Inventory, InventoryEntry, KeyRange, TokenPrefix};
+
+const WIRE_VERSION: u8 = 1;
+/// The most entries in a [`Response::Fragments`].
+pub const MAX_LISTED_FRAGMENTS: usize = 128;
+/// The most entries in a [`Response::Tombstones`].
+pub const MAX_LISTED_TOMBSTONES: usize = 13;
+
+/// The state of a packet's sender.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    /// The version of its directory.
+    pub directory_version: u64,
+    /// Whether it is handing its fragments over.
+    pub is_retiring: bool,
+}
+
+/// One entry of a packet.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// An idempotent request about one group.
+    Request {
+        /// Identifies the request among those of its sender.
+        id: u32,
+        /// The group, of which the sender must be a member.
+        group: GroupId,
+        /// The operation.
+        request: Request,
+    },
+    /// The answer to a request.
+    Response {
+        /// The request's id.
+        id: u32,
+        /// The result.
+        response: Response,
+    },
+}
+
+/// An operation on one group.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Answered by [`Response::Summary`].
+    GetSummary,
+    /// Answered by [`Response::Digests`] of the parts of the range.
+    SplitRange(Inventory, KeyRange),
+    /// Answered by [`Response::Fragments`].
+    ListFragments(KeyRange),
+    /// Answered by [`Response::Tombstones`], with replicated tombstones only.
+    ListTombstones(KeyRange),
+    /// Answered by [`Response::Tombstones`], with uncorroborated tombstones too.
+    FindTombstones(Vec<TokenPrefix>),
+    /// Answered by [`Response::Holding`] if the relay has a fragment of the token, else by [`Response::Tombstones`].
+    ProbeToken(TokenPrefix),
+    /// Answered by [`Response::Manifest`].
+    GetManifest(TokenPrefix),
+    /// Answered by [`Response::Term`].
+    GetTerm(TermRequest),
+    /// Asks for a round, because the receiver may have something to rebuild or fetch. Answered by [`Response::Accepted`].
+    StartRound {
+        /// Whether to list every range, whatever the digests say.
+        is_exhaustive: bool,
+    },
+}
+
+/// The request for one helper's masked term.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TermRequest {
+    /// The token.
+    pub prefix: TokenPrefix,
+    /// The index to rebuild.
+    pub missing_index: u8,
+    /// The k helpers, each with its fragment index.
+    pub helpers: Vec<(RelayIndex, u8)>,
+    /// Random for each attempt.
+    pub nonce: [u8; 16],
+}
+
+/// What a relay stores of one group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    /// The digest of [`Inventory::Fragments`].
+    pub fragments: Digest,
+    /// The digest of [`Inventory::Tombstones`].
+    pub tombstones: Digest,
+    /// The members that have repeatedly failed this relay's audits.
+    pub suspects: Vec<RelayIndex>,
+}
+
+/// The result of a [`Request`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// The requester is not a member in the relay's directory, or may not have what it asked for.
+    Refused,
+    /// A round is scheduled.
+    Accepted,
+    /// The digests of the whole group.
+    Summary(Summary),
+    /// One digest for each part of [`KeyRange::split`].
+    Digests(Box<[Digest; KeyRange::FAN_OUT]>),
+    /// The first [`MAX_LISTED_FRAGMENTS`] tokens of the range.
+    Fragments(Vec<InventoryEntry>),
+    /// At most [`MAX_LISTED_TOMBSTONES`].
+    Tombstones(Vec<Tombstone>),
+    /// The relay has a fragment of the token.
+    Holding {
+        /// The index for which the relay counts.
+        index: u8,
+        /// The token's grants that the relay has recorded or is considering.
+        grants: Vec<Grant>,
+    },
+    /// The manifest of the relay's fragment.
+    Manifest(Box<Manifest>),
+    /// A masked term, as long as a shard.
+    Term(Vec<u8>),
+}
+
+/// Packs encoded messages, in order, into packets of at most [`MAX_CHUNK_LENGTH`] bytes.
+pub fn encode_packets(header: Header, encoded_messages: &[Vec<u8>]) -> Vec<Bytes> {
+    let mut packets: Vec<Vec<u8>> = Vec::new();
+    for message in encoded_messages {
+        match packets.last_mut().filter(|packet| packet.len() + message.len() <= MAX_CHUNK_LENGTH) {
+            Some(packet) => packet.extend_from_slice(message),
+            None => packets.push([encode_value(&(WIRE_VERSION, header)).as_slice(), message].concat()),
+        }
+    }
+    packets.into_iter().map(Bytes::from).collect()
+}
+
+/// Parses a packet.
+pub fn decode_packet(mut packet: &[u8]) -> io::Result<(Header, Vec<Message>)> {
+    let version = u8::deserialize(&mut packet)?;
+    if version != WIRE_VERSION {
+        return Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("peer packet has version {version}, expected {WIRE_VERSION}"),
+        ));
+    }
+    let header = Header::deserialize(&mut packet)?;
+    let mut messages = Vec::new();
+    while !packet.is_empty() {
+        messages.push(Message::deserialize(&mut packet)?);
+    }
+    Ok((header, messages))
+}
