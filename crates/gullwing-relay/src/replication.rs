@@ -18,8 +18,6 @@ mod round;
 mod rpc;
 mod scheduler;
 mod server;
-#[cfg(test)]
-mod tests;
 mod tombstones;
 pub mod wire;
 

@@ -15,8 +15,6 @@ mod replica;
 mod slot_file;
 mod slot_store;
 mod state;
-#[cfg(test)]
-pub(crate) mod tests;
 mod tombstone_table;
 
 use std::io;

@@ -6,4 +6,6 @@
 pub mod clock;
 pub mod disk;
 pub mod files;
+#[cfg(feature = "simulation")]
+pub mod memory_disk;
 pub mod monitoring;
