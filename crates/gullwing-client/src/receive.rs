@@ -54,6 +54,8 @@ pub struct PollReport {
     pub pending: Vec<PendingMessage>,
     /// Whether enough relays answered in time. If not, more messages may be waiting.
     pub is_complete: bool,
+    /// How many relays answered at all. If none did and the poll is incomplete, the network is unreachable.
+    pub answer_count: usize,
 }
 
 impl Client {
@@ -125,6 +127,7 @@ impl Client {
         }
         let deliveries = try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline))).await?;
         report.delivered.extend(deliveries.into_iter().flatten());
+        report.answer_count += sessions.iter().map(Session::count_answers).sum::<usize>();
         report.is_complete = sessions.iter().all(Session::has_enough_answers);
         // A phone suspends right after its poll, which would abort every directory download.
         timeout_at(deadline, self.router().wait_for_synchronization()).await.ok();

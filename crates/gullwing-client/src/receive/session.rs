@@ -265,6 +265,10 @@ impl<'a> Session<'a> {
         }
     }
 
+    pub fn count_answers(&self) -> usize {
+        self.count_sources(|source| source.has_answered)
+    }
+
     fn count_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
         self.sources.iter().filter(|source| predicate(source)).count()
     }

@@ -62,6 +62,8 @@ pub struct Source {
     pub is_delayed: bool,
     /// Whether it is worth asking only to give it a receipt and a tombstone.
     pub is_likely_holder: bool,
+    /// Whether it has sent a page or a refusal.
+    pub has_answered: bool,
     /// All token ids below this one have been listed.
     pub cursor: TokenId,
     /// The lowest valid token id from `cursor` that the current page has contained.
@@ -84,6 +86,7 @@ pub fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
             is_candidate: plan.is_candidate(relay),
             is_delayed,
             is_likely_holder: likely_holders.contains(&relay) && !is_delayed && !exchange.is_silent(relay),
+            has_answered: false,
             cursor: TokenId([0; 32]),
             lowest_token_id: None,
             invalid_page_count: 0,
@@ -113,6 +116,7 @@ impl Source {
         if self.state != SourceState::Fetching(request_id) && self.state != SourceState::Late(request_id) {
             return;
         }
+        self.has_answered |= matches!(kind, EventKind::Completed(_));
         self.state = match *kind {
             EventKind::Fragment(_) => self.state,
             EventKind::Late => SourceState::Late(request_id),
