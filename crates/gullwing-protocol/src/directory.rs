@@ -76,14 +76,14 @@ impl OperatorClass {
         Self { parity: Parity::Odd, direction: Direction::Send },
     ];
 
-    /// Returns the class for a new operator: the one with the fewest active `relays` for its weight. A send
-    /// class has weight 1.
+    /// Returns the class for a new operator: the one with the fewest active `relays` for its weight, counting
+    /// the new relay. A send class has weight 1.
     pub fn select_shortest(relays: &[RelayEntry], receive_class_weight: u8) -> Self {
         let compute_load = |class: &Self| {
             let active_count = relays.iter().filter(|relay| relay.class == *class && relay.is_active()).count();
             match class.direction {
-                Direction::Send => active_count * usize::from(receive_class_weight),
-                Direction::Receive => active_count,
+                Direction::Send => (active_count + 1) * usize::from(receive_class_weight),
+                Direction::Receive => active_count + 1,
             }
         };
         Self::ALL.into_iter().min_by_key(compute_load).expect("there are four classes")

@@ -1,0 +1,12 @@
+//! Tests of the ledger and of the directories that it publishes, with real cryptography.
+
+mod audit;
+mod coalition;
+mod directory;
+mod formats;
+mod network;
+mod placement;
+mod receipts;
+mod registry;
+mod settlement;
+mod trie;
