@@ -1,4 +1,5 @@
 //! The Gullwing relay: guard, middle and storage.
 
+pub mod claims;
 pub mod replication;
 pub mod store;

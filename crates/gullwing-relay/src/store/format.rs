@@ -25,7 +25,7 @@ struct Header {
 }
 
 /// Writes to the zero-filled `record` a CRC-32 of its other bytes, followed by `value`.
-pub(super) fn encode_record(value: &impl BorshSerialize, record: &mut [u8]) -> Result<(), StoreError> {
+pub(crate) fn encode_record(value: &impl BorshSerialize, record: &mut [u8]) -> Result<(), StoreError> {
     let max_length = record.len();
     let (checksum, payload) = record.split_at_mut(CHECKSUM_LENGTH);
     value.serialize(&mut &mut *payload).map_err(|_| StoreError::RecordTooLong { max_length })?;
@@ -34,13 +34,13 @@ pub(super) fn encode_record(value: &impl BorshSerialize, record: &mut [u8]) -> R
 }
 
 /// Returns the value in `record`, or `None` if the record is empty, torn or damaged.
-pub(super) fn decode_record<T: BorshDeserialize>(record: &[u8]) -> Option<T> {
+pub(crate) fn decode_record<T: BorshDeserialize>(record: &[u8]) -> Option<T> {
     let (checksum, mut payload) = record.split_first_chunk()?;
     (u32::from_le_bytes(*checksum) == crc32fast::hash(payload)).then(|| T::deserialize(&mut payload).ok())?
 }
 
 /// Returns the record length in the header of the file `name`, or `None` if the header is missing or damaged.
-pub(super) fn read_header(disk: &dyn Disk, name: &str) -> Result<Option<usize>, StoreError> {
+pub(crate) fn read_header(disk: &dyn Disk, name: &str) -> Result<Option<usize>, StoreError> {
     let file = disk.open_file(name)?;
     if file.get_length()? < HEADER_LENGTH as u64 {
         return Ok(None);
@@ -59,7 +59,7 @@ pub(super) fn read_header(disk: &dyn Disk, name: &str) -> Result<Option<usize>, 
 
 /// A file viewed as an array of records.
 #[derive(Clone)]
-pub(super) struct RecordFile {
+pub(crate) struct RecordFile {
     file: Arc<dyn File>,
     record_length: usize,
 }

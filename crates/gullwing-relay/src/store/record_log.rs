@@ -16,7 +16,7 @@ pub(super) const TOMBSTONE_RECORD_LENGTH: usize = 128;
 /// The encoded length of a `ReceiptRecord` without its receipt hashes.
 const RECEIPT_BASE_LENGTH: usize = 541;
 
-pub(super) fn get_receipt_record_length(coding: Coding) -> usize {
+pub(crate) fn get_receipt_record_length(coding: Coding) -> usize {
     CHECKSUM_LENGTH + RECEIPT_BASE_LENGTH + 32 * usize::from(coding.fragment_count)
 }
 

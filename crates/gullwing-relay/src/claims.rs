@@ -1,0 +1,86 @@
+//! The worker that publishes a relay's claims and answers their audits.
+//!
+//! It keeps no progress of its own. Each pass compares the stored receipts with certified ledger state and
+//! submits what is missing, so a crash at any point costs only time.
+
+mod snapshot;
+mod status;
+mod worker;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::signature::SigningKey;
+use gullwing_runtime::disk::Disk;
+use gullwing_transport::ledger_client::LedgerClient;
+use rand::rngs::StdRng;
+use tokio::sync::watch;
+
+pub use self::snapshot::ClaimSnapshot;
+pub use self::status::{ClaimsStatus, PendingReceipts};
+use self::worker::ClaimWorker;
+use crate::store::Store;
+
+const DIRECTORY_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// What the claim worker takes from its relay.
+pub struct ClaimsContext {
+    /// The relay's identity key.
+    pub identity: SigningKey,
+    /// The relay's receipts.
+    pub store: Arc<dyn Store>,
+    /// The directory for claim snapshots, whose names start with `claim-`.
+    pub disk: Arc<dyn Disk>,
+    /// The validators.
+    pub ledger: LedgerClient,
+    /// The certified directory. Its timestamps are the worker's only calendar.
+    pub directory: watch::Receiver<Arc<DirectoryView>>,
+    /// Receives the worker's status.
+    pub status: watch::Sender<ClaimsStatus>,
+    /// The source of jitter.
+    pub rng: StdRng,
+}
+
+/// Claims, answers audits and removes settled receipts until the future is dropped.
+pub async fn run_claims(context: ClaimsContext) {
+    let mut worker = ClaimWorker::new(context);
+    loop {
+        worker.run_step().await;
+        worker.wait_for_work().await;
+    }
+}
+
+/// Does the work of [`run_claims`] for a relay that is not running, and returns once all its receipts have
+/// settled. It fetches the directory versions after `context.directory` itself.
+pub async fn finish_claims(mut context: ClaimsContext) {
+    let sender = watch::Sender::new(Arc::clone(&context.directory.borrow()));
+    context.directory = sender.subscribe();
+    let (ledger, store) = (context.ledger.clone(), Arc::clone(&context.store));
+    let mut worker = ClaimWorker::new(context);
+    let settle_receipts = async {
+        worker.run_step().await;
+        while !store.list_receipt_keys().is_empty() {
+            worker.wait_for_work().await;
+            worker.run_step().await;
+        }
+    };
+    tokio::select! {
+        () = follow_directory(&ledger, &sender) => {}
+        () = settle_receipts => {}
+    }
+}
+
+async fn follow_directory(ledger: &LedgerClient, directory: &watch::Sender<Arc<DirectoryView>>) {
+    loop {
+        let current = Arc::clone(&directory.borrow());
+        match ledger.fetch_directory(&current).await {
+            Ok(Some(view)) => drop(directory.send_replace(view)),
+            Ok(None) => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot fetch the directory");
+                tokio::time::sleep(DIRECTORY_RETRY_DELAY).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The fixed set of receipts behind one claim.
+//!
+//! Before a claim is published, the receipt log is copied. The copy's length excludes receipts that arrive later,
+//! and a record that is damaged in one of the two files is read from the other. So the audit rebuilds the same trie.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use gullwing_ledger::audit::is_eligible;
+use gullwing_ledger::trie::{Trie, TrieBuilder, TrieLeaf as _};
+use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::token::IssuerKeyId;
+use gullwing_runtime::disk::Disk;
+use tokio::task::yield_now;
+
+use crate::store::format::{RecordFile, decode_record, encode_record, read_header};
+use crate::store::record_log::get_receipt_record_length;
+use crate::store::{Store, StoreError};
+
+/// The number of records that are processed between yields, in about half a millisecond.
+const RECORD_BATCH_LENGTH: u64 = 256;
+/// The number of branches that are hashed between yields, in about the same time.
+const BRANCH_BATCH_LENGTH: usize = 2048;
+/// The number of records between fsyncs of the copy, about 23 MB. A longer backlog would delay the store's commits.
+const SYNC_RECORD_COUNT: u64 = 128 * RECORD_BATCH_LENGTH;
+
+fn get_file_name(key_id: &IssuerKeyId) -> String {
+    format!("claim-{key_id}.log")
+}
+
+fn get_temporary_name(key_id: &IssuerKeyId) -> String {
+    format!("claim-{key_id}.tmp")
+}
+
+/// The receipts that a relay claims for one issuer key.
+pub struct ClaimSnapshot {
+    store: Arc<dyn Store>,
+    key_id: IssuerKeyId,
+    record_count: u64,
+    copy: Option<RecordFile>,
+}
+
+impl ClaimSnapshot {
+    /// Opens the snapshot of `key_id`, and creates it if there is none. If the copy cannot be written, the snapshot
+    /// reads the log alone: a full disk must not cost the claim.
+    pub async fn open(
+        store: Arc<dyn Store>,
+        disk: &dyn Disk,
+        key_id: IssuerKeyId,
+        view: &DirectoryView,
+    ) -> Result<Self, StoreError> {
+        let (file_name, record_length) = (get_file_name(&key_id), get_receipt_record_length(view.parameters().coding));
+        if disk.list_files()?.contains(&file_name) {
+            read_header(disk, &file_name)?;
+            let copy = RecordFile::open(disk, &file_name, record_length)?;
+            return Ok(Self { store, key_id, record_count: copy.count_records()?, copy: Some(copy) });
+        }
+        let record_count = store.flush_receipts(&key_id).await?;
+        let mut snapshot = Self { store, key_id, record_count, copy: None };
+        match snapshot.create_copy(disk, record_length).await {
+            Ok(copy) => snapshot.copy = Some(copy),
+            Err(error) => tracing::warn!(%key_id, %error, "cannot create the copy of a claim's receipts"),
+        }
+        Ok(snapshot)
+    }
+
+    async fn create_copy(&self, disk: &dyn Disk, record_length: usize) -> Result<RecordFile, StoreError> {
+        let temporary_name = get_temporary_name(&self.key_id);
+        let copy = RecordFile::open(disk, &temporary_name, record_length)?;
+        if let Err(error) = self.copy_records(&copy, record_length).await {
+            tracing::warn!(key_id = %self.key_id, %error, "cannot copy a claim's receipts; keeping only their count");
+            copy.truncate(0)?;
+        }
+        copy.truncate(self.record_count)?;
+        copy.sync_data().await?;
+        disk.rename_file(&temporary_name, &get_file_name(&self.key_id))?;
+        disk.sync_directory().await?;
+        Ok(copy)
+    }
+
+    async fn copy_records(&self, copy: &RecordFile, record_length: usize) -> Result<(), StoreError> {
+        copy.write_header()?;
+        for positions in split_into_batches(self.record_count) {
+            let mut buffer = vec![0; positions.clone().count() * record_length];
+            for (record, bytes) in self.read_batch(positions.clone())?.iter().zip(buffer.chunks_mut(record_length)) {
+                record.iter().try_for_each(|record| encode_record(record, bytes))?;
+            }
+            copy.write_records(&buffer, positions.start)?;
+            if positions.end % SYNC_RECORD_COUNT == 0 {
+                copy.sync_data().await?;
+            }
+            yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Returns one entry per position, with `None` for a record that is damaged in both files.
+    fn read_batch(&self, positions: Range<u64>) -> Result<Vec<Option<ReceiptRecord>>, StoreError> {
+        let start = positions.start;
+        let mut records = vec![None; positions.clone().count()];
+        let log_result = self.store.read_receipts(&self.key_id, positions.clone()).map(|entries| {
+            entries.into_iter().for_each(|(position, record)| records[(position - start) as usize] = Some(record));
+        });
+        let Some(copy) = self.copy.as_ref().filter(|_| records.iter().any(Option::is_none)) else {
+            return log_result.map(|()| records);
+        };
+        copy.scan_records(start..positions.end.min(copy.count_records()?), |position, bytes| {
+            let record = &mut records[(position - start) as usize];
+            *record = record.take().or_else(|| decode_record(bytes));
+        })?;
+        Ok(records)
+    }
+
+    /// Returns the record at a `position` that [`Self::build_trie`] stored.
+    pub fn read_record(&self, position: u64) -> Result<ReceiptRecord, StoreError> {
+        let record = self.read_batch(position..position + 1)?.pop().flatten();
+        Ok(record.ok_or_else(|| io::Error::other(format!("the receipt at position {position} is damaged")))?)
+    }
+
+    /// Builds the claim of `relay`, yielding to other tasks as it goes. It omits each receipt for which `view` shows
+    /// the relay to be ineligible, since the relay may have accepted it under an older directory.
+    pub async fn build_trie(&self, relay: &NodeId, view: &DirectoryView) -> Result<Trie<u64>, StoreError> {
+        let mut builder = TrieBuilder::default();
+        for positions in split_into_batches(self.record_count) {
+            for (record, position) in self.read_batch(positions.clone())?.iter().zip(positions) {
+                if let Some(record) = record.as_ref().filter(|record| is_eligible(view, relay, record)) {
+                    builder.insert_leaf(record.compute_key(), record, position);
+                }
+            }
+            yield_now().await;
+        }
+        while builder.hash_branches(BRANCH_BATCH_LENGTH) {
+            yield_now().await;
+        }
+        Ok(builder.finish())
+    }
+}
+
+fn split_into_batches(record_count: u64) -> impl Iterator<Item = Range<u64>> {
+    (0..record_count)
+        .step_by(RECORD_BATCH_LENGTH as usize)
+        .map(move |start| start..record_count.min(start + RECORD_BATCH_LENGTH))
+}
+
+/// Durably removes the snapshot files of `key_id`.
+pub(super) async fn remove_snapshot(disk: &dyn Disk, key_id: &IssuerKeyId) -> io::Result<()> {
+    let names = [get_file_name(key_id), get_temporary_name(key_id)];
+    disk.list_files()?.iter().filter(|name| names.contains(name)).try_for_each(|name| disk.remove_file(name))?;
+    disk.sync_directory().await
+}

@@ -1,0 +1,222 @@
+//! The schedule of passes, and what each pass does for one issuer key.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{TryStreamExt as _, stream};
+use gullwing_ledger::audit::{AuditPlan, Challenge};
+use gullwing_ledger::get_claim_opening;
+use gullwing_ledger::report::{Answer, ClaimReport, ClaimState, Phase, Query};
+use gullwing_ledger::transaction::{Action, Transaction};
+use gullwing_ledger::trie::{KeyPrefix, Trie};
+use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::token::IssuerKeyId;
+use gullwing_transport::ledger_client::LedgerError;
+use rand::RngExt as _;
+use rand::seq::SliceRandom as _;
+
+use super::ClaimsContext;
+use super::snapshot::{ClaimSnapshot, remove_snapshot};
+use crate::store::StoreError;
+
+/// The fewest passes in an epoch while a claim is open. Random spacing spreads the relays' load on the validators.
+const PASSES_PER_EPOCH: u64 = 64;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
+/// The most audit responses that await finality at once, of about 200 kB each.
+const MAX_CONCURRENT_RESPONSES: usize = 4;
+
+#[derive(Debug, thiserror::Error)]
+enum ClaimError {
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(
+        "the stored receipts of issuer key {key_id} no longer match the published claim: leaf_count={leaf_count}, \
+         expected {expected_count}"
+    )]
+    ReceiptsLost { key_id: IssuerKeyId, leaf_count: u32, expected_count: u32 },
+}
+
+/// The outcome of a pass for one issuer key.
+#[derive(PartialEq, Eq)]
+enum Progress {
+    /// Nothing can be done until the ledger moves on.
+    Waiting,
+    /// A validator accepted transactions. Only certified state shows that they took effect.
+    Submitted,
+}
+
+pub(super) struct ClaimWorker {
+    context: ClaimsContext,
+    id: NodeId,
+    view: Arc<DirectoryView>,
+    /// The directory timestamp from which the next pass is due, or `None` before the first pass.
+    next_pass_at: Option<Timestamp>,
+    /// Set while the last pass failed or submitted something.
+    retry_delay: Option<Duration>,
+}
+
+impl ClaimWorker {
+    pub(super) fn new(context: ClaimsContext) -> Self {
+        let view = Arc::clone(&context.directory.borrow());
+        Self { id: NodeId(context.identity.public_key()), context, view, next_pass_at: None, retry_delay: None }
+    }
+
+    /// Waits for a new directory version, or for the retry delay.
+    pub(super) async fn wait_for_work(&mut self) {
+        let delay = self.retry_delay.unwrap_or(MAX_RETRY_DELAY).mul_f64(self.context.rng.random_range(0.5..1.0));
+        tokio::select! {
+            Ok(()) = self.context.directory.changed() => {}
+            () = tokio::time::sleep(delay) => {}
+        }
+    }
+
+    /// Runs a pass if one is due, and updates the status.
+    pub(super) async fn run_step(&mut self) {
+        self.view = Arc::clone(&self.context.directory.borrow_and_update());
+        self.publish_receipt_counts();
+        if !self.is_pass_due() {
+            return;
+        }
+        let result = self.run_pass().await;
+        let spacing_ms = self.view.parameters().calendar.epoch_ms / PASSES_PER_EPOCH;
+        self.next_pass_at =
+            Some(self.view.timestamp() + Duration::from_millis(self.context.rng.random_range(0..=spacing_ms)));
+        self.retry_delay = match result {
+            Ok(Progress::Waiting) | Err(ClaimError::ReceiptsLost { .. }) => None,
+            _ => Some(self.retry_delay.map_or(MIN_RETRY_DELAY, |delay| MAX_RETRY_DELAY.min(2 * delay))),
+        };
+        self.context.status.send_modify(|status| {
+            let last_error = result.err().map(|error| error.to_string());
+            if let Some(error) = last_error.as_ref().filter(|_| last_error != status.last_error) {
+                tracing::warn!(error, "a claim pass failed and will be repeated");
+            }
+            status.last_error = last_error;
+        });
+        self.publish_receipt_counts();
+    }
+
+    fn publish_receipt_counts(&self) {
+        let receipt_counts = self.context.store.list_receipt_keys();
+        self.context.status.send_modify(|status| status.update_receipts(&receipt_counts, &self.view));
+    }
+
+    fn is_pass_due(&self) -> bool {
+        match self.next_pass_at {
+            // The first pass loads the settled credit.
+            None => self.view.version() > 0,
+            Some(time) => {
+                self.retry_delay.is_some() || (time <= self.view.timestamp() && !self.list_due_keys().is_empty())
+            }
+        }
+    }
+
+    /// Returns the keys with receipts that the directory shows to be claimable, or does not list. For a listed one,
+    /// the directory already gives the eligibility that the audit will use.
+    fn list_due_keys(&self) -> Vec<IssuerKeyId> {
+        let is_due = |key_id: &IssuerKeyId| {
+            let listed = self.view.get_issuer_key(key_id);
+            listed.is_none_or(|listed| {
+                get_claim_opening(self.view.parameters(), listed.key.epoch) <= self.view.timestamp()
+            })
+        };
+        self.context.store.list_receipt_keys().into_iter().map(|(key_id, _)| key_id).filter(is_due).collect()
+    }
+
+    /// A failure for one key does not hold back the others.
+    async fn run_pass(&mut self) -> Result<Progress, ClaimError> {
+        let answer = self.context.ledger.query_state(Query::Relays(KeyPrefix::from_key(self.id.0))).await?;
+        if let Some(report) = answer.relays.first() {
+            self.context.status.send_modify(|status| {
+                status.claims.clone_from(&report.claims);
+                status.settled_credit = report.settled_credit;
+            });
+        }
+        let mut outcome = Ok(Progress::Waiting);
+        for key_id in self.list_due_keys() {
+            match self.advance_key(key_id, &answer).await {
+                Ok(Progress::Waiting) => {}
+                result => outcome = outcome.and(result),
+            }
+        }
+        outcome
+    }
+
+    async fn advance_key(&mut self, key_id: IssuerKeyId, answer: &Answer) -> Result<Progress, ClaimError> {
+        let Some(settlement) = answer.summary.settlements.iter().find(|settlement| settlement.key_id == key_id) else {
+            self.remove_settled_receipts(&key_id, answer.summary.timestamp).await?;
+            return Ok(Progress::Waiting);
+        };
+        let claim = answer.relays.iter().flat_map(|report| &report.claims).find(|claim| claim.key_id == key_id);
+        match (settlement.phase, claim) {
+            _ if self.view.get_issuer_key(&key_id).is_none() => Ok(Progress::Waiting),
+            (Phase::Claiming { .. }, None) => self.publish_claim(key_id).await,
+            (Phase::Auditing { challenge, .. }, Some(claim)) if claim.state == ClaimState::Published => {
+                self.answer_audit(claim, challenge).await
+            }
+            _ => Ok(Progress::Waiting),
+        }
+    }
+
+    async fn submit_action(&self, action: Action) -> Result<(), ClaimError> {
+        let transaction = Transaction::sign(action, &self.context.identity, self.view.network_id());
+        Ok(self.context.ledger.submit_transaction(&transaction).await?)
+    }
+
+    async fn load_claim(&self, key_id: IssuerKeyId) -> Result<(ClaimSnapshot, Trie<u64>), StoreError> {
+        let snapshot =
+            ClaimSnapshot::open(Arc::clone(&self.context.store), &*self.context.disk, key_id, &self.view).await?;
+        let trie = snapshot.build_trie(&self.id, &self.view).await?;
+        Ok((snapshot, trie))
+    }
+
+    async fn publish_claim(&self, key_id: IssuerKeyId) -> Result<Progress, ClaimError> {
+        let root = self.load_claim(key_id).await?.1.root();
+        if root.leaf_count == 0 {
+            return Ok(Progress::Waiting);
+        }
+        self.submit_action(Action::Claim { key_id, root }).await?;
+        tracing::info!(%key_id, root.leaf_count, "published a claim");
+        Ok(Progress::Submitted)
+    }
+
+    async fn answer_audit(&mut self, claim: &ClaimReport, challenge: Challenge) -> Result<Progress, ClaimError> {
+        let key_id = claim.key_id;
+        let (snapshot, trie) = self.load_claim(key_id).await?;
+        if trie.root() != claim.root {
+            let (leaf_count, expected_count) = (trie.root().leaf_count, claim.root.leaf_count);
+            return Err(ClaimError::ReceiptsLost { key_id, leaf_count, expected_count });
+        }
+        let plan = AuditPlan::new(trie, self.id, key_id, challenge, self.view.parameters());
+        // In a fixed order, every attempt could give the same part to a validator that drops it.
+        let mut part_indexes: Vec<_> = (0..plan.count_parts()).collect();
+        part_indexes.shuffle(&mut self.context.rng);
+        let build_response =
+            |part_index| Ok(plan.build_response(part_index, |position| snapshot.read_record(*position))?);
+        stream::iter(part_indexes.into_iter().map(build_response))
+            .try_for_each_concurrent(MAX_CONCURRENT_RESPONSES, |response| self.submit_action(Action::Audit(response)))
+            .await?;
+        tracing::info!(%key_id, "answered an audit");
+        Ok(Progress::Submitted)
+    }
+
+    /// Removes the receipts of a key that was not in the ledger at `ledger_time`, unless that state may be older
+    /// than the key. A key is published before its own epoch expires, and no receipt has an earlier epoch.
+    async fn remove_settled_receipts(&self, key_id: &IssuerKeyId, ledger_time: Timestamp) -> Result<(), StoreError> {
+        let store = &self.context.store;
+        let positions = 0..store.flush_receipts(key_id).await?;
+        let read_record =
+            |position| store.read_receipts(key_id, position..position + 1).map(|mut records| records.pop());
+        let first_record = positions.map(read_record).find_map(Result::transpose).transpose()?;
+        let calendar = self.view.parameters().calendar;
+        if first_record.is_none_or(|(_, record)| calendar.get_expiry(record.manifest.epoch) <= ledger_time) {
+            remove_snapshot(&*self.context.disk, key_id).await?;
+            store.remove_receipts(key_id).await?;
+        }
+        Ok(())
+    }
+}
