@@ -30,6 +30,11 @@ impl TrieLeaf for ReceiptRecord {
     }
 }
 
+/// Returns the smallest b for which a share of 2^-b of `escrowed_fragment_count` is within `audit_budget`.
+pub fn compute_bucket_bit_count(escrowed_fragment_count: u64, audit_budget: u64) -> u8 {
+    u128::from(escrowed_fragment_count.div_ceil(audit_budget)).next_power_of_two().ilog2() as u8
+}
+
 /// The random selection for one settlement.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Challenge {

@@ -24,6 +24,7 @@ use self::beacon::BeaconRounds;
 use self::committee::Committee;
 use self::registry::Registry;
 use self::settlement::Settlement;
+use crate::audit::compute_bucket_bit_count;
 use crate::report::{ClaimState, Phase};
 
 /// One block takes at most an epoch divided by this from an open window. A longer gap between blocks is an outage
@@ -109,7 +110,7 @@ impl State {
         }
         for settlements in closing_by_epoch.into_values() {
             let escrow = settlements.iter().map(|settlement| settlement.escrow).sum();
-            let bucket_bit_count = payout::compute_bucket_bit_count(escrow, parameters.audit_budget);
+            let bucket_bit_count = compute_bucket_bit_count(escrow, parameters.audit_budget);
             for settlement in settlements {
                 settlement.phase = Phase::AwaitingBeacon { round: self.beacon.request_round(), bucket_bit_count };
             }

@@ -106,7 +106,7 @@ enum Node {
 
 struct Leaf<V> {
     key: Key,
-    hash: SubtreeHash,
+    commitment: Commitment,
     value: V,
 }
 
@@ -140,6 +140,11 @@ impl<V> Default for TrieBuilder<V> {
 impl<V> TrieBuilder<V> {
     /// Adds `leaf` at `key`, unless that key is present. A proof verifies only if `key` is the leaf's own.
     pub fn insert_leaf(&mut self, key: Key, leaf: &impl TrieLeaf, value: V) {
+        self.insert_commitment(key, Commitment::from_leaf(leaf), value);
+    }
+
+    /// Like [`Self::insert_leaf`], for a leaf or subtree of which only the commitment is known.
+    pub fn insert_commitment(&mut self, key: Key, commitment: Commitment, value: V) {
         let Trie { root, leaves, branches } = &mut self.trie;
         let mut parent: Option<(u32, usize)> = None;
         for depth in 0..=KEY_BIT_COUNT {
@@ -162,7 +167,7 @@ impl<V> TrieBuilder<V> {
             };
             parent = Some((branch_index, get_key_bit(&key, depth)));
         }
-        leaves.push(Leaf { key, hash: Commitment::from_leaf(leaf).hash, value });
+        leaves.push(Leaf { key, commitment, value });
         self.unhashed_count = branches.len();
     }
 
@@ -194,7 +199,7 @@ impl<V> Trie<V> {
     fn get_commitment(&self, node: Node) -> Commitment {
         match node {
             Node::Empty => Commitment::EMPTY,
-            Node::Leaf(index) => Commitment { hash: self.leaves[index as usize].hash, leaf_count: 1 },
+            Node::Leaf(index) => self.leaves[index as usize].commitment,
             Node::Branch(index) => self.branches[index as usize].commitment,
         }
     }

@@ -10,11 +10,6 @@ pub(super) struct Entitlement {
     pub unique_leaf_count: u32,
 }
 
-/// Returns the smallest b for which a share of 2^-b of `escrowed_fragment_count` is within `audit_budget`.
-pub(super) fn compute_bucket_bit_count(escrowed_fragment_count: u64, audit_budget: u64) -> u8 {
-    u128::from(escrowed_fragment_count.div_ceil(audit_budget)).next_power_of_two().ilog2() as u8
-}
-
 /// Returns each claim's `min(payout × unique leaves / rate, leaf count)`, scaled down if the total exceeds the
 /// payout share of `escrow`. The credits sum to at most `escrow`.
 ///

@@ -51,12 +51,19 @@ fn assert_padding_earns_nothing(padding: Leaf, reason: AuditFailure) {
         assert_eq!(challenge.bucket_bit_count, bucket_bit_count);
         let (trie, parameters) = (claimant.build_trie(), &settlement.network.genesis.parameters);
         let is_sampled = trie.find_ranks(&challenge.compute_bucket()).contains(&padding_rank)
-            || challenge.draw_spot_checks(RELAY.derive_id(), trie.root().leaf_count, parameters).any(|rank| rank == padding_rank);
+            || challenge
+                .draw_spot_checks(RELAY.derive_id(), trie.root().leaf_count, parameters)
+                .any(|rank| rank == padding_rank);
         if is_sampled {
             assert_eq!(settlement.query_claim(RELAY), ClaimState::Failed { reason });
             assert_eq!(settlement.network.sum_balances([Party::Operator(0)]), 0);
         } else {
-            assert_paid_for(settlement.query_claim(RELAY), &claimant.leaves[..HONEST_COUNT], HONEST_COUNT + 1, &challenge);
+            assert_paid_for(
+                settlement.query_claim(RELAY),
+                &claimant.leaves[..HONEST_COUNT],
+                HONEST_COUNT + 1,
+                &challenge,
+            );
         }
         assert_paid_for(settlement.query_claim(OTHER_RELAY), &bystander.leaves, HONEST_COUNT, &challenge);
         sampled_count += usize::from(is_sampled);
@@ -96,7 +103,9 @@ fn never_credits_another_relays_receipt() {
 
 #[test]
 fn never_credits_a_misplaced_or_repeated_leaf() {
-    for (mut key, record) in [sign_spare_leaf(RELAY), DELIVERIES[0].sign_leaf(0, RELAY), DELIVERIES[0].sign_leaf(2, RELAY)] {
+    for (mut key, record) in
+        [sign_spare_leaf(RELAY), DELIVERIES[0].sign_leaf(0, RELAY), DELIVERIES[0].sign_leaf(2, RELAY)]
+    {
         key[0] ^= 0x80;
         assert_padding_earns_nothing((key, record), ProofError::MisplacedLeaf.into());
     }
@@ -108,13 +117,21 @@ fn fails_a_relay_that_the_draw_did_not_select() {
     for bucket_bit_count in [0, 3] {
         let mut settlement = Settlement::new(ESCROW, bucket_bit_count, 0);
         settlement.settle_claims(&[build_honest_claimant(forwarding_relay, 0)]);
-        assert_eq!(settlement.query_claim(forwarding_relay), ClaimState::Failed { reason: AuditFailure::IneligibleRelay });
+        assert_eq!(
+            settlement.query_claim(forwarding_relay),
+            ClaimState::Failed { reason: AuditFailure::IneligibleRelay }
+        );
     }
 }
 
 /// Publishes `root` for `claimant`, submits its first response after `alter_response`, and checks the failure.
 #[track_caller]
-fn assert_response_fails(claimant: &Claimant, root: Commitment, error: ProofError, alter_response: impl Fn(&mut AuditResponse)) {
+fn assert_response_fails(
+    claimant: &Claimant,
+    root: Commitment,
+    error: ProofError,
+    alter_response: impl Fn(&mut AuditResponse),
+) {
     for bucket_bit_count in [0, 3] {
         let mut settlement = Settlement::new(ESCROW, bucket_bit_count, 0);
         settlement.open_claim_window();
@@ -139,7 +156,10 @@ fn fails_a_count_inflated_by_a_subtree_without_leaves() {
     let claimant = Claimant::new(RELAY, &DELIVERIES[..1], 0);
     let (key, record) = &claimant.leaves[0];
     let padding = Commitment { hash: SubtreeHash([1; 32]), leaf_count: 1_000 };
-    let mut children = [(Commitment::from_leaf(record), ProofNode::Leaf(Box::new(record.clone()))), (padding, ProofNode::Pruned(padding))];
+    let mut children = [
+        (Commitment::from_leaf(record), ProofNode::Leaf(Box::new(record.clone()))),
+        (padding, ProofNode::Pruned(padding)),
+    ];
     children.rotate_left(get_key_bit(key, 0));
     let root = Commitment::from_children(children[0].0, children[1].0).unwrap();
     assert_response_fails(&claimant, root, ProofError::WrongLeaves, |response| {
@@ -211,13 +231,17 @@ fn does_not_pay_a_receipt_in_a_second_settlement() {
         let claimants = [build_honest_claimant(RELAY, 0)];
         let mut first = Settlement::new(ESCROW, bucket_bit_count, 0);
         let key = SIGNERS[1].public_key().clone();
-        first.network.apply_action(Party::Issuer(0), Action::FundKey { key: key.clone(), total_escrow: ESCROW }).unwrap();
+        first
+            .network
+            .apply_action(Party::Issuer(0), Action::FundKey { key: key.clone(), total_escrow: ESCROW })
+            .unwrap();
         first.settle_claims(&claimants);
         let credit = first.network.sum_balances([Party::Operator(0)]);
 
         let repeated_claim = Action::Claim { key_id: first.key_id, root: claimants[0].build_trie().root() };
         assert_eq!(first.network.apply_action(RELAY, repeated_claim), Err(Rejection::UnknownIssuerKey));
-        let republication = first.network.apply_action(Party::Issuer(0), Action::FundKey { key: first.key, total_escrow: ESCROW });
+        let republication =
+            first.network.apply_action(Party::Issuer(0), Action::FundKey { key: first.key, total_escrow: ESCROW });
         assert!(matches!(republication, Err(Rejection::KeyEpochOutOfRange { .. })));
 
         let mut second = Settlement { network: first.network, key_id: key.compute_id(), key };
@@ -240,8 +264,12 @@ fn nobody_else_can_fail_an_honest_claim() {
     forged.signer = RELAY.derive_id().0;
     assert_eq!(settlement.network.ledger.check_transaction(&forged), Err(Rejection::InvalidSignature));
 
-    let misled_response = settlement.build_responses(&claimant, Challenge { bucket_bit_count: 4, ..challenge }).remove(0);
-    assert_eq!(settlement.network.apply_action(RELAY, Action::Audit(misled_response)), Err(Rejection::WrongAuditSubject));
+    let misled_response =
+        settlement.build_responses(&claimant, Challenge { bucket_bit_count: 4, ..challenge }).remove(0);
+    assert_eq!(
+        settlement.network.apply_action(RELAY, Action::Audit(misled_response)),
+        Err(Rejection::WrongAuditSubject)
+    );
     settlement.answer_audit(&claimant, challenge);
     assert_eq!(settlement.query_claim(RELAY), ClaimState::Paid { unique_leaf_count: 100, credit: 90 });
 }
@@ -250,7 +278,9 @@ fn nobody_else_can_fail_an_honest_claim() {
 fn opens_only_the_first_leaves_of_an_oversized_bucket() {
     let mut settlement = Settlement::new(5, 0, 0);
     settlement.settle_claims(&[Claimant::new(RELAY, &create_deliveries(200, 0), 0)]);
-    let ClaimState::Paid { unique_leaf_count, credit } = settlement.query_claim(RELAY) else { panic!("the claim failed") };
+    let ClaimState::Paid { unique_leaf_count, credit } = settlement.query_claim(RELAY) else {
+        panic!("the claim failed")
+    };
     assert!((68..=100).contains(&unique_leaf_count), "unique_leaf_count={unique_leaf_count}");
     assert!((4..=5).contains(&credit), "credit={credit}");
 }

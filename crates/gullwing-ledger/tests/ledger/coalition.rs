@@ -47,13 +47,17 @@ fn assert_coalition_loses(claimants: &[Claimant], answer_count: usize, expected_
 fn spread_deliveries(token_count: usize) -> Vec<Claimant> {
     let deliveries = create_deliveries(token_count, 0);
     let shares: Vec<_> = deliveries.chunks(token_count / 6).collect();
-    (0..RELAY_COUNT).map(|rank| Claimant::new(get_storage_relay(rank), shares[rank as usize / 5], rank as u8 % 5)).collect()
+    (0..RELAY_COUNT)
+        .map(|rank| Claimant::new(get_storage_relay(rank), shares[rank as usize / 5], rank as u8 % 5))
+        .collect()
 }
 
 /// Spends every token on six envelopes, each at its own five relays.
 fn reuse_tokens() -> Vec<Claimant> {
     let copies: Vec<_> = (0..6).map(|seed| create_deliveries(TOKEN_COUNT, seed)).collect();
-    (0..RELAY_COUNT).map(|rank| Claimant::new(get_storage_relay(rank), &copies[rank as usize / 5], rank as u8 % 5)).collect()
+    (0..RELAY_COUNT)
+        .map(|rank| Claimant::new(get_storage_relay(rank), &copies[rank as usize / 5], rank as u8 % 5))
+        .collect()
 }
 
 #[test]

@@ -12,9 +12,15 @@ use rand::{RngExt as _, SeedableRng as _};
 use crate::network::{HOUR, MINUTE, Network, ORIGIN, Party, build_plan};
 
 /// Lets each active relay depart and each inactive one return with the given probabilities, then lets `duration` pass.
-pub fn apply_churn(network: &mut Network, [departure_probability, return_probability]: [f64; 2], duration: Duration, rng: &mut StdRng) {
+pub fn apply_churn(
+    network: &mut Network,
+    [departure_probability, return_probability]: [f64; 2],
+    duration: Duration,
+    rng: &mut StdRng,
+) {
     let votes = network.ledger.list_attestations(&Party::Validator(0).derive_id());
-    let changed = votes.filter(|(_, is_active)| rng.random_bool(if *is_active { departure_probability } else { return_probability }));
+    let changed = votes
+        .filter(|(_, is_active)| rng.random_bool(if *is_active { departure_probability } else { return_probability }));
     let changes: Vec<_> = changed.map(|(node, is_active)| (node.id, !is_active)).collect();
     network.attest_relays(0..3, &changes);
     network.publish_beacons();
@@ -50,7 +56,12 @@ fn updates_any_older_version_from_any_earlier_time() {
         let founder = Party::Relay(step % 24);
         match step % 40 {
             0 => network.register_relay(Party::Relay(100 + step), Party::Operator(step / 4)),
-            10 => network.apply_action(Party::Relay(90 + step), Action::RetireRelay { relay: Party::Relay(90 + step).derive_id() }).unwrap(),
+            10 => network
+                .apply_action(
+                    Party::Relay(90 + step),
+                    Action::RetireRelay { relay: Party::Relay(90 + step).derive_id() },
+                )
+                .unwrap(),
             21 => {
                 let node = NodeDescriptor { address: format!("relay.example:{step}"), ..founder.describe_node() };
                 network.apply_action(founder, Action::UpdateNode { node, sequence: step.into() }).unwrap();
@@ -77,7 +88,10 @@ fn rejects_altered_old_and_inapplicable_updates() {
     let current = network.certify_directory();
     let update = current.encode_update(ORIGIN).unwrap();
     assert!(matches!(current.apply_update(&update), Err(DirectoryError::NotNewer { version: 1, current_version: 1 })));
-    assert!(matches!(initial.apply_update(&current.encode_update(current.timestamp()).unwrap()), Err(DirectoryError::WrongBase)));
+    assert!(matches!(
+        initial.apply_update(&current.encode_update(current.timestamp()).unwrap()),
+        Err(DirectoryError::WrongBase)
+    ));
     for bit_index in 0..8 * update.len() {
         let mut altered = update.clone();
         altered[bit_index / 8] ^= 1 << (bit_index % 8);
@@ -89,12 +103,19 @@ fn rejects_altered_old_and_inapplicable_updates() {
 #[test]
 fn opens_only_a_certified_file_of_its_own_network() {
     let (mut network, other_genesis) = (Network::new(build_plan(24)), build_genesis(build_plan(25)).unwrap());
-    assert_eq!(DirectoryView::decode_file(&network.genesis, &network.ledger.directory().encode_file()).unwrap().version(), 0);
+    assert_eq!(
+        DirectoryView::decode_file(&network.genesis, &network.ledger.directory().encode_file()).unwrap().version(),
+        0
+    );
     network.advance_time(MINUTE);
-    let (mut file, unsigned_file) = (network.certify_directory().encode_file(), network.ledger.directory().encode_file());
+    let (mut file, unsigned_file) =
+        (network.certify_directory().encode_file(), network.ledger.directory().encode_file());
     assert_eq!(DirectoryView::decode_file(&network.genesis, &file).unwrap().version(), 1);
     assert!(matches!(DirectoryView::decode_file(&other_genesis, &file), Err(DirectoryError::Certificate(_))));
-    assert!(matches!(DirectoryView::decode_file(&network.genesis, &unsigned_file), Err(DirectoryError::Certificate(_))));
+    assert!(matches!(
+        DirectoryView::decode_file(&network.genesis, &unsigned_file),
+        Err(DirectoryError::Certificate(_))
+    ));
     assert!(matches!(DirectoryView::decode_file(&network.genesis, b"text"), Err(DirectoryError::NotDirectoryFile)));
     file[8] = 2;
     assert!(matches!(DirectoryView::decode_file(&network.genesis, &file), Err(DirectoryError::UnsupportedFormat(2))));

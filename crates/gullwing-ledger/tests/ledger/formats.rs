@@ -43,14 +43,18 @@ fn settles_from_the_stored_samples() {
 
 #[test]
 fn refuses_a_snapshot_of_a_newer_format_or_another_network() {
-    assert!(matches!(Ledger::decode_snapshot(&NETWORK.genesis, &[2, 0, 0, 0]), Err(SnapshotError::UnsupportedFormat(2))));
+    assert!(matches!(
+        Ledger::decode_snapshot(&NETWORK.genesis, &[2, 0, 0, 0]),
+        Err(SnapshotError::UnsupportedFormat(2))
+    ));
     let other_genesis = Genesis { treasury: 1, ..NETWORK.genesis.clone() };
     assert!(matches!(Ledger::decode_snapshot(&other_genesis, SNAPSHOT), Err(SnapshotError::WrongNetwork(_))));
 }
 
 #[test]
 fn writes_every_failure_reason_as_one_json_string() {
-    for (reason, name) in [(AuditFailure::InvalidToken, "invalid_token"), (ProofError::WrongRoot.into(), "wrong_root")] {
+    for (reason, name) in [(AuditFailure::InvalidToken, "invalid_token"), (ProofError::WrongRoot.into(), "wrong_root")]
+    {
         let json = serde_json::json!({ "name": "failed", "reason": name });
         assert_eq!(serde_json::to_value(ClaimState::Failed { reason }).unwrap(), json);
         assert_eq!(serde_json::from_value::<ClaimState>(json).unwrap(), ClaimState::Failed { reason });

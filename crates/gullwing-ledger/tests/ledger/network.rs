@@ -12,7 +12,8 @@ use gullwing_ledger::{Ledger, Rejection};
 use gullwing_protocol::certificate::{SIGNATURE_DOMAIN, Statement};
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, OnionKey};
 use gullwing_protocol::genesis::{
-    FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, GroupSignature, Parameters, ValidatorEntry, build_genesis,
+    FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, GroupSignature, Parameters, ValidatorEntry,
+    build_genesis,
 };
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
@@ -62,15 +63,28 @@ fn derive_group_secret() -> SecretKey {
 
 pub fn build_plan(relay_count: u32) -> GenesisPlan {
     let validators = (0..4).map(|index| Party::Validator(index).describe_node());
-    let build_relay = |index| FoundingRelay { node: Party::Relay(index).describe_node(), operator: Party::Operator(index).derive_account() };
+    let build_relay = |index| FoundingRelay {
+        node: Party::Relay(index).describe_node(),
+        operator: Party::Operator(index).derive_account(),
+    };
     let keys = SIGNERS.iter().map(|signer| signer.public_key().clone()).collect();
     GenesisPlan {
-        parameters: Parameters { group_count: 3 * relay_count, ..Parameters::new(Calendar::new(ORIGIN, EPOCH.as_millis() as u64)) },
+        parameters: Parameters {
+            group_count: 3 * relay_count,
+            ..Parameters::new(Calendar::new(ORIGIN, EPOCH.as_millis() as u64))
+        },
         timestamp: ORIGIN,
         group_key: GroupKey(derive_group_secret().sk_to_pk().to_bytes()),
-        validators: validators.map(|node| ValidatorEntry { id: node.id, consensus_address: node.address.clone(), address: node.address }).collect(),
+        validators: validators
+            .map(|node| ValidatorEntry { id: node.id, consensus_address: node.address.clone(), address: node.address })
+            .collect(),
         relays: (0..relay_count).map(build_relay).collect(),
-        issuers: vec![FoundingIssuer { node: Party::Issuer(0).describe_node(), keys, escrow: 0, balance: ISSUER_BALANCE }],
+        issuers: vec![FoundingIssuer {
+            node: Party::Issuer(0).describe_node(),
+            keys,
+            escrow: 0,
+            balance: ISSUER_BALANCE,
+        }],
         treasury: TREASURY,
     }
 }
@@ -139,7 +153,10 @@ impl Network {
     }
 
     pub fn register_relay(&mut self, relay: Party, operator: Party) {
-        self.pass_decision(Decision::Grant { account: operator.derive_account(), amount: self.genesis.parameters.relay_bond });
+        self.pass_decision(Decision::Grant {
+            account: operator.derive_account(),
+            amount: self.genesis.parameters.relay_bond,
+        });
         self.apply_action(operator, self.build_registration(relay, operator)).unwrap();
     }
 

@@ -27,7 +27,13 @@ fn record_versions() -> Vec<Arc<DirectoryView>> {
 }
 
 /// Returns the relays on the list of any version that was current from `start` to `end`.
-fn collect_listed_relays(versions: &[Arc<DirectoryView>], epoch: Epoch, group: PlacementGroup, start: Timestamp, end: Timestamp) -> BTreeSet<RelayIndex> {
+fn collect_listed_relays(
+    versions: &[Arc<DirectoryView>],
+    epoch: Epoch,
+    group: PlacementGroup,
+    start: Timestamp,
+    end: Timestamp,
+) -> BTreeSet<RelayIndex> {
     let first_position = versions.partition_point(|view| view.timestamp() <= start) - 1;
     let current = versions[first_position..].iter().take_while(|view| view.timestamp() < end);
     current.flat_map(|view| view.get_placement(epoch, group).preference_list.clone()).collect()
@@ -50,10 +56,15 @@ fn derives_candidates_and_members_from_the_history_of_the_list() {
         let candidates: BTreeSet<_> = placement.put_candidates.iter().copied().collect();
         let listed_candidates = collect_listed_relays(&versions, epoch, group, start, calendar.get_put_cutoff(epoch));
         assert!(listed_candidates.is_subset(&candidates));
-        assert!(candidates.difference(&listed_candidates).all(|index| !first_view.get_relay(*index).unwrap().is_active()));
+        assert!(
+            candidates.difference(&listed_candidates).all(|index| !first_view.get_relay(*index).unwrap().is_active())
+        );
         let expected_members = &collect_listed_relays(&versions, epoch, group, start, expiry) | &candidates;
         assert_eq!(placement.members.iter().copied().collect::<BTreeSet<_>>(), expected_members);
-        assert_eq!(find_version(calendar.get_put_cutoff(epoch)).get_placement(epoch, group).put_candidates, placement.put_candidates);
+        assert_eq!(
+            find_version(calendar.get_put_cutoff(epoch)).get_placement(epoch, group).put_candidates,
+            placement.put_candidates
+        );
     }
 }
 
@@ -63,7 +74,8 @@ fn lists_exactly_the_groups_of_which_a_relay_is_a_member() {
     for (view, epoch) in [(&versions[0], Epoch(0)), (&versions[100], Epoch(7)), (&versions[239], Epoch(30))] {
         for relay in &view.directory().relays {
             let groups = (0..GROUP_COUNT).map(PlacementGroup);
-            let expected: Vec<_> = groups.filter(|group| view.get_placement(epoch, *group).members.contains(&relay.index)).collect();
+            let expected: Vec<_> =
+                groups.filter(|group| view.get_placement(epoch, *group).members.contains(&relay.index)).collect();
             assert_eq!(*view.get_relay_groups(epoch, relay.index), expected);
         }
     }
@@ -92,7 +104,8 @@ fn spreads_groups_evenly_and_redraws_each_epoch() {
         let placement = view.get_placement(Epoch(0), group);
         assert_eq!(placement.members, placement.preference_list);
         *first_rank_counts.entry(placement.preference_list[0]).or_default() += 1;
-        repeat_count += u32::from(view.get_placement(Epoch(2), group).preference_list[0] == placement.preference_list[0]);
+        repeat_count +=
+            u32::from(view.get_placement(Epoch(2), group).preference_list[0] == placement.preference_list[0]);
     }
     assert_eq!(first_rank_counts.len(), 12);
     assert!(first_rank_counts.values().chain([&repeat_count]).all(|count| (800..1_200).contains(count)));

@@ -52,7 +52,10 @@ impl Delivery {
     }
 
     pub fn sign_leaf(&self, index: u8, relay: Party) -> Leaf {
-        let record = ReceiptRecord { manifest: self.manifest.clone(), receipt: self.signer.sign_receipt(index, &relay.derive_id()) };
+        let record = ReceiptRecord {
+            manifest: self.manifest.clone(),
+            receipt: self.signer.sign_receipt(index, &relay.derive_id()),
+        };
         (record.compute_key(), record)
     }
 }
@@ -140,7 +143,8 @@ impl Settlement {
 
     pub fn build_responses(&self, claimant: &Claimant, challenge: Challenge) -> Vec<AuditResponse> {
         let parameters = &self.network.genesis.parameters;
-        let plan = AuditPlan::new(claimant.build_trie(), claimant.relay.derive_id(), self.key_id, challenge, parameters);
+        let plan =
+            AuditPlan::new(claimant.build_trie(), claimant.relay.derive_id(), self.key_id, challenge, parameters);
         let build_response = |index| plan.build_response(index, |&record| Ok::<_, Infallible>(record.clone())).unwrap();
         (0..plan.count_parts()).map(build_response).collect()
     }

@@ -10,7 +10,9 @@ use crate::network::{EPOCH, HOUR, MINUTE, Network, Party, TREASURY, build_plan};
 #[test]
 fn grants_once_at_a_quorum_of_validators() {
     let (mut network, recipient) = (Network::new(build_plan(24)), Party::Operator(99));
-    let build_vote = |amount| Action::Vote(Proposal { nonce: 0, decision: Decision::Grant { account: recipient.derive_account(), amount } });
+    let build_vote = |amount| {
+        Action::Vote(Proposal { nonce: 0, decision: Decision::Grant { account: recipient.derive_account(), amount } })
+    };
     assert_eq!(network.apply_action(recipient, build_vote(7)), Err(Rejection::Unauthorized));
     for (index, expected_balance) in [(0, 0), (1, 0), (2, 7)] {
         network.apply_action(Party::Validator(index), build_vote(7)).unwrap();
@@ -58,7 +60,10 @@ fn assigns_new_operators_to_the_shortest_class_and_keeps_existing_classes() {
         network.attest_relays(0..2, &[(Party::Relay(relay).derive_id(), true)]);
         network.publish_beacons();
         network.advance_time(MINUTE);
-        assert_eq!(network.query_relay(Party::Relay(relay)).class, network.query_relay(Party::Relay(expected_peer)).class);
+        assert_eq!(
+            network.query_relay(Party::Relay(relay)).class,
+            network.query_relay(Party::Relay(expected_peer)).class
+        );
     }
     assert_eq!(OperatorClass::ALL.map(|class| network.ledger.directory().get_active_relays(class).len()), [9, 8, 4, 4]);
 }
@@ -66,13 +71,21 @@ fn assigns_new_operators_to_the_shortest_class_and_keeps_existing_classes() {
 #[test]
 fn one_validator_can_neither_deactivate_a_relay_nor_keep_it_active() {
     let (mut network, relay) = (Network::new(build_plan(24)), Party::Relay(0));
-    let steps = [(0, false, RelayState::Active), (1, false, RelayState::Active), (2, false, RelayState::Inactive), (0, true, RelayState::Active)];
+    let steps = [
+        (0, false, RelayState::Active),
+        (1, false, RelayState::Active),
+        (2, false, RelayState::Inactive),
+        (0, true, RelayState::Active),
+    ];
     for (validator_index, is_reachable, expected_state) in steps {
         network.attest_relays([validator_index], &[(relay.derive_id(), is_reachable)]);
         network.advance_time(MINUTE / 4);
         assert_eq!(network.query_relay(relay).state, expected_state);
     }
-    assert_eq!(network.apply_action(relay, Action::Attest { sequence: 0, changes: Vec::new() }), Err(Rejection::Unauthorized));
+    assert_eq!(
+        network.apply_action(relay, Action::Attest { sequence: 0, changes: Vec::new() }),
+        Err(Rejection::Unauthorized)
+    );
 }
 
 #[test]
@@ -85,12 +98,18 @@ fn deactivates_nobody_in_an_outage_of_the_validators() {
 #[test]
 fn changes_an_address_only_on_the_nodes_newest_request() {
     let (mut network, relay) = (Network::new(build_plan(24)), Party::Relay(5));
-    let build_update = |address: &str, sequence| Action::UpdateNode { node: NodeDescriptor { address: address.into(), ..relay.describe_node() }, sequence };
+    let build_update = |address: &str, sequence| Action::UpdateNode {
+        node: NodeDescriptor { address: address.into(), ..relay.describe_node() },
+        sequence,
+    };
     assert_eq!(network.apply_action(Party::Relay(6), build_update("a.example:1", 0)), Err(Rejection::Unauthorized));
     assert!(matches!(network.apply_action(relay, build_update("a.example", 0)), Err(Rejection::InvalidAddress(_))));
     network.apply_action(relay, build_update("a.example:1", 0)).unwrap();
     network.apply_action(relay, build_update("b.example:2", 1)).unwrap();
-    assert_eq!(network.apply_action(relay, build_update("a.example:1", 0)), Err(Rejection::StaleSequence { sequence: 0, next_sequence: 2 }));
+    assert_eq!(
+        network.apply_action(relay, build_update("a.example:1", 0)),
+        Err(Rejection::StaleSequence { sequence: 0, next_sequence: 2 })
+    );
     network.advance_time(MINUTE);
     let entry = network.ledger.directory().get_relay(RelayIndex(5)).unwrap();
     assert_eq!((entry.node.address.as_str(), entry.salt), ("b.example:2", network.genesis.directory.relays[5].salt));
@@ -108,5 +127,8 @@ fn returns_a_retired_relays_bond_after_its_last_possible_claim() {
     (0..2 * 8).for_each(|_| network.advance_time(3 * HOUR));
     assert_eq!(network.sum_balances([operator]), 100_000);
     assert_eq!(network.ledger.directory().get_relay(RelayIndex(0)), None);
-    assert_eq!(network.apply_action(operator, network.build_registration(relay, operator)), Err(Rejection::NodeIdInUse));
+    assert_eq!(
+        network.apply_action(operator, network.build_registration(relay, operator)),
+        Err(Rejection::NodeIdInUse)
+    );
 }

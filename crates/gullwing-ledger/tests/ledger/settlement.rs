@@ -29,7 +29,8 @@ fn pays_from_escrow_and_gives_the_rest_to_the_treasury() {
 #[test]
 fn pays_for_a_single_message_despite_rounding() {
     let deliveries = create_deliveries(1, 0);
-    let claimants: Vec<_> = (0..5).map(|index| Claimant::new(get_storage_relay(index), &deliveries, index as u8)).collect();
+    let claimants: Vec<_> =
+        (0..5).map(|index| Claimant::new(get_storage_relay(index), &deliveries, index as u8)).collect();
     let mut settlement = Settlement::new(5, 0, 0);
     settlement.settle_claims(&claimants);
     assert!((4..=5).contains(&settlement.network.sum_balances((0..10).map(Party::Operator))));
@@ -56,7 +57,10 @@ fn accepts_one_short_claim_within_the_window() {
 fn accepts_only_the_signature_of_an_open_beacon_round() {
     let mut settlement = Settlement::new(500, 0, 0);
     settlement.publish_claims(&[Claimant::new(RELAY, &create_deliveries(1, 0), 0)]);
-    let [valid, invalid] = [0, 1].map(|round| Action::Beacon { round: 0, signature: settlement.network.sign_statement(Statement::Beacon { round }) });
+    let [valid, invalid] = [0, 1].map(|round| Action::Beacon {
+        round: 0,
+        signature: settlement.network.sign_statement(Statement::Beacon { round }),
+    });
     assert!(settlement.network.ledger.list_pending_beacons().is_empty());
     assert_eq!(settlement.network.apply_action(RELAY, valid.clone()), Err(Rejection::UnknownBeaconRound));
     settlement.close_window();
@@ -82,7 +86,9 @@ fn keeps_both_windows_open_through_an_outage() {
 fn lists_the_funded_keys_of_admitted_issuers_only() {
     let (mut network, issuer) = (Network::new(build_plan(24)), Party::Issuer(1));
     let key = IssuerKey { epoch: Epoch(3), ..SIGNERS[0].public_key().clone() };
-    let fund_key = |network: &mut Network, key: &IssuerKey, total_escrow| network.apply_action(issuer, Action::FundKey { key: key.clone(), total_escrow });
+    let fund_key = |network: &mut Network, key: &IssuerKey, total_escrow| {
+        network.apply_action(issuer, Action::FundKey { key: key.clone(), total_escrow })
+    };
     assert_eq!(fund_key(&mut network, &key, 0), Err(Rejection::Unauthorized));
     network.pass_decision(Decision::AdmitIssuer(issuer.describe_node()));
     network.pass_decision(Decision::Grant { account: issuer.derive_account(), amount: 100 });

@@ -77,7 +77,8 @@ proptest! {
 #[test]
 fn rejects_unbounded_depth_and_overflowing_counts() {
     let oversized = ProofNode::Pruned(Commitment { leaf_count: u32::MAX, ..Commitment::EMPTY });
-    for nodes in [vec![ProofNode::<SparseKey>::Branch; 1 << 20], vec![ProofNode::Branch, oversized.clone(), oversized]] {
+    for nodes in [vec![ProofNode::<SparseKey>::Branch; 1 << 20], vec![ProofNode::Branch, oversized.clone(), oversized]]
+    {
         assert_eq!(Proof { nodes }.verify(&Commitment::EMPTY, &KeyPrefix::ALL).unwrap_err(), ProofError::Malformed);
     }
 }
