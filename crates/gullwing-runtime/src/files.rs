@@ -5,6 +5,7 @@ use std::io::{self, Write as _};
 use std::os::unix::fs::{DirBuilderExt as _, PermissionsExt as _};
 use std::path::{Path, PathBuf};
 
+use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::SigningKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -90,6 +91,11 @@ pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
 /// Reads and parses a TOML file.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     toml::from_str(&fs::read_to_string(path).with_path(path)?).map_err(|error| FileError::invalid(path, error))
+}
+
+/// Reads and validates a network file.
+pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
+    Genesis::from_toml(&fs::read_to_string(path).with_path(path)?).map_err(|error| FileError::invalid(path, error))
 }
 
 /// Creates or replaces a TOML file.

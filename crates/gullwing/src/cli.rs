@@ -1,14 +1,20 @@
 //! The command line. `docs/command-line.md` is its reference.
 
+mod contacts;
 mod context;
+mod history;
+mod identity;
+mod issuer;
 mod output;
+mod receive;
+mod send;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory as _, Parser, Subcommand};
 
-use self::context::Context;
+use self::context::{Context, block_on};
 use self::output::{Output, escape_text};
 
 /// Private messaging over untrusted relays.
@@ -25,12 +31,39 @@ struct Arguments {
     /// Print one JSON object per line
     #[arg(long, global = true)]
     json: bool,
+    /// Connect a client through this SOCKS5 proxy. Given to `init` or `restore`, it applies to all later commands
+    #[arg(long = "socks5", value_name = "HOST:PORT", global = true, env = "GULLWING_SOCKS5")]
+    socks5_proxy: Option<String>,
     #[command(subcommand)]
     command: Command,
 }
 
 #[derive(Debug, Subcommand)]
 enum Command {
+    /// Create an identity
+    Init(identity::InitArguments),
+    /// Print the link with which others write to you
+    Invite(contacts::InviteArguments),
+    /// Add, list, rename and remove contacts
+    #[command(subcommand)]
+    Contact(contacts::ContactCommand),
+    /// Send a message
+    Send(send::SendArguments),
+    /// Print new messages and retry the outbox
+    Receive(receive::ReceiveArguments),
+    /// Show or erase received and sent messages
+    History(history::HistoryArguments),
+    /// List the messages that are not saved yet
+    Outbox,
+    /// Pay for messages
+    #[command(subcommand)]
+    Voucher(identity::VoucherCommand),
+    /// Exchange the list of relays as a file
+    #[command(subcommand)]
+    Directory(identity::DirectoryCommand),
+    /// Operate a token issuer
+    #[command(subcommand)]
+    Issuer(issuer::IssuerCommand),
     /// Print a shell completion script
     Completions {
         /// The shell
@@ -42,7 +75,7 @@ enum Command {
 pub fn run_command_line() -> ExitCode {
     let arguments = Arguments::parse();
     crate::process::init_logging("error,gullwing=info,gullwing_client=warn");
-    let context = Context::new(arguments.data_directory, Output { is_json: arguments.json });
+    let context = Context::new(arguments.data_directory, arguments.socks5_proxy, Output { is_json: arguments.json });
     run_command(&context, arguments.command).unwrap_or_else(|error| {
         eprintln!("error: {}", escape_text(&format!("{error:#}")));
         ExitCode::FAILURE
@@ -51,6 +84,16 @@ pub fn run_command_line() -> ExitCode {
 
 fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Init(arguments) => block_on(identity::init_identity(context, arguments))?,
+        Command::Invite(arguments) => block_on(contacts::print_invitation(context, arguments))?,
+        Command::Contact(command) => block_on(contacts::run_contact_command(context, command))?,
+        Command::Send(arguments) => return block_on(send::send_message(context, arguments)),
+        Command::Receive(arguments) => block_on(receive::receive_messages(context, arguments))?,
+        Command::History(arguments) => block_on(history::run_history_command(context, arguments))?,
+        Command::Outbox => block_on(send::print_outbox(context))?,
+        Command::Voucher(command) => block_on(identity::run_voucher_command(context, command))?,
+        Command::Directory(command) => block_on(identity::run_directory_command(context, command))?,
+        Command::Issuer(command) => issuer::run_issuer_command(context, command)?,
         Command::Completions { shell } => print_completions(shell)?,
     }
     Ok(ExitCode::SUCCESS)

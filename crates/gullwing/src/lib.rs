@@ -3,3 +3,4 @@
 pub mod cli;
 pub mod monitoring_client;
 pub mod process;
+pub mod records;

@@ -1,6 +1,7 @@
 //! The global options, and the runtimes on which commands execute.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context as _;
 use directories::ProjectDirs;
@@ -13,12 +14,13 @@ use crate::process::{raise_file_limit, watch_termination_signals};
 /// What every command receives.
 pub(super) struct Context {
     data_directory: Option<PathBuf>,
+    pub(super) socks5_proxy: Option<String>,
     pub(super) output: Output,
 }
 
 impl Context {
-    pub(super) fn new(data_directory: Option<PathBuf>, output: Output) -> Self {
-        Self { data_directory, output }
+    pub(super) fn new(data_directory: Option<PathBuf>, socks5_proxy: Option<String>, output: Output) -> Self {
+        Self { data_directory, socks5_proxy, output }
     }
 
     /// Returns `--data-dir`, or else the subdirectory `role` of the platform's data directory.
@@ -42,4 +44,9 @@ pub(super) fn run_server<E: Into<anyhow::Error>>(
 ) -> anyhow::Result<()> {
     raise_file_limit();
     builder.enable_all().build()?.block_on(async { serve(watch_termination_signals()?).await.map_err(Into::into) })
+}
+
+/// Parses an option's value in seconds, which may have a fraction.
+pub(super) fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }

@@ -1,0 +1,86 @@
+//! The `invite` and `contact` commands.
+
+use std::io::{self, IsTerminal as _};
+
+use gullwing_client::ContactLink;
+use qrcode::render::unicode::Dense1x2;
+use qrcode::{EcLevel, QrCode};
+use serde_json::json;
+
+use super::context::Context;
+use super::identity::open_client;
+use crate::records::build_contact_record;
+
+/// Scanners need dark modules on a light background, whatever the terminal's colours are.
+const BLACK_ON_WHITE: &str = "\x1b[30;107m";
+const DEFAULT_COLOURS: &str = "\x1b[0m";
+
+#[derive(Debug, clap::Args)]
+pub(super) struct InviteArguments {
+    /// The mailbox to invite to [default: the default mailbox]
+    #[arg(long, value_name = "NAME")]
+    mailbox: Option<String>,
+    /// Show the QR code on stderr even if stdout is not a terminal
+    #[arg(long)]
+    qr: bool,
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub(super) enum ContactCommand {
+    /// Give a name to the owner of a contact link
+    Add {
+        /// A name of your choice
+        name: String,
+        /// The link, as pasted. Line breaks and surrounding text are ignored
+        #[arg(required = true)]
+        link: Vec<String>,
+        /// The mailbox from which you write to this contact
+        #[arg(long, value_name = "NAME")]
+        mailbox: Option<String>,
+    },
+    /// List the contacts
+    List,
+    /// Change a contact's name
+    Rename {
+        /// The current name
+        name: String,
+        /// The new name
+        new_name: String,
+    },
+    /// Erase a contact and the messages exchanged with it
+    Remove {
+        /// The contact's name
+        name: String,
+    },
+}
+
+pub(super) async fn print_invitation(context: &Context, arguments: InviteArguments) -> anyhow::Result<()> {
+    let client = open_client(context).await?;
+    let link = client.get_link(arguments.mailbox.as_deref())?.encode(&client.network_id());
+    if arguments.qr || (io::stdout().is_terminal() && !context.output.is_json) {
+        let code = QrCode::with_error_correction_level(link.to_uppercase(), EcLevel::L)?;
+        for line in code.render::<Dense1x2>().build().lines() {
+            eprintln!("{BLACK_ON_WHITE}{line}{DEFAULT_COLOURS}");
+        }
+    }
+    Ok(context.output.print_record(&json!({"link": link}), &link)?)
+}
+
+pub(super) async fn run_contact_command(context: &Context, command: ContactCommand) -> anyhow::Result<()> {
+    let client = open_client(context).await?;
+    match command {
+        ContactCommand::Add { name, link, mailbox } => {
+            let link = ContactLink::parse(&link.join(" "), &client.network_id())?;
+            client.add_contact_to_mailbox(&name, &link, mailbox.as_deref())?;
+        }
+        ContactCommand::List => {
+            for contact in client.list_contacts()? {
+                let text = format!("{} (mailbox {})", contact.name, contact.mailbox);
+                context.output.print_record(&build_contact_record(&contact, &client.network_id()), text)?;
+            }
+        }
+        ContactCommand::Rename { name, new_name } => client.rename_contact(&name, &new_name)?,
+        ContactCommand::Remove { name } => client.remove_contact(&name)?,
+    }
+    Ok(())
+}

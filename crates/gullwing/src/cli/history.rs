@@ -1,0 +1,71 @@
+//! The `history` command, and the display of a message.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use gullwing_client::{Message, MessageDirection, MessageId};
+use jiff::tz::TimeZone;
+
+use super::context::Context;
+use super::identity::open_client;
+use super::output::Output;
+use crate::records::build_message_record;
+
+/// Precedes each line of a message, so that a sender cannot imitate the heading of another message.
+const BODY_PREFIX: &str = "\n  | ";
+
+#[derive(Debug, clap::Args)]
+pub(super) struct HistoryArguments {
+    /// Show only the messages exchanged with this contact
+    #[arg(long, value_name = "NAME")]
+    contact: Option<String>,
+    #[command(subcommand)]
+    command: Option<HistoryCommand>,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum HistoryCommand {
+    /// Erase one message, and stop sending it if it is pending
+    Delete {
+        /// The message's id
+        id: MessageId,
+    },
+    /// Erase every message exchanged with a contact
+    Clear {
+        /// The contact
+        name: String,
+    },
+}
+
+pub(super) async fn run_history_command(context: &Context, arguments: HistoryArguments) -> anyhow::Result<()> {
+    let client = open_client(context).await?;
+    match arguments.command {
+        Some(HistoryCommand::Delete { id }) => client.delete_message(id)?,
+        Some(HistoryCommand::Clear { name }) => eprintln!("Erased {} messages.", client.delete_conversation(&name)?),
+        None => {
+            // The outbox is read last, so a message that another process enqueues meanwhile is not shown as saved.
+            let messages = client.list_history(arguments.contact.as_deref())?;
+            let pending_ids: BTreeSet<_> = client.list_outbox()?.iter().map(|entry| entry.id).collect();
+            for message in messages {
+                print_message(context.output, &message, pending_ids.contains(&message.id))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn print_message(output: Output, message: &Message, is_pending: bool) -> io::Result<()> {
+    let time = jiff::Timestamp::from_millisecond(message.timestamp.0.cast_signed()).unwrap_or(jiff::Timestamp::MAX);
+    let time = time.to_zoned_datetime(TimeZone::system()).strftime("%F %R");
+    let preposition = match message.direction {
+        MessageDirection::Incoming => "From",
+        MessageDirection::Outgoing if is_pending => "Pending to",
+        MessageDirection::Outgoing => "To",
+    };
+    let body: String = match str::from_utf8(&message.body) {
+        Ok(text) => text.lines().flat_map(|line| [BODY_PREFIX, line]).collect(),
+        Err(_) => format!("\n  {} bytes that are not text: `gullwing --json history` has them", message.body.len()),
+    };
+    let text = format!("{preposition} {}, {time}, id {}{body}", message.contact, message.id);
+    output.print_record(&build_message_record(message, is_pending), text)
+}

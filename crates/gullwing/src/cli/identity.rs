@@ -1,0 +1,143 @@
+//! Creates and opens the local identity, and gives it vouchers and directories.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, ensure};
+use gullwing_client::{Client, ClientOptions, Voucher};
+use gullwing_runtime::files::{CONFIG_FILE_NAME, WithPath as _, create_file, read_genesis, read_toml, write_toml};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use zeroize::Zeroizing;
+
+use super::context::Context;
+use super::output::show_progress;
+
+/// The client's subdirectory of the platform's data directory.
+pub(super) const CLIENT_ROLE: &str = "client";
+const PASSPHRASE_VARIABLE: &str = "GULLWING_PASSPHRASE";
+
+#[derive(Debug, clap::Args)]
+pub(super) struct InitArguments {
+    /// The network's genesis file
+    #[arg(long = "network", value_name = "FILE")]
+    network_file: PathBuf,
+    /// A voucher that pays for the messages that you send
+    #[arg(long, value_name = "CODE")]
+    voucher: Option<String>,
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub(super) enum VoucherCommand {
+    /// Store a voucher and fetch tokens with it
+    Add {
+        /// The voucher's code
+        code: String,
+    },
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub(super) enum DirectoryCommand {
+    /// Write the certified list of relays to a new file
+    Export {
+        /// The file to create
+        file: PathBuf,
+    },
+    /// Verify and use an exported list, if every known relay is blocked or gone
+    Import {
+        /// The exported file
+        file: PathBuf,
+    },
+}
+
+/// The content of a client's `config.toml`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ClientConfig {
+    socks5_proxy: Option<String>,
+}
+
+fn prompt_passphrase(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
+    let passphrase = std::env::var(PASSPHRASE_VARIABLE).or_else(|_| rpassword::prompt_password(prompt));
+    passphrase.map(Zeroizing::new).with_context(|| format!("cannot prompt for a passphrase: set {PASSPHRASE_VARIABLE}"))
+}
+
+/// Returns the passphrase of an existing identity.
+pub(super) fn read_passphrase() -> anyhow::Result<Zeroizing<String>> {
+    prompt_passphrase("Passphrase: ")
+}
+
+fn read_new_passphrase() -> anyhow::Result<Zeroizing<String>> {
+    let passphrase = prompt_passphrase("New passphrase: ")?;
+    ensure!(!passphrase.is_empty(), "the passphrase is empty");
+    ensure!(passphrase == prompt_passphrase("Repeat the passphrase: ")?, "the passphrases differ");
+    Ok(passphrase)
+}
+
+/// Returns the options from the command line, or else from the data directory's `config.toml`.
+pub(super) fn read_client_options(context: &Context, data_directory: &Path) -> anyhow::Result<ClientOptions> {
+    let path = data_directory.join(CONFIG_FILE_NAME);
+    let config = if path.try_exists().with_path(&path)? { read_toml(&path)? } else { ClientConfig::default() };
+    Ok(ClientOptions { socks5_proxy: context.socks5_proxy.clone().or(config.socks5_proxy) })
+}
+
+/// Stores the `--socks5` of a new identity, so that a later command without the option cannot connect directly.
+pub(super) fn save_client_config(context: &Context, data_directory: &Path) -> anyhow::Result<()> {
+    if context.socks5_proxy.is_some() {
+        write_toml(
+            &data_directory.join(CONFIG_FILE_NAME),
+            &ClientConfig { socks5_proxy: context.socks5_proxy.clone() },
+        )?;
+    }
+    Ok(())
+}
+
+/// Opens the identity in the data directory.
+pub(super) async fn open_client(context: &Context) -> anyhow::Result<Client> {
+    let data_directory = context.get_data_directory(CLIENT_ROLE)?;
+    ensure!(data_directory.exists(), "{} has no identity: run `gullwing init` first", data_directory.display());
+    let options = read_client_options(context, &data_directory)?;
+    Ok(Client::open(&data_directory, &read_passphrase()?, options).await?)
+}
+
+pub(super) async fn init_identity(context: &Context, arguments: InitArguments) -> anyhow::Result<()> {
+    let genesis = read_genesis(&arguments.network_file)?;
+    let voucher = arguments.voucher.as_deref().map(str::parse::<Voucher>).transpose()?;
+    let data_directory = context.get_data_directory(CLIENT_ROLE)?;
+    let options = read_client_options(context, &data_directory)?;
+    let client = Client::create(&data_directory, &read_new_passphrase()?, genesis, options).await?;
+    save_client_config(context, &data_directory)?;
+    if let Some(voucher) = voucher {
+        redeem_voucher(&client, &voucher).await.context("the identity was created, but it has no tokens yet")?;
+    }
+    let token_count = client.count_tokens()?;
+    let text = format!(
+        "Created an identity with {token_count} tokens in {}.\nRun `gullwing invite` for your contact link.",
+        data_directory.display()
+    );
+    Ok(context.output.print_record(&json!({"token_count": token_count}), text)?)
+}
+
+async fn redeem_voucher(client: &Client, voucher: &Voucher) -> anyhow::Result<()> {
+    client.add_voucher(voucher)?;
+    let _progress = show_progress("Fetching tokens");
+    Ok(client.refill_tokens().await?)
+}
+
+pub(super) async fn run_voucher_command(context: &Context, command: VoucherCommand) -> anyhow::Result<()> {
+    let VoucherCommand::Add { code } = command;
+    let voucher = code.parse()?;
+    let client = open_client(context).await?;
+    redeem_voucher(&client, &voucher).await?;
+    let token_count = client.count_tokens()?;
+    Ok(context.output.print_record(&json!({"token_count": token_count}), format!("You have {token_count} tokens."))?)
+}
+
+pub(super) async fn run_directory_command(context: &Context, command: DirectoryCommand) -> anyhow::Result<()> {
+    let client = open_client(context).await?;
+    match command {
+        DirectoryCommand::Export { file } => Ok(create_file(&file, &client.export_directory())?),
+        DirectoryCommand::Import { file } => {
+            client.import_directory(&std::fs::read(&file).with_path(&file)?).with_context(|| file.display().to_string())
+        }
+    }
+}

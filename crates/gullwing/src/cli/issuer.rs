@@ -1,0 +1,61 @@
+//! The `issuer` commands.
+
+use gullwing_issuer::{InitOptions, create_voucher, init_issuer, revoke_voucher, run_issuer};
+use gullwing_transport::host::Host;
+use serde_json::json;
+use tokio::runtime::Builder;
+
+use super::context::{Context, run_server};
+
+#[derive(Debug, clap::Subcommand)]
+pub(super) enum IssuerCommand {
+    /// Create an issuer's identity and config.toml
+    Init {
+        /// The address on which to accept links
+        #[arg(long = "listen", value_name = "HOST:PORT", default_value = "0.0.0.0:7420")]
+        listen_address: String,
+        /// The address at which relays reach this issuer
+        #[arg(long = "advertise", value_name = "HOST:PORT")]
+        advertised_address: String,
+        /// The address of /health, /metrics and /status
+        #[arg(long = "metrics", value_name = "HOST:PORT", default_value = "127.0.0.1:7421")]
+        metrics_address: String,
+    },
+    /// Sign tokens until SIGINT or SIGTERM
+    Run,
+    /// Create a voucher and print its code
+    Voucher {
+        /// The number of tokens that it pays for. Each KiB of a message costs one
+        #[arg(long = "tokens", value_name = "N", default_value_t = 1000)]
+        token_count: u64,
+    },
+    /// Stop honouring a voucher
+    Revoke {
+        /// The voucher's code
+        code: String,
+    },
+}
+
+pub(super) fn run_issuer_command(context: &Context, command: IssuerCommand) -> anyhow::Result<()> {
+    let data_directory = &context.get_data_directory("issuer")?;
+    match command {
+        IssuerCommand::Init { listen_address, advertised_address, metrics_address } => {
+            let node =
+                init_issuer(data_directory, &InitOptions { listen_address, advertised_address, metrics_address })?;
+            context
+                .output
+                .print_record(&node, format!("Created issuer {} in {}.", node.id, data_directory.display()))?;
+        }
+        IssuerCommand::Run => {
+            run_server(Builder::new_multi_thread(), async |shutdown| {
+                run_issuer(data_directory, Host::default(), shutdown).await
+            })?;
+        }
+        IssuerCommand::Voucher { token_count } => {
+            let voucher = create_voucher(data_directory, token_count)?;
+            context.output.print_record(&json!({"voucher": voucher, "token_count": token_count}), voucher)?;
+        }
+        IssuerCommand::Revoke { code } => revoke_voucher(data_directory, &code.parse()?)?,
+    }
+    Ok(())
+}

@@ -1,0 +1,55 @@
+//! The JSON objects that `--json` prints and the daemon returns.
+
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use gullwing_client::{Contact, Message, MessageDirection, OutboxEntry, PendingMessage, SendReport, SendStatus};
+use gullwing_protocol::genesis::NetworkId;
+use serde_json::{Value, json};
+
+/// Returns the result of a send.
+pub fn build_send_record(report: &SendReport) -> Value {
+    match report.status {
+        SendStatus::Saved => json!({"id": report.id, "status": "saved", "relays": report.relays}),
+        SendStatus::Pending => {
+            json!({"id": report.id, "status": "pending", "relays": report.relays, "reason": report.pending_reason})
+        }
+    }
+}
+
+/// Returns a received message, or an entry of the history. `is_pending` applies to an outgoing message.
+pub fn build_message_record(message: &Message, is_pending: bool) -> Value {
+    let mut record = match message.direction {
+        MessageDirection::Incoming => json!({"status": "delivered", "from": message.contact}),
+        MessageDirection::Outgoing => {
+            json!({"status": if is_pending { "pending" } else { "saved" }, "to": message.contact})
+        }
+    };
+    record["id"] = json!(message.id);
+    record["mailbox"] = json!(message.mailbox);
+    record["timestamp_ms"] = json!(message.timestamp);
+    match str::from_utf8(&message.body) {
+        Ok(text) => record["text"] = text.into(),
+        Err(_) => record["base64"] = BASE64_STANDARD.encode(&message.body).into(),
+    }
+    record
+}
+
+/// Returns an incoming message that cannot be rebuilt yet.
+pub fn build_pending_record(pending: &PendingMessage) -> Value {
+    json!({
+        "status": "pending",
+        "id": pending.id,
+        "epoch": pending.epoch,
+        "available_count": pending.available_count,
+        "required_count": pending.required_count,
+    })
+}
+
+/// Returns an entry of the outbox.
+pub fn build_outbox_record(entry: &OutboxEntry) -> Value {
+    json!({"id": entry.id, "status": "pending", "to": entry.contact, "relays": entry.relays})
+}
+
+/// Returns a contact.
+pub fn build_contact_record(contact: &Contact, network_id: &NetworkId) -> Value {
+    json!({"name": contact.name, "link": contact.link.encode(network_id), "mailbox": contact.mailbox})
+}
