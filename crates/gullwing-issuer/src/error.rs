@@ -11,7 +11,7 @@ pub enum IssuerError {
     #[error(transparent)]
     File(#[from] FileError),
     /// The record of spent quotas cannot be read or written.
-    #[error("cannot open the issuer's journal: {0}")]
+    #[error("cannot access the issuer's journal: {0}")]
     Journal(io::Error),
     /// A listening socket cannot be opened.
     #[error("cannot listen on {address}: {cause}")]

@@ -157,3 +157,6 @@ fn decode_file(mut bytes: &[u8]) -> io::Result<Accounts> {
     }
     if bytes.len() > MAX_TORN_LENGTH { Err(build_damage_error()) } else { Ok(accounts) }
 }
+
+#[cfg(test)]
+mod tests;

@@ -8,6 +8,7 @@ mod config;
 mod credentials;
 mod data_directory;
 mod error;
+mod escrow;
 mod journal;
 mod links;
 mod monitor;

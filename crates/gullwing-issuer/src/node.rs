@@ -10,6 +10,7 @@ use gullwing_runtime::disk::{Disk, SystemDisk};
 use gullwing_runtime::files::{self, FileError, WithPath as _};
 use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_transport::host::Host;
+use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::{LinkProtocol, Network};
 use gullwing_transport::tls::TlsNetwork;
 use rand::SeedableRng as _;
@@ -18,7 +19,8 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::data_directory::CredentialFiles;
+use crate::data_directory::{CredentialFiles, build_descriptor};
+use crate::escrow::EscrowWorker;
 use crate::links::serve_links;
 use crate::service::Service;
 use crate::{Credentials, IssuerConfig, IssuerError};
@@ -72,7 +74,7 @@ fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
 }
 
 /// Runs an issuer until `shutdown` is cancelled. Dropping the future stops all its tasks.
-pub async fn run_node(inputs: IssuerInputs, shutdown: CancellationToken) -> Result<(), IssuerError> {
+pub async fn run_node(mut inputs: IssuerInputs, shutdown: CancellationToken) -> Result<(), IssuerError> {
     let service = Arc::new(Service::open(&inputs)?);
     let address = inputs.config.listen_address.clone();
     let links = inputs
@@ -82,7 +84,14 @@ pub async fn run_node(inputs: IssuerInputs, shutdown: CancellationToken) -> Resu
         .map_err(|cause| IssuerError::Listen { address, cause })?;
     tracing::info!(address = inputs.config.listen_address, "the issuer is listening");
 
+    let escrow_worker = EscrowWorker {
+        service: Arc::clone(&service),
+        ledger: LedgerClient::new(inputs.genesis, inputs.network, &mut inputs.rng),
+        node: build_descriptor(&inputs.identity, &inputs.config),
+        reserve_token_count: inputs.config.reserve_token_count,
+    };
     let mut tasks = JoinSet::new();
+    tasks.spawn(escrow_worker.run());
     tasks.spawn(serve_links(Arc::clone(&service), links, inputs.rng));
     if let Some(listener) = inputs.monitoring_listener {
         tasks.spawn(async move {

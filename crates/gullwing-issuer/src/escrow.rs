@@ -1,0 +1,162 @@
+//! Publishes each epoch's key ahead of need, and keeps each key's escrow ahead of its signatures.
+
+use std::sync::Arc;
+
+use gullwing_ledger::report::{IssuerReport, Query};
+use gullwing_ledger::transaction::{Action, Transaction};
+use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_protocol::time::Epoch;
+use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
+use tokio::time::{Duration, Instant, sleep};
+
+use crate::IssuerError;
+use crate::accounts::KeyUsage;
+use crate::service::Service;
+
+/// How often local usage is compared with the escrow.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How often the ledger is read when nothing needs funding, and the longest delay after a failure.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+/// Keys are published one epoch and this long ahead, so that short epochs leave time for a directory version.
+const PUBLICATION_MARGIN: Duration = Duration::from_secs(6);
+/// A key's reserve is at most this fraction of the balance, because an unused reserve is forfeited.
+const BALANCE_DIVISOR: u64 = 16;
+/// A busy key's reserve grows to this fraction of what it has signed: three hours of a day's issuance.
+const USAGE_DIVISOR: u64 = 8;
+
+#[derive(Debug, thiserror::Error)]
+enum EscrowError {
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+    #[error(transparent)]
+    Issuer(#[from] IssuerError),
+    #[error("the validators have not admitted this issuer")]
+    NotAdmitted,
+}
+
+pub(crate) struct EscrowWorker {
+    pub(crate) service: Arc<Service>,
+    pub(crate) ledger: LedgerClient,
+    pub(crate) node: NodeDescriptor,
+    pub(crate) reserve_token_count: u64,
+}
+
+impl EscrowWorker {
+    pub(crate) async fn run(self) {
+        let mut retry_delay = CHECK_INTERVAL;
+        loop {
+            match self.fund_keys().await {
+                Ok(affordable_count) => {
+                    retry_delay = CHECK_INTERVAL;
+                    self.wait_for_shortfall(affordable_count).await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot fund the token keys");
+                    self.service.metrics.ledger_failures.inc();
+                    sleep(retry_delay).await;
+                    let epoch_duration = self.service.genesis.parameters.calendar.epoch_duration();
+                    retry_delay = (2 * retry_delay).min(REFRESH_INTERVAL).min(epoch_duration / 4);
+                }
+            }
+        }
+    }
+
+    async fn wait_for_shortfall(&self, affordable_count: u64) {
+        let deadline = Instant::now() + REFRESH_INTERVAL;
+        sleep(CHECK_INTERVAL).await;
+        while Instant::now() < deadline && self.plan_top_ups(affordable_count).is_empty() {
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Submits the needed transactions, and returns how many more tokens the balance can escrow.
+    async fn fund_keys(&self) -> Result<u64, EscrowError> {
+        let report = self.read_ledger().await?;
+        let token_cost = self.service.get_token_cost();
+        let mut actions = Vec::new();
+        if report.node != self.node {
+            actions.push(Action::UpdateNode { node: self.node.clone(), sequence: report.next_sequence });
+        }
+        for (epoch, token_count) in self.plan_top_ups(report.balance / token_cost) {
+            let key = self.service.credentials.create_signer(epoch).await?.public_key().clone();
+            actions.push(Action::FundKey { key, total_escrow: token_count * token_cost });
+        }
+        if actions.is_empty() {
+            return Ok(report.balance / token_cost);
+        }
+        let results = futures::future::join_all(actions.into_iter().map(|action| self.submit_action(action))).await;
+        // Tokens are signed only against certified escrow, never on the word of the validator that answered.
+        let report = self.read_ledger().await?;
+        results.into_iter().collect::<Result<(), _>>()?;
+        Ok(report.balance / token_cost)
+    }
+
+    async fn submit_action(&self, action: Action) -> Result<(), LedgerError> {
+        self.ledger
+            .submit_transaction(&Transaction::sign(action, &self.service.identity, self.ledger.network_id()))
+            .await
+    }
+
+    /// Durably adopts the certified escrow of each key, and erases the expired keys.
+    async fn read_ledger(&self) -> Result<IssuerReport, EscrowError> {
+        let summary = self.ledger.query_state(Query::Summary).await?.summary;
+        let report = summary
+            .issuers
+            .iter()
+            .find(|issuer| issuer.node.id == self.node.id)
+            .cloned()
+            .ok_or(EscrowError::NotAdmitted)?;
+        for key in summary.settlements.iter().filter(|key| key.issuer == report.index) {
+            self.service.record_escrow(key.key_id, key.epoch, key.escrow)?;
+        }
+        self.service.remove_expired_keys(summary.timestamp)?;
+        self.service.journal.commit_changes().await.map_err(IssuerError::Journal)?;
+        self.service.metrics.balance.set(report.balance.try_into().unwrap_or(i64::MAX));
+        Ok(report)
+    }
+
+    /// Returns the keys to fund, each with its new total in tokens. The current key has the first claim on the
+    /// balance. The previous one is still requested by clients with an older directory.
+    fn plan_top_ups(&self, mut affordable_count: u64) -> Vec<(Epoch, u64)> {
+        let (calendar, now) = (&self.service.genesis.parameters.calendar, self.service.clock.now());
+        let (current_epoch, last_epoch) = (calendar.get_epoch(now), calendar.get_epoch(now + PUBLICATION_MARGIN) + 1);
+        let state = self.service.journal.lock_state();
+        let get_usage = |epoch| state.accounts().get_usage(epoch);
+        let previous_epoch =
+            current_epoch.0.checked_sub(1).filter(|&epoch| get_usage(Epoch(epoch)).signed_token_count > 0);
+        let plan_top_up = |epoch: Epoch| {
+            let demand_count = get_usage(epoch.min(current_epoch)).signed_token_count;
+            let reserve_count = self.reserve_token_count.max(demand_count / USAGE_DIVISOR);
+            let added_count = compute_top_up(get_usage(epoch), reserve_count, affordable_count)?;
+            affordable_count -= added_count;
+            Some((epoch, get_usage(epoch).escrowed_token_count + added_count))
+        };
+        (current_epoch.0..=last_epoch.0).chain(previous_epoch).map(Epoch).filter_map(plan_top_up).collect()
+    }
+}
+
+/// Returns for how many more tokens to escrow a key, if at least half of its reserve is used.
+fn compute_top_up(usage: KeyUsage, reserve_count: u64, affordable_count: u64) -> Option<u64> {
+    const MIN_RESERVE_COUNT: u64 = 64;
+    let reserve_count = reserve_count.min(affordable_count / BALANCE_DIVISOR).max(MIN_RESERVE_COUNT);
+    let available_count = usage.count_available_tokens();
+    (available_count <= reserve_count / 2 && affordable_count > 0)
+        .then(|| (reserve_count - available_count).min(affordable_count))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tops_up_a_half_used_reserve_within_the_balance() {
+        let compute_for = |signed_token_count, affordable_count| {
+            compute_top_up(KeyUsage { signed_token_count, escrowed_token_count: 1000 }, 1000, affordable_count)
+        };
+        assert_eq!(compute_for(499, 1_000_000), None);
+        assert_eq!(compute_for(500, 1_000_000), Some(500));
+        assert_eq!(compute_for(1000, 1600), Some(100));
+        assert_eq!(compute_for(1000, 10), Some(10));
+        assert_eq!(compute_for(1000, 0), None);
+    }
+}

@@ -1,0 +1,192 @@
+//! Redeems vouchers at an issuer with real files and TLS links, while no validator runs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{SinkExt as _, StreamExt as _};
+use gullwing_issuer::{
+    InitOptions, IssuerError, create_token_key, create_voucher, init_issuer, revoke_voucher, run_issuer,
+};
+use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
+use gullwing_protocol::genesis::{
+    FoundingIssuer, FoundingRelay, GenesisPlan, GroupKey, Parameters, ValidatorEntry, build_genesis,
+};
+use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
+use gullwing_protocol::time::{Calendar, Epoch};
+use gullwing_protocol::token::{BlindedToken, IssuerKeyId, PendingToken, TokenVerifier};
+use gullwing_protocol::voucher::Voucher;
+use gullwing_runtime::files::NETWORK_FILE_NAME;
+use gullwing_transport::cell::{Cell, CircuitTag};
+use gullwing_transport::host::Host;
+use gullwing_transport::link::{LinkProtocol, Network as _};
+use gullwing_transport::onion::{ClientChannel, DestinationLayer};
+use gullwing_transport::tls::TlsNetwork;
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const ESCROWED_TOKEN_COUNT: u64 = 20;
+const CURRENT_EPOCH: Epoch = Epoch(7);
+
+struct TestIssuer {
+    directory: Arc<TempDir>,
+    node: NodeDescriptor,
+    verifier: TokenVerifier,
+    expired_key_id: IssuerKeyId,
+}
+
+impl TestIssuer {
+    fn new() -> Self {
+        let directory = Arc::new(tempfile::tempdir().unwrap());
+        let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let options = InitOptions {
+            listen_address: address.clone(),
+            advertised_address: address.clone(),
+            metrics_address: "127.0.0.1:0".into(),
+        };
+        let node = init_issuer(directory.path(), &options).unwrap();
+        let keys = [Epoch(0), CURRENT_EPOCH].map(|epoch| create_token_key(directory.path(), epoch).unwrap());
+        // Every node has the issuer's own address, at which a ledger link fails its handshake.
+        let build_relay = |byte| FoundingRelay {
+            node: NodeDescriptor { id: NodeId([byte; 32]), onion_key: OnionKey([byte; 32]), address: address.clone() },
+            operator: AccountId([byte; 32]),
+        };
+        let timestamp = Host::default().clock.now();
+        let plan = GenesisPlan {
+            parameters: Parameters::new(Calendar::new(
+                timestamp - Duration::from_hours(24) * CURRENT_EPOCH.0,
+                86_400_000,
+            )),
+            timestamp,
+            group_key: GroupKey(blst::min_sig::SecretKey::key_gen(&[1; 32], &[]).unwrap().sk_to_pk().compress()),
+            validators: vec![ValidatorEntry {
+                id: NodeId([99; 32]),
+                address: address.clone(),
+                consensus_address: address.clone(),
+            }],
+            relays: (1..=24).map(build_relay).collect(),
+            issuers: vec![FoundingIssuer {
+                node: node.clone(),
+                keys: keys.to_vec(),
+                escrow: 2 * 5 * ESCROWED_TOKEN_COUNT,
+                balance: 0,
+            }],
+            treasury: 0,
+        };
+        std::fs::write(directory.path().join(NETWORK_FILE_NAME), build_genesis(plan).unwrap().to_toml()).unwrap();
+        Self { directory, node, verifier: TokenVerifier::new(&keys[1]).unwrap(), expired_key_id: keys[0].compute_id() }
+    }
+
+    fn start_node(&self) -> AbortOnDropHandle<()> {
+        let directory = Arc::clone(&self.directory);
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            run_issuer(directory.path(), Host::default(), CancellationToken::new()).await.unwrap()
+        }))
+    }
+
+    fn create_voucher(&self, token_count: u64) -> Voucher {
+        create_voucher(self.directory.path(), token_count).unwrap()
+    }
+
+    fn blind_tokens(&self, token_count: usize) -> Vec<PendingToken> {
+        (0..token_count).map(|_| self.verifier.blind_token(&mut rand::rng()).unwrap()).collect()
+    }
+
+    async fn send_request(&self, request: Request) -> Response {
+        let network = TlsNetwork::for_node(Host::default().sockets, &SigningKey::generate(&mut rand::rng()));
+        let mut channel = ClientChannel::<DestinationLayer>::new(&self.node.onion_key, &mut rand::rng()).unwrap();
+        let cell = Cell::ToDestination { tag: CircuitTag(1), layer: channel.seal_request(&request).unwrap().1 };
+        let exchange = async {
+            loop {
+                if let Ok(mut link) = network.connect(self.node.id, &self.node.address, LinkProtocol::Cells).await {
+                    link.sink.send(cell.encode()).await.unwrap();
+                    return Cell::decode(&link.stream.next().await.unwrap().unwrap()).unwrap();
+                }
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        match timeout(TIMEOUT, exchange).await.unwrap() {
+            Cell::FromDestination { tag: CircuitTag(1), layer: Ok(layer) } => channel.open_response(&layer).unwrap().1,
+            cell => panic!("unexpected cell {cell:?}"),
+        }
+    }
+
+    /// Verifies each signature, and returns the remaining quota.
+    async fn redeem_voucher(&self, voucher: Voucher, tokens: &[PendingToken]) -> Result<u64, Refusal> {
+        let blinded_tokens = tokens.iter().map(PendingToken::blinded_token).collect();
+        match self
+            .send_request(Request::IssueTokens {
+                voucher: voucher.secret,
+                issuer_key_id: self.verifier.id(),
+                blinded_tokens,
+            })
+            .await
+        {
+            Response::Tokens { signatures, remaining_count } if signatures.len() == tokens.len() => {
+                assert!(
+                    tokens
+                        .iter()
+                        .zip(&signatures)
+                        .all(|(token, signature)| self.verifier.finalize_token(token, signature).is_ok())
+                );
+                Ok(remaining_count)
+            }
+            Response::Refused(refusal) => Err(refusal),
+            response => panic!("unexpected response {response:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn debits_each_token_once_across_retries_and_a_crash() {
+    let issuer = TestIssuer::new();
+    let node = issuer.start_node();
+    let (voucher, tokens) = (issuer.create_voucher(5), issuer.blind_tokens(6));
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[..4]).await, Ok(1));
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[..4]).await, Ok(1));
+    node.abort();
+    assert!(node.await.unwrap_err().is_cancelled());
+
+    let _node = issuer.start_node();
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[4..]).await, Err(Refusal::VoucherExhausted));
+    assert_eq!(issuer.redeem_voucher(voucher, &[]).await, Ok(1));
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[2..5]).await, Ok(0));
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[..4]).await, Ok(0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn concurrent_requests_exceed_neither_quota_nor_escrow() {
+    let issuer = TestIssuer::new();
+    let _node = issuer.start_node();
+    for (quota, expected_count, refusal) in
+        [(12, 12, Refusal::VoucherExhausted), (100, ESCROWED_TOKEN_COUNT - 12, Refusal::Overloaded)]
+    {
+        let (voucher, tokens) = (issuer.create_voucher(quota), issuer.blind_tokens(30));
+        let results =
+            futures::future::join_all(tokens.chunks(1).map(|tokens| issuer.redeem_voucher(voucher, tokens))).await;
+        assert_eq!(results.iter().flatten().count() as u64, expected_count);
+        assert!(results.iter().all(|result| result.is_ok() || *result == Err(refusal)));
+    }
+}
+
+#[tokio::test]
+async fn refuses_invalid_requests_without_a_debit() {
+    let issuer = TestIssuer::new();
+    let _node = issuer.start_node();
+    let (voucher, key_id, token) = (issuer.create_voucher(9), issuer.verifier.id(), BlindedToken([1; 256]));
+    for (issuer_key_id, blinded_tokens, refusal) in [
+        (IssuerKeyId([0; 16]), vec![token], Refusal::UnknownIssuerKey),
+        (issuer.expired_key_id, vec![token], Refusal::TokenExpired),
+        (key_id, vec![token, BlindedToken([255; 256])], Refusal::Invalid),
+    ] {
+        let request = Request::IssueTokens { voucher: voucher.secret, issuer_key_id, blinded_tokens };
+        assert_eq!(issuer.send_request(request).await, Response::Refused(refusal));
+    }
+    assert_eq!(issuer.redeem_voucher(voucher, &[]).await, Ok(9));
+    revoke_voucher(issuer.directory.path(), &voucher).unwrap();
+    assert_eq!(issuer.redeem_voucher(voucher, &[]).await, Err(Refusal::UnknownVoucher));
+    assert!(matches!(create_voucher(issuer.directory.path(), 0), Err(IssuerError::EmptyVoucher)));
+}
