@@ -201,7 +201,6 @@ impl Engine {
             progress: progress.clone(),
             latest_snapshot: watch::Sender::default(),
         });
-        executor.load_snapshot()?;
         let proposer = Proposer { application: Arc::clone(&application), progress: progress.clone() };
         let simplex_channels = [channels.votes, channels.certificates, channels.certificate_backfill];
         actors.start_simplex(proposer, archive.clone(), recorder.clone(), simplex_channels);

@@ -14,6 +14,7 @@ use commonware_consensus::marshal::Update;
 use commonware_consensus::types::Height;
 use commonware_cryptography::Digested;
 use commonware_utils::Acknowledgement as _;
+use futures::executor::block_on;
 use tokio::sync::{mpsc, watch};
 
 use crate::block::Block;
@@ -56,7 +57,7 @@ pub(crate) struct Executor {
 
 impl Executor {
     /// Restores the stored snapshot. Without a valid one, recovery later downloads one.
-    pub(crate) fn load_snapshot(&self) -> io::Result<()> {
+    fn load_snapshot(&self) -> io::Result<()> {
         let Some(bytes) = self.store.load_snapshot()? else { return Ok(()) };
         match Snapshot::decode(bytes.into()) {
             Ok((snapshot, state)) => self.restore_snapshot(snapshot, &state)?,
@@ -67,6 +68,8 @@ impl Executor {
 
     /// Applies each finalized block, and each snapshot from `downloads`, until a disk operation fails.
     pub(crate) async fn run(self: Arc<Self>, mut downloads: mpsc::Receiver<(Snapshot, Bytes)>) -> io::Result<()> {
+        let executor = Arc::clone(&self);
+        tokio::task::spawn_blocking(move || executor.load_snapshot()).await??;
         loop {
             let executor = Arc::clone(&self);
             let task = tokio::select! {
@@ -96,10 +99,10 @@ impl Executor {
         if block.parent.0 != self.progress.get().applied.digest {
             return Err(io::Error::other(format!("block {} does not extend the applied chain", block.height)));
         }
-        self.application.apply_block(block.height, &block.payload);
+        block_on(self.application.apply_block(block.height, &block.payload));
         self.progress.update(|progress| progress.applied = position);
         if block.height.is_multiple_of(SNAPSHOT_INTERVAL) {
-            let snapshot = Snapshot::new(position, &self.application.encode_state());
+            let snapshot = Snapshot::new(position, &block_on(self.application.encode_state()));
             self.store.save_snapshot(&snapshot.bytes)?;
             self.latest_snapshot.send_replace(Some(snapshot));
             self.archive.prune(Height::new(block.height.saturating_sub(RETAINED_BLOCK_COUNT)));
@@ -118,7 +121,7 @@ impl Executor {
 
     fn restore_snapshot(&self, snapshot: Snapshot, state: &[u8]) -> io::Result<()> {
         let position = snapshot.id.position;
-        self.application.restore_state(position.height, state)?;
+        block_on(self.application.restore_state(state))?;
         self.latest_snapshot.send_replace(Some(snapshot));
         self.progress.update(|progress| progress.applied = position);
         Ok(())

@@ -44,6 +44,11 @@ impl KeyShare {
         self.output.public().public().encode()[..].try_into().expect("a compressed G2 point has 96 bytes")
     }
 
+    /// Returns the committee's identity keys, in ascending order.
+    pub fn list_validators(&self) -> Vec<ValidatorKey> {
+        self.output.players().iter().map(encode_validator_key).collect()
+    }
+
     /// Returns the content of a key share file.
     pub fn encode_file(&self) -> Zeroizing<Vec<u8>> {
         let mut bytes = Zeroizing::new(FORMAT_PREFIX.as_bytes().to_vec());

@@ -45,12 +45,12 @@ pub trait Application: Send + Sync + 'static {
     async fn build_payload(&self, ancestors: &[Bytes]) -> Bytes;
     /// Returns whether this validator votes for `payload` as the successor of `parent`.
     async fn verify_payload(&self, parent: &Bytes, payload: &Bytes) -> bool;
-    /// Applies the next finalized block. It must be deterministic, and may block the thread.
-    fn apply_block(&self, height: u64, payload: &Bytes);
+    /// Applies the next finalized block. It must be deterministic. This and the next two methods may block the thread.
+    async fn apply_block(&self, height: u64, payload: &Bytes);
     /// Returns the state, which must be the same bytes at every validator.
-    fn encode_state(&self) -> Vec<u8>;
-    /// Replaces the state by the result of [`Application::encode_state`] at `height`.
-    fn restore_state(&self, height: u64, state: &[u8]) -> io::Result<()>;
+    async fn encode_state(&self) -> Vec<u8>;
+    /// Replaces the state by the result of [`Application::encode_state`].
+    async fn restore_state(&self, state: &[u8]) -> io::Result<()>;
     /// Handles a message that another validator passed to [`Committee::broadcast_message`].
     fn handle_message(&self, message: Bytes);
 }

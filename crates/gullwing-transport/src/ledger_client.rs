@@ -18,7 +18,9 @@ use rand::rngs::StdRng;
 use tokio::time::MissedTickBehavior;
 
 use self::connection::ValidatorConnection;
+use crate::host::Host;
 use crate::link::Network;
+use crate::tls::TlsNetwork;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Covers a wait behind a full mempool of audit responses.
@@ -73,6 +75,11 @@ impl LedgerClient {
             certified_height: AtomicU64::new(0),
             submitted_height: AtomicU64::new(0),
         }))
+    }
+
+    /// Returns a client whose links present no identity, as a command line tool needs.
+    pub fn without_identity(genesis: Arc<Genesis>, host: Host) -> Self {
+        Self::new(genesis, Arc::new(TlsNetwork::for_client(host.sockets)), &mut rand::make_rng())
     }
 
     /// Returns the id for which transactions must be signed.

@@ -1,1 +1,29 @@
 //! The Gullwing validator.
+//!
+//! The service orders transactions, applies them to the ledger, certifies the result, watches the relays and serves
+//! the ledger API. [`run_validator`] runs it on the committee's consensus engine, and a [`Sequencer`] runs it alone
+//! and deterministically.
+
+mod administration;
+mod application;
+mod certification;
+mod config;
+mod data_directory;
+mod error;
+mod key_generation;
+mod mempool;
+mod monitor;
+mod node;
+mod reachability;
+mod sequencer;
+mod server;
+mod service;
+
+pub use self::administration::{cast_vote, grant_units, sign_with_shares};
+pub use self::config::InitOptions;
+pub use self::data_directory::{describe_validator, init_validator, read_group_key};
+pub use self::error::ValidatorError;
+pub use self::key_generation::run_key_generation;
+pub use self::node::run_validator;
+pub use self::sequencer::{Sequencer, SoloKey};
+pub use self::service::ServiceInputs;

@@ -35,17 +35,17 @@ impl Application for PayloadLog {
         true
     }
 
-    fn apply_block(&self, height: u64, payload: &Bytes) {
+    async fn apply_block(&self, height: u64, payload: &Bytes) {
         let mut payloads = self.0.lock();
         payloads.push(payload.clone());
         assert_eq!(payloads.len() as u64, height);
     }
 
-    fn encode_state(&self) -> Vec<u8> {
+    async fn encode_state(&self) -> Vec<u8> {
         borsh::to_vec(&*self.0.lock()).unwrap()
     }
 
-    fn restore_state(&self, _: u64, state: &[u8]) -> io::Result<()> {
+    async fn restore_state(&self, state: &[u8]) -> io::Result<()> {
         *self.0.lock() = borsh::from_slice(state)?;
         Ok(())
     }

@@ -1,0 +1,95 @@
+//! Obtains the committee's signatures of the state, the directory and the beacon rounds after each block.
+//!
+//! A [`Checkpoint`] is taken from applied, and so finalized, state only. That is what keeps a beacon value unknown
+//! until the claims that it audits can no longer change.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, join3};
+use futures::{StreamExt as _, stream};
+use gullwing_ledger::Ledger;
+use gullwing_ledger::report::StateReport;
+use gullwing_ledger::transaction::Action;
+use gullwing_protocol::certificate::Statement;
+use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::genesis::GroupSignature;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use crate::service::Service;
+
+/// After this long a checkpoint is abandoned. Later checkpoints repeat whatever is still unsigned.
+const SIGNING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Enough for `SIGNING_TIMEOUT` at the highest block rate. Each holds a report of about 2 kB per relay.
+const MAX_CONCURRENT_CHECKPOINTS: usize = 40;
+
+/// What is due for a signature after one block.
+pub(crate) struct Checkpoint {
+    height: u64,
+    report: StateReport,
+    directory: Arc<DirectoryView>,
+    beacon_rounds: Vec<u64>,
+}
+
+impl Checkpoint {
+    pub(crate) fn new(ledger: &Ledger) -> Self {
+        Self {
+            height: ledger.height(),
+            report: ledger.build_report(),
+            directory: Arc::clone(ledger.directory()),
+            beacon_rounds: ledger.list_pending_beacons(),
+        }
+    }
+}
+
+pub(crate) struct CertifiedState {
+    pub(crate) height: u64,
+    pub(crate) report: StateReport,
+    pub(crate) signature: GroupSignature,
+    pub(crate) certified_at: Instant,
+}
+
+pub(crate) async fn certify_checkpoints(service: Arc<Service>, mut queue: mpsc::Receiver<Checkpoint>) {
+    let service = &*service;
+    let certify_checkpoint = |Checkpoint { height, report, directory, beacon_rounds }| async move {
+        let beacons = join_all(beacon_rounds.into_iter().map(|round| service.release_beacon(round)));
+        let signatures = join3(service.certify_directory(&directory), service.certify_state(height, report), beacons);
+        if tokio::time::timeout(SIGNING_TIMEOUT, signatures).await.is_err() {
+            tracing::debug!(height, "no quorum signed a checkpoint");
+        }
+    };
+    stream::poll_fn(|context| queue.poll_recv(context))
+        .for_each_concurrent(MAX_CONCURRENT_CHECKPOINTS, certify_checkpoint)
+        .await;
+}
+
+impl Service {
+    async fn sign_statement(&self, statement: Statement) -> GroupSignature {
+        GroupSignature(self.committee.sign_message(statement.compute_message(&self.network_id)).await)
+    }
+
+    async fn certify_state(&self, height: u64, report: StateReport) {
+        let signature = self.sign_statement(report.compute_statement()).await;
+        if self.certified_state.borrow().as_ref().is_none_or(|state| state.height < height) {
+            let state = CertifiedState { height, report, signature, certified_at: Instant::now() };
+            self.certified_state.send_replace(Some(Arc::new(state)));
+        }
+    }
+
+    async fn certify_directory(&self, view: &DirectoryView) {
+        let is_newer = || view.version() > self.certified_directory.borrow().version();
+        if is_newer() {
+            let signature = self.sign_statement(view.directory().compute_statement()).await;
+            if is_newer() {
+                self.certified_directory.send_replace(view.trust_successor(view.directory().clone(), Some(signature)));
+            }
+        }
+    }
+
+    async fn release_beacon(&self, round: u64) {
+        let signature = self.sign_statement(Statement::Beacon { round }).await;
+        // Every validator obtains the same signature, so none forwards it.
+        self.admit_transaction(self.sign_action(Action::Beacon { round, signature }), false).await;
+    }
+}

@@ -1,0 +1,98 @@
+//! The files of a validator. `key-share.key` is outside `state/`, because no other validator can restore it.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use gullwing_consensus::{KeyShare, SnapshotStore};
+use gullwing_protocol::directory::validate_address;
+use gullwing_protocol::genesis::{GroupKey, ValidatorEntry};
+use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, IDENTITY_FILE_NAME, WithPath as _};
+
+use crate::config::ValidatorConfig;
+use crate::{InitOptions, ValidatorError};
+
+pub(crate) const KEY_SHARE_FILE_NAME: &str = "key-share.key";
+/// The version of everything in `state/`, and of the block payloads.
+const STATE_FORMAT_VERSION: &str = "1";
+
+/// Creates a validator's identity and configuration in `data_directory`. Never overwrites an identity.
+pub fn init_validator(data_directory: &Path, options: &InitOptions) -> Result<ValidatorEntry, ValidatorError> {
+    validate_address(&options.advertised_address)?;
+    validate_address(&options.consensus_advertised_address)?;
+    files::create_private_directory(data_directory)?;
+    files::create_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    files::create_file(&data_directory.join(CONFIG_FILE_NAME), options.to_commented_toml().as_bytes())?;
+    describe_validator(data_directory)
+}
+
+/// Returns the public description of the validator in `data_directory`.
+pub fn describe_validator(data_directory: &Path) -> Result<ValidatorEntry, ValidatorError> {
+    let config = read_config(data_directory)?;
+    Ok(ValidatorEntry {
+        id: NodeId(read_identity(data_directory)?.public_key()),
+        address: config.advertised_address,
+        consensus_address: config.consensus_advertised_address,
+    })
+}
+
+/// Returns the group key of the share in `data_directory`, and the ids of the validators that share it.
+pub fn read_group_key(data_directory: &Path) -> Result<(GroupKey, Vec<NodeId>), ValidatorError> {
+    let key_share = read_key_share(data_directory)?;
+    Ok((GroupKey(key_share.get_group_key()), key_share.list_validators().into_iter().map(NodeId).collect()))
+}
+
+pub(crate) fn read_config(data_directory: &Path) -> Result<ValidatorConfig, FileError> {
+    files::read_toml(&data_directory.join(CONFIG_FILE_NAME))
+}
+
+pub(crate) fn read_identity(data_directory: &Path) -> Result<SigningKey, FileError> {
+    files::read_key_file(&data_directory.join(IDENTITY_FILE_NAME))
+}
+
+pub(crate) fn read_key_share(data_directory: &Path) -> Result<KeyShare, ValidatorError> {
+    let path = data_directory.join(KEY_SHARE_FILE_NAME);
+    if !path.try_exists().with_path(&path)? {
+        return Err(ValidatorError::MissingKeyShare(path));
+    }
+    Ok(KeyShare::decode_file(&files::read_secret_file(&path)?).with_path(&path)?)
+}
+
+/// The `state/` directory.
+pub(crate) struct StateDirectory {
+    pub(crate) consensus_directory: PathBuf,
+    snapshot_path: PathBuf,
+}
+
+impl StateDirectory {
+    /// Creates the directory, or checks its format version.
+    pub(crate) fn open(data_directory: &Path) -> Result<Self, FileError> {
+        let directory = data_directory.join(files::STATE_DIRECTORY_NAME);
+        files::create_private_directory(&directory)?;
+        let version_path = directory.join("format-version");
+        if !version_path.exists() {
+            files::create_file(&version_path, STATE_FORMAT_VERSION.as_bytes())?;
+        }
+        let version = fs::read_to_string(&version_path).with_path(&version_path)?;
+        if version.trim() != STATE_FORMAT_VERSION {
+            let reason = format!(
+                "format version {}, but this release reads only version {STATE_FORMAT_VERSION}",
+                version.trim()
+            );
+            return Err(FileError::invalid(&version_path, reason));
+        }
+        let consensus_directory = directory.join("consensus");
+        files::create_private_directory(&consensus_directory)?;
+        Ok(Self { consensus_directory, snapshot_path: directory.join("snapshot") })
+    }
+}
+
+impl SnapshotStore for StateDirectory {
+    fn load_snapshot(&self) -> io::Result<Option<Vec<u8>>> {
+        self.snapshot_path.try_exists()?.then(|| fs::read(&self.snapshot_path)).transpose()
+    }
+
+    fn save_snapshot(&self, snapshot: &[u8]) -> io::Result<()> {
+        files::replace_file(&self.snapshot_path, snapshot).map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,46 @@
+//! The errors of a validator.
+
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use gullwing_consensus::{EngineError, KeyGenerationError};
+use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::files::FileError;
+use gullwing_transport::ledger_client::LedgerError;
+
+/// The reason that a validator operation failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant and fields")]
+pub enum ValidatorError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Address(#[from] gullwing_protocol::directory::AddressError),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: String, cause: io::Error },
+    #[error("validator {0} is not a member of the committee")]
+    NotMember(NodeId),
+    #[error("{} does not exist: run the key generation first, or restore the file from a backup", .0.display())]
+    MissingKeyShare(PathBuf),
+    #[error("the key share is not for the group key in the network file")]
+    WrongGroupKey,
+    #[error("{} exists, so the current key share belongs to a network and is not replaced", .0.display())]
+    AlreadyFounded(PathBuf),
+    #[error("key generation timed out after {timeout:?}; no link in both directions with: {}", addresses.join(", "))]
+    FoundersUnreachable { timeout: Duration, addresses: Vec<String> },
+    #[error("share_count={share_count} is not a quorum of one committee")]
+    InsufficientShares { share_count: usize },
+    #[error(transparent)]
+    KeyGeneration(#[from] KeyGenerationError),
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+}
+
+impl ValidatorError {
+    pub(crate) fn from_listen(address: &str) -> impl FnOnce(io::Error) -> Self {
+        |cause| Self::Listen { address: address.to_owned(), cause }
+    }
+}

@@ -1,0 +1,123 @@
+//! The validator's health, metrics and status.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_ledger::api::Request;
+use gullwing_protocol::bytes_type::hex;
+use gullwing_runtime::monitoring::Monitor;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::certification::CertifiedState;
+use crate::service::Service;
+
+/// How long beyond the block interval certified state counts as current. It covers a few views with failed leaders.
+const MAX_STATE_DELAY: Duration = Duration::from_secs(10);
+
+type LabelledCounter = Family<[(&'static str, &'static str); 1], Counter>;
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    registry: Registry,
+    requests: LabelledCounter,
+    probes: LabelledCounter,
+    transactions: Counter,
+    block_bytes: Counter,
+    pub(crate) links: Gauge,
+    height: Gauge,
+    voting: Gauge,
+    equivocations: Gauge,
+    mempool_transactions: Gauge,
+    directory_version: Gauge,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        let mut metrics = Self { registry: Registry::with_prefix("gullwing_validator"), ..Self::default() };
+        let registry = &mut metrics.registry;
+        registry.register("requests", "API requests by kind", metrics.requests.clone());
+        registry.register("probes", "Reachability probes by result", metrics.probes.clone());
+        registry.register("transactions", "Transactions in applied blocks, valid or not", metrics.transactions.clone());
+        registry.register("block_bytes", "Payload bytes of applied blocks", metrics.block_bytes.clone());
+        for (name, help, gauge) in [
+            ("links", "Open API links", &metrics.links),
+            ("height", "The last applied block", &metrics.height),
+            ("voting", "1 while the validator is caught up and votes", &metrics.voting),
+            ("equivocations", "Conflicting votes received since the start", &metrics.equivocations),
+            ("mempool_transactions", "Transactions that wait for a block", &metrics.mempool_transactions),
+            ("directory_version", "The newest certified directory", &metrics.directory_version),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
+        metrics
+    }
+
+    pub(crate) fn count_request(&self, request: &Request) {
+        let kind = match request {
+            Request::Submit(_) => "submit",
+            Request::Heartbeat => "heartbeat",
+            Request::Ping => "ping",
+            Request::GetDirectory { .. } => "get_directory",
+            Request::Query { .. } => "query",
+        };
+        self.requests.get_or_create(&[("kind", kind)]).inc();
+    }
+
+    pub(crate) fn count_probe(&self, is_reachable: bool) {
+        self.probes.get_or_create(&[("result", if is_reachable { "reachable" } else { "unreachable" })]).inc();
+    }
+
+    pub(crate) fn count_block(&self, transaction_count: usize, payload_length: usize) {
+        self.transactions.inc_by(transaction_count as u64);
+        self.block_bytes.inc_by(payload_length as u64);
+    }
+}
+
+impl Service {
+    /// Returns the newest certified state, unless this validator has lost touch with a quorum.
+    pub(crate) fn get_current_state(&self) -> Option<Arc<CertifiedState>> {
+        let state = self.certified_state.borrow().clone()?;
+        (state.certified_at.elapsed() < self.max_block_delay + MAX_STATE_DELAY).then_some(state)
+    }
+}
+
+impl Monitor for Service {
+    fn check_health(&self) -> Result<(), String> {
+        self.get_current_state().map(drop).ok_or_else(|| {
+            let status = self.committee.get_status();
+            let activity =
+                if status.finalized_height > status.applied_height { "catching up" } else { "waiting for a quorum" };
+            format!("{activity}: height={}, finalized_height={}", status.applied_height, status.finalized_height)
+        })
+    }
+
+    fn registry(&self) -> &Registry {
+        let (metrics, status) = (&self.metrics, self.committee.get_status());
+        metrics.height.set(status.applied_height as i64);
+        metrics.voting.set(status.is_voting.into());
+        metrics.equivocations.set(status.equivocation_count as i64);
+        metrics.mempool_transactions.set(self.mempool.lock().len() as i64);
+        metrics.directory_version.set(self.certified_directory.borrow().version() as i64);
+        &metrics.registry
+    }
+
+    fn get_status_json(&self) -> String {
+        let status = self.committee.get_status();
+        serde_json::json!({
+            "id": self.get_id(),
+            "is_voting": status.is_voting,
+            "height": status.applied_height,
+            "block_digest": hex::encode(status.applied_digest),
+            "finalized_height": status.finalized_height,
+            "certified_height": self.certified_state.borrow().as_ref().map(|state| state.height),
+            "first_vote_height": status.first_vote_height,
+            "directory_version": self.certified_directory.borrow().version(),
+            "snapshot_transfer_count": status.snapshot_transfer_count,
+            "equivocation_count": status.equivocation_count,
+        })
+        .to_string()
+    }
+}

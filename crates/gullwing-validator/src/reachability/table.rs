@@ -1,0 +1,202 @@
+//! What this validator has observed of each registered relay, and the vote that follows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gullwing_ledger::api::get_heartbeat_interval;
+use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::signature::NodeId;
+use tokio::time::Instant;
+
+/// The consecutive missed heartbeats, or failed probes, after which a relay is unreachable.
+const MAX_FAILURE_COUNT: u32 = 3;
+/// Keeps a short directory interval from turning a scheduling delay into a departure.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
+/// The time between probes of a reachable relay, in heartbeat intervals.
+const PROBE_PERIOD: u32 = 20;
+
+struct Observation {
+    address: String,
+    /// This validator's vote in the ledger.
+    is_attested: bool,
+    last_heartbeat_at: Option<Instant>,
+    /// `None` while a probe is running.
+    next_probe_at: Option<Instant>,
+    /// Whether the last probe succeeded, and the relay has not been silent since.
+    is_probe_current: bool,
+    failed_probe_count: u32,
+}
+
+impl Observation {
+    fn has_heartbeat_within(&self, duration: Duration, now: Instant) -> bool {
+        self.last_heartbeat_at.is_some_and(|time| now - time < duration)
+    }
+}
+
+pub(crate) struct RelayTable {
+    relays: BTreeMap<NodeId, Observation>,
+    heartbeat_interval: Duration,
+    silence_timeout: Duration,
+    reviewed_at: Instant,
+    /// Since when this validator has been able to receive heartbeats without interruption.
+    observing_since: Instant,
+}
+
+impl RelayTable {
+    pub(crate) fn new(parameters: &Parameters) -> Self {
+        let heartbeat_interval = get_heartbeat_interval(parameters);
+        let silence_timeout = MIN_SILENCE_TIMEOUT.max(heartbeat_interval * MAX_FAILURE_COUNT);
+        let now = Instant::now();
+        Self { relays: BTreeMap::new(), heartbeat_interval, silence_timeout, reviewed_at: now, observing_since: now }
+    }
+
+    pub(super) fn get_review_interval(&self) -> Duration {
+        (self.heartbeat_interval / 4).min(Duration::from_secs(2))
+    }
+
+    pub(crate) fn contains_relay(&self, relay: &NodeId) -> bool {
+        self.relays.contains_key(relay)
+    }
+
+    /// Adopts the ledger's relays, addresses and votes.
+    pub(crate) fn update_registrations<'a>(&mut self, registrations: impl Iterator<Item = (&'a NodeDescriptor, bool)>) {
+        let mut previous = std::mem::take(&mut self.relays);
+        let build_observation = |(node, is_attested): (&NodeDescriptor, bool)| match previous.remove(&node.id) {
+            Some(known) if known.address == node.address => (node.id, Observation { is_attested, ..known }),
+            known => {
+                let observation = Observation {
+                    address: node.address.clone(),
+                    is_attested,
+                    last_heartbeat_at: known.and_then(|known| known.last_heartbeat_at),
+                    next_probe_at: Some(Instant::now()),
+                    is_probe_current: false,
+                    failed_probe_count: 0,
+                };
+                (node.id, observation)
+            }
+        };
+        self.relays = registrations.map(build_observation).collect();
+    }
+
+    pub(crate) fn record_heartbeat(&mut self, relay: &NodeId) {
+        let Some(observation) = self.relays.get_mut(relay) else { return };
+        let now = Instant::now();
+        if !observation.has_heartbeat_within(self.silence_timeout, now) {
+            observation.is_probe_current = false;
+            observation.next_probe_at = Some(now);
+        }
+        observation.last_heartbeat_at = Some(now);
+    }
+
+    /// Returns up to `max_count` relays that send heartbeats and are due for a probe, with their addresses.
+    pub(super) fn start_probes(&mut self, max_count: usize) -> Vec<(NodeId, String)> {
+        let now = Instant::now();
+        let is_due = |observation: &Observation| {
+            observation.next_probe_at.is_some_and(|time| time <= now)
+                && observation.has_heartbeat_within(self.silence_timeout, now)
+        };
+        let mut due: Vec<_> = self.relays.iter_mut().filter(|(_, observation)| is_due(observation)).collect();
+        due.sort_by_key(|(_, observation)| observation.next_probe_at);
+        let start_probe = |(relay, observation): (&NodeId, &mut Observation)| {
+            observation.next_probe_at = None;
+            (*relay, observation.address.clone())
+        };
+        due.into_iter().take(max_count).map(start_probe).collect()
+    }
+
+    pub(super) fn record_probe(&mut self, relay: &NodeId, address: &str, is_reachable: bool) {
+        let Some(observation) = self.relays.get_mut(relay).filter(|observation| observation.address == address) else {
+            return;
+        };
+        observation.is_probe_current = is_reachable;
+        observation.failed_probe_count =
+            if is_reachable { 0 } else { observation.failed_probe_count.saturating_add(1) };
+        observation.next_probe_at =
+            Some(Instant::now() + self.heartbeat_interval * if is_reachable { PROBE_PERIOD } else { 1 });
+    }
+
+    /// Returns the votes that differ from this validator's votes in the ledger.
+    pub(super) fn review_votes(&mut self) -> Vec<(NodeId, bool)> {
+        let now = Instant::now();
+        // A validator that was stopped, or that no relay reaches, must not mistake its own outage for theirs.
+        let outage_timeout = self.silence_timeout / 2;
+        let is_isolated = !self.relays.values().any(|relay| relay.has_heartbeat_within(outage_timeout, now));
+        if now - std::mem::replace(&mut self.reviewed_at, now) > outage_timeout || is_isolated {
+            self.observing_since = now;
+        }
+        let can_withdraw = now - self.observing_since >= self.silence_timeout;
+        let review_vote = |(relay, observation): (&NodeId, &Observation)| {
+            let is_alive = observation.has_heartbeat_within(self.silence_timeout, now);
+            let vote = match observation.is_attested {
+                true => !can_withdraw || (is_alive && observation.failed_probe_count < MAX_FAILURE_COUNT),
+                false => is_alive && observation.is_probe_current,
+            };
+            (vote != observation.is_attested).then_some((*relay, vote))
+        };
+        self.relays.iter().filter_map(review_vote).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gullwing_protocol::directory::OnionKey;
+    use gullwing_protocol::time::{Calendar, Timestamp};
+
+    use super::*;
+
+    const SUBJECT: NodeId = NodeId([1; 32]);
+    const OTHER: NodeId = NodeId([2; 32]);
+
+    fn build_table(is_subject_attested: bool) -> RelayTable {
+        let mut table = RelayTable::new(&Parameters::new(Calendar::new(Timestamp(0), 86_400_000)));
+        let nodes =
+            [SUBJECT, OTHER].map(|id| NodeDescriptor { id, onion_key: OnionKey([0; 32]), address: id.to_string() });
+        table.update_registrations(nodes.iter().zip([is_subject_attested, true]));
+        table
+    }
+
+    /// Runs for up to ten minutes, and returns the second at which the subject's vote first changes.
+    async fn find_vote_change(table: &mut RelayTable, senders: &[NodeId], is_subject_reachable: bool) -> Option<u64> {
+        for second in 1..600 {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            if second % 15 == 0 {
+                senders.iter().for_each(|relay| table.record_heartbeat(relay));
+            }
+            for (relay, address) in table.start_probes(10) {
+                table.record_probe(&relay, &address, relay == OTHER || is_subject_reachable);
+            }
+            if let Some(&(relay, _)) = table.review_votes().last() {
+                assert_eq!(relay, SUBJECT);
+                return Some(second);
+            }
+        }
+        None
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn attests_a_new_relay_only_with_a_heartbeat_and_a_successful_probe() {
+        assert_eq!(find_vote_change(&mut build_table(false), &[OTHER], true).await, None);
+        assert_eq!(find_vote_change(&mut build_table(false), &[SUBJECT, OTHER], false).await, None);
+        assert_eq!(find_vote_change(&mut build_table(false), &[SUBJECT, OTHER], true).await, Some(15));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn withdraws_the_vote_for_a_silent_or_unreachable_relay() {
+        let mut table = build_table(true);
+        assert_eq!(find_vote_change(&mut table, &[SUBJECT, OTHER], true).await, None);
+        [SUBJECT, OTHER].iter().for_each(|relay| table.record_heartbeat(relay));
+        assert_eq!(find_vote_change(&mut table, &[OTHER], true).await, Some(45));
+        assert!(find_vote_change(&mut build_table(true), &[SUBJECT, OTHER], false).await.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keeps_its_votes_through_its_own_pause_or_isolation() {
+        let mut table = build_table(true);
+        assert_eq!(find_vote_change(&mut table, &[SUBJECT, OTHER], true).await, None);
+        tokio::time::advance(Duration::from_secs(3600)).await;
+        table.record_heartbeat(&OTHER);
+        assert_eq!(find_vote_change(&mut table, &[SUBJECT, OTHER], true).await, None);
+        assert_eq!(find_vote_change(&mut table, &[], true).await, None);
+    }
+}

@@ -1,0 +1,150 @@
+//! Serves the ledger API.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{SinkExt as _, StreamExt as _, TryStreamExt as _};
+use gullwing_ledger::api::{
+    Frame, LINK_IDLE_TIMEOUT, MAX_CONCURRENT_REQUESTS, Request, Response, get_directory_poll_timeout,
+};
+use gullwing_ledger::report::Query;
+use gullwing_ledger::transaction::Transaction;
+use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Timestamp;
+use gullwing_transport::link::Link;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::timeout;
+
+use crate::certification::CertifiedState;
+use crate::mempool::Outcome;
+use crate::service::Service;
+
+/// A new link beyond either limit closes the oldest of its group, so strangers cannot displace a registered node.
+const MAX_LINKS_PER_NODE: usize = 4;
+const MAX_ANONYMOUS_LINKS: usize = 512;
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long, and for how many blocks, a query waits for its height before it gets the newest certified state.
+const QUERY_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_QUERY_WAIT_BLOCKS: u64 = 8;
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A response whose content is built only when the link can take it, so that a link holds one large response at most.
+enum Reply {
+    Ready(Response),
+    Directory(Arc<DirectoryView>, Timestamp),
+    Answer(Arc<CertifiedState>, Query),
+}
+
+impl Reply {
+    fn into_response(self) -> Response {
+        match self {
+            Self::Ready(response) => response,
+            Self::Directory(view, since) => Response::Directory(view.encode_update(since)),
+            Self::Answer(state, query) => {
+                Response::Answer(Box::new(state.report.answer_query(&query, state.signature)))
+            }
+        }
+    }
+}
+
+pub(crate) async fn serve_links(service: Arc<Service>, mut links: BoxStream<'static, Link>) {
+    let mut tasks = JoinSet::new();
+    let mut groups = BTreeMap::<Option<NodeId>, VecDeque<AbortHandle>>::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(_) = tasks.join_next() => {}
+            Some(link) = links.next() => {
+                let node = link.peer.filter(|id| service.is_registered(id));
+                let group = groups.entry(node).or_default();
+                group.retain(|task| !task.is_finished());
+                if group.len() >= node.map_or(MAX_ANONYMOUS_LINKS, |_| MAX_LINKS_PER_NODE) {
+                    group.pop_front().inspect(AbortHandle::abort);
+                }
+                group.push_back(tasks.spawn(serve_link(Arc::clone(&service), link)));
+            }
+            else => return,
+        }
+        if groups.len() > 2 * tasks.len() {
+            groups.retain(|_, group| !group.iter().all(AbortHandle::is_finished));
+        }
+        service.metrics.links.set(tasks.len() as i64);
+    }
+}
+
+async fn serve_link(service: Arc<Service>, mut link: Link) -> io::Result<()> {
+    let mut replies = FuturesUnordered::new();
+    let handle_frame = async |peer, Frame { request_id, body }| (request_id, service.handle_request(peer, body).await);
+    loop {
+        tokio::select! {
+            biased;
+            Some((request_id, reply)) = replies.next() => {
+                let frame = encode_value(&Frame { request_id, body: Reply::into_response(reply) });
+                timeout(SEND_TIMEOUT, link.sink.send(frame.into())).await??;
+            }
+            frame = timeout(LINK_IDLE_TIMEOUT, link.stream.try_next()), if replies.len() < MAX_CONCURRENT_REQUESTS => {
+                let Some(bytes) = frame?? else { return Ok(()) };
+                // Reading pauses while a block is applied, so that unchecked transactions do not accumulate.
+                drop(service.ledger.read().await);
+                replies.push(handle_frame(link.peer, borsh::from_slice(&bytes)?));
+            }
+        }
+    }
+}
+
+impl Service {
+    fn is_registered(&self, id: &NodeId) -> bool {
+        self.relays.lock().contains_relay(id) || self.certified_directory.borrow().find_issuer(id).is_some()
+    }
+
+    async fn handle_request(&self, peer: Option<NodeId>, request: Request) -> Reply {
+        self.metrics.count_request(&request);
+        match (request, peer) {
+            (Request::Heartbeat, Some(relay)) => {
+                self.relays.lock().record_heartbeat(&relay);
+                Reply::Ready(Response::Acknowledged)
+            }
+            (Request::Heartbeat | Request::Ping, _) => Reply::Ready(Response::Acknowledged),
+            _ if self.get_current_state().is_none() => Reply::Ready(Response::CatchingUp),
+            (Request::Submit(transaction), _) => Reply::Ready(self.order_transaction(*transaction).await),
+            (Request::GetDirectory { since }, _) => self.wait_for_directory(since).await,
+            (Request::Query { query, min_height }, _) => self.wait_for_state(query, min_height).await,
+        }
+    }
+
+    async fn order_transaction(&self, transaction: Transaction) -> Response {
+        let Some(outcome) = self.admit_transaction(transaction, true).await else { return Response::Overloaded };
+        while self.get_current_state().is_some() {
+            if let Ok(Outcome { height, result }) = timeout(HEALTH_CHECK_INTERVAL, outcome.wait()).await.cloned() {
+                return Response::Outcome { height, result };
+            }
+        }
+        Response::CatchingUp
+    }
+
+    async fn wait_for_directory(&self, since: Timestamp) -> Reply {
+        let mut directory = self.certified_directory.subscribe();
+        let poll_timeout = get_directory_poll_timeout(&self.inputs.genesis.parameters);
+        match timeout(poll_timeout, directory.wait_for(|view| view.timestamp() > since)).await {
+            Ok(Ok(view)) => Reply::Directory(Arc::clone(&view), since),
+            _ => Reply::Ready(Response::Directory(None)),
+        }
+    }
+
+    async fn wait_for_state(&self, query: Query, min_height: u64) -> Reply {
+        let finalized_height = self.ledger.read().await.height().max(self.committee.get_status().finalized_height);
+        let height = min_height.clamp(finalized_height, finalized_height + MAX_QUERY_WAIT_BLOCKS);
+        let mut states = self.certified_state.subscribe();
+        let _ = timeout(
+            QUERY_WAIT_TIMEOUT,
+            states.wait_for(|state| state.as_ref().is_some_and(|state| state.height >= height)),
+        )
+        .await;
+        self.get_current_state().map_or(Reply::Ready(Response::CatchingUp), |state| Reply::Answer(state, query))
+    }
+}
