@@ -1,5 +1,6 @@
 //! The Gullwing relay: guard, middle and storage.
 
 pub mod claims;
+pub mod membership;
 pub mod replication;
 pub mod store;
