@@ -21,7 +21,7 @@ impl State {
         let issuers = self.list_issuer_entries(current);
         let is_due = age_ms >= parameters.directory_interval_ms
             || issuers.iter().any(|issuer| issuer.updated_at == self.timestamp)
-            || self.registry.has_unpublished_change(current);
+            || self.registry.has_unpublished_change(current, self.timestamp, parameters);
         if !is_due {
             return None;
         }

@@ -14,6 +14,11 @@ use crate::report::{ClaimReport, RelayState};
 
 /// The number of settled claims that a relay's report keeps, of about 70 bytes each.
 const SETTLED_CLAIM_HISTORY_LENGTH: usize = 16;
+/// A relay with this many activity changes in the directory's history stays inactive for an epoch divided by
+/// [`DAMPING_DIVISOR`] after each departure. Otherwise one flapping relay could enlarge every client's downloads
+/// without bound. At 5% departures an hour, a relay has about 60 changes.
+const DAMPED_CHANGE_COUNT: usize = 128;
+const DAMPING_DIVISOR: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum SaltState {
@@ -136,13 +141,13 @@ impl Registry {
         }
     }
 
-    /// Returns whether [`Self::update_directory`] would change `directory`.
-    pub fn has_unpublished_change(&self, directory: &Directory) -> bool {
+    /// Returns whether [`Self::update_directory`] would change `directory` at the time `now`.
+    pub fn has_unpublished_change(&self, directory: &Directory, now: Timestamp, parameters: &Parameters) -> bool {
         self.relays.values().any(|relay| {
-            let is_active = relay.get_active_salt(self.fault_count).is_some();
-            relay
-                .get_entry(directory)
-                .map_or(is_active, |entry| entry.is_active() != is_active || entry.node != relay.node)
+            let is_reachable = relay.get_active_salt(self.fault_count).is_some();
+            relay.get_entry(directory).map_or(is_reachable, |entry| {
+                entry.node != relay.node || should_change_activity(entry, is_reachable, now, parameters)
+            })
         })
     }
 
@@ -154,7 +159,7 @@ impl Registry {
             let index = relay.index.unwrap_or(RelayIndex(self.next_index));
             match (entries.binary_search_by_key(&index, |entry| entry.index), active_salt) {
                 (Ok(position), _) => {
-                    update_entry(&mut entries[position], &relay.node, active_salt.is_some(), *timestamp)
+                    update_entry(&mut entries[position], &relay.node, active_salt.is_some(), *timestamp, parameters)
                 }
                 (Err(position), Some(salt)) => {
                     self.next_index += u32::from(relay.index.replace(index).is_none());
@@ -188,12 +193,25 @@ impl Registry {
     }
 }
 
-fn update_entry(entry: &mut RelayEntry, node: &NodeDescriptor, is_active: bool, timestamp: Timestamp) {
+fn update_entry(
+    entry: &mut RelayEntry,
+    node: &NodeDescriptor,
+    is_reachable: bool,
+    timestamp: Timestamp,
+    parameters: &Parameters,
+) {
     if entry.node != *node {
         entry.node = node.clone();
         entry.updated_at = timestamp;
     }
-    if entry.is_active() != is_active {
+    if should_change_activity(entry, is_reachable, timestamp, parameters) {
         entry.activity_changes.push(timestamp);
     }
+}
+
+fn should_change_activity(entry: &RelayEntry, is_reachable: bool, now: Timestamp, parameters: &Parameters) -> bool {
+    let damping_start = now - parameters.calendar.epoch_duration() / DAMPING_DIVISOR;
+    let is_damped =
+        entry.activity_changes.len() >= DAMPED_CHANGE_COUNT && entry.activity_changes.last() > Some(&damping_start);
+    if entry.is_active() { !is_reachable } else { is_reachable && !is_damped }
 }

@@ -89,6 +89,18 @@ fn one_validator_can_neither_deactivate_a_relay_nor_keep_it_active() {
 }
 
 #[test]
+fn bounds_the_history_of_a_flapping_relay() {
+    let (mut network, relay) = (Network::new(build_plan(24)), Party::Relay(0));
+    for step in 0..200 {
+        network.attest_relays(0..3, &[(relay.derive_id(), step % 2 == 1)]);
+        network.advance_time(MINUTE);
+    }
+    assert_eq!(network.ledger.directory().get_relay(RelayIndex(0)).unwrap().activity_changes.len(), 128);
+    network.advance_time(2 * HOUR);
+    assert_eq!(network.query_relay(relay).state, RelayState::Active);
+}
+
+#[test]
 fn deactivates_nobody_in_an_outage_of_the_validators() {
     let mut network = Network::new(build_plan(24));
     network.advance_time(100 * EPOCH);
