@@ -9,7 +9,7 @@ use gullwing_protocol::time::Timestamp;
 use serde::Serialize;
 
 use crate::contacts::{CONTACTS, ContactId, find_contact};
-use crate::outbox::delete_outbox_entry;
+use crate::outbox::{OUTBOX, delete_outbox_entry};
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError};
 
@@ -26,7 +26,15 @@ pub(crate) struct HistoryRecord {
 
 impl HistoryRecord {
     pub fn into_message(self, (direction, id): (MessageDirection, MessageId), contact: String) -> Message {
-        Message { id, direction, contact, mailbox: self.mailbox, timestamp: self.timestamp, body: self.body }
+        Message {
+            id,
+            direction,
+            contact,
+            mailbox: self.mailbox,
+            timestamp: self.timestamp,
+            body: self.body,
+            is_pending: false,
+        }
     }
 }
 
@@ -55,6 +63,8 @@ pub struct Message {
     pub timestamp: Timestamp,
     /// The content.
     pub body: Vec<u8>,
+    /// Whether it is outgoing and not saved yet.
+    pub is_pending: bool,
 }
 
 impl fmt::Debug for Message {
@@ -79,6 +89,9 @@ impl Client {
                     names.get(&record.contact_id).map(|name| record.into_message(key, name.clone()))
                 })
                 .collect();
+            for message in messages.iter_mut().filter(|message| message.direction == MessageDirection::Outgoing) {
+                message.is_pending = OUTBOX.contains(transaction, &message.id)?;
+            }
             messages.sort_by_key(|message| message.timestamp);
             Ok(messages)
         })

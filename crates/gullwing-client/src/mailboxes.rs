@@ -160,8 +160,8 @@ impl Client {
         Ok(records.into_iter().map(build_mailbox).collect())
     }
 
-    /// Creates a mailbox that shares no key with the others. Each mailbox is polled separately.
-    pub fn create_mailbox(&self, name: &str) -> Result<(), ClientError> {
+    /// Creates a mailbox that shares no key with the others, and returns its link. Each mailbox is polled separately.
+    pub fn create_mailbox(&self, name: &str) -> Result<ContactLink, ClientError> {
         validate_name(name)?;
         let first_epoch = get_first_open_epoch(self.parameters(), self.router().get_directory().directory());
         let (now, mut rng) = (self.router().now(), self.router().fork_rng());
@@ -170,7 +170,8 @@ impl Client {
                 return Err(ClientError::DuplicateMailbox(name.to_owned()));
             }
             Ok(insert_mailbox(transaction, name, MailboxSecret::generate(&mut rng), first_epoch, now, &mut rng)?)
-        })
+        })?;
+        self.get_link(Some(name))
     }
 
     /// Marks a mailbox as public and returns its link. Any relay can then recognize its addresses, so it is only

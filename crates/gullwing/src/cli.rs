@@ -1,10 +1,13 @@
 //! The command line. `docs/command-line.md` is its reference.
 
+mod backup;
 mod contacts;
 mod context;
+mod daemon;
 mod history;
 mod identity;
 mod issuer;
+mod mailbox;
 mod output;
 mod receive;
 mod send;
@@ -55,6 +58,23 @@ enum Command {
     History(history::HistoryArguments),
     /// List the messages that are not saved yet
     Outbox,
+    /// List, create, publish and retire mailboxes
+    Mailbox {
+        #[command(subcommand)]
+        command: Option<mailbox::MailboxCommand>,
+    },
+    /// Write the identity, contacts and history to an encrypted file
+    Backup {
+        /// The file to create
+        file: PathBuf,
+    },
+    /// Create the identity of a backup. Never overwrites one
+    Restore {
+        /// The backup
+        file: PathBuf,
+    },
+    /// Receive continuously, and serve JSON-RPC on a Unix socket
+    Daemon(daemon::DaemonArguments),
     /// Pay for messages
     #[command(subcommand)]
     Voucher(identity::VoucherCommand),
@@ -91,6 +111,10 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
         Command::Receive(arguments) => block_on(receive::receive_messages(context, arguments))?,
         Command::History(arguments) => block_on(history::run_history_command(context, arguments))?,
         Command::Outbox => block_on(send::print_outbox(context))?,
+        Command::Mailbox { command } => return block_on(mailbox::run_mailbox_command(context, command)),
+        Command::Backup { file } => block_on(backup::write_backup(context, &file))?,
+        Command::Restore { file } => block_on(backup::restore_backup(context, &file))?,
+        Command::Daemon(arguments) => block_on(daemon::run_daemon(context, arguments))?,
         Command::Voucher(command) => block_on(identity::run_voucher_command(context, command))?,
         Command::Directory(command) => block_on(identity::run_directory_command(context, command))?,
         Command::Issuer(command) => issuer::run_issuer_command(context, command)?,

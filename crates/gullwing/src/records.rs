@@ -1,7 +1,9 @@
 //! The JSON objects that `--json` prints and the daemon returns.
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
-use gullwing_client::{Contact, Message, MessageDirection, OutboxEntry, PendingMessage, SendReport, SendStatus};
+use gullwing_client::{
+    Contact, Mailbox, Message, MessageDirection, OutboxEntry, PendingMessage, SendReport, SendStatus,
+};
 use gullwing_protocol::genesis::NetworkId;
 use serde_json::{Value, json};
 
@@ -15,12 +17,12 @@ pub fn build_send_record(report: &SendReport) -> Value {
     }
 }
 
-/// Returns a received message, or an entry of the history. `is_pending` applies to an outgoing message.
-pub fn build_message_record(message: &Message, is_pending: bool) -> Value {
+/// Returns a received message, or an entry of the history.
+pub fn build_message_record(message: &Message) -> Value {
     let mut record = match message.direction {
         MessageDirection::Incoming => json!({"status": "delivered", "from": message.contact}),
         MessageDirection::Outgoing => {
-            json!({"status": if is_pending { "pending" } else { "saved" }, "to": message.contact})
+            json!({"status": if message.is_pending { "pending" } else { "saved" }, "to": message.contact})
         }
     };
     record["id"] = json!(message.id);
@@ -52,4 +54,15 @@ pub fn build_outbox_record(entry: &OutboxEntry) -> Value {
 /// Returns a contact.
 pub fn build_contact_record(contact: &Contact, network_id: &NetworkId) -> Value {
     json!({"name": contact.name, "link": contact.link.encode(network_id), "mailbox": contact.mailbox})
+}
+
+/// Returns a mailbox.
+pub fn build_mailbox_record(mailbox: &Mailbox) -> Value {
+    json!({
+        "name": mailbox.name,
+        "is_default": mailbox.is_default,
+        "is_published": mailbox.is_published,
+        "is_retired": mailbox.last_epoch.is_some(),
+        "last_epoch": mailbox.last_epoch,
+    })
 }

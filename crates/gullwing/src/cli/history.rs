@@ -1,6 +1,5 @@
 //! The `history` command, and the display of a message.
 
-use std::collections::BTreeSet;
 use std::io;
 
 use gullwing_client::{Message, MessageDirection, MessageId};
@@ -43,23 +42,20 @@ pub(super) async fn run_history_command(context: &Context, arguments: HistoryArg
         Some(HistoryCommand::Delete { id }) => client.delete_message(id)?,
         Some(HistoryCommand::Clear { name }) => eprintln!("Erased {} messages.", client.delete_conversation(&name)?),
         None => {
-            // The outbox is read last, so a message that another process enqueues meanwhile is not shown as saved.
-            let messages = client.list_history(arguments.contact.as_deref())?;
-            let pending_ids: BTreeSet<_> = client.list_outbox()?.iter().map(|entry| entry.id).collect();
-            for message in messages {
-                print_message(context.output, &message, pending_ids.contains(&message.id))?;
+            for message in client.list_history(arguments.contact.as_deref())? {
+                print_message(context.output, &message)?;
             }
         }
     }
     Ok(())
 }
 
-pub(super) fn print_message(output: Output, message: &Message, is_pending: bool) -> io::Result<()> {
+pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()> {
     let time = jiff::Timestamp::from_millisecond(message.timestamp.0.cast_signed()).unwrap_or(jiff::Timestamp::MAX);
     let time = time.to_zoned_datetime(TimeZone::system()).strftime("%F %R");
     let preposition = match message.direction {
         MessageDirection::Incoming => "From",
-        MessageDirection::Outgoing if is_pending => "Pending to",
+        MessageDirection::Outgoing if message.is_pending => "Pending to",
         MessageDirection::Outgoing => "To",
     };
     let body: String = match str::from_utf8(&message.body) {
@@ -67,5 +63,5 @@ pub(super) fn print_message(output: Output, message: &Message, is_pending: bool)
         Err(_) => format!("\n  {} bytes that are not text: `gullwing --json history` has them", message.body.len()),
     };
     let text = format!("{preposition} {}, {time}, id {}{body}", message.contact, message.id);
-    output.print_record(&build_message_record(message, is_pending), text)
+    output.print_record(&build_message_record(message), text)
 }

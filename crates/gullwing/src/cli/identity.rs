@@ -93,10 +93,16 @@ pub(super) fn save_client_config(context: &Context, data_directory: &Path) -> an
 
 /// Opens the identity in the data directory.
 pub(super) async fn open_client(context: &Context) -> anyhow::Result<Client> {
+    Ok(unlock_client(context).await?.0)
+}
+
+/// Like [`open_client`], and also returns the passphrase.
+pub(super) async fn unlock_client(context: &Context) -> anyhow::Result<(Client, Zeroizing<String>)> {
     let data_directory = context.get_data_directory(CLIENT_ROLE)?;
     ensure!(data_directory.exists(), "{} has no identity: run `gullwing init` first", data_directory.display());
     let options = read_client_options(context, &data_directory)?;
-    Ok(Client::open(&data_directory, &read_passphrase()?, options).await?)
+    let passphrase = read_passphrase()?;
+    Ok((Client::open(&data_directory, &passphrase, options).await?, passphrase))
 }
 
 pub(super) async fn init_identity(context: &Context, arguments: InitArguments) -> anyhow::Result<()> {

@@ -100,7 +100,7 @@ impl Reception {
             }
         }
         messages.sort_by_key(|message| message.timestamp);
-        messages.iter().try_for_each(|message| print_message(self.output, message, false))?;
+        messages.iter().try_for_each(|message| print_message(self.output, message))?;
         Ok(pending_messages)
     }
 

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use gullwing_client::{SendReport, SendStatus};
+use gullwing_client::{Client, SendReport, SendStatus};
 use gullwing_protocol::message::MAX_MESSAGE_LENGTH;
 
 use super::context::{Context, parse_seconds};
@@ -14,7 +14,7 @@ use super::identity::open_client;
 use super::output::show_progress;
 use crate::records::{build_outbox_record, build_send_record};
 
-const PENDING_EXIT_CODE: u8 = 3;
+pub(super) const PENDING_EXIT_CODE: u8 = 3;
 /// Bounds the delay that an unreachable issuer adds to a send that is already saved.
 const REFILL_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -39,11 +39,15 @@ pub(super) async fn send_message(context: &Context, arguments: SendArguments) ->
     if report.status == SendStatus::Pending {
         return Ok(PENDING_EXIT_CODE.into());
     }
+    refill_tokens(&client).await;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub(super) async fn refill_tokens(client: &Client) {
     let _progress = show_progress("Fetching tokens");
     if let Ok(Err(error)) = tokio::time::timeout(REFILL_TIMEOUT, client.refill_tokens()).await {
         eprintln!("warning: cannot fetch tokens for later messages: {error}");
     }
-    Ok(ExitCode::SUCCESS)
 }
 
 fn read_stdin() -> anyhow::Result<Vec<u8>> {

@@ -1,0 +1,108 @@
+"""Exchanges messages through the generated Python bindings on a local network. Run by ../run-tests."""
+
+import asyncio
+import os
+import subprocess
+import tempfile
+import unittest
+from datetime import timedelta
+from pathlib import Path
+
+from gullwing import Client, EventListener, GullwingError, Message, PollMode, Retirement, SendReport, SendStatus
+
+PASSPHRASE = "test passphrase"
+TIMEOUT = timedelta(seconds=60)
+
+
+class QueueListener(EventListener):
+    """Queues the delivered messages on the current event loop."""
+
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.messages: asyncio.Queue[Message] = asyncio.Queue()
+        self.saved_ids: list[str] = []
+
+    def on_delivered(self, message: Message) -> None:
+        self.loop.call_soon_threadsafe(self.messages.put_nowait, message)
+
+    def on_saved(self, report: SendReport) -> None:
+        self.saved_ids.append(report.id)
+
+
+class ClientTest(unittest.IsolatedAsyncioTestCase):
+    network_directory: Path
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.network_directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        arguments = [os.environ["GULLWING_BINARY"], "localnet", "start", "--dir", str(cls.network_directory)]
+        process = cls.enterClassContext(subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True))
+        cls.addClassCleanup(process.terminate)
+        assert process.stdout is not None
+        assert "ready\n" in process.stdout, "the local network exited before it was ready"
+
+    async def asyncSetUp(self) -> None:
+        asyncio.get_running_loop().set_debug(False)
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.alice = await self.create_client("alice")
+        self.bob = await self.create_client("bob")
+        self.alice.add_contact("bob", self.bob.get_link())
+
+    async def create_client(self, name: str) -> Client:
+        network = (self.network_directory / "network.toml").read_text()
+        client: Client = await Client.create(str(self.directory / name), PASSPHRASE, network)
+        client.add_voucher((self.network_directory / "voucher").read_text())
+        self.addCleanup(client.suspend)
+        return client
+
+    async def save_message(self, client: Client, contact: str, body: bytes) -> str:
+        report = await client.send(contact, body, TIMEOUT)
+        self.assertEqual(report.status, SendStatus.SAVED, report.pending_reason)
+        return report.id
+
+    async def test_delivers_a_message_once_and_a_reply_to_the_stranger(self) -> None:
+        body = bytes(range(256)) * 10
+        message_id = await self.save_message(self.alice, "bob", body)
+        [message] = (await self.bob.poll(PollMode.ROUTINE, TIMEOUT)).delivered
+        self.assertEqual((message.id, message.body), (message_id, body))
+        self.bob.suspend()
+        self.assertEqual((await self.bob.poll(PollMode.FULL, TIMEOUT)).delivered, [])
+
+        await self.save_message(self.bob, message.contact, b"reply")
+        [reply] = (await self.alice.poll(PollMode.FULL, TIMEOUT)).delivered
+        self.assertEqual((reply.contact, reply.body), ("bob", b"reply"))
+        self.alice.delete_message(message_id)
+        self.assertEqual(self.alice.list_history(), [reply])
+
+    async def test_follows_until_suspended(self) -> None:
+        listener = QueueListener()
+        self.alice.set_event_listener(listener)
+        self.bob.set_event_listener(listener)
+        following = asyncio.create_task(self.bob.follow())
+        async with asyncio.timeout(TIMEOUT.total_seconds()):
+            for body in [b"first", b"second"]:
+                message_id = await self.save_message(self.alice, "bob", body)
+                self.assertEqual((await listener.messages.get()).body, body)
+                self.assertEqual(listener.saved_ids[-1], message_id)
+            self.bob.suspend()
+            await following
+
+    async def test_receives_at_a_retired_mailbox_after_a_restore(self) -> None:
+        self.bob.create_mailbox("new")
+        self.bob.retire_mailbox("default", "new", Retirement.GRACEFUL)
+        backup = await self.bob.create_backup(PASSPHRASE)
+        await self.save_message(self.alice, "bob", b"hello")
+        restored = await Client.restore_backup(str(self.directory / "restored"), PASSPHRASE, backup)
+        self.assertEqual([mailbox.is_retired for mailbox in restored.list_mailboxes()], [True, False])
+        [message] = (await restored.poll(PollMode.FULL, TIMEOUT)).delivered
+        self.assertEqual(message.body, b"hello")
+
+    async def test_raises_typed_errors(self) -> None:
+        with self.assertRaises(GullwingError.IncorrectPassphrase):
+            await Client.open(str(self.directory / "alice"), "another passphrase")
+        with self.assertRaises(GullwingError.AlreadyExists):
+            await self.create_client("alice")
+        with self.assertRaisesRegex(GullwingError.NotFound, "carol"):
+            await self.alice.send("carol", b"hello", TIMEOUT)
+        with self.assertRaisesRegex(GullwingError.InvalidArgument, "link"):
+            self.alice.add_contact("carol", self.bob.get_link()[:-1])

@@ -1,0 +1,9 @@
+//! The UniFFI interface of [`gullwing_client`], from which the Kotlin, Swift and Python bindings are generated.
+//!
+//! This crate only converts types: links, vouchers and ids cross the boundary as strings.
+
+mod client;
+mod error;
+mod records;
+
+uniffi::setup_scaffolding!("gullwing");

@@ -1,0 +1,104 @@
+//! The `mailbox` command.
+
+use std::io;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use gullwing_client::{Client, ContactLink, Mailbox, Retirement, SendStatus};
+use serde_json::json;
+
+use super::context::Context;
+use super::identity::open_client;
+use super::output::{Output, show_progress};
+use super::send::{PENDING_EXIT_CODE, describe_report};
+use crate::records::{build_mailbox_record, build_send_record};
+
+const NOTICE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, clap::Subcommand)]
+pub(super) enum MailboxCommand {
+    /// List the mailboxes
+    List,
+    /// Create a mailbox that nobody can relate to the others, and print its link
+    Create {
+        /// A name of your choice
+        name: String,
+    },
+    /// Mark a mailbox as public, as for a tip line, and print its link
+    Publish {
+        /// The mailbox
+        name: String,
+        /// Put this voucher in the link, for senders that have none. Anyone can spend it, so use a small one
+        #[arg(long, value_name = "CODE")]
+        voucher: Option<String>,
+    },
+    /// Tell one contact to write to another of your mailboxes
+    Move {
+        /// The contact
+        contact: String,
+        /// The mailbox that the contact uses from now on
+        mailbox: String,
+    },
+    /// Stop using a mailbox, and erase its keys once its last messages have expired
+    Retire {
+        /// The mailbox
+        name: String,
+        /// Tell its contacts to write to this mailbox [default: they are not told]
+        #[arg(long, value_name = "MAILBOX")]
+        move_to: Option<String>,
+        /// Stop receiving after the current epoch, not after the retention period
+        #[arg(long)]
+        immediately: bool,
+    },
+}
+
+pub(super) async fn run_mailbox_command(
+    context: &Context,
+    command: Option<MailboxCommand>,
+) -> anyhow::Result<ExitCode> {
+    let client = open_client(context).await?;
+    let print_link = |link: ContactLink| {
+        let link = link.encode(&client.network_id());
+        context.output.print_record(&json!({"link": link}), &link)
+    };
+    match command.unwrap_or(MailboxCommand::List) {
+        MailboxCommand::List => {
+            client.list_mailboxes()?.iter().try_for_each(|mailbox| print_mailbox(context.output, mailbox))?
+        }
+        MailboxCommand::Create { name } => print_link(client.create_mailbox(&name)?)?,
+        MailboxCommand::Publish { name, voucher } => {
+            print_link(client.publish_mailbox(&name, voucher.as_deref().map(str::parse).transpose()?)?)?;
+        }
+        MailboxCommand::Move { contact, mailbox } => {
+            client.move_contact(&contact, &mailbox)?;
+            return send_notices(context.output, &client).await;
+        }
+        MailboxCommand::Retire { name, move_to, immediately } => {
+            let retirement = if immediately { Retirement::Immediate } else { Retirement::Graceful };
+            client.retire_mailbox(&name, move_to.as_deref(), retirement)?;
+            if move_to.is_some() {
+                return send_notices(context.output, &client).await;
+            }
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_mailbox(output: Output, mailbox: &Mailbox) -> io::Result<()> {
+    let visibility = if mailbox.is_published { "published" } else { "private" };
+    let state = match mailbox.last_epoch {
+        Some(epoch) => format!(", retired (receives through epoch {epoch})"),
+        None if mailbox.is_default => ", default".to_owned(),
+        None => String::new(),
+    };
+    output.print_record(&build_mailbox_record(mailbox), format!("{}: {visibility}{state}", mailbox.name))
+}
+
+async fn send_notices(output: Output, client: &Client) -> anyhow::Result<ExitCode> {
+    let progress = show_progress("Notifying contacts");
+    let reports = client.retry_outbox(NOTICE_TIMEOUT).await?;
+    drop(progress);
+    reports.iter().try_for_each(|report| output.print_record(&build_send_record(report), describe_report(report)))?;
+    let is_pending = reports.iter().any(|report| report.status == SendStatus::Pending);
+    Ok(if is_pending { PENDING_EXIT_CODE.into() } else { ExitCode::SUCCESS })
+}

@@ -1,0 +1,165 @@
+//! The methods. Each makes the client call of the subcommand with its name, and returns what `--json` prints.
+
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use gullwing_client::{Client, ContactLink, MessageId, PollMode, Retirement, Voucher};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::json_rpc::{Parameters, RpcError};
+use crate::records::{
+    build_contact_record, build_mailbox_record, build_message_record, build_outbox_record, build_pending_record,
+    build_send_record,
+};
+
+const DEFAULT_TIMEOUT_S: f64 = 30.0;
+
+/// Variants without parameters have braces, because only those reject unknown fields.
+#[derive(Deserialize)]
+#[serde(tag = "method", rename_all = "snake_case", deny_unknown_fields)]
+enum Call {
+    Invite {
+        mailbox: Option<String>,
+    },
+    Send {
+        name: String,
+        text: Option<String>,
+        base64: Option<String>,
+        timeout: Option<f64>,
+    },
+    Receive {
+        timeout: Option<f64>,
+    },
+    Outbox {},
+    History {
+        contact: Option<String>,
+    },
+    #[serde(rename = "history.delete")]
+    DeleteMessage {
+        id: MessageId,
+    },
+    #[serde(rename = "history.clear")]
+    DeleteConversation {
+        name: String,
+    },
+    #[serde(rename = "contact.add")]
+    AddContact {
+        name: String,
+        link: String,
+        mailbox: Option<String>,
+    },
+    #[serde(rename = "contact.list")]
+    ListContacts {},
+    #[serde(rename = "contact.rename")]
+    RenameContact {
+        name: String,
+        new_name: String,
+    },
+    #[serde(rename = "contact.remove")]
+    RemoveContact {
+        name: String,
+    },
+    #[serde(rename = "mailbox.list")]
+    ListMailboxes {},
+    #[serde(rename = "mailbox.create")]
+    CreateMailbox {
+        name: String,
+    },
+    #[serde(rename = "mailbox.publish")]
+    PublishMailbox {
+        name: String,
+        voucher: Option<Voucher>,
+    },
+    #[serde(rename = "mailbox.move")]
+    MoveContact {
+        contact: String,
+        mailbox: String,
+    },
+    #[serde(rename = "mailbox.retire")]
+    RetireMailbox {
+        name: String,
+        move_to: Option<String>,
+        immediately: Option<bool>,
+    },
+    #[serde(rename = "voucher.add")]
+    AddVoucher {
+        code: Voucher,
+    },
+    Backup {
+        passphrase: String,
+    },
+    #[serde(other)]
+    Unknown,
+}
+
+pub(super) async fn call_method(
+    client: &Client,
+    method: String,
+    mut parameters: Parameters,
+) -> Result<Value, RpcError> {
+    parameters.insert("method".into(), method.clone().into());
+    let network_id = client.network_id();
+    let build_link_record = |link: ContactLink| json!({"link": link.encode(&network_id)});
+    Ok(match serde_json::from_value(parameters.into()).map_err(RpcError::from_parameter_error)? {
+        Call::Invite { mailbox } => build_link_record(client.get_link(mailbox.as_deref())?),
+        Call::Send { name, text, base64, timeout } => {
+            build_send_record(&client.send(&name, &parse_body(text, base64)?, parse_timeout(timeout)?).await?)
+        }
+        Call::Receive { timeout } => receive_messages(client, parse_timeout(timeout)?).await?,
+        Call::Outbox {} => client.list_outbox()?.iter().map(build_outbox_record).collect(),
+        Call::History { contact } => {
+            client.list_history(contact.as_deref())?.iter().map(build_message_record).collect()
+        }
+        Call::DeleteMessage { id } => client.delete_message(id).map(Value::from)?,
+        Call::DeleteConversation { name } => json!({"deleted_count": client.delete_conversation(&name)?}),
+        Call::AddContact { name, link, mailbox } => {
+            let link = ContactLink::parse(&link, &network_id).map_err(RpcError::from_parameter_error)?;
+            client.add_contact_to_mailbox(&name, &link, mailbox.as_deref()).map(Value::from)?
+        }
+        Call::ListContacts {} => {
+            client.list_contacts()?.iter().map(|contact| build_contact_record(contact, &network_id)).collect()
+        }
+        Call::RenameContact { name, new_name } => client.rename_contact(&name, &new_name).map(Value::from)?,
+        Call::RemoveContact { name } => client.remove_contact(&name).map(Value::from)?,
+        Call::ListMailboxes {} => client.list_mailboxes()?.iter().map(build_mailbox_record).collect(),
+        Call::CreateMailbox { name } => build_link_record(client.create_mailbox(&name)?),
+        Call::PublishMailbox { name, voucher } => build_link_record(client.publish_mailbox(&name, voucher)?),
+        Call::MoveContact { contact, mailbox } => client.move_contact(&contact, &mailbox).map(Value::from)?,
+        Call::RetireMailbox { name, move_to, immediately } => {
+            let retirement = if immediately == Some(true) { Retirement::Immediate } else { Retirement::Graceful };
+            client.retire_mailbox(&name, move_to.as_deref(), retirement).map(Value::from)?
+        }
+        Call::AddVoucher { code } => {
+            client.add_voucher(&code)?;
+            client.refill_tokens().await?;
+            json!({"token_count": client.count_tokens()?})
+        }
+        Call::Backup { passphrase } => {
+            json!({"base64": BASE64_STANDARD.encode(client.create_backup(&passphrase).await?)})
+        }
+        Call::Unknown => return Err(RpcError::UnknownMethod(method)),
+    })
+}
+
+async fn receive_messages(client: &Client, timeout: Duration) -> Result<Value, RpcError> {
+    let report = client.poll(PollMode::Full, timeout).await?;
+    let delivered: Value = report.delivered.iter().map(|delivery| build_message_record(&delivery.message)).collect();
+    let pending: Value = report.pending.iter().map(build_pending_record).collect();
+    Ok(json!({"delivered": delivered, "pending": pending, "is_complete": report.is_complete}))
+}
+
+fn parse_body(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, RpcError> {
+    match (text, base64) {
+        (Some(text), None) => Ok(text.into_bytes()),
+        (None, Some(base64)) => {
+            BASE64_STANDARD.decode(base64).map_err(|error| RpcError::InvalidParameters(format!("base64: {error}")))
+        }
+        _ => Err(RpcError::from_parameter_error("expected exactly one of text and base64")),
+    }
+}
+
+fn parse_timeout(timeout_s: Option<f64>) -> Result<Duration, RpcError> {
+    Duration::try_from_secs_f64(timeout_s.unwrap_or(DEFAULT_TIMEOUT_S))
+        .map_err(|error| RpcError::InvalidParameters(format!("timeout: {error}")))
+}
