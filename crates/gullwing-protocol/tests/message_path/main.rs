@@ -4,6 +4,7 @@ mod coding;
 mod decoders;
 mod envelope;
 mod fixture;
+mod repair;
 mod specification;
 mod text_codes;
 mod token;

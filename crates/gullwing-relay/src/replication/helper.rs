@@ -1,11 +1,13 @@
 //! The holder's side of a repair: the checks that limit a lying requester to one index, and the masked term.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::time::Duration;
 
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::repair::{PairwiseKey, RepairError, RepairSession, compute_masked_term};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::node::Node;
 use super::probe::{Probe, probe_token};
@@ -14,23 +16,41 @@ use crate::store::{Grant, GroupId, HeldFragment, MAX_GRANT_COUNT, TokenPrefix};
 
 /// The number of cached pairwise keys, of 64 bytes each, at which the cache is emptied.
 const MAX_CACHED_KEY_COUNT: usize = 8192;
+/// For how long after a new grant its index is refused to other requesters. Until the first requester has stored the
+/// fragment, probes still show the index as missing, and a duplicate would use up a candidate.
+const EXCLUSIVE_GRANT_DURATION: Duration = Duration::from_secs(1);
 
 pub(super) struct HelperState {
     identity: SigningKey,
     pairwise_keys: Mutex<HashMap<NodeId, PairwiseKey>>,
     /// One entry for each request whose probe is in progress.
     tentative_grants: Mutex<Vec<(TokenPrefix, Grant)>>,
+    /// The new grants of the last [`EXCLUSIVE_GRANT_DURATION`], oldest first.
+    recent_grants: Mutex<VecDeque<(Instant, TokenPrefix, Grant)>>,
 }
 
 impl HelperState {
     pub fn new(identity: SigningKey) -> Self {
-        Self { identity, pairwise_keys: Mutex::default(), tentative_grants: Mutex::default() }
+        Self {
+            identity,
+            pairwise_keys: Mutex::default(),
+            tentative_grants: Mutex::default(),
+            recent_grants: Mutex::default(),
+        }
     }
 
     pub fn list_tentative_grants(&self, prefix: TokenPrefix) -> impl Iterator<Item = Grant> + use<> {
         let grants: BTreeSet<_> =
             self.tentative_grants.lock().iter().filter(|entry| entry.0 == prefix).map(|entry| entry.1).collect();
         grants.into_iter().take(MAX_GRANT_COUNT)
+    }
+
+    fn is_granted_to_another(&self, prefix: TokenPrefix, grant: Grant) -> bool {
+        let mut recent_grants = self.recent_grants.lock();
+        while recent_grants.pop_front_if(|(time, ..)| time.elapsed() >= EXCLUSIVE_GRANT_DURATION).is_some() {}
+        recent_grants
+            .iter()
+            .any(|&(_, other_prefix, other)| other_prefix == prefix && other.index == grant.index && other != grant)
     }
 
     fn get_pairwise_key(&self, peer: &NodeId) -> Result<PairwiseKey, RepairError> {
@@ -96,6 +116,7 @@ pub(super) async fn compute_term(
             || probe.holders.iter().any(|holder| (holder.relay, holder.index) == (relay.index, index))
     });
     if !are_helpers_confirmed
+        || node.helper.is_granted_to_another(prefix, grant)
         || probe.is_index_held(missing_index, Some(requester.index))
         || !participants().all(|(relay, index)| probe.is_allowed(&grants, &relay.operator, index))
     {
@@ -106,6 +127,7 @@ pub(super) async fn compute_term(
     let session = RepairSession { requester: requester.node.id, missing_index, helpers, nonce };
     let get_key = |peer: &NodeId| node.helper.get_pairwise_key(peer);
     let term = compute_masked_term(&session, node.parameters.coding, &node.id, &fragment, get_key).ok()?;
+    node.helper.recent_grants.lock().extend(new_grant.map(|grant| (Instant::now(), prefix, grant)));
     if grants != stored_grants {
         node.replica().set_grants(group, prefix, &grants).ok()?;
     }

@@ -31,7 +31,7 @@ pub(super) struct Timers {
     pub round_interval: Duration,
     /// Before an unfinished round is repeated, and before the next candidate takes over a repair: 15 s.
     pub retry_interval: Duration,
-    /// After which a silent member counts as departed, although the directory lists it as active: 30 s.
+    /// After which a silent member counts as departed, although the directory lists it as active: 24 s.
     pub departure_timeout: Duration,
     /// The age below which a token may lack indexes because its sender is still putting them: 10 s.
     pub min_repair_age_s: u8,
@@ -43,7 +43,7 @@ impl Timers {
         Self {
             round_interval: interval.max(Duration::from_secs(4)),
             retry_interval: (interval / 4).max(Duration::from_secs(1)),
-            departure_timeout: (interval / 2).max(Duration::from_secs(2)),
+            departure_timeout: (interval * 2 / 5).max(Duration::from_secs(2)),
             min_repair_age_s: (interval / 6).as_secs().max(3) as u8,
         }
     }
@@ -131,12 +131,17 @@ impl Node {
     }
 
     /// Returns, in rank order, this relay and the other members of `group` that are active or were heard recently.
+    /// A retiring relay lists all, because other holders may be retiring, and so inactive, too.
     pub fn list_members<'a>(&self, directory: &'a DirectoryView, group: GroupId) -> Vec<&'a RelayEntry> {
         let placement = directory.get_placement(group.epoch, group.group);
         let members = placement.members.iter().filter_map(|&index| directory.get_relay(index));
         let was_heard =
             |relay: &RelayEntry| self.rpc.get_peer_status(relay.index).was_heard_within(self.timers.round_interval);
-        members.filter(|relay| relay.node.id == self.id || relay.is_active() || was_heard(relay)).collect()
+        members
+            .filter(|relay| {
+                relay.node.id == self.id || relay.is_active() || was_heard(relay) || self.retirement.is_cancelled()
+            })
+            .collect()
     }
 
     /// Returns whether the fragments of `relay` count towards the n of a token. If not, it can still be a helper.

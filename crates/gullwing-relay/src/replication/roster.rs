@@ -28,8 +28,8 @@ pub(super) struct Roster<'a> {
     pub members: Vec<Member>,
     /// The number of active members that gave no summary.
     pub absent_count: usize,
-    /// Whether one of them has been silent for less than the departure timeout, so that its indexes are unknown.
-    pub has_undecided_member: bool,
+    /// Those of them that have been silent for less than the departure timeout, and may only be restarting.
+    pub undecided_members: Vec<RelayIndex>,
     /// Whether one of them refused, as it does until its directory lists this relay as a member.
     pub has_refusal: bool,
 }
@@ -44,8 +44,14 @@ impl<'a> Roster<'a> {
             relays.iter().map(|relay| query_relay(node, group, relay.index, is_local(relay), Request::GetSummary)),
         )
         .await;
-        let mut roster =
-            Self { node, group, members: Vec::new(), absent_count: 0, has_undecided_member: false, has_refusal: false };
+        let mut roster = Self {
+            node,
+            group,
+            members: Vec::new(),
+            absent_count: 0,
+            undecided_members: Vec::new(),
+            has_refusal: false,
+        };
         let mut summaries = Vec::new();
         for (relay, response) in relays.into_iter().zip(responses) {
             if let Some(Response::Summary(summary)) = response {
@@ -54,7 +60,9 @@ impl<'a> Roster<'a> {
                 let silence = node.rpc.get_peer_status(relay.index).get_silence_duration();
                 roster.absent_count += 1;
                 roster.has_refusal |= response.is_some();
-                roster.has_undecided_member |= silence.is_some_and(|duration| duration < node.timers.departure_timeout);
+                if response.is_none() && silence.is_none_or(|duration| duration < node.timers.departure_timeout) {
+                    roster.undecided_members.push(relay.index);
+                }
             }
         }
         let reports = summaries.iter().map(|(relay, summary)| (relay.operator, summary.suspects.as_slice()));

@@ -23,6 +23,7 @@ const AUDIT_PERIOD: u32 = 32;
 const EXHAUSTIVE_PERIOD: u32 = 512;
 /// The consecutive unfinished rounds after which a round stops waiting for peers to act.
 const MAX_WAIT_ROUND_COUNT: u32 = 3;
+const MAX_DEFECT_LOOKUP_COUNT: usize = 256;
 
 /// What a relay remembers of a group between rounds.
 #[derive(Default)]
@@ -37,11 +38,15 @@ pub(super) struct GroupHistory {
     fragment_counts: Option<BTreeMap<RelayIndex, u32>>,
     /// Since when the census has been postponed for a silent member.
     postponed_since: Option<Instant>,
+    /// Since when each undecided member has given no summary.
+    undecided_since: BTreeMap<RelayIndex, Instant>,
 }
 
 pub(super) struct RoundOutcome {
     /// Whether nothing remains to be done. For a retiring relay, that includes the hand-over.
     pub is_finished: bool,
+    /// Whether the census waits for a silent member.
+    pub is_postponed: bool,
     pub has_majority: bool,
     pub has_peer_fragments: bool,
 }
@@ -49,30 +54,49 @@ pub(super) struct RoundOutcome {
 pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHistory) -> RoundOutcome {
     node.metrics.replication_rounds.inc();
     let is_retiring = node.retirement.is_cancelled();
-    let roster = Roster::collect(node, group).await;
+    let mut roster = Roster::collect(node, group).await;
+    history.expire_undecided_members(&mut roster);
     let erased_count = node.metrics.erased_stale_fragments.get();
     fetch_tombstones(&roster, &mut history.fetched_digests).await;
-    let mut is_finished = !history.postpone_census(&roster) && restore_redundancy(&roster, history, is_retiring).await;
+    let is_postponed = history.postpone_census(&roster);
+    let mut is_finished = !is_postponed && restore_redundancy(&roster, history, is_retiring).await;
     if node.metrics.erased_stale_fragments.get() != erased_count {
         is_finished &= node.store.commit().await.is_ok();
     }
     is_finished &= !roster.has_refusal || history.unfinished_round_count > 2 * MAX_WAIT_ROUND_COUNT;
-    history.unfinished_round_count = if is_finished { 0 } else { history.unfinished_round_count.saturating_add(1) };
+    history.unfinished_round_count =
+        if is_finished { 0 } else { history.unfinished_round_count.saturating_add((!is_postponed).into()) };
     let has_peer_fragments = roster.list_peers().any(|peer| peer.summary.fragments.count > 0);
-    RoundOutcome { is_finished, has_majority: roster.has_majority(), has_peer_fragments }
+    RoundOutcome { is_finished, is_postponed, has_majority: roster.has_majority(), has_peer_fragments }
 }
 
 impl GroupHistory {
-    /// Returns whether to wait for a silent member. The wait is bounded, since a member can be silent intermittently.
+    /// Treats as departed the members that keep ending their silence, but give no summary.
+    fn expire_undecided_members(&mut self, roster: &mut Roster<'_>) {
+        self.undecided_since.retain(|relay, _| roster.undecided_members.contains(relay));
+        let timeout = roster.node.timers.departure_timeout;
+        roster
+            .undecided_members
+            .retain(|&relay| self.undecided_since.entry(relay).or_insert_with(Instant::now).elapsed() < timeout);
+    }
+
+    /// Returns whether to wait for an undecided member. The wait is bounded, since one can follow another.
     fn postpone_census(&mut self, roster: &Roster<'_>) -> bool {
-        self.postponed_since = roster.has_undecided_member.then(|| self.postponed_since.unwrap_or_else(Instant::now));
+        self.postponed_since =
+            (!roster.undecided_members.is_empty()).then(|| self.postponed_since.unwrap_or_else(Instant::now));
         self.postponed_since.is_some_and(|time| time.elapsed() < roster.node.timers.departure_timeout)
+    }
+
+    /// Returns the number of undecided members that may hold fragments. Each explains one missing index of a token.
+    fn count_undecided_holders(&self, roster: &Roster<'_>) -> usize {
+        let was_holder =
+            |relay: &&RelayIndex| self.fragment_counts.as_ref().is_none_or(|counts| counts.get(relay) != Some(&0));
+        roster.undecided_members.iter().filter(was_holder).count()
     }
 
     /// Returns whether a member has gained or lost a large part of the group since the last census.
     fn update_fragment_counts(&mut self, roster: &Roster<'_>) -> bool {
-        let counted_members =
-            roster.members.iter().filter(|member| member.is_counted && member.summary.fragments.count > 0);
+        let counted_members = roster.members.iter().filter(|member| member.is_counted);
         let counts: BTreeMap<_, _> =
             counted_members.map(|member| (member.index, member.summary.fragments.count)).collect();
         let threshold = roster.node.build_summary(roster.group).fragments.count / 2;
@@ -95,19 +119,27 @@ async fn restore_redundancy(roster: &Roster<'_>, history: &mut GroupHistory, is_
     if !is_retiring && !roster.members.iter().any(|member| member.is_local && member.is_counted) {
         return true;
     }
+    let undecided_holder_count = history.count_undecided_holders(roster);
     let is_exhaustive = history.update_fragment_counts(roster) || history.is_exhaustive || is_retiring;
     let mut census = take_census(roster, is_exhaustive).await;
-    look_up_tombstones(roster, &census.incomplete_prefixes).await;
+    let is_overdue = history.unfinished_round_count >= MAX_WAIT_ROUND_COUNT;
+    look_up_tombstones(roster, &list_possibly_deleted(&census, is_overdue)).await;
     let erased_prefixes: BTreeSet<_> =
         census.incomplete_prefixes.extract_if(.., |prefix| !node.has_fragment(group, *prefix)).collect();
-    census.defects.retain(|defect| !erased_prefixes.contains(&defect.prefix));
+    census
+        .defects
+        .retain(|defect| defect.missing_count > undecided_holder_count && !erased_prefixes.contains(&defect.prefix));
 
     let are_tombstones_replicated = request_rounds(roster, &census, is_exhaustive).await;
     repair_defects(roster, &census.defects, &mut history.defect_times).await;
-    let is_overdue = history.unfinished_round_count >= MAX_WAIT_ROUND_COUNT;
     history.is_exhaustive = is_exhaustive && !census.defects.is_empty();
     if is_retiring {
-        return roster.has_majority() && !census.has_sole_copy && (are_tombstones_replicated || is_overdue);
+        // A token that looks unrecoverable may have holders that did not answer.
+        let may_abandon_tokens = census.incomplete_prefixes.is_empty() || (is_overdue && roster.absent_count == 0);
+        return roster.has_majority()
+            && !census.has_sole_copy
+            && may_abandon_tokens
+            && (are_tombstones_replicated || is_overdue);
     }
     let doubtful_peers = list_doubtful_peers(roster);
     let is_audit_due = is_overdue || !doubtful_peers.is_empty() || node.rng.lock().random_ratio(1, AUDIT_PERIOD);
@@ -115,7 +147,15 @@ async fn restore_redundancy(roster: &Roster<'_>, history: &mut GroupHistory, is_
         audit_token(roster, prefix, &doubtful_peers).await;
     }
     history.is_exhaustive |= node.rng.lock().random_ratio(1, EXHAUSTIVE_PERIOD);
-    census.defects.is_empty()
+    census.defects.is_empty() && undecided_holder_count == 0
+}
+
+/// Returns the incomplete tokens whose tombstones are worth asking for. Many defects at once mean a departure, and the
+/// probe before each repair finds a tombstone too.
+fn list_possibly_deleted(census: &Census, is_overdue: bool) -> Vec<TokenPrefix> {
+    let is_departure = census.defects.len() > MAX_DEFECT_LOOKUP_COUNT && !is_overdue;
+    let skipped: BTreeSet<_> = census.defects.iter().filter(|_| is_departure).map(|defect| defect.prefix).collect();
+    census.incomplete_prefixes.iter().copied().filter(|prefix| !skipped.contains(prefix)).collect()
 }
 
 /// Asks for a round at the peers that have something to rebuild or to fetch, since a relay without fragments of a group

@@ -142,8 +142,11 @@ impl<'a> Scheduler<'a> {
     fn schedule_requested_rounds(&mut self) {
         let requests = std::mem::take(&mut *self.node.requested_rounds.lock());
         for (group, is_exhaustive) in requests {
-            self.groups.entry(group).or_default().history.is_exhaustive |= is_exhaustive;
-            self.schedule_round(group, Duration::ZERO);
+            let schedule = self.groups.entry(group).or_default();
+            schedule.history.is_exhaustive |= is_exhaustive;
+            // Every holder asks, and a group that is already being retried gains nothing from more rounds.
+            let is_busy = schedule.is_running || schedule.due_at.is_some();
+            self.schedule_round(group, if is_busy { self.node.timers.retry_interval } else { Duration::ZERO });
         }
     }
 
@@ -159,6 +162,8 @@ impl<'a> Scheduler<'a> {
         let schedule = self.groups.entry(group).or_default();
         let earliest_start =
             schedule.last_started_at.map(|time| time + self.node.timers.retry_interval / ROUND_SPACING_DIVISOR);
+        // The jitter separates candidates whose rounds the same request started.
+        let delay = delay.mul_f64(self.node.rng.lock().random_range(1.0..1.25));
         let due_at = earliest_start.into_iter().fold(Instant::now() + delay, Instant::max);
         let due_at = schedule.due_at.into_iter().fold(due_at, Instant::min);
         if let Some(previous_due_at) = schedule.due_at.replace(due_at) {
@@ -192,7 +197,9 @@ impl<'a> Scheduler<'a> {
     fn finish_round(&mut self, group: GroupId, mut history: GroupHistory, outcome: &RoundOutcome) {
         self.catch_up.record_round(group, outcome);
         let timers = self.node.timers;
-        let retry_delay = if history.unfinished_round_count <= MAX_QUICK_RETRY_COUNT {
+        let retry_delay = if outcome.is_postponed {
+            timers.retry_interval / ROUND_SPACING_DIVISOR
+        } else if history.unfinished_round_count <= MAX_QUICK_RETRY_COUNT {
             timers.retry_interval
         } else {
             timers.round_interval

@@ -1,17 +1,15 @@
 //! The transfer of journal records from the slot file to the receipt and tombstone logs.
 //!
-//! The order is receipts, tombstones, then the release of the slots. So a tombstone log records a receipt only after
-//! the receipt's log has it, and recovery knows which journal records to apply again.
+//! The order is commit, receipts, tombstones, then the release of the slots. So a tombstone log records a receipt only
+//! after the receipt's log has it, and recovery knows which journal records to apply again.
 
 use gullwing_protocol::token::IssuerKeyId;
-use gullwing_runtime::disk::Disk;
-use parking_lot::Mutex;
 
-use super::StoreError;
 use super::format::encode_record;
 use super::record_log::{RecordLog, get_receipt_record_length};
 use super::slot_file::SlotRecord;
 use super::state::State;
+use super::{SlotStore, Store as _, StoreError};
 
 /// The most receipts in one append: about 3 MB of memory.
 const RECEIPT_BATCH_LENGTH: usize = 4096;
@@ -36,7 +34,8 @@ fn collect_receipts(state: &mut State, key_id: IssuerKeyId, count: usize) -> Res
 }
 
 /// Moves every earlier journal record to the logs. The caller excludes other checkpoints and the removal of logs.
-pub(super) async fn write_checkpoint(state: &Mutex<State>, disk: &dyn Disk) -> Result<(), StoreError> {
+pub(super) async fn write_checkpoint(store: &SlotStore) -> Result<(), StoreError> {
+    let (state, disk) = (&store.state, store.disk.as_ref());
     let (slot_count, receipt_counts, tombstone_tails) = {
         let mut state = state.lock();
         state.open_journal_slots.clear();
@@ -49,6 +48,7 @@ pub(super) async fn write_checkpoint(state: &Mutex<State>, disk: &dyn Disk) -> R
             .collect();
         (state.journal_slots.len(), receipt_counts, tails)
     };
+    store.commit().await?;
     for (key_id, mut remaining_count) in receipt_counts {
         while remaining_count > 0 {
             let count = remaining_count.min(RECEIPT_BATCH_LENGTH);

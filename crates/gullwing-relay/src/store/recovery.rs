@@ -64,9 +64,7 @@ async fn open_slot_file(disk: &dyn Disk) -> Result<(RecordFile, u32), StoreError
     }
     // An incomplete last slot may hold part of a fragment, which no deletion would erase.
     file.truncate(slot_count.into())?;
-    // A killed process leaves unsynchronized writes, which this one is about to treat as stored.
-    file.sync_data().await?;
-    disk.sync_directory().await?;
+
     Ok((file, slot_count))
 }
 
@@ -105,6 +103,15 @@ pub(super) async fn recover_state(
             state.replay_journal_record(slot_number, *record)?;
         }
     }
+    // This process is about to treat as durable what the previous one wrote but did not, or failed to, synchronize.
+    // A fragment is written again when its put is retried.
+    let mut bytes = [0; SLOT_LENGTH];
+    for slot_number in (0..METADATA_SLOT_COUNT).chain(state.journal_slots.iter().copied()) {
+        file.read_records(&mut bytes, slot_number.into())?;
+        file.write_records(&bytes, slot_number.into())?;
+    }
+    file.sync_data().await?;
+    disk.sync_directory().await?;
     Ok(state)
 }
 
@@ -131,7 +138,7 @@ impl State {
             (Some(SlotRecord::Fragment(fragment)), false) => {
                 let manifest = &fragment.manifest.public;
                 let token_id = manifest.token.compute_id();
-                // A checkpoint can make a tombstone durable before the erasure of its fragment.
+                // In a backup of a running relay, the slot file can be older than the logs.
                 let records = self
                     .tombstones
                     .get(&manifest.epoch)

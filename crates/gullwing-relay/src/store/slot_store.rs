@@ -33,7 +33,7 @@ const EXPIRY_BATCH_LENGTH: usize = 1024;
 
 /// The store that relays run. Everything that a client waits for takes one `fdatasync` of one file.
 pub struct SlotStore {
-    disk: Arc<dyn Disk>,
+    pub(super) disk: Arc<dyn Disk>,
     pub(super) state: Mutex<State>,
     commit_lock: tokio::sync::Mutex<()>,
     /// The time of the last checkpoint. It is held while a log is appended to or removed.
@@ -101,7 +101,7 @@ impl SlotStore {
         }
         *last_checkpoint = Instant::now();
         self.state.lock().slots.shrink_file()?;
-        write_checkpoint(&self.state, self.disk.as_ref()).await?;
+        write_checkpoint(self).await?;
         self.commit().await
     }
 }
@@ -172,7 +172,7 @@ impl Store for SlotStore {
     async fn flush_receipts(&self, key_id: &IssuerKeyId) -> Result<u64, StoreError> {
         let _guard = self.checkpoint_lock.lock().await;
         if self.state.lock().receipts.get(key_id).is_some_and(|table| !table.journal_slots.is_empty()) {
-            write_checkpoint(&self.state, self.disk.as_ref()).await?;
+            write_checkpoint(self).await?;
         }
         Ok(self.state.lock().receipts.get(key_id).map_or(0, |table| table.log.record_count()))
     }

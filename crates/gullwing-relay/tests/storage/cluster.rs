@@ -1,0 +1,259 @@
+//! The storage relays of one group, on default timers and simulated time. Tests name a relay by its rank.
+//! `GULLWING_TEST_SEED` selects other timer phases and samples.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Timestamp;
+use gullwing_relay::replication::wire::{Header, Message, decode_packet, encode_packets};
+use gullwing_relay::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics, run_replication};
+use gullwing_relay::store::Store;
+use gullwing_runtime::clock::Clock;
+use gullwing_runtime::memory_disk::MemoryDisk;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::fixture::*;
+
+const ONE_WAY_DELAY: Duration = Duration::from_millis(25);
+
+static RANKING: LazyLock<Vec<RelayIndex>> = LazyLock::new(|| {
+    let (mut view, mut ranking) = (DirectoryView::from_genesis(&GENESIS), Vec::new());
+    for _ in 0..RELAY_COUNT / 20 {
+        ranking.extend(&view.get_placement(EPOCH, GROUP.group).preference_list);
+        let mut directory = view.directory().clone();
+        directory.relays.retain(|relay| !ranking.contains(&relay.index));
+        view = view.trust_successor(directory, None);
+    }
+    ranking
+});
+
+pub fn get_ranked_relay(rank: usize) -> RelayIndex {
+    RANKING[rank]
+}
+
+fn get_rank(relay: RelayIndex) -> usize {
+    RANKING.iter().position(|&other| other == relay).unwrap()
+}
+
+fn get_id(rank: usize) -> NodeId {
+    GENESIS.directory.relays[RANKING[rank].0 as usize].node.id
+}
+
+pub async fn sleep_seconds(seconds: u64) {
+    sleep(Duration::from_secs(seconds)).await;
+}
+
+pub fn pack_messages(header: Header, messages: &[Message]) -> Vec<Bytes> {
+    encode_packets(header, &messages.iter().map(encode_value).collect::<Vec<_>>())
+}
+
+struct SimulatedClock(Instant);
+
+impl Clock for SimulatedClock {
+    fn now(&self) -> Timestamp {
+        GENESIS.directory.timestamp + self.0.elapsed()
+    }
+}
+
+/// Receives the ranks of a message's sender and receiver, may change the message, and returns whether to deliver it.
+type MessageFilter = Box<dyn FnMut(usize, usize, &mut Message) -> bool + Send>;
+
+#[derive(Default)]
+struct Links {
+    inboxes: BTreeMap<usize, mpsc::Sender<(NodeId, Bytes)>>,
+    filter: Option<MessageFilter>,
+}
+
+async fn forward_packets(links: Arc<Mutex<Links>>, sender: usize, mut outbound: mpsc::Receiver<(RelayIndex, Bytes)>) {
+    while let Some((receiver, packet)) = outbound.recv().await {
+        let (receiver, mut links) = (get_rank(receiver), links.lock());
+        let (header, mut messages) = decode_packet(&packet).unwrap();
+        if let Some(filter) = &mut links.filter {
+            messages.retain_mut(|message| filter(sender, receiver, message));
+        }
+        let Some(inbox) = links.inboxes.get(&receiver).cloned() else { continue };
+        tokio::spawn(async move {
+            sleep(ONE_WAY_DELAY).await;
+            for packet in pack_messages(header, &messages) {
+                inbox.try_send((get_id(sender), packet)).ok();
+            }
+        });
+    }
+}
+
+pub struct Relay {
+    pub disk: MemoryDisk,
+    pub store: Arc<dyn Store>,
+    pub catch_up: CatchUpStatus,
+    pub retirement: CancellationToken,
+    pub task: AbortOnDropHandle<()>,
+}
+
+pub struct Cluster {
+    /// The running relays, by rank.
+    pub relays: BTreeMap<usize, Relay>,
+    directory: watch::Sender<Arc<DirectoryView>>,
+    clock: Arc<SimulatedClock>,
+    links: Arc<Mutex<Links>>,
+    registry: Registry,
+    metrics: ReplicationMetrics,
+    rng: StdRng,
+}
+
+impl Cluster {
+    /// Starts the preference list, and stores fragment i of each envelope at rank i.
+    pub async fn start_with_envelopes(envelope_count: usize) -> (Self, Vec<Envelope>) {
+        let cluster = Self::start().await;
+        sleep_seconds(1).await;
+        let envelopes = seal_envelopes(1, envelope_count);
+        for rank in 0..5 {
+            cluster.put_fragments(&envelopes, rank, rank).await;
+        }
+        sleep_seconds(61).await;
+        (cluster, envelopes)
+    }
+
+    pub async fn start() -> Self {
+        let mut registry = Registry::default();
+        let mut cluster = Self {
+            relays: BTreeMap::new(),
+            directory: watch::Sender::new(DirectoryView::from_genesis(&GENESIS)),
+            clock: Arc::new(SimulatedClock(Instant::now())),
+            links: Arc::default(),
+            metrics: ReplicationMetrics::register(&mut registry),
+            registry,
+            rng: StdRng::seed_from_u64(std::env::var("GULLWING_TEST_SEED").map_or(0, |seed| seed.parse().unwrap())),
+        };
+        cluster.start_new_members().await;
+        cluster
+    }
+
+    async fn start_new_members(&mut self) {
+        let placement = self.directory.borrow().get_placement(EPOCH, GROUP.group);
+        for rank in placement.preference_list.iter().copied().map(get_rank) {
+            if !self.links.lock().inboxes.contains_key(&rank) {
+                self.start_relay(rank, MemoryDisk::default()).await;
+            }
+        }
+    }
+
+    pub async fn start_relay(&mut self, rank: usize, disk: MemoryDisk) {
+        let store: Arc<dyn Store> = Arc::new(open_store(&disk).await);
+        let ((inbox, inbound), (outbound, outbox)) = (mpsc::channel(1024), mpsc::channel(1024));
+        self.links.lock().inboxes.insert(rank, inbox);
+        tokio::spawn(forward_packets(Arc::clone(&self.links), rank, outbox));
+        let (catch_up, retirement) = (CatchUpStatus::default(), CancellationToken::new());
+        let task = AbortOnDropHandle::new(tokio::spawn(run_replication(ReplicationContext {
+            genesis: Arc::clone(&GENESIS),
+            identity: derive_identity(RANKING[rank].0),
+            store: Arc::clone(&store),
+            clock: self.clock.clone(),
+            rng: StdRng::from_rng(&mut self.rng),
+            directory: self.directory.subscribe(),
+            inbound,
+            outbound,
+            catch_up: catch_up.clone(),
+            metrics: self.metrics.clone(),
+            retirement: retirement.clone(),
+        })));
+        self.relays.insert(rank, Relay { disk, store, catch_up, retirement, task });
+    }
+
+    /// Cuts a relay's power, and returns its disk. The directory still lists it as active.
+    pub fn stop_relay(&mut self, rank: usize) -> MemoryDisk {
+        self.relays.remove(&rank).unwrap().disk.copy_after_power_loss(&mut self.rng)
+    }
+
+    /// Publishes a directory in which an active relay is inactive, or the reverse.
+    pub async fn toggle_activity(&mut self, rank: usize) {
+        self.directory.send_modify(|view| {
+            let mut directory = view.directory().clone();
+            (directory.version, directory.timestamp) = (directory.version + 1, self.clock.now());
+            directory.relays[RANKING[rank].0 as usize].activity_changes.push(directory.timestamp);
+            *view = view.trust_successor(directory, None);
+        });
+        self.start_new_members().await;
+    }
+
+    /// Stops a relay, marks it inactive after the 90 s that the validators may take, and waits until 120 s.
+    pub async fn remove_relay(&mut self, rank: usize) -> MemoryDisk {
+        let disk = self.stop_relay(rank);
+        sleep_seconds(90).await;
+        self.toggle_activity(rank).await;
+        sleep_seconds(30).await;
+        disk
+    }
+
+    pub fn set_filter(&self, filter: impl FnMut(usize, usize, &mut Message) -> bool + Send + 'static) {
+        self.links.lock().filter = Some(Box::new(filter));
+    }
+
+    pub async fn inject_packet(&self, sender: usize, receiver: usize, packet: Bytes) {
+        let inbox = self.links.lock().inboxes[&receiver].clone();
+        inbox.send((get_id(sender), packet)).await.unwrap();
+    }
+
+    pub async fn put_fragments(&self, envelopes: &[Envelope], index: usize, rank: usize) {
+        let store = &self.relays[&rank].store;
+        for envelope in envelopes {
+            store.put_fragment(&envelope.fragments[index]).unwrap();
+        }
+        store.commit().await.unwrap();
+    }
+
+    pub async fn acknowledge_envelopes(&self, envelopes: &[Envelope], ranks: &[usize]) {
+        for store in ranks.iter().map(|rank| &self.relays[rank].store) {
+            for envelope in envelopes {
+                envelope.acknowledge_at(store.as_ref()).unwrap();
+            }
+            store.commit().await.unwrap();
+        }
+    }
+
+    /// Returns the fragment index of each running holder, by rank. Panics on a wrong fragment or a second one.
+    pub fn find_holders(&self, envelope: &Envelope) -> BTreeMap<usize, u8> {
+        let mut holders = BTreeMap::new();
+        for (&rank, relay) in &self.relays {
+            assert!(!relay.task.is_finished(), "the task of rank {rank} has ended");
+            for fragment in relay.store.read_fragments(&envelope.id).unwrap() {
+                assert!(envelope.fragments.contains(&fragment), "rank {rank} has a wrong fragment");
+                assert_eq!(holders.insert(rank, fragment.index), None, "rank {rank} has two fragments");
+            }
+        }
+        holders
+    }
+
+    /// Returns the number of distinct indexes at the running relays other than `ignored_ranks`.
+    pub fn count_indexes(&self, envelope: &Envelope, ignored_ranks: &[usize]) -> usize {
+        let holders = self.find_holders(envelope).into_iter().filter(|(rank, _)| !ignored_ranks.contains(rank));
+        holders.map(|(_, index)| index).collect::<std::collections::BTreeSet<_>>().len()
+    }
+
+    /// Asserts that exactly `ranks` hold each envelope, with as many distinct indexes as possible.
+    #[track_caller]
+    pub fn assert_holders(&self, envelopes: &[Envelope], ranks: &[usize]) {
+        for envelope in envelopes {
+            assert_eq!(self.find_holders(envelope).into_keys().collect::<Vec<_>>(), ranks);
+            assert_eq!(self.count_indexes(envelope, &[]), ranks.len().min(5));
+        }
+    }
+
+    /// Returns the sum of a counter over all relays.
+    pub fn read_counter(&self, name: &str) -> u64 {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry).unwrap();
+        text.lines().find_map(|line| line.strip_prefix(&format!("{name}_total "))?.parse().ok()).unwrap()
+    }
+}

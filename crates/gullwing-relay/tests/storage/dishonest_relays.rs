@@ -1,0 +1,176 @@
+//! Relays that lie, emulated by rewriting their messages.
+
+use std::sync::Arc;
+
+use gullwing_protocol::repair::combine_terms;
+use gullwing_protocol::signature::Signature;
+use gullwing_protocol::token::TokenId;
+use gullwing_protocol::tombstone::Tombstone;
+use gullwing_relay::replication::wire::{Header, Message, Request, Response, Summary, TermRequest};
+use gullwing_relay::store::{Digest, Inventory, KeyRange};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+
+use crate::cluster::*;
+use crate::fixture::*;
+
+const REQUEST_ID: u32 = 7;
+
+fn rewrite_responses(cluster: &Cluster, rank: usize, mut rewrite_response: impl FnMut(&mut Response) + Send + 'static) {
+    cluster.set_filter(move |sender, _, message| {
+        if let Message::Response { response, .. } = message
+            && sender == rank
+        {
+            rewrite_response(response);
+        }
+        true
+    });
+}
+
+fn corrupt_terms(cluster: &Cluster, rank: usize) {
+    rewrite_responses(cluster, rank, |response| match response {
+        Response::Term(term) => term[0] ^= 1,
+        Response::Manifest(manifest) => manifest.private.address.0[0] ^= 1,
+        _ => {}
+    });
+}
+
+/// Asks `helpers`, each a rank and an index, for `missing_index` as the relay at `rank`, whose store never admits to
+/// the result. Returns whether that yields the shard. Until the filter is replaced, no honest repair succeeds.
+async fn obtain_shard(
+    cluster: &Cluster,
+    rank: usize,
+    envelope: &Envelope,
+    missing_index: u8,
+    helpers: [(usize, u8); 3],
+) -> bool {
+    let terms = Arc::new(Mutex::new(Vec::new()));
+    let received_terms = Arc::clone(&terms);
+    cluster.set_filter(move |_, _, message| {
+        if let Message::Response { id: REQUEST_ID, response: Response::Term(term) } = message {
+            received_terms.lock().push(term.clone());
+        }
+        !matches!(message, Message::Request { request: Request::GetTerm(_), .. })
+    });
+    let request = Request::GetTerm(TermRequest {
+        prefix: (&envelope.id).into(),
+        missing_index,
+        helpers: helpers.map(|(rank, index)| (get_ranked_relay(rank), index)).into(),
+        nonce: [0; 16],
+    });
+    let packet =
+        pack_messages(Header::default(), &[Message::Request { id: REQUEST_ID, group: GROUP, request }]).remove(0);
+    for (helper, _) in helpers {
+        cluster.inject_packet(rank, helper, packet.clone()).await;
+    }
+    sleep_seconds(3).await;
+    combine_terms(GENESIS.parameters.coding, &terms.lock()) == envelope.fragments[usize::from(missing_index)].data
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_requester_obtains_only_one_index_and_only_a_missing_one() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let (envelope, helpers) = (&envelopes[0], [(2, 2), (3, 3), (4, 4)]);
+    assert!(!obtain_shard(&cluster, 9, envelope, 0, helpers).await, "index 0 is not missing");
+    cluster.stop_relay(0);
+    cluster.stop_relay(1);
+    assert!(!obtain_shard(&cluster, 10, envelope, 0, helpers).await, "rank 10 is not a member");
+    assert!(obtain_shard(&cluster, 9, envelope, 0, helpers).await);
+    for rank in 2..5 {
+        let disk = cluster.stop_relay(rank);
+        cluster.start_relay(rank, disk).await;
+    }
+    assert!(!obtain_shard(&cluster, 9, envelope, 1, helpers).await, "rank 9 has had index 0");
+    assert!(obtain_shard(&cluster, 8, envelope, 1, helpers).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grant_outlives_the_helpers_that_made_it() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.relays[&9].disk.set_capacity(Some(0));
+    cluster.stop_relay(0);
+    assert!(obtain_shard(&cluster, 9, &envelopes[0], 0, [(2, 2), (3, 3), (4, 4)]).await);
+    cluster.set_filter(|_, _, _| true);
+    cluster.toggle_activity(0).await;
+    for rank in 1..5 {
+        cluster.remove_relay(rank).await;
+    }
+    let mut holders = Vec::from_iter(cluster.find_holders(&envelopes[0]));
+    holders.retain(|&(_, index)| index != 0);
+    let (lost_rank, lost_index) = holders.pop().unwrap();
+    cluster.stop_relay(lost_rank);
+    let helpers = holders.try_into().unwrap();
+    assert!(!obtain_shard(&cluster, 9, &envelopes[0], lost_index, helpers).await);
+    assert!(obtain_shard(&cluster, 14, &envelopes[0], lost_index, helpers).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repairs_around_a_helper_that_sends_wrong_terms() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(50).await;
+    corrupt_terms(&cluster, 1);
+    cluster.remove_relay(0).await;
+    assert!(envelopes.iter().all(|envelope| cluster.count_indexes(envelope, &[]) == 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_a_holder_that_claims_fragments_which_it_cannot_produce() {
+    let (cluster, envelopes) = Cluster::start_with_envelopes(50).await;
+    sleep_seconds(3600).await;
+    assert!(cluster.read_counter("repair_sent_bytes") > 0 && cluster.read_counter("failed_possession_audits") == 0);
+    corrupt_terms(&cluster, 1);
+    sleep_seconds(3600).await;
+    assert_eq!(cluster.read_counter("repaired_fragments"), 50);
+    assert!(envelopes.iter().all(|envelope| cluster.count_indexes(envelope, &[1]) == 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repairs_although_a_member_cancels_the_missing_digest() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(50).await;
+    let missing_digest = cluster.relays[&0].store.replica().compute_digest(GROUP, Inventory::Fragments, KeyRange::ALL);
+    rewrite_responses(&cluster, 9, move |response| {
+        if let Response::Summary(summary) = response {
+            summary.fragments.sum = missing_digest.sum;
+        }
+    });
+    cluster.remove_relay(0).await;
+    cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repairs_although_a_member_claims_the_missing_index_when_probed() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(10).await;
+    rewrite_responses(&cluster, 9, |response| {
+        if let Response::Tombstones(_) = response {
+            *response = Response::Holding { index: 0, grants: Vec::new() };
+        }
+    });
+    cluster.remove_relay(0).await;
+    sleep_seconds(180).await;
+    assert!(envelopes.iter().all(|envelope| cluster.count_indexes(envelope, &[9]) == 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn forged_tombstones_are_neither_obeyed_nor_forwarded() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(12).await;
+    let forgeries: Vec<_> = envelopes.iter().map(|envelope| envelope.forge_tombstone(1)).collect();
+    let mut rng = StdRng::seed_from_u64(0);
+    rewrite_responses(&cluster, 0, move |response| match response {
+        Response::Summary(Summary { tombstones, .. }) => *tombstones = Digest { count: 13, sum: rng.random() },
+        Response::Tombstones(tombstones) => {
+            *tombstones = forgeries.clone();
+            tombstones.push(Tombstone { token_id: TokenId(rng.random()), signature: Signature([0; 64]) });
+        }
+        _ => {}
+    });
+    let disk = cluster.remove_relay(1).await;
+    cluster.assert_holders(&envelopes, &[0, 2, 3, 4, 5]);
+    cluster.acknowledge_envelopes(&envelopes, &[2, 3, 4]).await;
+    for rank in 2..10 {
+        cluster.remove_relay(rank).await;
+    }
+    assert_eq!(cluster.relays[&10].store.replica().list_tombstones(GROUP, KeyRange::ALL, 99).unwrap().len(), 12);
+    cluster.start_relay(1, disk).await;
+    sleep_seconds(5).await;
+    cluster.assert_holders(&envelopes, &[]);
+}

@@ -1,0 +1,156 @@
+//! A network definition, envelopes for it, and stores on memory disks.
+
+use std::collections::HashSet;
+use std::sync::{Arc, LazyLock};
+
+use gullwing_protocol::directory::{NodeDescriptor, PlacementGroup};
+use gullwing_protocol::envelope::{SealInput, seal_envelope};
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::genesis::{
+    FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, NetworkId, Parameters, build_genesis,
+};
+use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
+use gullwing_protocol::message::{MessageId, MessageKind, split_message};
+use gullwing_protocol::receipt::{Receipt, ReceiptKey, ReceiptPreimage, ReceiptRecord};
+use gullwing_protocol::signature::{AccountId, NodeId, Signature, SigningKey};
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
+use gullwing_protocol::token::{IssuerKeyId, SpendableToken, TokenId};
+use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_protocol::tombstone::Tombstone;
+use gullwing_relay::store::{GroupId, Page, PutOutcome, SlotStore, Store, StoreError, StoreLimits, TombstoneSource};
+use gullwing_runtime::memory_disk::MemoryDisk;
+use gullwing_transport::onion::OnionSecret;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+
+pub const EPOCH: Epoch = Epoch(20);
+/// The network has one placement group.
+pub const GROUP: GroupId = GroupId { epoch: EPOCH, group: PlacementGroup(0) };
+pub const RELAY_COUNT: u32 = 240;
+const NETWORK_ID: NetworkId = NetworkId([1; 32]);
+
+static SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| {
+    TokenSigner::from_pkcs8(EPOCH, include_bytes!("../../../gullwing-protocol/tests/message_path/test-issuer-key.der"))
+        .unwrap()
+});
+
+pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
+    let calendar = Calendar::new(Timestamp(0), 86_400_000);
+    let mut nodes =
+        (0..=RELAY_COUNT).map(|number| (number, derive_identity(number))).map(|(number, identity)| NodeDescriptor {
+            id: NodeId(identity.public_key()),
+            onion_key: OnionSecret::derive(&identity).public_key(),
+            address: format!("node{number}.invalid:1"),
+        });
+    let issuer = FoundingIssuer {
+        node: nodes.next_back().unwrap(),
+        keys: vec![SIGNER.public_key().clone()],
+        escrow: 1000,
+        balance: 0,
+    };
+    let plan = GenesisPlan {
+        relays: nodes.map(|node| FoundingRelay { operator: AccountId(node.id.0), node }).collect(),
+        issuers: vec![issuer],
+        validators: Vec::new(),
+        parameters: Parameters { group_count: 1, ..Parameters::new(calendar) },
+        timestamp: calendar.get_start(EPOCH) + calendar.grace(),
+        group_key: GroupKey([0; 96]),
+        treasury: 0,
+    };
+    Arc::new(build_genesis(plan).unwrap())
+});
+
+pub fn derive_identity(number: u32) -> SigningKey {
+    SigningKey::generate(&mut StdRng::seed_from_u64(number.into()))
+}
+
+pub fn get_issuer_key_id() -> IssuerKeyId {
+    SIGNER.public_key().compute_id()
+}
+
+pub struct Envelope {
+    pub token: SpendableToken,
+    pub id: TokenId,
+    pub address: MailboxAddress,
+    pub fragments: Vec<Fragment>,
+    pub tombstone: Tombstone,
+}
+
+impl Envelope {
+    pub fn seal(mailbox_number: u8, token: SpendableToken, rng: &mut StdRng) -> Self {
+        let secret = MailboxSecret::from_bytes([mailbox_number; 32]);
+        let coding = GENESIS.parameters.coding;
+        let input = SealInput {
+            part: &split_message(MessageId(rng.random()), MessageKind::Content, Timestamp(0), b"text", coding).unwrap()
+                [0],
+            network_id: &NETWORK_ID,
+            sender: &secret,
+            recipient: secret.keys(),
+            epoch: EPOCH,
+            group: GROUP.group,
+            coding,
+            previous_sender: None,
+            advertised_key: None,
+            recipient_key: None,
+        };
+        let (id, key) = (token.token().compute_id(), secret.derive_epoch_key(&NETWORK_ID, EPOCH));
+        let fragments = seal_envelope(&input, &token, rng).unwrap();
+        Self { token, id, address: key.address(), fragments, tombstone: key.sign_tombstone(id) }
+    }
+
+    /// Returns a receipt of the right shape. The store does not verify receipts.
+    pub fn build_receipt(&self) -> ReceiptRecord {
+        let receipt = Receipt {
+            index: 0,
+            preimage: ReceiptPreimage([1; 32]),
+            key: ReceiptKey([2; 32]),
+            signature: Signature([3; 64]),
+        };
+        ReceiptRecord { manifest: self.fragments[0].manifest.public.clone(), receipt }
+    }
+
+    pub fn forge_tombstone(&self, signature_byte: u8) -> Tombstone {
+        Tombstone { token_id: self.id, signature: Signature([signature_byte; 64]) }
+    }
+
+    /// Adds the recipient's tombstone and receipt, without a commit.
+    pub fn acknowledge_at(&self, store: &dyn Store) -> Result<bool, StoreError> {
+        store.add_tombstone(EPOCH, GROUP.group, &self.tombstone, TombstoneSource::Owner(self.address))?;
+        store.add_receipt(&self.build_receipt())
+    }
+}
+
+/// Returns envelopes that depend only on `mailbox_number` and their position.
+pub fn seal_envelopes(mailbox_number: u8, count: usize) -> Vec<Envelope> {
+    let mut rng = StdRng::seed_from_u64(mailbox_number.into());
+    (0..count).map(|_| Envelope::seal(mailbox_number, SIGNER.mint_token(&mut rng), &mut rng)).collect()
+}
+
+pub async fn open_limited_store(disk: &MemoryDisk, capacity_bytes: u64) -> Result<SlotStore, StoreError> {
+    SlotStore::open(Arc::new(disk.clone()), &GENESIS.parameters, StoreLimits { capacity_bytes }).await
+}
+
+pub async fn open_store(disk: &MemoryDisk) -> SlotStore {
+    open_limited_store(disk, 1 << 40).await.unwrap()
+}
+
+/// Returns a new store that durably holds fragment 0 of each of `envelopes`.
+pub async fn create_store(envelopes: &[Envelope]) -> (MemoryDisk, SlotStore) {
+    let disk = MemoryDisk::default();
+    let store = open_store(&disk).await;
+    for envelope in envelopes {
+        assert_eq!(store.put_fragment(&envelope.fragments[0]).unwrap(), PutOutcome::Stored);
+    }
+    store.commit().await.unwrap();
+    (disk, store)
+}
+
+pub fn read_mailbox(store: &dyn Store, address: &MailboxAddress) -> Page {
+    store.read_page(EPOCH, address, &TokenId([0; 32]), usize::MAX).unwrap()
+}
+
+/// Returns whether any file has 12 consecutive bytes of `secret`.
+pub fn contains_part_of(disk: &MemoryDisk, secret: &[u8]) -> bool {
+    let parts: HashSet<_> = secret.windows(12).collect();
+    disk.read_files().values().any(|content| content.windows(12).any(|window| parts.contains(window)))
+}

@@ -1,0 +1,11 @@
+//! Tests of the store and of replication, on simulated disks, links and time.
+
+mod cluster;
+mod crashes;
+mod decoders;
+mod dishonest_relays;
+mod fixture;
+mod recovery;
+mod repair;
+mod store;
+mod tombstones;

@@ -1,0 +1,119 @@
+use std::path::{Path, PathBuf};
+
+use gullwing_protocol::time::Epoch;
+use gullwing_relay::store::{Grant, Replica as _, Store as _, StoreError};
+use gullwing_runtime::disk::Disk as _;
+use gullwing_runtime::memory_disk::MemoryDisk;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+
+use crate::fixture::*;
+
+const SAMPLE_GRANT: Grant = Grant { operator_tag: [1, 2, 3], index: 4 };
+
+fn get_sample_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/storage/store-v1")
+}
+
+/// Returns a disk with the checked-in sample of format version 1.
+pub fn load_sample_disk() -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    for entry in std::fs::read_dir(get_sample_directory()).unwrap().map(Result::unwrap) {
+        let file = disk.open_file(entry.file_name().to_str().unwrap()).unwrap();
+        file.write_all_at(&std::fs::read(entry.path()).unwrap(), 0).unwrap();
+    }
+    disk
+}
+
+#[tokio::test]
+#[ignore = "writes the sample; run it once for each new format version"]
+async fn write_format_sample() {
+    let envelopes = seal_envelopes(1, 3);
+    let (disk, store) = create_store(&envelopes).await;
+    store.set_grants(GROUP, (&envelopes[2].id).into(), &[SAMPLE_GRANT]).unwrap();
+    envelopes[0].acknowledge_at(&store).unwrap();
+    store.flush_receipts(&get_issuer_key_id()).await.unwrap();
+    envelopes[1].acknowledge_at(&store).unwrap();
+    store.initialize_intact_epoch(Epoch(0));
+    store.run_maintenance(GENESIS.parameters.calendar.get_put_cutoff(EPOCH)).await.unwrap();
+    std::fs::create_dir(get_sample_directory()).unwrap();
+    for (name, mut content) in disk.read_files() {
+        content.truncate(64 + 5 * 1344);
+        std::fs::write(get_sample_directory().join(name), content).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn opens_the_sample_of_format_version_1() {
+    let store = open_store(&load_sample_disk()).await;
+    let statistics = store.get_statistics();
+    assert_eq!(
+        [
+            statistics.fragment_count,
+            statistics.tombstone_count,
+            statistics.receipt_count,
+            statistics.damaged_record_count
+        ],
+        [1, 2, 2, 0]
+    );
+    let prefix = store.list_fragments(GROUP, gullwing_relay::store::KeyRange::ALL, 1)[0].prefix;
+    let held = store.read_held_fragment(GROUP, prefix).unwrap().unwrap();
+    assert_eq!(held.grants, [SAMPLE_GRANT]);
+    assert!(read_mailbox(&store, &held.fragment.manifest.private.address).is_final);
+    let record_count = store.flush_receipts(&get_issuer_key_id()).await.unwrap();
+    assert_eq!(store.read_receipts(&get_issuer_key_id(), 0..record_count).unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn refuses_a_newer_format_and_changes_nothing() {
+    for name in load_sample_disk().list_files().unwrap() {
+        let disk = load_sample_disk();
+        let mut header = disk.read_files()[&name][..64].to_vec();
+        disk.open_file("fragments.slots").unwrap().write_all_at(&[0xff; 4000], 0).unwrap();
+        header[12] = 2;
+        let checksum = crc32fast::hash(&header[4..]);
+        header[..4].copy_from_slice(&checksum.to_le_bytes());
+        disk.open_file(&name).unwrap().write_all_at(&header, 0).unwrap();
+        let files = disk.read_files();
+        let result = open_limited_store(&disk, 1 << 30).await;
+        assert!(
+            matches!(result, Err(StoreError::UnsupportedVersion { version: 2, file_name, .. }) if file_name == name)
+        );
+        assert!(disk.read_files() == files);
+    }
+}
+
+#[tokio::test]
+async fn erases_only_the_damaged_fragment_when_reading_and_when_opening() {
+    let envelopes = seal_envelopes(1, 5);
+    let (disk, store) = create_store(&envelopes).await;
+    let file = disk.open_file("fragments.slots").unwrap();
+    file.write_all_at(&[0xff; 8], 64 + 2 * 1344 + 100).unwrap();
+    file.write_all_at(&[0xff; 8], 8).unwrap();
+    let other_disk = disk.copy_disk();
+    for (store, disk) in [(open_store(&other_disk).await, other_disk), (store, disk)] {
+        assert_eq!(read_mailbox(&store, &envelopes[0].address).fragments.len(), 4);
+        assert_eq!(store.get_statistics().damaged_record_count, 1);
+        store.commit().await.unwrap();
+        assert!(!contains_part_of(&disk, &envelopes[0].fragments[0].data));
+    }
+}
+
+#[tokio::test]
+async fn rewrites_a_retried_request_after_a_failed_sync_and_a_process_restart() {
+    let envelopes = seal_envelopes(1, 9);
+    let (disk, store) = create_store(&envelopes[..8]).await;
+    let apply_requests = |store: &dyn gullwing_relay::store::Store| {
+        store.put_fragment(&envelopes[8].fragments[0]).unwrap();
+        envelopes[0].acknowledge_at(store).unwrap();
+    };
+    apply_requests(&store);
+    disk.fail_next_syncs(1);
+    assert!(store.commit().await.is_err());
+    let store = open_store(&disk).await;
+    apply_requests(&store);
+    store.commit().await.unwrap();
+    let store = open_store(&disk.copy_after_power_loss(&mut StdRng::seed_from_u64(0))).await;
+    assert_eq!(store.read_fragments(&envelopes[8].id).unwrap(), envelopes[8].fragments[..1]);
+    assert!(store.has_receipt(&envelopes[0].id));
+}

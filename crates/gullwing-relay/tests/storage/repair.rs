@@ -1,0 +1,237 @@
+use std::time::Duration;
+
+use gullwing_runtime::disk::Disk as _;
+use gullwing_runtime::memory_disk::MemoryDisk;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::*;
+use crate::fixture::*;
+
+async fn wait_for_catch_up(cluster: &Cluster, rank: usize) -> Duration {
+    let start = Instant::now();
+    while !cluster.relays[&rank].catch_up.is_caught_up(EPOCH, GROUP.group) {
+        assert!(start.elapsed().as_secs() < 120);
+        sleep(Duration::from_millis(1)).await;
+    }
+    start.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_network_catches_up_in_one_round_trip_and_then_sends_nothing() {
+    let cluster = Cluster::start().await;
+    sleep(Duration::from_millis(70)).await;
+    assert!(cluster.relays.values().all(|relay| relay.catch_up.is_complete()));
+    let packet_count = cluster.read_counter("replication_sent_packets");
+    sleep_seconds(600).await;
+    assert_eq!(cluster.read_counter("replication_sent_packets"), packet_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_best_ranked_candidate_repairs_within_two_minutes_until_no_first_holder_is_left() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(300).await;
+    for rank in 0..7 {
+        cluster.remove_relay(rank).await;
+        cluster.assert_holders(&envelopes, &Vec::from_iter(rank + 1..rank + 6));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_repairing_after_more_departures_than_a_slot_has_grants() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(2).await;
+    for rank in 2..42 {
+        cluster.remove_relay(rank).await;
+    }
+    cluster.assert_holders(&envelopes, &[0, 1, 42, 43, 44]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repairs_two_simultaneous_losses_without_a_new_directory() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(20).await;
+    cluster.stop_relay(0);
+    cluster.stop_relay(3);
+    sleep_seconds(120).await;
+    cluster.assert_holders(&envelopes, &[1, 2, 4, 5, 6]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repairs_over_links_that_lose_messages() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(200).await;
+    let mut rng = StdRng::seed_from_u64(0);
+    cluster.set_filter(move |_, _, _| rng.random_bool(0.95));
+    cluster.remove_relay(1).await;
+    sleep_seconds(60).await;
+    assert!(envelopes.iter().all(|envelope| cluster.count_indexes(envelope, &[]) == 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_candidate_takes_over_from_a_full_one() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(20).await;
+    cluster.relays[&5].disk.set_capacity(Some(0));
+    cluster.remove_relay(0).await;
+    cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 6]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_unrecoverable_fragments_and_repairs_when_a_holder_returns() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(20).await;
+    cluster.set_filter(|sender, receiver, _| sender != 0 && receiver != 0);
+    cluster.stop_relay(1);
+    cluster.stop_relay(2);
+    sleep_seconds(600).await;
+    cluster.assert_holders(&envelopes, &[0, 3, 4]);
+    cluster.set_filter(|_, _, _| true);
+    sleep_seconds(120).await;
+    assert!(envelopes.iter().all(|envelope| cluster.count_indexes(envelope, &[]) == 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quick_restart_causes_no_repair() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(20).await;
+    for rank in 0..10 {
+        let disk = cluster.stop_relay(rank);
+        sleep_seconds(20).await;
+        cluster.start_relay(rank, disk).await;
+        assert!(wait_for_catch_up(&cluster, rank).await < Duration::from_secs(1));
+    }
+    sleep_seconds(120).await;
+    cluster.assert_holders(&envelopes, &[0, 1, 2, 3, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_with_an_old_empty_or_damaged_disk_is_current_before_it_answers() {
+    let (mut cluster, old_envelopes) = Cluster::start_with_envelopes(20).await;
+    let old_disk = cluster.relays[&2].disk.copy_disk();
+    let new_envelopes = seal_envelopes(2, 20);
+    for rank in 0..5 {
+        cluster.put_fragments(&new_envelopes, 4 - rank, rank).await;
+    }
+    cluster.acknowledge_envelopes(&old_envelopes, &[0, 1, 2, 3, 4]).await;
+    let damaged_disk = cluster.relays[&2].disk.copy_disk();
+    damaged_disk.open_file("fragments.slots").unwrap().write_all_at(&[7; 20_000], 20_000).unwrap();
+    sleep_seconds(11).await;
+    for disk in [old_disk, damaged_disk, MemoryDisk::default()] {
+        cluster.start_relay(2, disk).await;
+        assert!(!wait_for_catch_up(&cluster, 2).await.is_zero());
+        cluster.assert_holders(&old_envelopes, &[]);
+        cluster.assert_holders(&new_envelopes, &[0, 1, 2, 3, 4]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn catch_up_is_bounded_when_peers_are_unreachable() {
+    let (mut cluster, _) = Cluster::start_with_envelopes(1).await;
+    cluster.set_filter(|_, _, _| false);
+    let disk = cluster.stop_relay(0);
+    cluster.start_relay(0, disk).await;
+    assert_eq!(wait_for_catch_up(&cluster, 0).await.as_secs(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_relay_gives_no_final_answer_for_an_epoch_that_it_may_have_lost() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.start_relay(0, MemoryDisk::default()).await;
+    sleep_seconds(5).await;
+    for rank in [0, 1] {
+        let store = open_store(&cluster.stop_relay(rank)).await;
+        let replica = gullwing_relay::store::Store::replica(&store);
+        replica.initialize_intact_epoch(EPOCH);
+        replica.run_maintenance(GENESIS.parameters.calendar.get_put_cutoff(EPOCH)).await.unwrap();
+        assert_eq!(read_mailbox(&store, &envelopes[0].address).is_final, rank == 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_holders_can_retire_at_once_but_not_while_cut_off() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(40).await;
+    cluster.acknowledge_envelopes(&envelopes[30..], &[0, 1, 2, 3, 4]).await;
+    cluster.set_filter(|_, _, _| false);
+    (0..5).for_each(|rank| cluster.relays[&rank].retirement.cancel());
+    sleep_seconds(120).await;
+    cluster.assert_holders(&envelopes[..30], &[0, 1, 2, 3, 4]);
+    cluster.set_filter(|_, _, _| true);
+    for rank in 0..5 {
+        cluster.toggle_activity(rank).await;
+    }
+    for _ in 0..120 {
+        sleep_seconds(1).await;
+        cluster.relays.retain(|_, relay| !relay.task.is_finished());
+    }
+    assert_eq!(cluster.relays.keys().next(), Some(&5));
+    assert!(envelopes[..30].iter().all(|envelope| cluster.count_indexes(envelope, &[]) == 5));
+    assert!(cluster.relays.values().take(5).all(|relay| relay.store.get_statistics().tombstone_count == 10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn anti_entropy_traffic_follows_the_difference_and_not_the_store() {
+    let (cluster, envelopes) = Cluster::start_with_envelopes(3000).await;
+    cluster.put_fragments(&envelopes[..300], 2, 5).await;
+    cluster.acknowledge_envelopes(&envelopes[2500..], &[0, 1, 2, 3, 4]).await;
+    sleep_seconds(180).await;
+    let measure_interval = async || {
+        let byte_count = cluster.read_counter("anti_entropy_sent_bytes");
+        sleep_seconds(60).await;
+        cluster.read_counter("anti_entropy_sent_bytes") - byte_count
+    };
+    // One relay's inventory alone would take 25,000 bytes, and its tombstones 48,000.
+    // The minimum skips a random exhaustive round.
+    let converged_bytes = measure_interval().await.min(measure_interval().await);
+    assert!(converged_bytes < 3000, "converged_bytes={converged_bytes}");
+    cluster.acknowledge_envelopes(&envelopes[..1], &[0, 1, 2, 3, 5]).await;
+    let one_difference_bytes = measure_interval().await;
+    assert!(one_difference_bytes < 20_000, "one_difference_bytes={one_difference_bytes}");
+    cluster.assert_holders(&envelopes[..1], &[]);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "a measurement: see docs/storage.md"]
+async fn measure_repair_of_a_fleet_sized_group() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(12_000).await;
+    let names = ["repair_sent_bytes", "anti_entropy_sent_bytes", "replication_sent_packets", "repaired_fragments"];
+    for rank in 0..5 {
+        sleep_seconds(127).await;
+        let (start, initial_values) = (Instant::now(), names.map(|name| cluster.read_counter(name)));
+        cluster.stop_relay(rank);
+        for second in 1.. {
+            sleep_seconds(1).await;
+            if second == 90 {
+                cluster.toggle_activity(rank).await;
+            }
+            if envelopes.iter().all(|envelope| cluster.count_indexes(envelope, &[]) == 5) {
+                break;
+            }
+        }
+        print!("repair_time={:?}", start.elapsed());
+        if start.elapsed().as_secs() < 90 {
+            tokio::time::sleep_until(start + Duration::from_secs(90)).await;
+            cluster.toggle_activity(rank).await;
+        }
+        sleep_seconds(60).await;
+        names
+            .iter()
+            .zip(initial_values)
+            .for_each(|(name, initial)| print!(" {name}={}", cluster.read_counter(name) - initial));
+        println!();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn messages_survive_seven_days_of_permanent_departures() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(3).await;
+    let (mut rng, mut deactivations) = (StdRng::seed_from_u64(0), Vec::new());
+    // In each step of 30 s, a relay leaves with the probability of 5% per hour.
+    for step in 0..7 * 24 * 120 {
+        for rank in Vec::from_iter(cluster.relays.keys().copied().filter(|_| rng.random_bool(0.05 / 120.0))) {
+            cluster.stop_relay(rank);
+            deactivations.push((step + 3, rank));
+        }
+        for &(_, rank) in deactivations.iter().filter(|(due_step, _)| *due_step == step) {
+            cluster.toggle_activity(rank).await;
+        }
+        sleep_seconds(30).await;
+    }
+    sleep_seconds(120).await;
+    assert!(deactivations.len() > 60);
+    assert!(envelopes.iter().all(|envelope| cluster.count_indexes(envelope, &[]) == 5));
+}

@@ -1,0 +1,43 @@
+use crate::cluster::*;
+use crate::fixture::*;
+
+#[tokio::test(start_paused = true)]
+async fn erases_stale_and_hedged_copies_within_two_minutes_of_a_partition_healing() {
+    let (cluster, envelopes) = Cluster::start_with_envelopes(200).await;
+    cluster.put_fragments(&envelopes[..10], 1, 7).await;
+    cluster.set_filter(|sender, receiver, _| [3, 4, 7].contains(&sender) == [3, 4, 7].contains(&receiver));
+    sleep_seconds(300).await;
+    cluster.acknowledge_envelopes(&envelopes[..150], &[0, 1, 2]).await;
+    sleep_seconds(300).await;
+    cluster.assert_holders(&envelopes[..10], &[3, 4, 7]);
+    cluster.set_filter(|_, _, _| true);
+    sleep_seconds(120).await;
+    cluster.assert_holders(&envelopes[..150], &[]);
+    cluster.assert_holders(&envelopes[150..], &[0, 1, 2, 3, 4, 5, 6]);
+    assert!(!contains_part_of(&cluster.relays[&7].disk, &envelopes[0].address.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tombstone_at_one_holder_erases_every_copy() {
+    let (cluster, envelopes) = Cluster::start_with_envelopes(5).await;
+    cluster.acknowledge_envelopes(&envelopes, &[3]).await;
+    sleep_seconds(120).await;
+    cluster.assert_holders(&envelopes, &[]);
+    assert_eq!(cluster.read_counter("repaired_fragments"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tombstones_outlive_three_generations_of_relays() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(100).await;
+    let disk = cluster.remove_relay(0).await;
+    cluster.acknowledge_envelopes(&envelopes, &[1, 2, 3, 4]).await;
+    for rank in 1..16 {
+        cluster.remove_relay(rank).await;
+    }
+    sleep_seconds(2 * 86_400).await;
+    assert!(contains_part_of(&disk, &envelopes[0].address.0));
+    cluster.start_relay(0, disk.clone()).await;
+    sleep_seconds(5).await;
+    cluster.assert_holders(&envelopes, &[]);
+    assert!(!contains_part_of(&disk, &envelopes[0].address.0));
+}
