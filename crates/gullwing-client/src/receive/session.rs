@@ -70,15 +70,22 @@ impl<'a> Session<'a> {
 
     /// Fetches, commits and acknowledges what the relays hold now.
     pub async fn fetch_messages(&mut self, deadline: Instant) -> Result<Vec<Delivery>, StoreError> {
+        self.load_pending_fragments();
         self.sources = list_sources(&self.exchange, &self.plan);
         self.acknowledgements.extend(mem::take(&mut self.plan.acknowledgements));
-        let search_start = self.plan.is_retrying_pending.then(Instant::now);
-        for (relay, fragment) in self.plan.progress.pending.iter().flat_map(|envelope| envelope.0.clone()) {
-            // A stored fragment fails verification only once its issuer key has expired, and is then dropped.
-            self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, search_start).ok();
-        }
         self.run_until_idle(deadline).await?;
         Ok(mem::take(&mut self.delivered))
+    }
+
+    fn load_pending_fragments(&mut self) {
+        let Plan { progress, key, directory, is_retrying_pending, .. } = &mut self.plan;
+        let search_start = is_retrying_pending.then(Instant::now);
+        for (relay, fragment) in progress.pending.iter().flat_map(|envelope| envelope.0.clone()) {
+            // The fragment is rejected if this directory lacks its issuer key. It must then be fetched again.
+            if self.assembler.add_fragment(relay, fragment, key, directory, search_start).is_err() {
+                progress.final_relays.remove(&relay);
+            }
+        }
     }
 
     /// Returns whether a session with the current directory may find more than this one did.
