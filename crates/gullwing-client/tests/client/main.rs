@@ -2,6 +2,7 @@
 
 mod device;
 mod failover;
+mod fixtures;
 mod identity;
 mod network;
 mod nodes;

@@ -9,7 +9,7 @@ use gullwing_client::{Client, ClientError, ClientOptions};
 
 use crate::network::TestNetwork;
 
-const PASSPHRASE: &str = "fixture passphrase";
+pub const PASSPHRASE: &str = "fixture passphrase";
 
 fn create_store(directory: &Path) -> Box<dyn Store> {
     Box::new(SqliteStore::create(directory, PASSPHRASE, |_| Ok(())).unwrap())
@@ -27,11 +27,11 @@ fn open_database(directory: &Path) -> rusqlite::Connection {
     rusqlite::Connection::open(directory.join("client.db")).unwrap()
 }
 
-async fn create_client(directory: &Path) -> Result<Client, ClientError> {
+pub async fn create_client(directory: &Path) -> Result<Client, ClientError> {
     Client::create(directory, PASSPHRASE, (*TestNetwork::new().genesis).clone(), ClientOptions::default()).await
 }
 
-async fn restore_backup(directory: &Path, backup: &[u8]) -> Result<Client, ClientError> {
+pub async fn restore_backup(directory: &Path, backup: &[u8]) -> Result<Client, ClientError> {
     Client::restore_backup(directory, PASSPHRASE, backup.to_vec(), ClientOptions::default()).await
 }
 

@@ -1,0 +1,57 @@
+//! Samples of the store and backup formats, which every later release must open.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use gullwing_client::PollMode::Full;
+use gullwing_client::store::SqliteStore;
+use gullwing_client::{Client, ClientOptions};
+
+use crate::network::TestNetwork;
+use crate::storage::StorageFault;
+use crate::store::{PASSPHRASE, create_client, restore_backup};
+use crate::user::User;
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
+}
+
+fn open_user(network: &TestNetwork, directory: &Path) -> User {
+    User::open(network, Arc::new(SqliteStore::open(directory, PASSPHRASE).unwrap()), rand::random())
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "overwrites the fixtures, which is only right before their format version is released"]
+async fn writes_the_fixtures() {
+    let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
+    create_client(directory.path()).await.unwrap();
+    let (alice, bob) = (User::new(&network, 1), open_user(&network, directory.path()));
+    alice.add_contact("bob", &bob.create_mailbox("second").unwrap()).unwrap();
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    network.set_storage_fault(&alice.save_text("bob", "question").await[..1], StorageFault::RefusesAcknowledgements);
+    bob.run_poll(Full).await;
+    bob.enqueue_message("alice", b"answer").unwrap();
+    fs::write(get_fixture_path("backup-v1"), bob.create_backup(PASSPHRASE).await.unwrap()).unwrap();
+    fs::copy(directory.path().join("client.db"), get_fixture_path("client-v1.db")).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn opens_the_version_1_store_and_backup() {
+    let [copied, restored] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    fs::copy(get_fixture_path("client-v1.db"), copied.path().join("client.db")).unwrap();
+    restore_backup(restored.path(), &fs::read(get_fixture_path("backup-v1")).unwrap()).await.unwrap();
+    for directory in [copied, restored] {
+        let client = Client::open(directory.path(), PASSPHRASE, ClientOptions::default()).await.unwrap();
+        let history = client.list_history(Some("alice")).unwrap();
+        let entries: Vec<_> = history.iter().map(|message| (message.body.as_slice(), message.is_pending)).collect();
+        assert_eq!(entries, [(b"question".as_slice(), false), (b"answer", true)]);
+
+        let network = TestNetwork::new();
+        let (alice, bob) = (User::new(&network, 1), open_user(&network, directory.path()));
+        bob.mint_tokens(1);
+        bob.run_poll(Full).await;
+        assert_eq!(network.lock().nodes.storage.receipts.len(), 1);
+        assert_eq!(alice.receive_texts(Full).await, ["answer"]);
+    }
+}

@@ -1,0 +1,44 @@
+# How many relays a poll asks
+
+## Problem
+
+Empty polls are most of the network's load: a phone polls 96 times a day and receives 62 messages, many of them in
+bursts. Each relay asked costs the middle and that relay two packets each, and on a new channel an X25519 agreement and
+a signature check. But `poll_to_delivered` has a p99 target of 1.5 s, the first round on a new connection takes 550 ms,
+each later one 250 ms, and 5% of the relays are silent.
+
+## Options
+
+Measured on the scripted network of the client's tests, on simulated time: 60 relays, 3 of them silent from just after
+the save and unknown to guards and middles, 1,500 recipients with one message each and no open connection. Only the
+count in `Plan::select_scope` differs between the rows.
+
+| Relays asked first | Fetches per empty poll | Request layer | Fetches per message | p50 | p90 | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 (chosen) | 3 | 688 B | 5.2 | 550 ms | 880 ms | 1,175 ms |
+| 5 | 5 | 1,357 B | 5.2 | 550 ms | 550 ms | 925 ms |
+| 6 | 6 | 1,357 B | 6.0 | 550 ms | 550 ms | 925 ms |
+
+Three is n−k+1, the fewest holders of which one must be honest. It saves 40% of the fetches of the commonest operation
+for one more round in the tail, which is inside the target. In the first two rows one poll in 1,500 delivered nothing;
+three silent holders are expected 0.4 times per row, and the cases were not examined.
+
+## Other decisions
+
+- **Acknowledgements wait until the search for holders ends.** If the first three holders got the tombstone at once,
+  anti-entropy could delete the other two fragments before they are fetched, and those relays would never be paid.
+- **The client verifies tokens.** The first plan bounded a lying relay by a budget of useless fragments. Any such budget
+  also lets a sender hide real messages behind that many one-fragment envelopes at honest relays. With verified tokens,
+  each page must advance past a paid token, so paging needs no budget, and a relay cannot invent a pending envelope that
+  keeps an epoch open. It costs one RSA verification per envelope.
+- **Pending fragments are stored** with the final answers, in one record. Without them a relay with a final answer would
+  have to be asked on every poll, and one junk fragment would widen each routine poll to ten relays for a day.
+- **Two polls may run at once.** One lock would make a poll wait up to 5 s behind one that awaits a silent relay. No
+  lock would fetch a busy mailbox several times over. A second slot opens after 400 ms, and all other waiters merge.
+
+## What failed
+
+The first test for a stale directory compared only preference lists, and tolerated n−k differences. It missed put
+candidates of a past epoch that had returned while the phone slept, because an epoch with no active relay left to ask
+opens no session at all. `keeps_an_epoch_open_while_the_honest_holders_are_inactive` caught it. A poll now plans every
+address again when the directory changes under it.
