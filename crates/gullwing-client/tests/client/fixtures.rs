@@ -49,9 +49,12 @@ async fn opens_the_version_1_store_and_backup() {
 
         let network = TestNetwork::new();
         let (alice, bob) = (User::new(&network, 1), open_user(&network, directory.path()));
+        // The network id differs between runs, so the stored acknowledgement cannot verify here.
+        let relays: Vec<_> = network.genesis.directory.relays.iter().map(|relay| relay.index).collect();
+        network.set_storage_fault(&relays, StorageFault::RefusesAcknowledgements);
         bob.mint_tokens(1);
         bob.run_poll(Full).await;
-        assert_eq!(network.lock().nodes.storage.receipts.len(), 1);
+        assert_eq!(network.lock().nodes.storage.acknowledgement_count, 1);
         assert_eq!(alice.receive_texts(Full).await, ["answer"]);
     }
 }

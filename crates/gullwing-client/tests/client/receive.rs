@@ -186,7 +186,7 @@ async fn neither_delivers_nor_pays_twice_for_stale_and_copied_fragments() {
     bob.delete_message(bob.run_poll(Full).await.delivered[0].message.id).unwrap();
     let rotated = (0..5).map(|index| (holders[index], fragments[&holders[(index + 1) % 5]].clone()));
     network.lock().nodes.fragments = rotated.collect();
-    assert_eq!(bob.run_poll(Full).await, PollReport { is_complete: true, ..PollReport::default() });
+    assert_eq!(bob.run_poll(Full).await, PollReport { is_complete: true, answer_count: 10, ..PollReport::default() });
     assert_acknowledged(&network, 1);
 }
 

@@ -40,6 +40,7 @@ impl Nodes {
     }
 
     pub fn handle_recipient_request(&mut self, relay: RelayIndex, request: Request, time: Timestamp) -> Vec<Response> {
+        self.storage.acknowledgement_count += usize::from(matches!(request, Request::Acknowledge { .. }));
         match request {
             Request::Fetch { authorization, start, limit, .. } => {
                 self.read_page(relay, &authorization, start, limit.into(), time)
@@ -48,7 +49,6 @@ impl Nodes {
                 vec![Response::Refused(Refusal::Overloaded)]
             }
             Request::Acknowledge { authorization, tombstone, receipt } => {
-                self.storage.acknowledgement_count += 1;
                 let token_id = verify_tombstone(tombstone, &authorization.address).unwrap().token_id;
                 let fragments = self.fragments.entry(relay).or_default();
                 let deleted = fragments.extract_if(.., |fragment| compute_token_id(fragment) == token_id).last();
