@@ -196,7 +196,9 @@ impl<'a> Session<'a> {
         match self.plan.scope {
             Scope::All => self.ask_sources(usize::MAX, |source| source.is_candidate),
             Scope::Top(relay_count) => {
-                let asked_count = self.count_sources(|source| source.is_responsive() || source.is_finished());
+                let asked_count = self.count_sources(|source| {
+                    source.is_responsive() || source.is_finished() || source.state == SourceState::Overloaded
+                });
                 self.ask_sources(relay_count.saturating_sub(asked_count), |source| source.is_candidate);
             }
         }
@@ -252,13 +254,19 @@ impl<'a> Session<'a> {
         if !self.acknowledgements.is_empty() || self.sources.iter().any(Source::is_responsive) {
             return true;
         }
+        let required_count = usize::from(self.plan.coding().required_count);
         let can_be_completed = |assembly: &Assembly| {
             let late_count = self.count_sources(|source| source.is_late() && source.may_serve(assembly));
-            assembly.search_start.is_some()
-                && assembly.count_indexes() + late_count >= self.plan.coding().required_count.into()
+            assembly.search_start.is_some() && assembly.count_indexes() + late_count >= required_count
         };
-        self.sources.iter().any(Source::is_late)
-            && (!self.has_enough_answers() || self.assembler.iter().any(can_be_completed))
+        match self.count_sources(Source::is_late) {
+            0 => false,
+            late_count => {
+                late_count >= required_count
+                    || !self.has_enough_answers()
+                    || self.assembler.iter().any(can_be_completed)
+            }
+        }
     }
 
     /// Returns whether an honest holder of every saved envelope has listed all its fragments.

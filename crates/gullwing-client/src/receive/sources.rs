@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::request::{MailboxAuthorization, Request, Response};
+use gullwing_protocol::request::{MailboxAuthorization, Refusal, Request, Response};
 use gullwing_protocol::token::TokenId;
 use gullwing_transport::cell::Destination;
 
@@ -50,6 +50,8 @@ pub enum SourceState {
     /// There is a next page, which has not been requested.
     Paused,
     Finished,
+    /// It refused the fetch for lack of capacity. Asking a substitute in an empty poll would multiply the load.
+    Overloaded,
     Failed,
 }
 
@@ -124,6 +126,7 @@ impl Source {
                 self.is_final &= is_final;
                 next_start.map_or(SourceState::Finished, |next_start| self.advance_cursor(next_start))
             }
+            EventKind::Completed(Response::Refused(Refusal::Overloaded)) => SourceState::Overloaded,
             EventKind::Completed(_) | EventKind::Failed(_) => SourceState::Failed,
         };
     }

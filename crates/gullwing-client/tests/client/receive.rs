@@ -40,6 +40,14 @@ async fn sends_one_cell_for_an_empty_routine_poll_and_widens_after_a_gap() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn asks_no_substitutes_for_overloaded_relays() {
+    let (network, alice, bob) = create_conversation();
+    network.set_storage_fault(&alice.save_text("bob", "hello").await, StorageFault::RefusesFetches);
+    assert!(!bob.run_poll(Routine).await.is_complete);
+    assert_eq!(network.lock().nodes.storage.fetch_count, 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn sends_each_holder_one_fetch_and_one_acknowledgement() {
     let (network, alice, bob) = create_conversation();
     alice.save_text("bob", "hello").await;

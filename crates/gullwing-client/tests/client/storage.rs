@@ -19,6 +19,7 @@ pub enum StorageFault {
     /// Announces another page after each page.
     PagesEndlessly,
     RefusesAcknowledgements,
+    RefusesFetches,
 }
 
 #[derive(Default)]
@@ -97,6 +98,7 @@ impl Nodes {
                 next_start.insert(TokenId([0; 32])).0[24..]
                     .copy_from_slice(&(self.storage.fetch_count as u64).to_be_bytes());
             }
+            Some(StorageFault::RefusesFetches) => return vec![Response::Refused(Refusal::Overloaded)],
             Some(StorageFault::RefusesAcknowledgements) | None => {}
         }
         let is_final = time >= self.directory.parameters().calendar.get_put_cutoff(mailbox.epoch);
