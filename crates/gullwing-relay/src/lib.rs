@@ -1,6 +1,33 @@
 //! The Gullwing relay: guard, middle and storage.
+//!
+//! [`init_relay`] creates a data directory and [`run_relay`] serves from it. [`run_node`] is the same relay on
+//! any clock, network and disk.
+//!
+//! One event loop handles every cell and calls the three roles. Beside it run [`replication`], which repairs
+//! and deletes with the other storage relays, and the workers that talk to the ledger.
 
 pub mod claims;
 pub mod membership;
 pub mod replication;
+mod cache;
+mod channels;
+pub mod config;
+mod context;
+mod data_directory;
+mod directory_server;
+mod error;
+mod event_loop;
+mod guard;
+mod links;
+mod mailbox;
+mod metrics;
+mod middle;
+mod node;
+mod rate_limit;
+mod request_queue;
+pub mod status;
 pub mod store;
+
+pub use self::data_directory::{InitOptions, RelayIdentity, describe_relay, init_relay, open_relay, read_config, request_retirement, run_relay};
+pub use self::error::RelayError;
+pub use self::node::{RelayInputs, StoreWrapper, run_node};

@@ -1,0 +1,95 @@
+//! The operator's settings, stored as `config.toml`.
+
+use std::net::SocketAddr;
+
+use bytesize::ByteSize;
+use gullwing_protocol::directory::validate_address;
+use serde::Deserialize;
+
+/// The default limit on a relay's files: about four times the share of one of 3,000 relays in a network that
+/// carries 250 million messages a day.
+const DEFAULT_DISK_LIMIT: ByteSize = ByteSize::gib(40);
+const DEFAULT_BANDWIDTH_LIMIT: ByteSize = ByteSize::mib(250);
+const DEFAULT_CONNECTION_LIMIT: usize = 16_000;
+const MIN_DISK_LIMIT: ByteSize = ByteSize::mib(1);
+const MIN_BANDWIDTH_LIMIT: ByteSize = ByteSize::kib(64);
+const MIN_CONNECTION_LIMIT: usize = 64;
+
+/// A setting that the relay cannot run with.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("invalid {name} \"{value}\": expected {expected}")]
+pub struct ConfigError {
+    name: &'static str,
+    value: String,
+    expected: String,
+}
+
+/// A relay's settings.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayConfig {
+    /// The `host:port` on which the relay accepts links.
+    pub listen_address: String,
+    /// The `host:port` that the directory lists.
+    pub advertised_address: String,
+    /// The `host:port` of `/health`, `/metrics` and `/status`.
+    pub metrics_address: String,
+    /// The size of the store at which puts are refused.
+    pub disk_limit: ByteSize,
+    /// The rate of sent and received cells at which requests are refused.
+    pub bandwidth_limit_per_second: ByteSize,
+    /// The number of links at which a new one replaces the one that has been idle for longest.
+    pub connection_limit: usize,
+}
+
+impl RelayConfig {
+    /// Returns a configuration with the default limits.
+    pub fn new(listen_address: String, advertised_address: String, metrics_address: String) -> Self {
+        Self {
+            listen_address,
+            advertised_address,
+            metrics_address,
+            disk_limit: DEFAULT_DISK_LIMIT,
+            bandwidth_limit_per_second: DEFAULT_BANDWIDTH_LIMIT,
+            connection_limit: DEFAULT_CONNECTION_LIMIT,
+        }
+    }
+
+    /// Returns the first invalid setting.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        check_address("listen_address", &self.listen_address)?;
+        check_address("metrics_address", &self.metrics_address)?;
+        check_address("advertised_address", &self.advertised_address)?;
+        if self.advertised_address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
+            let (value, expected) = (self.advertised_address.clone(), "an address that other hosts can reach".into());
+            return Err(ConfigError { name: "advertised_address", value, expected });
+        }
+        check_minimum("disk_limit", self.disk_limit, MIN_DISK_LIMIT)?;
+        check_minimum("bandwidth_limit_per_second", self.bandwidth_limit_per_second, MIN_BANDWIDTH_LIMIT)?;
+        check_minimum("connection_limit", self.connection_limit, MIN_CONNECTION_LIMIT)
+    }
+
+    /// Returns the configuration as TOML, with a comment on each setting.
+    pub fn to_commented_toml(&self) -> String {
+        format!(
+            include_str!("config.template.toml"),
+            listen_address = self.listen_address,
+            advertised_address = self.advertised_address,
+            metrics_address = self.metrics_address,
+            disk_limit = self.disk_limit,
+            bandwidth_limit_per_second = self.bandwidth_limit_per_second,
+            connection_limit = self.connection_limit,
+        )
+    }
+}
+
+fn check_address(name: &'static str, address: &str) -> Result<(), ConfigError> {
+    validate_address(address).map_err(|_| ConfigError { name, value: address.into(), expected: "host:port with a nonzero port".into() })
+}
+
+fn check_minimum<T: Ord + std::fmt::Display>(name: &'static str, value: T, minimum: T) -> Result<(), ConfigError> {
+    if value < minimum {
+        return Err(ConfigError { name, value: value.to_string(), expected: format!("at least {minimum}") });
+    }
+    Ok(())
+}

@@ -1,0 +1,140 @@
+//! A relay's files on the operating system.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_protocol::signature::{AccountId, NodeId};
+use gullwing_runtime::disk::SystemDisk;
+use gullwing_runtime::files::{
+    CONFIG_FILE_NAME, FileError, IDENTITY_FILE_NAME, NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, create_file,
+    create_key_file, create_private_directory, lock_directory, read_genesis, read_key_file, read_secret_file, read_toml,
+    replace_file,
+};
+use gullwing_transport::host::Host;
+use gullwing_transport::onion::OnionSecret;
+use gullwing_transport::socket::bind_listener;
+use gullwing_transport::tls::TlsNetwork;
+use serde::Serialize;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::config::RelayConfig;
+use crate::error::RelayError;
+use crate::node::{RelayInputs, run_node};
+
+/// The key of the account that pays the relay's bond and receives its credit.
+const OPERATOR_KEY_FILE_NAME: &str = "operator.key";
+/// An empty file whose existence orders the relay to retire. Only the directory's owner can create it, and the
+/// order survives a restart.
+const RETIREMENT_FILE_NAME: &str = "retire";
+const RETIREMENT_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The settings of a new relay.
+#[derive(Debug, Clone)]
+pub struct InitOptions {
+    /// The `host:port` on which the relay accepts links.
+    pub listen_address: String,
+    /// The `host:port` that the directory lists.
+    pub advertised_address: String,
+    /// The `host:port` of the monitoring endpoint.
+    pub metrics_address: String,
+    /// The `operator.key` of another relay of the same operator. Without it, a new operator is created.
+    pub operator_key_file: Option<PathBuf>,
+}
+
+/// What the ledger or a genesis file needs to know about a relay.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct RelayIdentity {
+    /// Its keys and advertised address.
+    pub node: NodeDescriptor,
+    /// Its operator's account.
+    pub operator: AccountId,
+}
+
+/// Creates the keys and `config.toml` of a relay. Never overwrites a file.
+pub fn init_relay(data_directory: &Path, options: &InitOptions) -> Result<RelayIdentity, RelayError> {
+    let InitOptions { listen_address, advertised_address, metrics_address, operator_key_file } = options.clone();
+    let config = RelayConfig::new(listen_address, advertised_address, metrics_address);
+    config.validate()?;
+    // Every check precedes the first write, so a refused call leaves nothing that blocks the next.
+    operator_key_file.as_deref().map(read_key_file).transpose()?;
+    let paths = [IDENTITY_FILE_NAME, OPERATOR_KEY_FILE_NAME, CONFIG_FILE_NAME].map(|name| data_directory.join(name));
+    if let Some(path) = paths.iter().find(|path| path.exists()) {
+        let cause = io::Error::new(io::ErrorKind::AlreadyExists, "the data directory already holds a node");
+        return Err(FileError { path: path.clone(), cause }.into());
+    }
+    let [identity_path, operator_key_path, config_path] = paths;
+    create_private_directory(data_directory)?;
+    create_key_file(&identity_path)?;
+    match operator_key_file {
+        Some(path) => create_file(&operator_key_path, &read_secret_file(&path)?)?,
+        None => _ = create_key_file(&operator_key_path)?,
+    }
+    create_file(&config_path, config.to_commented_toml().as_bytes())?;
+    describe_relay(data_directory)
+}
+
+/// Returns the public identity of the relay of `data_directory`.
+pub fn describe_relay(data_directory: &Path) -> Result<RelayIdentity, RelayError> {
+    let identity = read_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    let operator_key = read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?;
+    let node = NodeDescriptor {
+        id: NodeId(identity.public_key()),
+        onion_key: OnionSecret::derive(&identity).public_key(),
+        address: read_config(data_directory)?.advertised_address,
+    };
+    Ok(RelayIdentity { node, operator: AccountId(operator_key.public_key()) })
+}
+
+/// Reads and validates the relay's `config.toml`.
+pub fn read_config(data_directory: &Path) -> Result<RelayConfig, FileError> {
+    let path = data_directory.join(CONFIG_FILE_NAME);
+    let config: RelayConfig = read_toml(&path)?;
+    config.validate().map_err(|error| FileError::invalid(&path, error))?;
+    Ok(config)
+}
+
+/// Locks `data_directory` and returns the inputs of its relay.
+pub async fn open_relay(data_directory: &Path, host: Host) -> Result<RelayInputs, RelayError> {
+    let config = read_config(data_directory)?;
+    let lock = lock_directory(data_directory)?;
+    let identity = read_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    Ok(RelayInputs {
+        genesis: Arc::new(read_genesis(&data_directory.join(NETWORK_FILE_NAME))?),
+        operator_key: read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?,
+        clock: host.clock,
+        network: Arc::new(TlsNetwork::for_node(host.sockets, &identity)),
+        disk: Arc::new(SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?),
+        wrap_store: Box::new(|store| store),
+        rng: rand::make_rng(),
+        retirement: CancellationToken::new(),
+        monitoring_listener: Some(bind_listener(&config.metrics_address).await?),
+        lock: Some(lock),
+        identity,
+        config,
+    })
+}
+
+/// Runs the relay of `data_directory` until `shutdown`, or until it has retired.
+pub async fn run_relay(data_directory: &Path, host: Host, shutdown: CancellationToken) -> Result<(), RelayError> {
+    let inputs = open_relay(data_directory, host).await?;
+    let watcher = watch_retirement_file(data_directory.join(RETIREMENT_FILE_NAME), inputs.retirement.clone());
+    let _watcher = AbortOnDropHandle::new(tokio::spawn(watcher));
+    run_node(inputs, shutdown).await
+}
+
+/// Orders the relay of `data_directory` to retire, now if it is running and otherwise when it next starts.
+pub fn request_retirement(data_directory: &Path) -> Result<(), FileError> {
+    replace_file(&data_directory.join(RETIREMENT_FILE_NAME), b"")
+}
+
+async fn watch_retirement_file(path: PathBuf, retirement: CancellationToken) {
+    while !path.exists() {
+        tokio::time::sleep(RETIREMENT_POLL_INTERVAL).await;
+    }
+    tracing::info!("retiring: refusing puts and handing fragments over");
+    retirement.cancel();
+}

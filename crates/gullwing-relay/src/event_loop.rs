@@ -1,0 +1,294 @@
+//! The single task that handles every cell.
+//!
+//! Each iteration takes all the input that has arrived. An idle relay therefore answers at once, and a busy one
+//! batches its signature verification, commits and link writes without a timer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
+use gullwing_protocol::signature::NodeId;
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, ForwardFailure, Reply};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, MissedTickBehavior};
+use tokio_util::sync::CancellationToken;
+
+use crate::context::RelayContext;
+use crate::directory_server::{DirectoryServer, MAX_CHUNKS_PER_REQUEST};
+use crate::guard::Guard;
+use crate::links::{EVENT_QUEUE_LENGTH, LinkEvent, LinkId, TICK_INTERVAL};
+use crate::mailbox::MailboxService;
+use crate::middle::Middle;
+use crate::request_queue::{RequestQueue, Role, SealedRequest};
+
+/// Requests taken from each queue per iteration. It bounds an iteration to about 20 ms.
+const BATCH_LENGTH: usize = 128;
+/// The queueing delays after which a request is refused. A refused poll costs its client less than a refused put.
+const MAX_SEND_DELAY: Duration = Duration::from_secs(2);
+const MAX_RECEIVE_DELAY: Duration = Duration::from_secs(1);
+/// How long a stopping relay waits for its last commit and link writes.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The event loop's ends of its queues to the other tasks.
+pub(crate) struct EventSources {
+    pub(crate) link_events: mpsc::Receiver<LinkEvent>,
+    pub(crate) directory: watch::Receiver<Arc<DirectoryView>>,
+    pub(crate) to_replication: mpsc::Sender<(NodeId, Bytes)>,
+    pub(crate) from_replication: mpsc::Receiver<(RelayIndex, Bytes)>,
+}
+
+/// Dispatches cells to the relay's roles.
+pub(crate) struct EventLoop {
+    context: RelayContext,
+    sources: EventSources,
+    guard: Guard,
+    middle: Middle,
+    mailboxes: MailboxService,
+    directory_server: DirectoryServer,
+    /// Requests on senders' circuits. They have their own queue, so polls cannot starve them.
+    send_requests: RequestQueue,
+    receive_requests: RequestQueue,
+}
+
+impl EventLoop {
+    pub(crate) fn new(mut context: RelayContext, sources: EventSources, mailboxes: MailboxService) -> Self {
+        Self {
+            middle: Middle::new(&mut context.rng),
+            context,
+            sources,
+            guard: Guard::default(),
+            mailboxes,
+            directory_server: DirectoryServer::new(),
+            send_requests: RequestQueue::new(MAX_SEND_DELAY),
+            receive_requests: RequestQueue::new(MAX_RECEIVE_DELAY),
+        }
+    }
+
+    /// Serves until `shutdown`, then answers the requests whose writes have started.
+    pub(crate) async fn run(mut self, shutdown: CancellationToken) {
+        let mut ticks = tokio::time::interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut shutdown = std::pin::pin!(shutdown.cancelled());
+        let mut events = Vec::new();
+        loop {
+            let has_backlog = !(self.send_requests.is_empty() && self.receive_requests.is_empty());
+            if has_backlog {
+                // Lets the links write their cells and read new ones.
+                tokio::task::yield_now().await;
+            }
+            tokio::select! {
+                biased;
+                () = &mut shutdown => break,
+                result = self.mailboxes.wait_for_commit() => self.mailboxes.finish_commit(&mut self.context, result),
+                _ = ticks.tick() => self.handle_tick(),
+                Some(message) = self.sources.from_replication.recv() => self.send_peer_cells(message),
+                _ = self.sources.link_events.recv_many(&mut events, EVENT_QUEUE_LENGTH) => {}
+                () = std::future::ready(()), if has_backlog => {}
+            }
+            self.refresh_context();
+            events.drain(..).for_each(|event| self.handle_link_event(event));
+            self.serve_requests();
+        }
+        self.stop().await;
+    }
+
+    async fn stop(self) {
+        let Self { mut context, mut mailboxes, sources, .. } = self;
+        drop(sources);
+        let flush = async {
+            while mailboxes.is_committing() {
+                let result = mailboxes.wait_for_commit().await;
+                mailboxes.finish_commit(&mut context, result);
+            }
+            context.links.flush_and_close().await;
+        };
+        if tokio::time::timeout(SHUTDOWN_TIMEOUT, flush).await.is_err() {
+            tracing::debug!(timeout = ?SHUTDOWN_TIMEOUT, "stopped with unsent cells");
+        }
+    }
+
+    fn refresh_context(&mut self) {
+        self.context.now = Instant::now();
+        if self.sources.directory.has_changed().unwrap_or(false) {
+            self.context.directory = Arc::clone(&self.sources.directory.borrow_and_update());
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let now = Instant::now();
+        self.context.links.handle_tick(&self.context.directory, now);
+        self.middle.remove_expired(now);
+        self.mailboxes.remove_expired(now);
+    }
+
+    /// Sends `first_message` and the replication messages that are queued behind it.
+    fn send_peer_cells(&mut self, first_message: (RelayIndex, Bytes)) {
+        let RelayContext { directory, links, metrics, .. } = &mut self.context;
+        let queued_messages = std::iter::from_fn(|| self.sources.from_replication.try_recv().ok());
+        for (index, bytes) in std::iter::once(first_message).chain(queued_messages) {
+            let cell = Cell::Peer(bytes);
+            if directory.get_relay(index).is_none_or(|relay| links.send_request(&relay.node, &cell).is_err()) {
+                metrics.dropped_cells.inc();
+            }
+        }
+    }
+
+    fn handle_link_event(&mut self, event: LinkEvent) {
+        let RelayContext { directory, links, now, .. } = &mut self.context;
+        match event {
+            LinkEvent::Accepted(link) => links.accept_link(*link),
+            LinkEvent::Connected(link) => _ = links.record_activity(link, directory, *now),
+            LinkEvent::Received(link, frame) => self.handle_frame(link, &frame),
+            LinkEvent::ConnectFailed(link, frames) => self.handle_connect_failure(link, &frames),
+            LinkEvent::Closed(link) => links.close_link(link),
+        }
+    }
+
+    /// Answers the requests in `frames` on behalf of their unreachable next hop.
+    fn handle_connect_failure(&mut self, link: LinkId, frames: &[Bytes]) {
+        let peer = self.context.links.get_peer(link);
+        self.context.links.close_link(link);
+        for frame in frames {
+            let (role, tag) = match Cell::decode(frame) {
+                Ok(Cell::ToMiddle { tag, .. }) => (Role::Middle, tag),
+                Ok(Cell::ToDestination { tag, .. }) => (Role::Storage, tag),
+                _ => continue,
+            };
+            self.context.metrics.count_refusal(ForwardFailure::Unreachable);
+            self.handle_response(peer, role.build_response(tag, Err(ForwardFailure::Unreachable)));
+        }
+    }
+
+    fn handle_frame(&mut self, link: LinkId, frame: &[u8]) {
+        let RelayContext { directory, links, now, metrics, .. } = &mut self.context;
+        let peer = links.record_activity(link, directory, *now);
+        metrics.received_cells.inc();
+        metrics.received_bytes.inc_by(frame.len() as u64);
+        match Cell::decode(frame) {
+            Ok(Cell::ToMiddle { tag, layer }) => self.admit_request(link, peer, Role::Middle, tag, layer),
+            Ok(Cell::ToDestination { tag, layer }) => self.admit_request(link, peer, Role::Storage, tag, layer),
+            Ok(Cell::ToGuard { tag, middle, layer }) => self.handle_client_request(link, tag, middle, layer),
+            Ok(Cell::StatusRequest) => self.send_status(link),
+            Ok(Cell::DirectoryRequest { since, first_chunk_index }) => {
+                if links.admit_client_cells(link, MAX_CHUNKS_PER_REQUEST, *now)
+                    && links.admit_request_bytes(frame.len(), *now)
+                {
+                    let chunks = self.directory_server.build_chunks(directory, since, first_chunk_index);
+                    chunks.for_each(|cell| links.send_on_link(link, &cell));
+                }
+            }
+            Ok(cell) => {
+                // Otherwise any client could exhaust the limit with cells that no rate limit covers.
+                if peer.is_some() {
+                    links.charge_bytes(frame.len());
+                }
+                self.handle_response(peer, cell);
+            }
+            Err(_) => {
+                metrics.invalid_cells.inc();
+                links.close_link(link);
+            }
+        }
+    }
+
+    fn send_status(&mut self, link: LinkId) {
+        let RelayContext { directory, links, now, clock, .. } = &mut self.context;
+        if links.admit_client_cells(link, 1, *now) {
+            links.send_on_link(link, &Cell::Status { time: clock.now(), directory_version: directory.version() });
+        }
+    }
+
+    fn handle_client_request(&mut self, link: LinkId, tag: CircuitTag, middle: RelayIndex, layer: Bytes) {
+        let RelayContext { links, now, .. } = &mut self.context;
+        let result = if links.admit_client_cells(link, 1, *now) && links.admit_request_bytes(layer.len(), *now) {
+            self.guard.forward_request(&mut self.context, link, tag, middle, layer)
+        } else {
+            Err(ForwardFailure::Overloaded)
+        };
+        if let Err(failure) = result {
+            self.context.metrics.count_refusal(failure);
+            self.context.links.send_on_link(link, &Cell::FromGuard { tag, layer: Err(failure) });
+        }
+    }
+
+    /// Handles a cell that needs no admission, if a node in the directory sent it.
+    fn handle_response(&mut self, peer: Option<NodeId>, cell: Cell) {
+        let Some(peer) = peer else { return };
+        let directory = &self.context.directory;
+        let relay = directory.find_relay(&peer).map(|relay| Destination::Relay(relay.index));
+        let source = relay.or_else(|| Some(Destination::Issuer(directory.find_issuer(&peer)?.index)));
+        match (cell, source) {
+            (Cell::FromMiddle { tag, layer }, Some(Destination::Relay(middle))) => {
+                self.guard.forward_response(&mut self.context, middle, tag, layer);
+            }
+            (Cell::FromDestination { tag, layer }, Some(destination)) => {
+                self.middle.queue_reply(tag, Reply { destination, layer });
+            }
+            (Cell::Peer(bytes), Some(Destination::Relay(_))) => {
+                let is_dropped = self.sources.to_replication.try_send((peer, bytes)).is_err();
+                self.context.metrics.dropped_cells.inc_by(is_dropped.into());
+            }
+            _ => {}
+        }
+    }
+
+    fn admit_request(&mut self, link: LinkId, peer: Option<NodeId>, role: Role, tag: CircuitTag, layer: Bytes) {
+        if let Err(failure) = self.queue_request(peer, role, tag, layer) {
+            self.context.metrics.count_refusal(failure);
+            self.context.links.send_on_link(link, &role.build_response(tag, Err(failure)));
+        }
+    }
+
+    fn queue_request(
+        &mut self,
+        peer: Option<NodeId>,
+        role: Role,
+        tag: CircuitTag,
+        layer: Bytes,
+    ) -> Result<(), ForwardFailure> {
+        let context = &mut self.context;
+        let relay = peer
+            .and_then(|peer| context.directory.find_relay(&peer))
+            .filter(|relay| role == Role::Storage || context.can_share_circuit(relay))
+            .ok_or(ForwardFailure::Unreachable)?;
+        if !context.links.admit_request_bytes(layer.len(), context.now) {
+            return Err(ForwardFailure::Overloaded);
+        }
+        let queue = match relay.class.direction {
+            Direction::Send => &mut self.send_requests,
+            Direction::Receive => &mut self.receive_requests,
+        };
+        let request = SealedRequest { role, peer: relay.index, tag, layer, received_at: context.now };
+        queue.push(request).map_err(|_| ForwardFailure::Overloaded)
+    }
+
+    /// Serves one batch from each request queue.
+    fn serve_requests(&mut self) {
+        let context = &mut self.context;
+        let mut storage_requests = Vec::new();
+        for queue in [&mut self.send_requests, &mut self.receive_requests] {
+            let mut served_count = 0;
+            while served_count < BATCH_LENGTH
+                && let Some(request) = queue.pop(context.now)
+            {
+                served_count += usize::from(request.is_ok());
+                match request {
+                    Ok(request) if request.role == Role::Middle => self.middle.forward_request(context, &request),
+                    Ok(request) => storage_requests.push(request),
+                    Err(request) => refuse_late_request(context, &request),
+                }
+            }
+        }
+        self.mailboxes.serve_batch(context, &storage_requests);
+        self.middle.flush_replies(context);
+        context.links.drain_closed_links().for_each(|link| self.guard.remove_client(link));
+    }
+}
+
+fn refuse_late_request(context: &mut RelayContext, request: &SealedRequest) {
+    context.metrics.count_refusal(ForwardFailure::Overloaded);
+    if let Some(peer) = context.directory.get_relay(request.peer).map(|relay| relay.node.id) {
+        context.send_response(&peer, &request.role.build_response(request.tag, Err(ForwardFailure::Overloaded)));
+    }
+}

@@ -1,0 +1,122 @@
+//! The first hop of a circuit, which sees the client and the middle.
+
+use std::collections::HashMap;
+use std::hash::RandomState;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure};
+use hashlink::LinkedHashMap;
+use rand::Rng;
+
+use crate::context::RelayContext;
+use crate::links::LinkId;
+
+/// Circuits per client connection. Another one replaces the least recently used, whose responses are then dropped.
+const MAX_CLIENT_CIRCUIT_COUNT: usize = 256;
+/// Circuits that a connection can have whatever the others hold.
+const RESERVED_CIRCUIT_COUNT: usize = 16;
+/// The circuits of all connections, about 25 MB, at which each is limited to [`RESERVED_CIRCUIT_COUNT`].
+const SHARED_CIRCUIT_COUNT: usize = 262_144;
+
+/// A circuit as its client names it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct ClientCircuit {
+    tag: CircuitTag,
+    middle: RelayIndex,
+}
+
+/// Translates between each client's tags and independent random tags, so that a middle cannot tell which
+/// circuits share a connection.
+#[derive(Default)]
+pub(crate) struct Guard {
+    /// The tag towards the middle of each circuit of each connection, least recently used first.
+    clients: HashMap<LinkId, LinkedHashMap<ClientCircuit, CircuitTag, RandomState>>,
+    /// The inverse of `clients`.
+    routes: HashMap<CircuitTag, (LinkId, ClientCircuit)>,
+}
+
+impl Guard {
+    /// Forwards a request from the client on `link` to `middle`.
+    pub(crate) fn forward_request(
+        &mut self,
+        context: &mut RelayContext,
+        link: LinkId,
+        tag: CircuitTag,
+        middle: RelayIndex,
+        layer: Bytes,
+    ) -> Result<(), ForwardFailure> {
+        let relay = context.directory.get_relay(middle).filter(|relay| context.can_share_circuit(relay));
+        let node = &relay.ok_or(ForwardFailure::Unreachable)?.node;
+        let tag = self.translate_tag(link, ClientCircuit { tag, middle }, &mut context.rng);
+        context.links.send_request(node, &Cell::ToMiddle { tag, layer })
+    }
+
+    fn translate_tag(&mut self, link: LinkId, circuit: ClientCircuit, rng: &mut impl Rng) -> CircuitTag {
+        let circuits = self.clients.entry(link).or_default();
+        if let Some(tag) = circuits.to_back(&circuit) {
+            return *tag;
+        }
+        let max_circuit_count =
+            if self.routes.len() < SHARED_CIRCUIT_COUNT { MAX_CLIENT_CIRCUIT_COUNT } else { RESERVED_CIRCUIT_COUNT };
+        if circuits.len() >= max_circuit_count
+            && let Some((_, evicted_tag)) = circuits.pop_front()
+        {
+            self.routes.remove(&evicted_tag);
+        }
+        let tag = CircuitTag(rng.next_u64());
+        circuits.insert(circuit, tag);
+        self.routes.insert(tag, (link, circuit));
+        tag
+    }
+
+    /// Forwards a response from `middle` to its client. A closed circuit is not reported to the middle, which
+    /// would learn when the client disconnected.
+    pub(crate) fn forward_response(
+        &self,
+        context: &mut RelayContext,
+        middle: RelayIndex,
+        tag: CircuitTag,
+        layer: Result<Bytes, ForwardFailure>,
+    ) {
+        if let Some((link, circuit)) = self.routes.get(&tag).filter(|(_, circuit)| circuit.middle == middle) {
+            context.links.send_on_link(*link, &Cell::FromGuard { tag: circuit.tag, layer });
+        }
+    }
+
+    /// Forgets the circuits of a closed connection.
+    pub(crate) fn remove_client(&mut self, link: LinkId) {
+        for (_, tag) in self.clients.remove(&link).unwrap_or_default() {
+            self.routes.remove(&tag);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn translate_tag(guard: &mut Guard, link_index: u64, tag: u64) -> CircuitTag {
+        let circuit = ClientCircuit { tag: CircuitTag(tag), middle: RelayIndex(0) };
+        guard.translate_tag(LinkId(link_index), circuit, &mut rand::rng())
+    }
+
+    #[test]
+    fn gives_each_circuit_of_each_connection_its_own_stable_tag() {
+        let mut guard = Guard::default();
+        let tags = [(1, 1), (1, 2), (2, 1), (1, 1)].map(|(link_index, tag)| translate_tag(&mut guard, link_index, tag));
+        assert_eq!(tags[0], tags[3]);
+        assert_eq!(BTreeSet::from(tags).len(), 3);
+    }
+
+    #[test]
+    fn bounds_the_circuits_of_a_connection_and_frees_them_with_it() {
+        let mut guard = Guard::default();
+        (0..1000).for_each(|tag| _ = translate_tag(&mut guard, 1, tag));
+        assert_eq!(guard.routes.len(), MAX_CLIENT_CIRCUIT_COUNT);
+        guard.remove_client(LinkId(1));
+        assert!(guard.routes.is_empty() && guard.clients.is_empty());
+    }
+}

@@ -1,0 +1,114 @@
+//! Failure detection for one relay or issuer.
+//!
+//! Timeouts count ticks of [`super::TICK_INTERVAL`] and not elapsed time, so a relay that was itself paused does
+//! not blame its peers.
+
+use super::LinkId;
+
+/// Ticks without an answer before the link is probed.
+const PROBE_TICKS: u32 = 3;
+/// Ticks without an answer before requests are refused, so that clients use another path at once.
+const UNREACHABLE_TICKS: u32 = 6;
+/// Ticks without an answer before a link, or the attempt to open one, is abandoned.
+const LINK_TIMEOUT_TICKS: u32 = 20;
+/// The longest delay after a refused connection. It also delays the first request to a restarted peer.
+const MAX_BACKOFF_TICKS: u32 = 3;
+/// Ticks after the last request for which a failure is remembered. It exceeds the time in which the directory
+/// marks a silent relay inactive.
+const DEMAND_TICKS: u32 = 480;
+
+/// What a tick requires of the link table.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum PeerAction {
+    /// Send a status request.
+    Probe,
+    /// Replace the link.
+    Reconnect,
+    /// Close the link, if there is one, and forget the peer.
+    Remove,
+}
+
+/// The reachability of one node.
+#[derive(Debug, Default)]
+pub(super) struct Peer {
+    /// The link for outgoing cells: the one that last received a cell, or the one that is being opened.
+    pub(super) link: Option<LinkId>,
+    /// Ticks since the oldest request after which nothing has arrived.
+    silent_ticks: Option<u32>,
+    demand_ticks: u32,
+    backoff_ticks: u32,
+    failure_count: u32,
+}
+
+impl Peer {
+    /// Records a request and returns whether it may be sent.
+    pub(super) fn admit_request(&mut self) -> bool {
+        self.demand_ticks = DEMAND_TICKS;
+        self.backoff_ticks == 0 && *self.silent_ticks.get_or_insert(0) < UNREACHABLE_TICKS
+    }
+
+    /// Records a handshake or cell from the peer on `link`.
+    pub(super) fn record_activity(&mut self, link: LinkId) {
+        *self = Self { link: Some(link), ..Self::default() };
+    }
+
+    /// Records that the link was refused or closed. The next attempt fails just as quickly, so it is made on demand.
+    pub(super) fn record_disconnection(&mut self) {
+        self.link = None;
+        self.silent_ticks = None;
+        self.backoff_ticks = self.failure_count.min(MAX_BACKOFF_TICKS);
+        self.failure_count = self.failure_count.saturating_add(1);
+    }
+
+    pub(super) fn handle_tick(&mut self) -> Option<PeerAction> {
+        self.demand_ticks = self.demand_ticks.saturating_sub(1);
+        self.backoff_ticks = self.backoff_ticks.saturating_sub(1);
+        let Some(silent_ticks) = &mut self.silent_ticks else {
+            return (self.link.is_none() && self.demand_ticks == 0).then_some(PeerAction::Remove);
+        };
+        *silent_ticks += 1;
+        if silent_ticks.is_multiple_of(LINK_TIMEOUT_TICKS) {
+            return Some(if self.demand_ticks > 0 { PeerAction::Reconnect } else { PeerAction::Remove });
+        }
+        (*silent_ticks == PROBE_TICKS).then_some(PeerAction::Probe)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run_ticks(peer: &mut Peer, tick_count: u32) -> Vec<PeerAction> {
+        (0..tick_count).filter_map(|_| peer.handle_tick()).collect()
+    }
+
+    #[test]
+    fn refuses_requests_to_a_silent_peer_until_it_answers() {
+        let mut peer = Peer::default();
+        assert!(peer.admit_request());
+        assert_eq!(run_ticks(&mut peer, UNREACHABLE_TICKS), [PeerAction::Probe]);
+        assert!(!peer.admit_request());
+        assert_eq!(run_ticks(&mut peer, LINK_TIMEOUT_TICKS), [PeerAction::Reconnect]);
+        assert!(!peer.admit_request());
+        peer.record_activity(LinkId(1));
+        assert!(peer.admit_request());
+    }
+
+    #[test]
+    fn stops_reconnecting_without_demand() {
+        let mut peer = Peer::default();
+        peer.admit_request();
+        assert_eq!(run_ticks(&mut peer, DEMAND_TICKS).last(), Some(&PeerAction::Remove));
+    }
+
+    #[test]
+    fn backs_off_only_after_repeated_disconnections() {
+        let mut peer = Peer::default();
+        peer.record_disconnection();
+        assert!(peer.admit_request());
+        (0..100).for_each(|_| peer.record_disconnection());
+        assert!(!peer.admit_request());
+        run_ticks(&mut peer, MAX_BACKOFF_TICKS);
+        assert!(peer.admit_request());
+    }
+}

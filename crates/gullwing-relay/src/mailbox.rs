@@ -1,0 +1,256 @@
+//! The storage relay's end of a circuit: puts, fetches, pushes, deletions and receipts.
+
+mod commit;
+mod operation;
+mod subscriptions;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_protocol::directory::PlacementGroup;
+use gullwing_protocol::fragment::{Fragment, VerifiedPut};
+use gullwing_protocol::mailbox::VerifiedAuthorization;
+use gullwing_protocol::placement::compute_placement_group;
+use gullwing_protocol::receipt::VerifiedReceipt;
+use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::token::TokenId;
+use gullwing_protocol::tombstone::VerifiedTombstone;
+use gullwing_protocol::verification::{Prepared, SignatureBatch};
+use gullwing_transport::onion::{DestinationLayer, SequenceNumber};
+use rand::CryptoRng;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use self::commit::{CommittedResponses, GroupCommit};
+use self::operation::{Authorization, Operation, RequestChecker};
+use self::subscriptions::Subscriptions;
+use crate::channels::{ChannelHandle, Channels};
+use crate::context::RelayContext;
+use crate::replication::CatchUpStatus;
+use crate::request_queue::{Role, SealedRequest};
+use crate::store::{PutOutcome, Store, TombstoneSource};
+
+/// The most fragments in a page. It bounds the time for which a flooded mailbox occupies the event loop.
+const MAX_PAGE_LENGTH: u16 = 64;
+
+/// Names a request, for its responses.
+#[derive(Debug, Clone, Copy)]
+struct RequestId {
+    channel: ChannelHandle,
+    number: SequenceNumber,
+}
+
+/// Serves the requests that middles forward to this relay.
+pub(crate) struct MailboxService {
+    store: Arc<dyn Store>,
+    catch_up: CatchUpStatus,
+    retirement: CancellationToken,
+    channels: Channels<DestinationLayer, Option<Box<VerifiedAuthorization>>>,
+    subscriptions: Subscriptions,
+    commit: GroupCommit,
+}
+
+impl MailboxService {
+    pub(crate) fn new(
+        store: Arc<dyn Store>,
+        catch_up: CatchUpStatus,
+        retirement: CancellationToken,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        Self {
+            commit: GroupCommit::new(Arc::clone(&store)),
+            store,
+            catch_up,
+            retirement,
+            channels: Channels::new(Role::Storage, rng),
+            subscriptions: Subscriptions::new(),
+        }
+    }
+
+    /// Opens `requests`, verifies their signatures together, and applies them in order.
+    pub(crate) fn serve_batch(&mut self, context: &mut RelayContext, requests: &[SealedRequest]) {
+        let mut operations = Vec::with_capacity(requests.len());
+        operations.extend(requests.iter().filter_map(|request| self.open_request(context, request)));
+        let mut batch = SignatureBatch::default();
+        for operation in operations.iter_mut().flat_map(|(_, operation)| operation) {
+            operation.add_signatures(&mut batch);
+        }
+        batch.verify(&mut context.rng);
+        for (id, operation) in operations {
+            if let Err(refusal) = operation.and_then(|operation| self.apply_operation(context, id, operation)) {
+                self.send_response(context, id, Response::Refused(refusal));
+            }
+        }
+    }
+
+    /// Returns `None` for a request that cannot be answered because it does not open.
+    fn open_request(
+        &mut self,
+        context: &RelayContext,
+        request: &SealedRequest,
+    ) -> Option<(RequestId, Result<Operation, Refusal>)> {
+        let middle = context.directory.get_relay(request.peer)?;
+        let (handle, number, request) = self.channels.open_request(context, middle.node.id, request)?;
+        let admission = self.check_admission(&request);
+        let channel = self.channels.get_mut(handle)?;
+        let operation = admission.and_then(|()| {
+            let checker = RequestChecker {
+                directory: &context.directory,
+                own_entry: context.get_own_entry().ok_or(Refusal::NotCandidate)?,
+                middle_class: middle.class,
+                time: context.clock.now(),
+                store: &*self.store,
+                binding: channel.binding(),
+                cached_authorization: channel.state.as_deref(),
+            };
+            checker.prepare_operation(request)
+        });
+        Some((RequestId { channel: handle, number }, operation))
+    }
+
+    fn check_admission(&self, request: &Request) -> Result<(), Refusal> {
+        match request {
+            Request::Fetch { .. } => Ok(()),
+            Request::Put(_) if self.retirement.is_cancelled() => Err(Refusal::NotCandidate),
+            _ if self.commit.is_full() => Err(Refusal::Overloaded),
+            _ => Ok(()),
+        }
+    }
+
+    fn apply_operation(
+        &mut self,
+        context: &mut RelayContext,
+        id: RequestId,
+        operation: Operation,
+    ) -> Result<(), Refusal> {
+        let result = match operation {
+            Operation::Put(fragment) => {
+                self.put_fragment(context, &fragment.finish()?)?;
+                Ok(())
+            }
+            Operation::Fetch { authorization, start, limit, lease_s } => {
+                let mailbox = self.finish_authorization(id, authorization)?;
+                self.send_page(context, id, &mailbox, &start, limit)?;
+                if lease_s > 0 {
+                    let duration = Duration::from_secs(lease_s.into());
+                    self.subscriptions.add_lease((mailbox.epoch, mailbox.address), id, duration, context.now);
+                }
+                return Ok(());
+            }
+            Operation::Acknowledge { authorization, tombstone, receipt } => {
+                let mailbox = self.finish_authorization(id, authorization)?;
+                self.delete_envelope(context, &mailbox, &tombstone.finish()?)?;
+                receipt.map_or(Ok(()), |receipt| self.store_receipt(context, receipt?))
+            }
+            Operation::SubmitReceipt(receipt) => self.store_receipt(context, receipt),
+        };
+        self.commit.defer_response(id, result.map_or_else(Response::Refused, |()| Response::Saved));
+        Ok(())
+    }
+
+    fn finish_authorization(
+        &mut self,
+        id: RequestId,
+        authorization: Authorization,
+    ) -> Result<VerifiedAuthorization, Refusal> {
+        match authorization {
+            Authorization::Cached(authorization) => Ok(authorization),
+            Authorization::New(authorization) => {
+                let authorization = authorization.finish()?;
+                if let Some(channel) = self.channels.get_mut(id.channel) {
+                    channel.state = Some(Box::new(authorization.clone()));
+                }
+                Ok(authorization)
+            }
+        }
+    }
+
+    fn put_fragment(&mut self, context: &mut RelayContext, fragment: &VerifiedPut) -> Result<(), Refusal> {
+        let outcome = self.store.put_fragment(fragment).map_err(|error| error.to_refusal())?;
+        context.metrics.puts.inc();
+        if matches!(outcome, PutOutcome::Stored) {
+            let mailbox = (fragment.manifest.public.epoch, fragment.manifest.private.address);
+            for subscriber in self.subscriptions.get_subscribers(mailbox, context.now) {
+                let push = Response::Push(Box::new(Fragment::clone(fragment)));
+                self.channels.send_response(context, subscriber.channel, &(subscriber.number, push));
+                context.metrics.served_fragments.inc();
+            }
+        }
+        Ok(())
+    }
+
+    fn send_page(
+        &mut self,
+        context: &mut RelayContext,
+        id: RequestId,
+        mailbox: &VerifiedAuthorization,
+        start: &TokenId,
+        limit: u16,
+    ) -> Result<(), Refusal> {
+        if !self.catch_up.is_caught_up(mailbox.epoch, compute_group(context, mailbox)) {
+            return Err(Refusal::CatchingUp);
+        }
+        let page = self.store.read_page(mailbox.epoch, &mailbox.address, start, limit.min(MAX_PAGE_LENGTH).into());
+        let page = page.map_err(|error| error.to_refusal())?;
+        let fragment_count = page.fragments.len() as u16;
+        context.metrics.fetches.inc();
+        context.metrics.served_fragments.inc_by(fragment_count.into());
+        for fragment in page.fragments {
+            self.send_response(context, id, Response::Fragment(Box::new(fragment)));
+        }
+        let summary = Response::FetchEnd { fragment_count, next_start: page.next_start, is_final: page.is_final };
+        self.send_response(context, id, summary);
+        Ok(())
+    }
+
+    fn delete_envelope(
+        &self,
+        context: &RelayContext,
+        mailbox: &VerifiedAuthorization,
+        tombstone: &VerifiedTombstone,
+    ) -> Result<(), Refusal> {
+        let (group, source) = (compute_group(context, mailbox), TombstoneSource::Owner(mailbox.address));
+        self.store.add_tombstone(mailbox.epoch, group, tombstone, source).map_err(|error| error.to_refusal())?;
+        context.metrics.deletions.inc();
+        Ok(())
+    }
+
+    fn store_receipt(&self, context: &RelayContext, receipt: Prepared<VerifiedReceipt>) -> Result<(), Refusal> {
+        let receipt = receipt.finish()?;
+        let is_new = self.store.add_receipt(&receipt).map_err(|error| error.to_refusal())?;
+        context.metrics.accepted_receipts.inc_by(is_new.into());
+        Ok(())
+    }
+
+    fn send_response(&mut self, context: &mut RelayContext, id: RequestId, response: Response) {
+        if let Response::Refused(refusal) = response {
+            context.metrics.count_refusal(refusal);
+        }
+        self.channels.send_response(context, id.channel, &(id.number, response));
+    }
+
+    /// Returns whether a response waits for a commit.
+    pub(crate) fn is_committing(&self) -> bool {
+        !self.commit.is_idle()
+    }
+
+    /// Makes the applied writes durable, and never completes while there are none. Cancel safe.
+    pub(crate) async fn wait_for_commit(&mut self) -> CommittedResponses {
+        self.commit.wait_for_commit().await
+    }
+
+    /// Sends the responses that a commit has released.
+    pub(crate) fn finish_commit(&mut self, context: &mut RelayContext, responses: CommittedResponses) {
+        context.metrics.commits.inc();
+        responses.0.into_iter().for_each(|(id, response)| self.send_response(context, id, response));
+    }
+
+    pub(crate) fn remove_expired(&mut self, now: Instant) {
+        self.channels.remove_expired(now);
+        self.subscriptions.remove_expired(now);
+    }
+}
+
+fn compute_group(context: &RelayContext, mailbox: &VerifiedAuthorization) -> PlacementGroup {
+    compute_placement_group(mailbox.epoch, &mailbox.address, context.directory.parameters().group_count)
+}

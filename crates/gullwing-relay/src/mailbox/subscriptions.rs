@@ -1,0 +1,78 @@
+//! Leases on mailboxes. They end by time only, so a relay does not learn when a client disconnects.
+
+use std::time::Duration;
+
+use gullwing_protocol::mailbox::MailboxAddress;
+use gullwing_protocol::time::Epoch;
+use tokio::time::Instant;
+
+use super::RequestId;
+use crate::cache::ExpiringCache;
+use crate::channels::MAX_CHANNEL_COUNT;
+
+const MAX_LEASE: Duration = Duration::from_secs(900);
+/// Another subscriber replaces the oldest, which is normally a circuit that the same client has abandoned.
+const MAX_SUBSCRIBERS_PER_MAILBOX: usize = 4;
+
+struct Lease {
+    request: RequestId,
+    expires_at: Instant,
+}
+
+pub(super) struct Subscriptions(ExpiringCache<(Epoch, MailboxAddress), Vec<Lease>>);
+
+impl Subscriptions {
+    pub(super) fn new() -> Self {
+        Self(ExpiringCache::new(MAX_CHANNEL_COUNT, 2 * MAX_LEASE))
+    }
+
+    /// Starts or renews the lease of the channel of `request`.
+    pub(super) fn add_lease(
+        &mut self,
+        mailbox: (Epoch, MailboxAddress),
+        request: RequestId,
+        duration: Duration,
+        now: Instant,
+    ) {
+        let mut leases = self.0.remove(&mailbox).unwrap_or_default();
+        leases.retain(|lease| lease.request.channel != request.channel && lease.expires_at > now);
+        leases.truncate(MAX_SUBSCRIBERS_PER_MAILBOX - 1);
+        leases.insert(0, Lease { request, expires_at: now + duration.min(MAX_LEASE) });
+        self.0.insert(mailbox, leases);
+    }
+
+    /// Returns the requests whose leases on `mailbox` are in force.
+    pub(super) fn get_subscribers(
+        &mut self,
+        mailbox: (Epoch, MailboxAddress),
+        now: Instant,
+    ) -> impl Iterator<Item = RequestId> {
+        let leases = self.0.get_mut(&mailbox).into_iter().flatten();
+        leases.filter(move |lease| lease.expires_at > now).map(|lease| lease.request)
+    }
+
+    pub(super) fn remove_expired(&mut self, now: Instant) {
+        self.0.remove_expired(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gullwing_transport::onion::SequenceNumber;
+
+    use super::*;
+    use crate::channels::ChannelHandle;
+
+    #[test]
+    fn keeps_one_lease_per_channel_until_it_expires() {
+        let (mut subscriptions, now) = (Subscriptions::new(), Instant::now());
+        let mailbox = (Epoch(0), MailboxAddress([0; 32]));
+        for channel in [1, 2, 3, 4, 5, 5] {
+            let request = RequestId { channel: ChannelHandle(channel), number: SequenceNumber(0) };
+            subscriptions.add_lease(mailbox, request, Duration::MAX, now);
+        }
+        let channels: Vec<_> = subscriptions.get_subscribers(mailbox, now).map(|request| request.channel.0).collect();
+        assert_eq!(channels, [5, 4, 3, 2]);
+        assert_eq!(subscriptions.get_subscribers(mailbox, now + MAX_LEASE).count(), 0);
+    }
+}

@@ -1,0 +1,83 @@
+//! Aggregate counters. No metric or label depends on a mailbox, a client or a peer.
+
+use std::fmt::{self, Debug};
+use std::sync::Arc;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric as _};
+
+use crate::store::Store;
+
+/// Defines [`Metrics`] with each field's name and description as those of its metric.
+macro_rules! define_metrics {
+    ($($name:ident: $type:ty = $description:literal,)*) => {
+        /// The metrics of the message path.
+        #[derive(Default)]
+        pub(crate) struct Metrics {
+            $(#[doc = $description] pub(crate) $name: $type,)*
+        }
+
+        impl Metrics {
+            pub(crate) fn register(registry: &mut Registry) -> Self {
+                let metrics = Self::default();
+                $(registry.register(stringify!($name), $description, metrics.$name.clone());)*
+                metrics
+            }
+        }
+    };
+}
+
+define_metrics! {
+    open_links: Gauge = "Links to clients, relays and issuers",
+    received_cells: Counter = "Cells received",
+    received_bytes: Counter = "Bytes in received cells",
+    sent_bytes: Counter = "Bytes in sent cells",
+    dropped_cells: Counter = "Cells dropped at a full queue or for lack of a route",
+    invalid_cells: Counter = "Cells that were malformed, unauthentic or replayed",
+    key_agreements: Counter = "Requests whose channel was not cached",
+    refusals: Family<[(&'static str, String); 1], Counter> = "Refused requests, by reason",
+    puts: Counter = "Accepted puts",
+    fetches: Counter = "Served pages",
+    served_fragments: Counter = "Fragments in pages and pushes",
+    deletions: Counter = "Deletions ordered by recipients",
+    accepted_receipts: Counter = "New receipts",
+    commits: Counter = "Group commits",
+}
+
+impl Metrics {
+    /// Counts a refusal under the name of the enum variant `reason`.
+    pub(crate) fn count_refusal(&self, reason: impl Debug) {
+        self.refusals.get_or_create(&[("reason", format!("{reason:?}"))]).inc();
+    }
+}
+
+/// Reports the store's statistics at each scrape.
+pub(crate) struct StoreCollector(pub(crate) Arc<dyn Store>);
+
+impl Debug for StoreCollector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("StoreCollector")
+    }
+}
+
+impl Collector for StoreCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let statistics = self.0.get_statistics();
+        for (name, description, value) in [
+            ("stored_fragments", "Fragments in the store.", statistics.fragment_count),
+            ("stored_tombstones", "Tombstones in the store.", statistics.tombstone_count),
+            ("stored_receipts", "Receipts that have not settled.", statistics.receipt_count),
+            ("disk_used_bytes", "Bytes that count towards disk_limit.", statistics.used_bytes),
+            ("disk_limit_bytes", "The configured disk_limit.", statistics.capacity_bytes),
+            ("damaged_records", "Records that failed their checksum.", statistics.damaged_record_count),
+        ] {
+            let gauge = ConstGauge::new(value);
+            gauge.encode(encoder.encode_descriptor(name, description, None, gauge.metric_type())?)?;
+        }
+        Ok(())
+    }
+}

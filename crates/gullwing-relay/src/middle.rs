@@ -1,0 +1,80 @@
+//! The second hop of a circuit, which sees the guard and the destinations.
+
+use std::collections::BTreeMap;
+
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::time::Parity;
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
+use gullwing_transport::onion::{DestinationLayer, Layer as _, MiddleLayer, pack_entries};
+use rand::CryptoRng;
+use tokio::time::Instant;
+
+use crate::channels::{ChannelHandle, Channels};
+use crate::context::RelayContext;
+use crate::request_queue::{Role, SealedRequest};
+
+/// Fans requests out to their destinations and combines the replies. The tag of a circuit towards its
+/// destinations is the handle of its channel.
+pub(crate) struct Middle {
+    channels: Channels<MiddleLayer, ()>,
+    /// The replies of the current iteration of the event loop.
+    replies: BTreeMap<ChannelHandle, Vec<Reply>>,
+}
+
+impl Middle {
+    pub(crate) fn new(rng: &mut impl CryptoRng) -> Self {
+        Self { channels: Channels::new(Role::Middle, rng), replies: BTreeMap::new() }
+    }
+
+    /// Opens `request`, whose guard has this relay's class, and forwards its entries.
+    pub(crate) fn forward_request(&mut self, context: &mut RelayContext, request: &SealedRequest) {
+        let Some(guard) = context.directory.get_relay(request.peer) else { return };
+        let Some((handle, _, mut forwards)) = self.channels.open_request(context, guard.node.id, request) else {
+            return;
+        };
+        // The minimum length also bounds the fan-out of one cell.
+        forwards.retain(|forward| DestinationLayer::REQUEST_LENGTHS.contains(&forward.layer.len()));
+        for Forward { destination, layer } in forwards {
+            let cell = Cell::ToDestination { tag: CircuitTag(handle.0), layer };
+            let result = find_destination(&context.directory, destination, guard.class.parity)
+                .ok_or(ForwardFailure::Unreachable)
+                .and_then(|node| context.links.send_request(node, &cell));
+            if let Err(failure) = result {
+                context.metrics.count_refusal(failure);
+                self.replies.entry(handle).or_default().push(Reply { destination, layer: Err(failure) });
+            }
+        }
+    }
+
+    /// Queues a destination's `reply` for the next [`Self::flush_replies`].
+    pub(crate) fn queue_reply(&mut self, tag: CircuitTag, reply: Reply) {
+        self.replies.entry(ChannelHandle(tag.0)).or_default().push(reply);
+    }
+
+    /// Sends each channel's queued replies in as few cells as they fit.
+    pub(crate) fn flush_replies(&mut self, context: &mut RelayContext) {
+        for (handle, replies) in std::mem::take(&mut self.replies) {
+            for list in pack_entries(replies) {
+                self.channels.send_response(context, handle, &list);
+            }
+        }
+    }
+
+    pub(crate) fn remove_expired(&mut self, now: Instant) {
+        self.channels.remove_expired(now);
+    }
+}
+
+/// Returns the node of `destination`, unless it stores the same epochs as a middle of `middle_parity`.
+fn find_destination(
+    directory: &DirectoryView,
+    destination: Destination,
+    middle_parity: Parity,
+) -> Option<&NodeDescriptor> {
+    match destination {
+        Destination::Relay(index) => {
+            directory.get_relay(index).filter(|relay| relay.class.parity != middle_parity).map(|relay| &relay.node)
+        }
+        Destination::Issuer(index) => directory.get_issuer(index).map(|issuer| &issuer.node),
+    }
+}

@@ -1,0 +1,116 @@
+//! The queue in which requests wait for the CPU.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure};
+use hashlink::LinkedHashMap;
+use tokio::time::Instant;
+
+/// Requests in one queue, at most 12 MB. Beyond it, only peers with less than an equal share are admitted, so
+/// the queue never exceeds twice this length.
+const FAIR_SHARE_LENGTH: usize = 8192;
+
+/// The role in which the relay opens a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Middle,
+    Storage,
+}
+
+impl Role {
+    /// Returns the cell in which this role answers.
+    pub(crate) fn build_response(self, tag: CircuitTag, layer: Result<Bytes, ForwardFailure>) -> Cell {
+        match self {
+            Self::Middle => Cell::FromMiddle { tag, layer },
+            Self::Storage => Cell::FromDestination { tag, layer },
+        }
+    }
+}
+
+/// A request whose onion layer has not been opened.
+#[derive(Debug)]
+pub(crate) struct SealedRequest {
+    pub(crate) role: Role,
+    /// The previous hop.
+    pub(crate) peer: RelayIndex,
+    pub(crate) tag: CircuitTag,
+    pub(crate) layer: Bytes,
+    pub(crate) received_at: Instant,
+}
+
+/// Serves its peers in round-robin order, so a flood from one delays only that peer's requests.
+pub(crate) struct RequestQueue {
+    /// No queue is empty.
+    peers: LinkedHashMap<RelayIndex, VecDeque<SealedRequest>>,
+    length: usize,
+    max_delay: Duration,
+}
+
+impl RequestQueue {
+    pub(crate) fn new(max_delay: Duration) -> Self {
+        Self { peers: LinkedHashMap::new(), length: 0, max_delay }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    /// Queues `request`, or returns it if its peer's share is full.
+    pub(crate) fn push(&mut self, request: SealedRequest) -> Result<(), SealedRequest> {
+        if self.length >= FAIR_SHARE_LENGTH {
+            let peer_length = self.peers.get(&request.peer).map_or(0, VecDeque::len);
+            if peer_length * self.peers.len() >= FAIR_SHARE_LENGTH || self.length >= 2 * FAIR_SHARE_LENGTH {
+                return Err(request);
+            }
+        }
+        self.length += 1;
+        match self.peers.get_mut(&request.peer) {
+            Some(requests) => requests.push_back(request),
+            None => _ = self.peers.insert(request.peer, [request].into()),
+        }
+        Ok(())
+    }
+
+    /// Removes the next request, which is an `Err` if it has waited for longer than `max_delay`.
+    pub(crate) fn pop(&mut self, now: Instant) -> Option<Result<SealedRequest, SealedRequest>> {
+        let (peer, mut requests) = self.peers.pop_front()?;
+        let request = requests.pop_front()?;
+        if !requests.is_empty() {
+            self.peers.insert(peer, requests);
+        }
+        self.length -= 1;
+        Some(if now - request.received_at > self.max_delay { Err(request) } else { Ok(request) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_DELAY: Duration = Duration::from_secs(1);
+
+    fn build_request(peer_index: u32, received_at: Instant) -> SealedRequest {
+        let peer = RelayIndex(peer_index);
+        SealedRequest { role: Role::Storage, peer, tag: CircuitTag(0), layer: Bytes::new(), received_at }
+    }
+
+    #[test]
+    fn serves_a_quiet_peer_beside_a_flooding_one() {
+        let (mut queue, now) = (RequestQueue::new(MAX_DELAY), Instant::now());
+        let admitted_count = (0..3 * FAIR_SHARE_LENGTH).filter(|_| queue.push(build_request(1, now)).is_ok()).count();
+        assert_eq!(admitted_count, FAIR_SHARE_LENGTH);
+        queue.push(build_request(2, now)).unwrap();
+        assert_eq!([(); 3].map(|()| queue.pop(now).unwrap().unwrap().peer.0), [1, 2, 1]);
+    }
+
+    #[test]
+    fn rejects_a_request_after_the_maximum_delay() {
+        let (mut queue, now) = (RequestQueue::new(MAX_DELAY), Instant::now());
+        queue.push(build_request(1, now)).unwrap();
+        assert!(queue.pop(now + 2 * MAX_DELAY).unwrap().is_err());
+        assert!(queue.is_empty());
+    }
+}

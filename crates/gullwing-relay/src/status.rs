@@ -1,0 +1,115 @@
+//! What a relay reports to its operator.
+
+use std::sync::Arc;
+
+use gullwing_protocol::directory::{DirectoryView, OperatorClass};
+use gullwing_protocol::signature::{AccountId, NodeId};
+use gullwing_runtime::monitoring::Monitor;
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::replication::CatchUpStatus;
+use crate::store::{Store, StoreStatistics};
+
+/// Whether a relay serves, or else the reason that it does not.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RelayState {
+    /// It is active in the directory and answers every request.
+    Serving,
+    /// It has started and may lack fragments or tombstones.
+    CatchingUp,
+    /// The directory does not list it.
+    Unregistered,
+    /// The directory lists it as inactive, so clients do not choose it.
+    Inactive,
+    /// It is handing its fragments over.
+    Retiring,
+}
+
+impl RelayState {
+    /// Returns the state in words.
+    pub fn description(self) -> &'static str {
+        match self {
+            Self::Serving => "serving",
+            Self::CatchingUp => "catching up with its peers",
+            Self::Unregistered => "not in the directory",
+            Self::Inactive => "inactive in the directory",
+            Self::Retiring => "retiring",
+        }
+    }
+}
+
+/// The body of `/status`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RelayStatus {
+    /// The relay's identity.
+    pub id: NodeId,
+    /// Its operator's account.
+    pub operator: AccountId,
+    /// The version of the software.
+    pub version: String,
+    /// Whether it serves.
+    pub state: RelayState,
+    /// Its operator's class, once it is registered.
+    pub class: Option<OperatorClass>,
+    /// The address that the directory lists.
+    pub address: Option<String>,
+    /// The newest directory version that it has.
+    pub directory_version: u64,
+    /// The content of its store.
+    pub storage: StoreStatistics,
+}
+
+pub(crate) struct RelayMonitor {
+    pub(crate) id: NodeId,
+    pub(crate) operator: AccountId,
+    pub(crate) registry: Registry,
+    pub(crate) store: Arc<dyn Store>,
+    pub(crate) directory: watch::Receiver<Arc<DirectoryView>>,
+    pub(crate) catch_up: CatchUpStatus,
+    pub(crate) retirement: CancellationToken,
+}
+
+impl RelayMonitor {
+    fn get_state(&self) -> RelayState {
+        match self.directory.borrow().find_relay(&self.id) {
+            _ if self.retirement.is_cancelled() => RelayState::Retiring,
+            None => RelayState::Unregistered,
+            Some(entry) if !entry.is_active() => RelayState::Inactive,
+            Some(_) if !self.catch_up.is_complete() => RelayState::CatchingUp,
+            Some(_) => RelayState::Serving,
+        }
+    }
+}
+
+impl Monitor for RelayMonitor {
+    fn check_health(&self) -> Result<(), String> {
+        match self.get_state() {
+            RelayState::Serving => Ok(()),
+            state => Err(format!("the relay is {}", state.description())),
+        }
+    }
+
+    fn registry(&self) -> &Registry {
+        &self.registry
+    }
+
+    fn get_status_json(&self) -> String {
+        let directory = Arc::clone(&self.directory.borrow());
+        let entry = directory.find_relay(&self.id);
+        let status = RelayStatus {
+            id: self.id,
+            operator: self.operator,
+            version: env!("CARGO_PKG_VERSION").into(),
+            state: self.get_state(),
+            class: entry.map(|entry| entry.class),
+            address: entry.map(|entry| entry.node.address.clone()),
+            directory_version: directory.version(),
+            storage: self.store.get_statistics(),
+        };
+        serde_json::to_string(&status).expect("a status has only string keys")
+    }
+}

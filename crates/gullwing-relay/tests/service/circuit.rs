@@ -1,0 +1,136 @@
+//! A client that sends any request through any relays.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use futures::{SinkExt as _, StreamExt as _};
+use gullwing_protocol::directory::RelayEntry;
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::mailbox::EpochKey;
+use gullwing_protocol::receipt::Receipt;
+use gullwing_protocol::request::{MailboxAuthorization, Refusal, Request, Response};
+use gullwing_protocol::token::TokenId;
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
+use gullwing_transport::link::{Link, LinkProtocol, Network};
+use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer};
+
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+pub const FIRST_TOKEN_ID: TokenId = TokenId([0; 32]);
+
+/// Calls `attempt` until it returns a value.
+pub async fn wait_until<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = tokio::time::Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = attempt().await {
+            return value;
+        }
+        assert!(tokio::time::Instant::now() < deadline, "the condition did not hold within {TIMEOUT:?}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+pub async fn connect_relay(network: &dyn Network, relay: &RelayEntry) -> Link {
+    wait_until(async || network.connect(relay.node.id, &relay.node.address, LinkProtocol::Cells).await.ok()).await
+}
+
+/// Returns the next cell, or `None` if the relay closed the link.
+pub async fn receive_cell(link: &mut Link) -> Option<Cell> {
+    let frame = tokio::time::timeout(TIMEOUT, link.stream.next()).await.expect("no cell arrived")?.ok()?;
+    Some(Cell::decode(&frame).unwrap())
+}
+
+pub fn build_fetch(authorization: MailboxAuthorization) -> Request {
+    Request::Fetch { authorization, start: FIRST_TOKEN_ID, limit: u16::MAX, lease_s: 0 }
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Page {
+    pub fragments: Vec<Fragment>,
+    pub next_start: Option<TokenId>,
+    pub is_final: bool,
+}
+
+pub struct Circuit {
+    pub storage: RelayEntry,
+    pub middle: RelayEntry,
+    link: Link,
+    middle_channel: ClientChannel<MiddleLayer>,
+    storage_channel: ClientChannel<DestinationLayer>,
+    replies: VecDeque<Reply>,
+}
+
+impl Circuit {
+    pub async fn open(network: &dyn Network, [guard, middle, storage]: [&RelayEntry; 3]) -> Self {
+        Self {
+            link: connect_relay(network, guard).await,
+            middle_channel: ClientChannel::new(&middle.node.onion_key, &mut rand::rng()).unwrap(),
+            storage_channel: ClientChannel::new(&storage.node.onion_key, &mut rand::rng()).unwrap(),
+            storage: storage.clone(),
+            middle: middle.clone(),
+            replies: VecDeque::new(),
+        }
+    }
+
+    pub async fn send_request(&mut self, request: &Request) {
+        let (_, layer) = self.storage_channel.seal_request(request).unwrap();
+        let forward = Forward { destination: Destination::Relay(self.storage.index), layer };
+        let (_, layer) = self.middle_channel.seal_request(&vec![forward]).unwrap();
+        let cell = Cell::ToGuard { tag: CircuitTag(1), middle: self.middle.index, layer };
+        self.link.sink.send(cell.encode()).await.unwrap();
+    }
+
+    pub async fn receive_response(&mut self) -> Result<Response, ForwardFailure> {
+        if self.replies.is_empty() {
+            let Some(Cell::FromGuard { tag: CircuitTag(1), layer }) = receive_cell(&mut self.link).await else {
+                panic!("expected a response with the request's tag");
+            };
+            self.replies.extend(self.middle_channel.open_response(&layer?).unwrap());
+        }
+        Ok(self.storage_channel.open_response(&self.replies.pop_front().unwrap().layer?).unwrap().1)
+    }
+
+    /// Sends `request` and returns the next response.
+    pub async fn exchange_request(&mut self, request: &Request) -> Result<Response, ForwardFailure> {
+        self.send_request(request).await;
+        self.receive_response().await
+    }
+
+    pub async fn put_fragment(&mut self, fragment: &Fragment) -> Result<Response, ForwardFailure> {
+        self.exchange_request(&Request::Put(Box::new(fragment.clone()))).await
+    }
+
+    pub fn sign_authorization(&self, key: &EpochKey) -> MailboxAuthorization {
+        key.sign_authorization(&self.storage.node.id, &self.storage_channel.binding())
+    }
+
+    pub async fn acknowledge_envelope(&mut self, key: &EpochKey, id: TokenId, receipt: Option<Receipt>) -> Response {
+        let (authorization, tombstone) = (self.sign_authorization(key), key.sign_tombstone(id));
+        let request = Request::Acknowledge { authorization, tombstone, receipt: receipt.map(Box::new) };
+        self.exchange_request(&request).await.unwrap()
+    }
+
+    /// Fetches a page, once the relay has caught up.
+    pub async fn fetch_page(&mut self, key: &EpochKey, start: TokenId, lease_s: u16) -> Page {
+        let request = Request::Fetch { authorization: self.sign_authorization(key), start, limit: u16::MAX, lease_s };
+        wait_until(async || {
+            self.send_request(&request).await;
+            let mut fragments = Vec::new();
+            loop {
+                match self.receive_response().await.unwrap() {
+                    Response::Fragment(fragment) => fragments.push(*fragment),
+                    Response::FetchEnd { fragment_count, next_start, is_final } => {
+                        assert_eq!(fragments.len(), usize::from(fragment_count));
+                        return Some(Page { fragments, next_start, is_final });
+                    }
+                    Response::Refused(Refusal::CatchingUp) => return None,
+                    response => panic!("expected a page, received {response:?}"),
+                }
+            }
+        })
+        .await
+    }
+
+    pub async fn fetch_fragments(&mut self, key: &EpochKey) -> Vec<Fragment> {
+        self.fetch_page(key, FIRST_TOKEN_ID, 0).await.fragments
+    }
+}

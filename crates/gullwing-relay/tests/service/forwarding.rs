@@ -1,0 +1,117 @@
+//! The guard, the middle, and the limits on links.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use bytesize::ByteSize;
+use futures::SinkExt as _;
+use gullwing_protocol::directory::{Direction, RelayEntry, RelayIndex};
+use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::time::Timestamp;
+use gullwing_transport::cell::{Cell, ForwardFailure};
+use gullwing_transport::link::Link;
+use gullwing_transport::socket::Sockets as _;
+
+use crate::circuit::{Circuit, build_fetch, connect_relay, receive_cell, wait_until};
+use crate::network::TestNetwork;
+use crate::refusals::assert_refused;
+
+async fn exchange_cell(link: &mut Link, cell: Cell) -> Option<Cell> {
+    link.sink.send(cell.encode()).await.ok()?;
+    receive_cell(link).await
+}
+
+/// Repeats `request`, as a client does after a lost cell, until its result is `expected`.
+async fn retry_until(circuit: &mut Circuit, request: &Request, expected: Result<Response, ForwardFailure>) {
+    wait_until(async || {
+        let result = tokio::time::timeout(Duration::from_secs(1), circuit.exchange_request(request)).await;
+        (result.as_ref() == Ok(&expected)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn refuses_roles_that_its_class_does_not_have() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let put = Request::Put(Box::new(target.seal_envelope(&mailbox).fragments.remove(0)));
+    let ([guard, middle], [receive_relay, _]) =
+        (target.get_forwarders(Direction::Send), target.get_forwarders(Direction::Receive));
+    let storage = &mailbox.storage;
+    let unlisted = &RelayEntry { index: RelayIndex(u32::MAX), ..storage.clone() };
+    for path in [
+        [guard, guard, storage],
+        [guard, receive_relay, storage],
+        [storage, middle, storage],
+        [guard, middle, receive_relay],
+        [guard, unlisted, storage],
+        [guard, middle, unlisted],
+    ] {
+        let result = Circuit::open(&target.network, path).await.exchange_request(&put).await;
+        assert_eq!(result, Err(ForwardFailure::Unreachable));
+    }
+    assert_refused(&mut target.open_circuit(Direction::Receive, storage).await, put, Refusal::NotCandidate).await;
+    let mut circuit = target.open_circuit(Direction::Send, storage).await;
+    let fetch = build_fetch(circuit.sign_authorization(&mailbox.key));
+    assert_refused(&mut circuit, fetch, Refusal::NotCandidate).await;
+}
+
+#[tokio::test]
+async fn reports_a_stopped_or_silent_hop_and_resumes_the_circuit_when_it_returns() {
+    let mut network = TestNetwork::start().await;
+    let mailbox = network.target.create_mailbox();
+    let put = Request::Put(Box::new(network.target.seal_envelope(&mailbox).fragments.remove(0)));
+    let mut circuit = network.target.open_circuit(Direction::Send, &mailbox.storage).await;
+    for (relay, is_silent) in [(circuit.middle.clone(), false), (mailbox.storage.clone(), false), (mailbox.storage, true)] {
+        network.stop_relay(&relay).await;
+        let _unread_streams = if is_silent { network.sockets.listen(&relay.node.address).await.ok() } else { None };
+        retry_until(&mut circuit, &put, Err(ForwardFailure::Unreachable)).await;
+        network.restart_relay(&relay, |_| {}).await;
+        retry_until(&mut circuit, &put, Ok(Response::Saved)).await;
+    }
+}
+
+#[tokio::test]
+async fn answers_status_and_directory_requests_and_closes_on_a_malformed_cell() {
+    let network = TestNetwork::start().await;
+    let mut link = connect_relay(&network.target.network, network.target.get_forwarders(Direction::Send)[0]).await;
+    let status = Cell::Status { time: network.calendar.get_start(network.target.epoch), directory_version: 0 };
+    assert_eq!(exchange_cell(&mut link, Cell::StatusRequest).await, Some(status));
+    let request = Cell::DirectoryRequest { since: Timestamp(0), first_chunk_index: u16::MAX };
+    let chunk = Cell::DirectoryChunk { version: 0, chunk_index: 0, chunk_count: 0, bytes: Bytes::new() };
+    assert_eq!(exchange_cell(&mut link, request).await, Some(chunk));
+    link.sink.send(Bytes::from_static(&[0xff])).await.unwrap();
+    assert_eq!(receive_cell(&mut link).await, None);
+}
+
+#[tokio::test]
+async fn refuses_requests_beyond_the_bandwidth_limit() {
+    let mut network = TestNetwork::start().await;
+    let mailbox = network.target.create_mailbox();
+    network.restart_relay(&mailbox.storage, |inputs| inputs.config.bandwidth_limit_per_second = ByteSize::kib(8)).await;
+    let put = Request::Put(Box::new(network.target.seal_envelope(&mailbox).fragments.remove(0)));
+    let mut circuit = network.target.open_circuit(Direction::Send, &mailbox.storage).await;
+    let mut refusal_count = 0;
+    for _ in 0..500 {
+        circuit.send_request(&put).await;
+    }
+    for _ in 0..500 {
+        refusal_count += usize::from(circuit.receive_response().await == Err(ForwardFailure::Overloaded));
+    }
+    assert!(refusal_count > 250, "refusal_count={refusal_count}");
+    retry_until(&mut circuit, &put, Ok(Response::Saved)).await;
+}
+
+#[tokio::test]
+async fn replaces_the_longest_idle_client_at_the_connection_limit() {
+    let mut network = TestNetwork::start().await;
+    let guard = network.target.get_forwarders(Direction::Send)[0].clone();
+    network.restart_relay(&guard, |inputs| inputs.config.connection_limit = 64).await;
+    let mut links = Vec::new();
+    for _ in 0..100 {
+        links.push(connect_relay(&network.target.network, &guard).await);
+        assert!(exchange_cell(&mut links[0], Cell::StatusRequest).await.is_some());
+    }
+    assert_eq!(receive_cell(&mut links[1]).await, None);
+    assert!(exchange_cell(&mut links[99], Cell::StatusRequest).await.is_some());
+}

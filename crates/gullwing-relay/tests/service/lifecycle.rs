@@ -1,0 +1,161 @@
+//! Creation, durability, shutdown and retirement.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use gullwing_protocol::directory::Direction;
+use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_relay::config::RelayConfig;
+use gullwing_relay::{InitOptions, init_relay, read_config};
+use gullwing_runtime::disk::{Disk, File};
+use tokio::sync::watch;
+
+use crate::circuit::wait_until;
+use crate::envelope::Mailbox;
+use crate::network::TestNetwork;
+
+#[derive(Clone, Copy, PartialEq)]
+enum SyncMode {
+    Succeed,
+    Block,
+    Fail,
+}
+
+/// A disk or file whose `sync_data` follows a [`SyncMode`].
+struct ControlledSync<T: ?Sized>(Arc<T>, watch::Receiver<SyncMode>);
+
+#[async_trait]
+impl Disk for ControlledSync<dyn Disk> {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(ControlledSync(self.0.open_file(name)?, self.1.clone())))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.0.remove_file(name)
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        self.0.rename_file(source, target)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.0.list_files()
+    }
+
+    async fn sync_directory(&self) -> io::Result<()> {
+        self.0.sync_directory().await
+    }
+}
+
+#[async_trait]
+impl File for ControlledSync<dyn File> {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.0.get_length()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_length(length)
+    }
+
+    async fn sync_data(&self) -> io::Result<()> {
+        let mode = *self.1.clone().wait_for(|mode| *mode != SyncMode::Block).await.map_err(io::Error::other)?;
+        if mode == SyncMode::Fail { Err(io::ErrorKind::StorageFull.into()) } else { self.0.sync_data().await }
+    }
+}
+
+async fn start_with_controlled_sync() -> (TestNetwork, Mailbox, watch::Sender<SyncMode>) {
+    let mut network = TestNetwork::start().await;
+    let mailbox = network.target.create_mailbox();
+    let (mode, receiver) = watch::channel(SyncMode::Succeed);
+    network
+        .restart_relay(&mailbox.storage, |inputs| inputs.disk = Arc::new(ControlledSync(inputs.disk.clone(), receiver)))
+        .await;
+    network.target.store_envelope(&mailbox).await;
+    (network, mailbox, mode)
+}
+
+#[tokio::test]
+async fn acknowledges_only_after_fsync_and_also_during_shutdown() {
+    let (mut network, mailbox, mode) = start_with_controlled_sync().await;
+    let mut sender = network.target.open_circuit(Direction::Send, &mailbox.storage).await;
+    let mut owner = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    assert_eq!(owner.fetch_fragments(&mailbox.key).await.len(), 1);
+    let fragment = network.target.seal_envelope(&mailbox).fragments.remove(0);
+    mode.send_replace(SyncMode::Block);
+    sender.send_request(&Request::Put(Box::new(fragment.clone()))).await;
+    wait_until(async || owner.fetch_fragments(&mailbox.key).await.contains(&fragment).then_some(())).await;
+    assert!(tokio::time::timeout(Duration::from_millis(300), sender.receive_response()).await.is_err());
+
+    tokio::join!(network.stop_relay(&mailbox.storage), async { mode.send_replace(SyncMode::Succeed) });
+    assert_eq!(sender.receive_response().await, Ok(Response::Saved));
+}
+
+#[tokio::test]
+async fn refuses_a_put_whose_fsync_fails_and_saves_its_retry() {
+    let (network, mailbox, mode) = start_with_controlled_sync().await;
+    let mut sender = network.target.open_circuit(Direction::Send, &mailbox.storage).await;
+    let fragment = network.target.seal_envelope(&mailbox).fragments.remove(0);
+    mode.send_replace(SyncMode::Fail);
+    for _ in 0..2 {
+        assert!(matches!(sender.put_fragment(&fragment).await, Ok(Response::Refused(_))));
+    }
+    mode.send_replace(SyncMode::Succeed);
+    assert_eq!(sender.put_fragment(&fragment).await, Ok(Response::Saved));
+}
+
+#[tokio::test]
+async fn refuses_puts_and_serves_fetches_while_retiring() {
+    let mut network = TestNetwork::start().await;
+    let mailbox = network.target.create_mailbox();
+    let envelope = network.target.store_envelope(&mailbox).await;
+    network.restart_relay(&mailbox.storage, |inputs| inputs.retirement.cancel()).await;
+    let mut sender = network.target.open_circuit(Direction::Send, &mailbox.storage).await;
+    assert_eq!(sender.put_fragment(&envelope.fragments[1]).await, Ok(Response::Refused(Refusal::NotCandidate)));
+    let mut owner = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    assert_eq!(owner.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
+}
+
+fn build_options(advertised_address: &str, operator_key_file: Option<PathBuf>) -> InitOptions {
+    InitOptions {
+        listen_address: "127.0.0.1:1".into(),
+        advertised_address: advertised_address.into(),
+        metrics_address: "127.0.0.1:2".into(),
+        operator_key_file,
+    }
+}
+
+#[test]
+fn writes_the_default_configuration_once_and_shares_an_operator_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let [first, second] = ["first", "second"].map(|name| directory.path().join(name));
+    let options = build_options("relay.invalid:3", None);
+    let identity = init_relay(&first, &options).unwrap();
+    assert!(init_relay(&first, &options).unwrap_err().to_string().contains("already holds a node"));
+    let expected = RelayConfig::new(options.listen_address, options.advertised_address, options.metrics_address);
+    assert_eq!(read_config(&first).unwrap(), expected);
+
+    let other = init_relay(&second, &build_options("relay.invalid:4", Some(first.join("operator.key")))).unwrap();
+    assert_eq!(other.operator, identity.operator);
+    assert_ne!(other.node.id, identity.node.id);
+}
+
+#[test]
+fn creates_nothing_for_an_invalid_advertised_address() {
+    let directory = tempfile::tempdir().unwrap();
+    for address in ["0.0.0.0:3", "relay.invalid", "a\"b:3"] {
+        let error = init_relay(directory.path(), &build_options(address, None)).unwrap_err();
+        assert!(error.to_string().contains("advertised_address"), "{error}");
+    }
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}

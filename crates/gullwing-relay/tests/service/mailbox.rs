@@ -1,0 +1,159 @@
+//! Puts, pages, pushes, receipts and the calendar of a mailbox.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use gullwing_protocol::directory::Direction;
+use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::request::{Refusal, Request, Response};
+
+use crate::circuit::{FIRST_TOKEN_ID, build_fetch, wait_until};
+use crate::network::TestNetwork;
+use crate::refusals::assert_refused;
+
+#[tokio::test]
+async fn pages_a_backlog_in_token_order() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let mut expected_ids = Vec::new();
+    for _ in 0..70 {
+        expected_ids.push(target.store_envelope(&mailbox).await.id);
+    }
+    expected_ids.sort();
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    let first = circuit.fetch_page(&mailbox.key, FIRST_TOKEN_ID, 0).await;
+    let second = circuit.fetch_page(&mailbox.key, first.next_start.unwrap(), 0).await;
+    assert_eq!((first.fragments.len(), second.next_start), (64, None));
+    let fragments = first.fragments.iter().chain(&second.fragments);
+    assert!(fragments.map(|fragment| fragment.manifest.public.token.compute_id()).eq(expected_ids));
+}
+
+#[tokio::test]
+async fn pushes_only_the_fragments_of_the_subscribed_mailbox() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    assert_eq!(circuit.fetch_page(&mailbox.key, FIRST_TOKEN_ID, 600).await.fragments, []);
+    let other = std::iter::repeat_with(|| target.create_mailbox()).find(|other| other.storage == mailbox.storage);
+    target.store_envelope(&other.unwrap()).await;
+    let fragment = target.store_envelope(&mailbox).await.fragments.remove(0);
+    assert_eq!(circuit.receive_response().await, Ok(Response::Push(Box::new(fragment))));
+}
+
+#[tokio::test]
+async fn refuses_a_corrupt_fragment_and_a_put_outside_the_preference_list() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let mut fragment = Box::new(target.seal_envelope(&mailbox).fragments.remove(0));
+    let members = &target.directory.get_placement(target.epoch, mailbox.group).members;
+    let mut relays = target.directory.directory().relays.iter();
+    let unlisted = relays.find(|relay| relay.class.parity == target.epoch.parity() && !members.contains(&relay.index));
+    let mut circuit = target.open_circuit(Direction::Send, unlisted.unwrap()).await;
+    assert_refused(&mut circuit, Request::Put(fragment.clone()), Refusal::NotCandidate).await;
+    fragment.data[0] ^= 1;
+    let mut circuit = target.open_circuit(Direction::Send, &mailbox.storage).await;
+    assert_refused(&mut circuit, Request::Put(fragment), Refusal::Invalid).await;
+}
+
+#[tokio::test]
+async fn acknowledges_idempotently_and_does_not_restore_a_deleted_fragment() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let envelope = target.store_envelope(&mailbox).await;
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    let mut sender = target.open_circuit(Direction::Send, &mailbox.storage).await;
+    for _ in 0..2 {
+        let receipt = envelope.receipt_signer.sign_receipt(0, &mailbox.storage.node.id);
+        assert_eq!(circuit.acknowledge_envelope(&mailbox.key, envelope.id, Some(receipt)).await, Response::Saved);
+        assert_eq!(sender.put_fragment(&envelope.fragments[0]).await, Ok(Response::Saved));
+        assert_eq!(circuit.fetch_fragments(&mailbox.key).await, []);
+    }
+}
+
+#[tokio::test]
+async fn ignores_a_stranger_tombstone_that_precedes_the_put() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let envelope = target.seal_envelope(&mailbox);
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    circuit.acknowledge_envelope(&target.create_mailbox().key, envelope.id, None).await;
+    let mut sender = target.open_circuit(Direction::Send, &mailbox.storage).await;
+    assert_eq!(sender.put_fragment(&envelope.fragments[0]).await, Ok(Response::Saved));
+    assert_eq!(circuit.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
+}
+
+#[tokio::test]
+async fn asks_for_the_manifest_of_a_receipt_that_follows_the_deletion() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let mut envelope = target.store_envelope(&mailbox).await;
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    assert_eq!(circuit.acknowledge_envelope(&mailbox.key, envelope.id, None).await, Response::Saved);
+    let receipt = envelope.receipt_signer.sign_receipt(0, &mailbox.storage.node.id);
+    let response = circuit.acknowledge_envelope(&mailbox.key, envelope.id, Some(receipt.clone())).await;
+    assert_eq!(response, Response::Refused(Refusal::UnknownManifest));
+    let record = ReceiptRecord { manifest: envelope.fragments.remove(0).manifest.public, receipt: receipt.clone() };
+    assert_eq!(circuit.exchange_request(&Request::SubmitReceipt(Box::new(record))).await, Ok(Response::Saved));
+    assert_eq!(circuit.acknowledge_envelope(&mailbox.key, envelope.id, Some(receipt)).await, Response::Saved);
+}
+
+#[tokio::test]
+async fn keeps_a_final_answer_after_a_restart_with_an_earlier_clock() {
+    let mut network = TestNetwork::start().await;
+    let (mailbox, epoch) = (network.target.create_mailbox(), network.target.epoch);
+    let mut circuit = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    assert!(!circuit.fetch_page(&mailbox.key, FIRST_TOKEN_ID, 0).await.is_final);
+    network.set_time(network.calendar.get_put_cutoff(epoch));
+    wait_until(async || circuit.fetch_page(&mailbox.key, FIRST_TOKEN_ID, 0).await.is_final.then_some(())).await;
+
+    network.set_time(network.calendar.get_start(epoch));
+    network.restart_relay(&mailbox.storage, |_| {}).await;
+    let put = Request::Put(Box::new(network.target.seal_envelope(&mailbox).fragments.remove(0)));
+    let mut sender = network.target.open_circuit(Direction::Send, &mailbox.storage).await;
+    let response = wait_until(async || sender.exchange_request(&put).await.ok()).await;
+    assert_eq!(response, Response::Refused(Refusal::EpochClosed));
+}
+
+#[tokio::test]
+async fn serves_an_epoch_from_its_opening_until_its_expiry() {
+    let network = TestNetwork::start().await;
+    let TestNetwork { target, calendar, .. } = &network;
+    let mailbox = target.create_mailbox();
+    let fragment = target.store_envelope(&mailbox).await.fragments.remove(0);
+    network.set_time(calendar.get_put_opening(target.epoch) - Duration::from_millis(1));
+    let mut sender = target.open_circuit(Direction::Send, &mailbox.storage).await;
+    assert_eq!(sender.put_fragment(&fragment).await, Ok(Response::Refused(Refusal::EpochClosed)));
+
+    network.set_time(calendar.get_expiry(target.epoch) - Duration::from_millis(1));
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    assert_eq!(circuit.fetch_fragments(&mailbox.key).await, [fragment]);
+    network.set_time(calendar.get_expiry(target.epoch));
+    let fetch = build_fetch(circuit.sign_authorization(&mailbox.key));
+    assert_refused(&mut circuit, fetch, Refusal::EpochClosed).await;
+}
+
+#[tokio::test]
+async fn stores_for_a_quiet_mailbox_and_still_serves_a_flooded_one() {
+    let mut network = TestNetwork::start().await;
+    let flooded = network.target.create_mailbox();
+    network.restart_relay(&flooded.storage, |inputs| inputs.config.disk_limit = ByteSize::mib(1)).await;
+    let target = &network.target;
+    let mut sender = target.open_circuit(Direction::Send, &flooded.storage).await;
+    let mut saved_count = 0;
+    let response = loop {
+        match sender.put_fragment(&target.seal_envelope(&flooded).fragments[0]).await.unwrap() {
+            Response::Saved if saved_count < 1024 => saved_count += 1,
+            response => break response,
+        }
+    };
+    assert_eq!(response, Response::Refused(Refusal::StorageFull));
+
+    let quiet = std::iter::repeat_with(|| target.create_mailbox()).find(|quiet| quiet.storage == flooded.storage);
+    target.store_envelope(&quiet.unwrap()).await;
+    let mut owner = target.open_circuit(Direction::Receive, &flooded.storage).await;
+    for _ in 0..saved_count {
+        let id = owner.fetch_fragments(&flooded.key).await[0].manifest.public.token.compute_id();
+        assert_eq!(owner.acknowledge_envelope(&flooded.key, id, None).await, Response::Saved);
+    }
+    assert_eq!(owner.fetch_fragments(&flooded.key).await, []);
+}

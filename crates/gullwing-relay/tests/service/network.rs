@@ -1,0 +1,157 @@
+//! Relays on in-memory sockets and a clock that the test sets.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::StreamExt as _;
+use futures::channel::mpsc;
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, RelayEntry};
+use gullwing_protocol::genesis::{FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, Parameters, build_genesis};
+use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
+use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_relay::config::RelayConfig;
+use gullwing_relay::{RelayInputs, run_node};
+use gullwing_runtime::clock::Clock;
+use gullwing_runtime::disk::SystemDisk;
+use gullwing_transport::onion::OnionSecret;
+use gullwing_transport::socket::{ByteStream, IncomingStreams, Sockets};
+use gullwing_transport::tls::TlsNetwork;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::circuit::connect_relay;
+use crate::envelope::Target;
+
+const RELAY_COUNT: u32 = 24;
+const EPOCH: Epoch = Epoch(10);
+
+type Listener = mpsc::UnboundedSender<io::Result<Box<dyn ByteStream>>>;
+
+#[derive(Default)]
+pub struct MemorySockets(Mutex<HashMap<String, Listener>>);
+
+#[async_trait]
+impl Sockets for MemorySockets {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>> {
+        let (local, remote) = tokio::io::duplex(1 << 16);
+        let result = self.0.lock().get(address).and_then(|listener| listener.unbounded_send(Ok(Box::new(remote))).ok());
+        result.ok_or(io::ErrorKind::ConnectionRefused)?;
+        Ok(Box::new(local))
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<IncomingStreams> {
+        let (listener, streams) = mpsc::unbounded();
+        self.0.lock().insert(address.into(), listener);
+        Ok(streams.boxed())
+    }
+}
+
+struct ManualClock(Mutex<Timestamp>);
+
+impl Clock for ManualClock {
+    fn now(&self) -> Timestamp {
+        *self.0.lock()
+    }
+}
+
+fn derive_identity(node_index: u32) -> SigningKey {
+    SigningKey::from_seed(&[node_index as u8; 32])
+}
+
+fn build_descriptor(node_index: u32) -> NodeDescriptor {
+    let identity = derive_identity(node_index);
+    let onion_key = OnionSecret::derive(&identity).public_key();
+    NodeDescriptor { id: NodeId(identity.public_key()), onion_key, address: format!("node{node_index}.invalid:1") }
+}
+
+pub struct TestNetwork {
+    pub target: Target,
+    pub sockets: Arc<MemorySockets>,
+    pub calendar: Calendar,
+    genesis: Arc<Genesis>,
+    clock: Arc<ManualClock>,
+    relays: HashMap<NodeId, (CancellationToken, AbortOnDropHandle<()>)>,
+    directory: TempDir,
+}
+
+impl TestNetwork {
+    pub async fn start() -> Self {
+        let calendar = Calendar::new(Timestamp(0), 86_400_000);
+        let [expired_signer, signer] = [EPOCH - 7, EPOCH].map(TokenSigner::generate);
+        let keys = vec![expired_signer.public_key().clone(), signer.public_key().clone()];
+        let nodes = (0..RELAY_COUNT).map(build_descriptor);
+        let plan = GenesisPlan {
+            parameters: Parameters { group_count: 16, ..Parameters::new(calendar) },
+            timestamp: calendar.get_start(EPOCH),
+            group_key: GroupKey([0; 96]),
+            validators: Vec::new(),
+            relays: nodes.map(|node| FoundingRelay { operator: AccountId(node.id.0), node }).collect(),
+            issuers: vec![FoundingIssuer { node: build_descriptor(RELAY_COUNT), keys, escrow: 1 << 20, balance: 0 }],
+            treasury: 0,
+        };
+        let clock = Arc::new(ManualClock(Mutex::new(plan.timestamp)));
+        let genesis = Arc::new(build_genesis(plan).unwrap());
+        let sockets = Arc::new(MemorySockets::default());
+        let (network, directory) = (TlsNetwork::for_client(sockets.clone()), DirectoryView::from_genesis(&genesis));
+        let mut network = Self {
+            target: Target { network, directory, epoch: EPOCH, signer, expired_signer },
+            sockets,
+            calendar,
+            genesis: Arc::clone(&genesis),
+            clock,
+            relays: HashMap::new(),
+            directory: tempfile::tempdir().unwrap(),
+        };
+        genesis.directory.relays.iter().for_each(|relay| network.spawn_relay(relay, |_| {}));
+        for relay in &genesis.directory.relays {
+            connect_relay(&network.target.network, relay).await;
+        }
+        network
+    }
+
+    fn spawn_relay(&mut self, relay: &RelayEntry, configure: impl FnOnce(&mut RelayInputs)) {
+        let (identity, address) = (derive_identity(relay.index.0), &relay.node.address);
+        let mut inputs = RelayInputs {
+            genesis: Arc::clone(&self.genesis),
+            config: RelayConfig::new(address.clone(), address.clone(), address.clone()),
+            clock: self.clock.clone(),
+            network: Arc::new(TlsNetwork::for_node(self.sockets.clone(), &identity)),
+            disk: Arc::new(SystemDisk::open(&self.directory.path().join(address)).unwrap()),
+            wrap_store: Box::new(|store| store),
+            rng: rand::make_rng(),
+            retirement: CancellationToken::new(),
+            monitoring_listener: None,
+            lock: None,
+            operator_key: identity.clone(),
+            identity,
+        };
+        configure(&mut inputs);
+        let shutdown = CancellationToken::new();
+        let run = run_node(inputs, shutdown.clone());
+        let task = AbortOnDropHandle::new(tokio::spawn(async { run.await.unwrap() }));
+        self.relays.insert(relay.node.id, (shutdown, task));
+    }
+
+    /// Shuts `relay` down, if it is running.
+    pub async fn stop_relay(&mut self, relay: &RelayEntry) {
+        if let Some((shutdown, task)) = self.relays.remove(&relay.node.id) {
+            shutdown.cancel();
+            task.await.unwrap();
+        }
+    }
+
+    pub async fn restart_relay(&mut self, relay: &RelayEntry, configure: impl FnOnce(&mut RelayInputs)) {
+        self.stop_relay(relay).await;
+        self.spawn_relay(relay, configure);
+        connect_relay(&self.target.network, relay).await;
+    }
+
+    pub fn set_time(&self, time: Timestamp) {
+        *self.clock.0.lock() = time;
+    }
+}
