@@ -84,7 +84,11 @@ impl RelayConfig {
 }
 
 fn check_address(name: &'static str, address: &str) -> Result<(), ConfigError> {
-    validate_address(address).map_err(|_| ConfigError { name, value: address.into(), expected: "host:port with a nonzero port".into() })
+    validate_address(address).map_err(|_| ConfigError {
+        name,
+        value: address.into(),
+        expected: "host:port with a nonzero port".into(),
+    })
 }
 
 fn check_minimum<T: Ord + std::fmt::Display>(name: &'static str, value: T, minimum: T) -> Result<(), ConfigError> {

@@ -6,15 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_protocol::directory::NodeDescriptor;
-use gullwing_protocol::signature::{AccountId, NodeId};
+use gullwing_protocol::signature::AccountId;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{
     CONFIG_FILE_NAME, FileError, IDENTITY_FILE_NAME, NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, create_file,
-    create_key_file, create_private_directory, lock_directory, read_genesis, read_key_file, read_secret_file, read_toml,
-    replace_file,
+    create_key_file, create_private_directory, lock_directory, read_genesis, read_key_file, read_secret_file,
+    read_toml, replace_file,
 };
 use gullwing_transport::host::Host;
-use gullwing_transport::onion::OnionSecret;
 use gullwing_transport::socket::bind_listener;
 use gullwing_transport::tls::TlsNetwork;
 use serde::Serialize;
@@ -23,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::RelayConfig;
 use crate::error::RelayError;
-use crate::node::{RelayInputs, run_node};
+use crate::node::{RelayInputs, build_descriptor, run_node};
 
 /// The key of the account that pays the relay's bond and receives its credit.
 const OPERATOR_KEY_FILE_NAME: &str = "operator.key";
@@ -81,11 +80,7 @@ pub fn init_relay(data_directory: &Path, options: &InitOptions) -> Result<RelayI
 pub fn describe_relay(data_directory: &Path) -> Result<RelayIdentity, RelayError> {
     let identity = read_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
     let operator_key = read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?;
-    let node = NodeDescriptor {
-        id: NodeId(identity.public_key()),
-        onion_key: OnionSecret::derive(&identity).public_key(),
-        address: read_config(data_directory)?.advertised_address,
-    };
+    let node = build_descriptor(&identity, &read_config(data_directory)?);
     Ok(RelayIdentity { node, operator: AccountId(operator_key.public_key()) })
 }
 

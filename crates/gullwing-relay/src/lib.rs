@@ -4,13 +4,11 @@
 //! any clock, network and disk.
 //!
 //! One event loop handles every cell and calls the three roles. Beside it run [`replication`], which repairs
-//! and deletes with the other storage relays, and the workers that talk to the ledger.
+//! and deletes with the other storage relays, and [`membership`] and [`claims`], which use the ledger.
 
-pub mod claims;
-pub mod membership;
-pub mod replication;
 mod cache;
 mod channels;
+pub mod claims;
 pub mod config;
 mod context;
 mod data_directory;
@@ -20,14 +18,18 @@ mod event_loop;
 mod guard;
 mod links;
 mod mailbox;
+pub mod membership;
 mod metrics;
 mod middle;
 mod node;
 mod rate_limit;
+pub mod replication;
 mod request_queue;
 pub mod status;
 pub mod store;
 
-pub use self::data_directory::{InitOptions, RelayIdentity, describe_relay, init_relay, open_relay, read_config, request_retirement, run_relay};
+pub use self::data_directory::{
+    InitOptions, RelayIdentity, describe_relay, init_relay, open_relay, read_config, request_retirement, run_relay,
+};
 pub use self::error::RelayError;
-pub use self::node::{RelayInputs, StoreWrapper, run_node};
+pub use self::node::{RelayInputs, StoreWrapper, claim_receipts, run_node};

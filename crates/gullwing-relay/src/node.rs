@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, RelayIndex};
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::disk::Disk;
 use gullwing_runtime::files::DirectoryLock;
 use gullwing_runtime::monitoring::serve_monitoring;
+use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::{LinkProtocol, Network};
 use gullwing_transport::onion::OnionSecret;
 use prometheus_client::registry::Registry;
@@ -20,12 +21,14 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+use crate::claims::{ClaimsContext, ClaimsStatus, finish_claims, run_claims};
 use crate::config::RelayConfig;
 use crate::context::RelayContext;
 use crate::error::RelayError;
 use crate::event_loop::{EventLoop, EventSources};
 use crate::links::Links;
 use crate::mailbox::MailboxService;
+use crate::membership::{MembershipContext, MembershipStatus, Registration, load_directory, run_membership};
 use crate::metrics::{Metrics, StoreCollector};
 use crate::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics, run_replication};
 use crate::status::RelayMonitor;
@@ -66,20 +69,10 @@ pub struct RelayInputs {
 }
 
 /// Runs a relay until `shutdown`, or until it has retired. Dropping the future stops the relay as a crash would.
-pub async fn run_node(mut inputs: RelayInputs, shutdown: CancellationToken) -> Result<(), RelayError> {
-    let limits = StoreLimits { capacity_bytes: inputs.config.disk_limit.as_u64() };
-    let store = SlotStore::open(Arc::clone(&inputs.disk), &inputs.genesis.parameters, limits).await?;
-    let wrap_store = std::mem::replace(&mut inputs.wrap_store, Box::new(|store| store));
-    let mut node = Node {
-        store: wrap_store(Arc::new(store)),
-        directory: watch::channel(DirectoryView::from_genesis(&inputs.genesis)).1,
-        catch_up: CatchUpStatus::default(),
-        registry: Registry::with_prefix("gullwing_relay"),
-        shutdown: shutdown.child_token(),
-        tasks: JoinSet::new(),
-        inputs,
-    };
-    let event_loop = node.spawn_data_plane().await?;
+pub async fn run_node(inputs: RelayInputs, shutdown: CancellationToken) -> Result<(), RelayError> {
+    let mut node = Node::open(inputs).await?;
+    let event_loop = node.spawn_data_plane(shutdown.child_token()).await?;
+    node.spawn_ledger_workers();
     node.spawn_monitoring();
     tracing::info!(id = %node.get_id(), address = node.inputs.config.listen_address, "relay is listening");
     while let Some(result) = node.tasks.join_next_with_id().await {
@@ -93,19 +86,56 @@ pub async fn run_node(mut inputs: RelayInputs, shutdown: CancellationToken) -> R
     Ok(())
 }
 
+/// Claims the receipts in the files of a relay that is not running, and returns once they have all settled.
+pub async fn claim_receipts(inputs: RelayInputs, status: watch::Sender<ClaimsStatus>) -> Result<(), RelayError> {
+    let mut node = Node { claims_status: status, ..Node::open(inputs).await? };
+    finish_claims(node.build_claims_context()).await;
+    Ok(())
+}
+
+/// Returns the directory entry of the relay with `identity` and `config`.
+pub(crate) fn build_descriptor(identity: &SigningKey, config: &RelayConfig) -> NodeDescriptor {
+    NodeDescriptor {
+        id: NodeId(identity.public_key()),
+        onion_key: OnionSecret::derive(identity).public_key(),
+        address: config.advertised_address.clone(),
+    }
+}
+
 /// What the tasks of a running relay share.
 struct Node {
     /// Declared first, so that the tasks are aborted before `inputs` releases the data directory.
     tasks: JoinSet<()>,
     inputs: RelayInputs,
     store: Arc<dyn Store>,
-    directory: watch::Receiver<Arc<DirectoryView>>,
+    ledger: LedgerClient,
+    directory: watch::Sender<Arc<DirectoryView>>,
+    membership_status: watch::Sender<MembershipStatus>,
+    claims_status: watch::Sender<ClaimsStatus>,
     catch_up: CatchUpStatus,
     registry: Registry,
-    shutdown: CancellationToken,
 }
 
 impl Node {
+    async fn open(mut inputs: RelayInputs) -> Result<Self, RelayError> {
+        // The directory is read first, because opening the store may write.
+        let directory = load_directory(&inputs.genesis, &*inputs.disk)?;
+        let limits = StoreLimits { capacity_bytes: inputs.config.disk_limit.as_u64() };
+        let store = SlotStore::open(Arc::clone(&inputs.disk), &inputs.genesis.parameters, limits).await?;
+        let wrap_store = std::mem::replace(&mut inputs.wrap_store, Box::new(|store| store));
+        Ok(Self {
+            tasks: JoinSet::new(),
+            store: wrap_store(Arc::new(store)),
+            ledger: LedgerClient::new(Arc::clone(&inputs.genesis), Arc::clone(&inputs.network), &mut inputs.rng),
+            directory: watch::Sender::new(directory),
+            membership_status: watch::Sender::default(),
+            claims_status: watch::Sender::default(),
+            catch_up: CatchUpStatus::default(),
+            registry: Registry::with_prefix("gullwing_relay"),
+            inputs,
+        })
+    }
+
     fn get_id(&self) -> NodeId {
         NodeId(self.inputs.identity.public_key())
     }
@@ -115,14 +145,14 @@ impl Node {
     }
 
     /// Starts the listener, replication and the event loop, and returns the event loop's task.
-    async fn spawn_data_plane(&mut self) -> Result<tokio::task::Id, RelayError> {
+    async fn spawn_data_plane(&mut self, shutdown: CancellationToken) -> Result<tokio::task::Id, RelayError> {
         let network = Arc::clone(&self.inputs.network);
         let incoming = network.listen(&self.inputs.config.listen_address, LinkProtocol::Cells).await?;
         let metrics = Arc::new(Metrics::register(&mut self.registry));
         let (links, link_events) = Links::new(network, incoming, &self.inputs.config, Arc::clone(&metrics));
         let (to_replication, inbound) = mpsc::channel(REPLICATION_QUEUE_LENGTH);
         let (outbound, from_replication) = mpsc::channel(REPLICATION_QUEUE_LENGTH);
-        self.spawn_replication(inbound, outbound);
+        self.spawn_replication(inbound, outbound, shutdown.clone());
         let mut context = RelayContext {
             id: self.get_id(),
             onion_secret: OnionSecret::derive(&self.inputs.identity),
@@ -135,30 +165,65 @@ impl Node {
         };
         let (store, retirement) = (Arc::clone(&self.store), self.inputs.retirement.clone());
         let mailboxes = MailboxService::new(store, self.catch_up.clone(), retirement, &mut context.rng);
-        let sources = EventSources { link_events, directory: self.directory.clone(), to_replication, from_replication };
-        Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes).run(self.shutdown.clone())).id())
+        let sources =
+            EventSources { link_events, directory: self.directory.subscribe(), to_replication, from_replication };
+        Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes).run(shutdown)).id())
     }
 
-    fn spawn_replication(&mut self, inbound: mpsc::Receiver<(NodeId, Bytes)>, outbound: mpsc::Sender<(RelayIndex, Bytes)>) {
+    fn spawn_replication(
+        &mut self,
+        inbound: mpsc::Receiver<(NodeId, Bytes)>,
+        outbound: mpsc::Sender<(RelayIndex, Bytes)>,
+        shutdown: CancellationToken,
+    ) {
         let context = ReplicationContext {
             genesis: Arc::clone(&self.inputs.genesis),
             identity: self.inputs.identity.clone(),
             store: Arc::clone(&self.store),
             clock: Arc::clone(&self.inputs.clock),
             rng: self.derive_rng(),
-            directory: self.directory.clone(),
+            directory: self.directory.subscribe(),
             inbound,
             outbound,
             catch_up: self.catch_up.clone(),
             metrics: ReplicationMetrics::register(&mut self.registry),
             retirement: self.inputs.retirement.clone(),
         };
-        let shutdown = self.shutdown.clone();
+        let mut membership = self.membership_status.subscribe();
         self.tasks.spawn(async move {
             run_replication(context).await;
+            // The sender lives as long as this task.
+            let _ = membership.wait_for(|status| status.registration == Registration::Retired).await;
             tracing::info!("retired: every fragment is handed over");
             shutdown.cancel();
         });
+    }
+
+    fn build_claims_context(&mut self) -> ClaimsContext {
+        ClaimsContext {
+            identity: self.inputs.identity.clone(),
+            store: Arc::clone(&self.store),
+            disk: Arc::clone(&self.inputs.disk),
+            ledger: self.ledger.clone(),
+            directory: self.directory.subscribe(),
+            status: self.claims_status.clone(),
+            rng: self.derive_rng(),
+        }
+    }
+
+    fn spawn_ledger_workers(&mut self) {
+        let claims = self.build_claims_context();
+        self.tasks.spawn(run_claims(claims));
+        self.tasks.spawn(run_membership(MembershipContext {
+            identity: self.inputs.identity.clone(),
+            operator_key: self.inputs.operator_key.clone(),
+            node: build_descriptor(&self.inputs.identity, &self.inputs.config),
+            ledger: self.ledger.clone(),
+            disk: Arc::clone(&self.inputs.disk),
+            directory: self.directory.clone(),
+            status: self.membership_status.clone(),
+            retirement: self.inputs.retirement.clone(),
+        }));
     }
 
     fn spawn_monitoring(&mut self) {
@@ -167,9 +232,11 @@ impl Node {
         let monitor = RelayMonitor {
             id: self.get_id(),
             operator: AccountId(self.inputs.operator_key.public_key()),
+            membership: self.membership_status.subscribe(),
+            claims: self.claims_status.subscribe(),
             registry: std::mem::take(&mut self.registry),
             store: Arc::clone(&self.store),
-            directory: self.directory.clone(),
+            directory: self.directory.subscribe(),
             catch_up: self.catch_up.clone(),
             retirement: self.inputs.retirement.clone(),
         };

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use crate::claims::ClaimsStatus;
+use crate::membership::MembershipStatus;
 use crate::replication::CatchUpStatus;
 use crate::store::{Store, StoreStatistics};
 
@@ -61,6 +63,10 @@ pub struct RelayStatus {
     pub directory_version: u64,
     /// The content of its store.
     pub storage: StoreStatistics,
+    /// Its registration and reachability.
+    pub membership: MembershipStatus,
+    /// Its receipts, claims and credit.
+    pub claims: ClaimsStatus,
 }
 
 pub(crate) struct RelayMonitor {
@@ -69,6 +75,8 @@ pub(crate) struct RelayMonitor {
     pub(crate) registry: Registry,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) directory: watch::Receiver<Arc<DirectoryView>>,
+    pub(crate) membership: watch::Receiver<MembershipStatus>,
+    pub(crate) claims: watch::Receiver<ClaimsStatus>,
     pub(crate) catch_up: CatchUpStatus,
     pub(crate) retirement: CancellationToken,
 }
@@ -109,6 +117,8 @@ impl Monitor for RelayMonitor {
             address: entry.map(|entry| entry.node.address.clone()),
             directory_version: directory.version(),
             storage: self.store.get_statistics(),
+            membership: self.membership.borrow().clone(),
+            claims: self.claims.borrow().clone(),
         };
         serde_json::to_string(&status).expect("a status has only string keys")
     }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use gullwing_protocol::placement::Placement;
 use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayEntry};
 use gullwing_protocol::fragment::{Fragment, PublicManifest, VerifiedPut, prepare_put};
 use gullwing_protocol::mailbox::{VerifiedAuthorization, prepare_authorization};
+use gullwing_protocol::placement::Placement;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepare_receipt, prepare_stored_receipt};
 use gullwing_protocol::request::{ChannelBinding, MailboxAuthorization, Refusal, Request};
 use gullwing_protocol::time::{Epoch, Timestamp};
@@ -22,7 +22,10 @@ pub(super) enum Authorization {
 }
 
 /// A request that has passed every check except its Ed25519 equations.
-#[expect(clippy::large_enum_variant, reason = "an operation lives for one batch, and the large ones are the common ones")]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "an operation lives for one batch, and the large ones are the common ones"
+)]
 pub(super) enum Operation {
     Put(Prepared<VerifiedPut>),
     Fetch {
@@ -79,9 +82,12 @@ impl RequestChecker<'_> {
     pub(super) fn prepare_operation(&self, request: Request) -> Result<Operation, Refusal> {
         match request {
             Request::Put(fragment) => self.prepare_put(*fragment).map(Operation::Put),
-            Request::Fetch { authorization, start, limit, lease_s } => {
-                Ok(Operation::Fetch { authorization: self.prepare_authorization(&authorization)?, start, limit, lease_s })
-            }
+            Request::Fetch { authorization, start, limit, lease_s } => Ok(Operation::Fetch {
+                authorization: self.prepare_authorization(&authorization)?,
+                start,
+                limit,
+                lease_s,
+            }),
             Request::Acknowledge { authorization, tombstone, receipt } => Ok(Operation::Acknowledge {
                 authorization: self.prepare_authorization(&authorization)?,
                 receipt: receipt

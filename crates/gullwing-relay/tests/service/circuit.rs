@@ -19,14 +19,15 @@ pub const FIRST_TOKEN_ID: TokenId = TokenId([0; 32]);
 
 /// Calls `attempt` until it returns a value.
 pub async fn wait_until<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = tokio::time::Instant::now() + TIMEOUT;
-    loop {
-        if let Some(value) = attempt().await {
-            return value;
+    let attempts = async {
+        loop {
+            if let Some(value) = attempt().await {
+                return value;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
         }
-        assert!(tokio::time::Instant::now() < deadline, "the condition did not hold within {TIMEOUT:?}");
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
+    };
+    tokio::time::timeout(TIMEOUT, attempts).await.expect("the condition did not hold within TIMEOUT")
 }
 
 pub async fn connect_relay(network: &dyn Network, relay: &RelayEntry) -> Link {

@@ -62,7 +62,9 @@ async fn reports_a_stopped_or_silent_hop_and_resumes_the_circuit_when_it_returns
     let mailbox = network.target.create_mailbox();
     let put = Request::Put(Box::new(network.target.seal_envelope(&mailbox).fragments.remove(0)));
     let mut circuit = network.target.open_circuit(Direction::Send, &mailbox.storage).await;
-    for (relay, is_silent) in [(circuit.middle.clone(), false), (mailbox.storage.clone(), false), (mailbox.storage, true)] {
+    for (relay, is_silent) in
+        [(circuit.middle.clone(), false), (mailbox.storage.clone(), false), (mailbox.storage, true)]
+    {
         network.stop_relay(&relay).await;
         let _unread_streams = if is_silent { network.sockets.listen(&relay.node.address).await.ok() } else { None };
         retry_until(&mut circuit, &put, Err(ForwardFailure::Unreachable)).await;

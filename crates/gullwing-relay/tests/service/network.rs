@@ -8,7 +8,9 @@ use async_trait::async_trait;
 use futures::StreamExt as _;
 use futures::channel::mpsc;
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, RelayEntry};
-use gullwing_protocol::genesis::{FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, Parameters, build_genesis};
+use gullwing_protocol::genesis::{
+    FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, Parameters, build_genesis,
+};
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
@@ -147,6 +149,7 @@ impl TestNetwork {
 
     pub async fn restart_relay(&mut self, relay: &RelayEntry, configure: impl FnOnce(&mut RelayInputs)) {
         self.stop_relay(relay).await;
+        self.sockets.0.lock().remove(&relay.node.address);
         self.spawn_relay(relay, configure);
         connect_relay(&self.target.network, relay).await;
     }
