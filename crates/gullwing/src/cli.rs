@@ -4,9 +4,11 @@ mod backup;
 mod contacts;
 mod context;
 mod daemon;
+mod demo;
 mod history;
 mod identity;
 mod issuer;
+mod localnet;
 mod mailbox;
 mod output;
 mod receive;
@@ -43,6 +45,11 @@ struct Arguments {
 
 #[derive(Debug, Subcommand)]
 enum Command {
+    /// Carry one message through a temporary local network, from its send to its settled credit
+    Demo,
+    /// Run a whole network on this machine
+    #[command(subcommand)]
+    Localnet(localnet::LocalnetCommand),
     /// Create an identity
     Init(identity::InitArguments),
     /// Print the link with which others write to you
@@ -104,6 +111,8 @@ pub fn run_command_line() -> ExitCode {
 
 fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Demo => block_on(demo::run_demo(context.output))?,
+        Command::Localnet(command) => block_on(localnet::run_localnet_command(command))?,
         Command::Init(arguments) => block_on(identity::init_identity(context, arguments))?,
         Command::Invite(arguments) => block_on(contacts::print_invitation(context, arguments))?,
         Command::Contact(command) => block_on(contacts::run_contact_command(context, command))?,

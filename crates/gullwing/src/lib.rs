@@ -2,6 +2,9 @@
 
 pub mod cli;
 pub mod daemon;
+pub mod localnet;
 pub mod monitoring_client;
+pub mod ports;
 pub mod process;
+pub mod provision;
 pub mod records;

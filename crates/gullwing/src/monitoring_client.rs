@@ -12,3 +12,13 @@ pub fn fetch_text(url: &str) -> anyhow::Result<String> {
     let request = ureq::get(url).config().proxy(None).timeout_global(Some(REQUEST_TIMEOUT)).build();
     request.call().and_then(|response| response.into_body().read_to_string()).with_context(|| format!("GET {url}"))
 }
+
+/// Returns the sum over all labels of the Prometheus metric `name` at `metrics_url`. Blocks the thread.
+pub fn fetch_metric(metrics_url: &str, name: &str) -> anyhow::Result<u64> {
+    let text = fetch_text(metrics_url)?;
+    text.lines()
+        .filter(|line| line.strip_prefix(name).is_some_and(|rest| rest.starts_with([' ', '{'])))
+        .filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok())
+        .reduce(u64::saturating_add)
+        .with_context(|| format!("{metrics_url} has no metric {name}"))
+}

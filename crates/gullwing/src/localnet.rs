@@ -1,0 +1,194 @@
+//! A network whose nodes are child processes of this one.
+
+mod setup;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context as _, bail, ensure};
+use futures::future::join_all;
+use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::files::{DirectoryLock, WithPath as _, create_private_directory, lock_directory, replace_file};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+use tokio::process::{Child, Command};
+use tokio::time::{Instant, sleep, timeout};
+
+pub use self::setup::LocalNetworkOptions;
+use crate::monitoring_client::fetch_text;
+use crate::provision::ProvisionedNode;
+
+/// The list of [`LocalNode`]s in a network's directory.
+pub const NODES_FILE_NAME: &str = "nodes.json";
+/// The voucher code in a network's directory.
+pub const VOUCHER_FILE_NAME: &str = "voucher";
+/// A node's stderr, in its data directory.
+pub const LOG_FILE_NAME: &str = "node.log";
+
+const START_TIMEOUT: Duration = Duration::from_secs(300);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// One entry of `nodes.json`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LocalNode {
+    /// Its role, identity and data directory.
+    #[serde(flatten)]
+    pub node: ProvisionedNode,
+    /// The process that the network started for it, or 0 before the first start.
+    pub pid: u32,
+    /// The command that runs it.
+    pub argv: Vec<PathBuf>,
+    /// The URL of its Prometheus metrics.
+    pub metrics_url: String,
+}
+
+impl LocalNode {
+    /// Returns the command that runs the node with its output appended to its log.
+    pub fn build_command(&self) -> anyhow::Result<std::process::Command> {
+        let log_path = self.node.data_directory.join(LOG_FILE_NAME);
+        let log = File::options().create(true).append(true).open(&log_path).with_path(&log_path)?;
+        let (program, arguments) = self.argv.split_first().context("argv is empty")?;
+        let mut command = std::process::Command::new(program);
+        command.args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(command)
+    }
+
+    /// Succeeds if the node's `/health` does. Blocks the thread.
+    pub fn check_health(&self) -> anyhow::Result<()> {
+        fetch_text(&self.metrics_url.replace("/metrics", "/health")).map(drop)
+    }
+
+    fn spawn_process(&mut self) -> anyhow::Result<Child> {
+        let process = Command::from(self.build_command()?).kill_on_drop(true).spawn().context("cannot start a node")?;
+        self.pid = process.id().expect("a process that was never awaited has an id");
+        Ok(process)
+    }
+
+    fn read_last_log_line(&self) -> String {
+        let log = std::fs::read_to_string(self.node.data_directory.join(LOG_FILE_NAME)).unwrap_or_default();
+        log.lines().last().unwrap_or("its log is empty").to_owned()
+    }
+}
+
+/// Reads the `nodes.json` in `directory`.
+pub fn read_nodes(directory: &Path) -> anyhow::Result<Vec<LocalNode>> {
+    let path = directory.join(NODES_FILE_NAME);
+    serde_json::from_slice(&std::fs::read(&path).with_path(&path)?).with_context(|| path.display().to_string())
+}
+
+fn write_nodes(directory: &Path, nodes: &[LocalNode]) -> anyhow::Result<()> {
+    Ok(replace_file(&directory.join(NODES_FILE_NAME), &serde_json::to_vec_pretty(nodes)?)?)
+}
+
+/// A running network. Dropping it kills its processes.
+pub struct LocalNetwork {
+    nodes: Vec<LocalNode>,
+    processes: Vec<Child>,
+    _lock: DirectoryLock,
+}
+
+impl LocalNetwork {
+    /// Starts the network in `directory`, creating it first if there is none.
+    pub async fn start(directory: &Path, options: &LocalNetworkOptions) -> anyhow::Result<Self> {
+        create_private_directory(directory)?;
+        let directory = &std::path::absolute(directory).with_path(directory)?;
+        let lock = lock_directory(directory)?;
+        let mut nodes = setup::open_or_create_network(directory, options).await?;
+        let program = std::env::current_exe().context("cannot locate this executable")?;
+        let mut processes = Vec::new();
+        for local in &mut nodes {
+            // The directory may have been moved or copied since the last start.
+            let node = &mut local.node;
+            node.data_directory = directory.join(node.data_directory.file_name().context("data_dir is empty")?);
+            local.argv = vec![
+                program.clone(),
+                "--data-dir".into(),
+                node.data_directory.clone(),
+                node.role.as_str().into(),
+                "run".into(),
+            ];
+            processes.push(local.spawn_process()?);
+        }
+        write_nodes(directory, &nodes)?;
+        Ok(Self { nodes, processes, _lock: lock })
+    }
+
+    /// Returns the nodes.
+    pub fn nodes(&self) -> &[LocalNode] {
+        &self.nodes
+    }
+
+    /// Waits until every node is healthy. Fails if one exits.
+    pub async fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        let mut ready_count = 0;
+        while let Some(node) = self.nodes.get(ready_count).cloned() {
+            let data_directory = node.node.data_directory.clone();
+            let Err(error) = tokio::task::spawn_blocking(move || node.check_health()).await? else {
+                ready_count += 1;
+                continue;
+            };
+            self.ensure_all_running()?;
+            ensure!(
+                Instant::now() < deadline,
+                "{} is not ready after {START_TIMEOUT:?}: {error:#}",
+                data_directory.display()
+            );
+            sleep(HEALTH_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    fn ensure_all_running(&mut self) -> anyhow::Result<()> {
+        for (local, process) in self.nodes.iter().zip(&mut self.processes) {
+            if let Some(status) = process.try_wait()? {
+                bail!("{} ended with {status}: {}", local.node.data_directory.display(), local.read_last_log_line());
+            }
+        }
+        Ok(())
+    }
+
+    /// Kills the node `id` without notice.
+    pub async fn kill_node(&mut self, id: NodeId) -> anyhow::Result<()> {
+        let index = self.find_index(id)?;
+        Ok(self.processes[index].kill().await?)
+    }
+
+    /// Starts the node `id` again after [`Self::kill_node`].
+    pub fn restart_node(&mut self, id: NodeId) -> anyhow::Result<()> {
+        let index = self.find_index(id)?;
+        self.processes[index] = self.nodes[index].spawn_process()?;
+        Ok(())
+    }
+
+    fn find_index(&self, id: NodeId) -> anyhow::Result<usize> {
+        self.nodes.iter().position(|local| local.node.id == id).with_context(|| format!("unknown node {id}"))
+    }
+
+    /// Reaps and logs each node that exits. Never returns, because a user may run the nodes again from `argv`.
+    pub async fn log_exits(&mut self) {
+        join_all(self.nodes.iter().zip(&mut self.processes).map(|(local, process)| async move {
+            if let Ok(status) = process.wait().await {
+                tracing::warn!("{} ended with {status}", local.node.data_directory.display());
+            }
+        }))
+        .await;
+        std::future::pending().await
+    }
+
+    /// Sends SIGTERM to every node, and kills those that still run after `STOP_TIMEOUT`.
+    pub async fn stop(mut self) {
+        join_all(self.processes.iter_mut().map(|process| async move {
+            let Some(pid) = process.id().and_then(|id| Pid::from_raw(id.cast_signed())) else { return };
+            // A paused process handles SIGTERM only once it continues. Errors mean that it has already exited.
+            let _ = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
+            if timeout(STOP_TIMEOUT, process.wait()).await.is_err() {
+                let _ = process.kill().await;
+            }
+        }))
+        .await;
+    }
+}

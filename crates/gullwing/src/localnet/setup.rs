@@ -1,0 +1,143 @@
+//! The options of a local network, and its creation.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::Path;
+
+use anyhow::ensure;
+use clap::value_parser;
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::time::{Calendar, Timestamp};
+use gullwing_runtime::clock::{Clock as _, SystemClock};
+use gullwing_runtime::files::{NETWORK_FILE_NAME, WithPath as _, create_file, read_genesis};
+
+use super::{LocalNode, NODES_FILE_NAME, VOUCHER_FILE_NAME, read_nodes, write_nodes};
+use crate::ports::PortAllocator;
+use crate::provision::{NetworkPlan, NodeAddresses, RelayPlan, provision_network};
+
+const DEFAULT_RELAY_COUNT: u16 = 24;
+const DEFAULT_EPOCH_SECONDS: u32 = 86_400;
+const VALIDATOR_COUNT: usize = 4;
+const GROUPS_PER_RELAY: u32 = 3;
+const ESCROWED_TOKEN_COUNT: u64 = 50_000;
+
+/// The settings of a local network. They are fixed at its creation, so a later start must omit or repeat them.
+#[derive(Debug, Clone, Default, clap::Args)]
+pub struct LocalNetworkOptions {
+    /// The number of relays [default: 24]
+    #[arg(long = "relays", value_name = "N", value_parser = value_parser!(u16).range(24..=5000))]
+    pub relay_count: Option<u16>,
+    /// The length of an epoch [default: 86400]
+    #[arg(long, value_name = "S", value_parser = value_parser!(u32).range(2..))]
+    pub epoch_seconds: Option<u32>,
+    /// The number of fragments that rebuild a message [default: 3]
+    #[arg(short = 'k', long = "required-fragments", value_name = "K")]
+    pub required_count: Option<u8>,
+    /// The number of relays that save a message [default: 5]
+    #[arg(short = 'n', long = "fragments", value_name = "N")]
+    pub fragment_count: Option<u8>,
+    /// The loopback address on which the nodes listen [default: 127.0.0.1]
+    #[arg(long, value_name = "IP")]
+    pub host: Option<IpAddr>,
+}
+
+pub(super) async fn open_or_create_network(
+    directory: &Path,
+    options: &LocalNetworkOptions,
+) -> anyhow::Result<Vec<LocalNode>> {
+    if directory.join(NODES_FILE_NAME).exists() {
+        check_existing_network(directory, options)?;
+    } else {
+        create_network(directory, options).await?;
+    }
+    read_nodes(directory)
+}
+
+fn check_existing_network(directory: &Path, options: &LocalNetworkOptions) -> anyhow::Result<()> {
+    let genesis = read_genesis(&directory.join(NETWORK_FILE_NAME))?;
+    let Parameters { calendar, coding, .. } = genesis.parameters;
+    for (option, requested, actual) in [
+        ("--relays", options.relay_count.map(u64::from), genesis.directory.relays.len() as u64),
+        ("--epoch-seconds", options.epoch_seconds.map(u64::from), calendar.epoch_ms / 1000),
+        ("--required-fragments", options.required_count.map(u64::from), coding.required_count.into()),
+        ("--fragments", options.fragment_count.map(u64::from), coding.fragment_count.into()),
+    ] {
+        ensure!(
+            requested.is_none_or(|requested| requested == actual),
+            "the network in {} was created with {option} {actual}: omit the option, or use another --dir",
+            directory.display()
+        );
+    }
+    Ok(())
+}
+
+/// Provisions in a temporary subdirectory, so that a failure or an interruption leaves `directory` as it was.
+async fn create_network(directory: &Path, options: &LocalNetworkOptions) -> anyhow::Result<()> {
+    let plan = build_plan(options)?;
+    let staging = tempfile::tempdir_in(directory).with_path(directory)?;
+    let network = provision_network(staging.path(), &plan, &SystemClock).await?;
+    create_file(&staging.path().join(VOUCHER_FILE_NAME), format!("{}\n", network.voucher).as_bytes())?;
+    move_entries(staging.path(), directory)?;
+
+    let metrics_addresses = (plan.relays.iter().map(|relay| &relay.addresses.metrics))
+        .chain(plan.validators.iter().map(|validator| &validator.metrics_address))
+        .chain([&plan.issuer.metrics]);
+    let nodes = network.nodes.into_iter().zip(metrics_addresses).map(|(node, address)| LocalNode {
+        node,
+        pid: 0,
+        argv: Vec::new(),
+        metrics_url: format!("http://{address}/metrics"),
+    });
+    write_nodes(directory, &nodes.collect::<Vec<_>>())
+}
+
+fn move_entries(source: &Path, target: &Path) -> anyhow::Result<()> {
+    let entries = source.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>).with_path(source)?;
+    let moves: Vec<_> = entries.iter().map(|entry| (entry.path(), target.join(entry.file_name()))).collect();
+    for (_, path) in &moves {
+        ensure!(!path.exists(), "{} exists and does not belong to a local network", path.display());
+    }
+    Ok(moves.iter().try_for_each(|(source, target)| std::fs::rename(source, target).with_path(target))?)
+}
+
+fn build_plan(options: &LocalNetworkOptions) -> anyhow::Result<NetworkPlan> {
+    let host = options.host.unwrap_or(Ipv4Addr::LOCALHOST.into());
+    ensure!(host.is_loopback(), "--host {host} is not a loopback address");
+    let relay_count = options.relay_count.unwrap_or(DEFAULT_RELAY_COUNT);
+    let epoch_ms = u64::from(options.epoch_seconds.unwrap_or(DEFAULT_EPOCH_SECONDS)) * 1000;
+    let origin = Timestamp(SystemClock.now().0 / epoch_ms * epoch_ms);
+    let mut parameters = Parameters::new(Calendar::new(origin, epoch_ms));
+    parameters.group_count = GROUPS_PER_RELAY * u32::from(relay_count);
+    let coding = &mut parameters.coding;
+    coding.required_count = options.required_count.unwrap_or(coding.required_count);
+    coding.fragment_count = options.fragment_count.unwrap_or(coding.fragment_count);
+
+    let ports = &mut PortAllocator::new(host);
+    let relays = (0..relay_count.into())
+        .map(|operator_index| Ok(RelayPlan { addresses: allocate_addresses(ports)?, operator_index, is_founder: true }))
+        .collect::<anyhow::Result<_>>()?;
+    let validators =
+        (0..VALIDATOR_COUNT).map(|_| allocate_validator_addresses(ports)).collect::<anyhow::Result<_>>()?;
+    Ok(NetworkPlan {
+        parameters,
+        relays,
+        validators,
+        issuer: allocate_addresses(ports)?,
+        escrowed_token_count: ESCROWED_TOKEN_COUNT,
+    })
+}
+
+fn allocate_addresses(ports: &mut PortAllocator) -> anyhow::Result<NodeAddresses> {
+    let address = ports.allocate_address()?;
+    Ok(NodeAddresses { listen: address.clone(), advertised: address, metrics: ports.allocate_address()? })
+}
+
+fn allocate_validator_addresses(ports: &mut PortAllocator) -> anyhow::Result<gullwing_validator::InitOptions> {
+    let (addresses, consensus_address) = (allocate_addresses(ports)?, ports.allocate_address()?);
+    Ok(gullwing_validator::InitOptions {
+        listen_address: addresses.listen,
+        advertised_address: addresses.advertised,
+        consensus_listen_address: consensus_address.clone(),
+        consensus_advertised_address: consensus_address,
+        metrics_address: addresses.metrics,
+    })
+}

@@ -1,0 +1,33 @@
+//! The `demo` and `localnet` commands.
+
+use crate::harness::{TestNetwork, assert_error, build_command, parse_records};
+
+#[test]
+fn demo_carries_a_message_to_settled_credit_and_cleans_up() {
+    let directory = tempfile::tempdir().unwrap();
+    let records =
+        parse_records(&build_command().args(["--json", "demo"]).env("TMPDIR", directory.path()).output().unwrap(), 0);
+    let steps: Vec<_> = records.iter().map(|record| &record["step"]).take(8).collect();
+    assert_eq!(steps, ["started", "saved", "killed", "delivered", "erased", "credited", "credited", "credited"]);
+    assert_eq!(records[2]["relays"].as_array().unwrap().len(), 2);
+    assert_eq!(records[3]["text"], records[1]["text"]);
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn stops_every_node_and_resumes_with_the_saved_messages() {
+    let mut network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    alice.send_text("bob", "hello");
+    let mut second_start = build_command();
+    second_start.args(["localnet", "start", "--relays", "30", "--dir"]).arg(network.path());
+    assert_error(&second_start.output().unwrap(), "another process");
+
+    assert_eq!(network.stop(), Some(0));
+    assert!(network.nodes.iter().all(|node| node.check_health().is_err()));
+    assert_error(&second_start.output().unwrap(), "created with --relays 24");
+    assert_error(&bob.get_output(&["receive", "--timeout", "2"]), "no relay answered");
+
+    network.resume();
+    assert_eq!(bob.receive_texts(), ["hello"]);
+}

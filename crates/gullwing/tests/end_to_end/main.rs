@@ -1,0 +1,8 @@
+//! Tests of the `gullwing` binary on local networks, with each node its own process.
+
+mod bad_input;
+mod harness;
+mod local_network;
+mod messaging;
+mod receive_faults;
+mod send_faults;
