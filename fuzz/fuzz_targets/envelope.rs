@@ -1,0 +1,41 @@
+//! The fields of an envelope: whatever a sender can seal opens to the same part, or is rejected.
+#![no_main]
+
+use std::sync::LazyLock;
+
+use gullwing_fuzz::{SIGNER, create_rng, decode_canonical};
+use gullwing_protocol::directory::PlacementGroup;
+use gullwing_protocol::envelope::{OpenError, SealInput, open_envelope, seal_envelope};
+use gullwing_protocol::fragment::verify_fragment;
+use gullwing_protocol::genesis::NetworkId;
+use gullwing_protocol::key_chain::KeyChain;
+use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::SpendableToken;
+
+static TOKEN: LazyLock<SpendableToken> = LazyLock::new(|| SIGNER.mint_token(&mut create_rng()));
+static MAILBOX: LazyLock<MailboxSecret> = LazyLock::new(|| MailboxSecret::from_bytes([1; 32]));
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    decode_canonical::<MailboxKeys>(bytes);
+    let Some((coding, advertised_key, part)) = decode_canonical(bytes) else { return };
+    let input = SealInput {
+        network_id: &NetworkId([3; 32]),
+        coding,
+        epoch: Epoch(0),
+        group: PlacementGroup(0),
+        sender: &MAILBOX,
+        previous_sender: Some(&MAILBOX),
+        advertised_key,
+        recipient: MAILBOX.keys(),
+        recipient_key: None,
+        part: &part,
+    };
+    let Ok(fragments) = seal_envelope(&input, &TOKEN, &mut create_rng()) else { return };
+    let fragments: Vec<_> =
+        fragments.into_iter().skip(1).map(|fragment| verify_fragment(fragment, coding).unwrap()).collect();
+    match open_envelope(&fragments, coding, &MAILBOX, &KeyChain::generate(Epoch(0), &mut create_rng())) {
+        Ok(opened) => assert_eq!((opened.part, opened.advertised_key), (part, advertised_key)),
+        Err(error) => assert!(error == OpenError::Malformed && advertised_key.is_some()),
+    }
+});
