@@ -10,9 +10,12 @@ mod identity;
 mod issuer;
 mod localnet;
 mod mailbox;
+mod ledger;
+mod network;
 mod output;
 mod receive;
 mod send;
+mod validator;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -91,6 +94,15 @@ enum Command {
     /// Operate a token issuer
     #[command(subcommand)]
     Issuer(issuer::IssuerCommand),
+    /// Operate a validator
+    #[command(subcommand)]
+    Validator(validator::ValidatorCommand),
+    /// Found a network on separate hosts
+    #[command(subcommand)]
+    Network(network::NetworkCommand),
+    /// Read certified ledger state
+    #[command(subcommand)]
+    Ledger(ledger::LedgerCommand),
     /// Print a shell completion script
     Completions {
         /// The shell
@@ -127,6 +139,9 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
         Command::Voucher(command) => block_on(identity::run_voucher_command(context, command))?,
         Command::Directory(command) => block_on(identity::run_directory_command(context, command))?,
         Command::Issuer(command) => issuer::run_issuer_command(context, command)?,
+        Command::Validator(command) => validator::run_validator_command(context, command)?,
+        Command::Network(command) => network::run_network_command(context, command)?,
+        Command::Ledger(command) => block_on(ledger::run_ledger_command(context, command))?,
         Command::Completions { shell } => print_completions(shell)?,
     }
     Ok(ExitCode::SUCCESS)

@@ -1,7 +1,6 @@
 //! Makes the ledger's record of this relay match its configuration.
 
 use std::fmt;
-use std::time::Duration;
 
 use gullwing_ledger::Rejection;
 use gullwing_ledger::api::get_heartbeat_interval;

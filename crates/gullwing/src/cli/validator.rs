@@ -1,0 +1,133 @@
+//! The `validator` commands.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{anyhow, ensure};
+use gullwing_ledger::transaction::{Decision, Proposal};
+use gullwing_protocol::signature::AccountId;
+use gullwing_transport::host::Host;
+use gullwing_validator::{InitOptions, cast_vote, init_validator, run_key_generation, run_validator};
+use serde_json::json;
+use tokio::runtime::Builder;
+
+use super::context::{Context, block_on, run_server};
+use super::ledger::build_host;
+use super::network::read_descriptions;
+use super::output::show_progress;
+
+#[derive(Debug, clap::Subcommand)]
+pub(super) enum ValidatorCommand {
+    /// Create a validator's identity and config.toml
+    Init(InitArguments),
+    /// Generate the group key with the other founding validators, who all run this within ten minutes
+    GenerateKey {
+        /// The descriptions of all founding validators, including this one
+        #[arg(value_name = "DESCRIPTION", required = true)]
+        description_paths: Vec<PathBuf>,
+    },
+    /// Keep the ledger until SIGINT or SIGTERM
+    Run,
+    /// Vote to admit an issuer
+    AdmitIssuer {
+        /// The issuer's description
+        #[arg(value_name = "DESCRIPTION")]
+        description_path: PathBuf,
+    },
+    /// Vote to grant units from the treasury, such as a new operator's bond or an issuer's funds
+    Grant {
+        /// The operator's account, or the issuer's id
+        account: AccountId,
+        /// The number of units
+        amount: u64,
+        /// A number that the voters agree on. Each combination of account, amount and nonce is paid at most once
+        #[arg(long, value_name = "N")]
+        nonce: u64,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub(super) struct InitArguments {
+    /// The address on which to serve the ledger API
+    #[arg(long = "listen", value_name = "HOST:PORT", default_value = "0.0.0.0:7410")]
+    listen_address: String,
+    /// The address at which relays and issuers reach the ledger API. It cannot change, so prefer a host name
+    #[arg(long = "advertise", value_name = "HOST:PORT")]
+    advertised_address: String,
+    /// The address on which to accept the other validators
+    #[arg(long = "consensus-listen", value_name = "HOST:PORT", default_value = "0.0.0.0:7412")]
+    consensus_listen_address: String,
+    /// The address at which the other validators reach this one
+    #[arg(long = "consensus-advertise", value_name = "HOST:PORT")]
+    consensus_advertised_address: String,
+    /// The address of /health, /metrics and /status
+    #[arg(long = "metrics", value_name = "HOST:PORT", default_value = "127.0.0.1:7411")]
+    metrics_address: String,
+}
+
+impl From<InitArguments> for InitOptions {
+    fn from(arguments: InitArguments) -> Self {
+        Self {
+            listen_address: arguments.listen_address,
+            advertised_address: arguments.advertised_address,
+            consensus_listen_address: arguments.consensus_listen_address,
+            consensus_advertised_address: arguments.consensus_advertised_address,
+            metrics_address: arguments.metrics_address,
+        }
+    }
+}
+
+pub(super) fn run_validator_command(context: &Context, command: ValidatorCommand) -> anyhow::Result<()> {
+    let data_directory = &context.get_data_directory("validator")?;
+    match command {
+        ValidatorCommand::Init(arguments) => {
+            let entry = init_validator(data_directory, &arguments.into())?;
+            let text = format!("Created validator {} in {}.", entry.id, data_directory.display());
+            Ok(context.output.print_record(&entry, text)?)
+        }
+        ValidatorCommand::GenerateKey { description_paths } => {
+            block_on(generate_key(context, data_directory, &description_paths))
+        }
+        ValidatorCommand::Run => run_server(Builder::new_multi_thread(), async |shutdown| {
+            run_validator(data_directory, Host::default(), shutdown).await
+        }),
+        ValidatorCommand::AdmitIssuer { description_path } => {
+            let issuers = read_descriptions(std::slice::from_ref(&description_path))?.issuers;
+            let [issuer] = issuers.try_into().map_err(|issuers: Vec<_>| {
+                anyhow!("{} describes {} issuers, expected 1", description_path.display(), issuers.len())
+            })?;
+            block_on(submit_vote(
+                context,
+                data_directory,
+                Proposal { nonce: 0, decision: Decision::AdmitIssuer(issuer.node) },
+            ))
+        }
+        ValidatorCommand::Grant { account, amount, nonce } => block_on(submit_vote(
+            context,
+            data_directory,
+            Proposal { nonce, decision: Decision::Grant { account, amount } },
+        )),
+    }
+}
+
+async fn generate_key(context: &Context, data_directory: &Path, description_paths: &[PathBuf]) -> anyhow::Result<()> {
+    let founders: Vec<_> =
+        read_descriptions(description_paths)?.validators.into_iter().map(|founder| founder.node).collect();
+    for pair in founders.windows(2) {
+        ensure!(pair[0].id != pair[1].id, "validator {} is described more than once", pair[0].id);
+    }
+    let group_key = run_key_generation(data_directory, None, &founders).await?;
+    let text = format!(
+        "Generated a share of the group key {group_key:.16}.\nBack up identity.key and key-share.key in {}: nothing else can restore them.",
+        data_directory.display()
+    );
+    Ok(context.output.print_record(&json!({"group_key": group_key}), text)?)
+}
+
+async fn submit_vote(context: &Context, data_directory: &Path, proposal: Proposal) -> anyhow::Result<()> {
+    let progress = show_progress("Submitting the vote");
+    cast_vote(data_directory, build_host(context), proposal).await?;
+    drop(progress);
+    let text =
+        "The vote is recorded. It takes effect once more than two thirds of the validators have cast the same vote.";
+    Ok(context.output.print_record(&json!({"status": "recorded"}), text)?)
+}
