@@ -94,4 +94,6 @@ pub struct Status {
     pub snapshot_transfer_count: u64,
     /// The pairs of conflicting votes that this process has received.
     pub equivocation_count: u64,
+    /// How often this process has disconnected a validator for a conflicting proposal or an invalid message.
+    pub misbehavior_count: u64,
 }

@@ -5,10 +5,13 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 
 use bytes::Bytes;
+use commonware_actor::Feedback;
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{Address, AddressableManager as _, Ingress, Recipients, Sender as _};
+use commonware_p2p::{
+    Address, AddressableManager as _, BlockedSubscription, Blocker, Ingress, Recipients, Sender as _,
+};
 use commonware_runtime::tokio::Context as Runtime;
 use commonware_runtime::{Handle, Quota};
 use commonware_stream::cups::{self, Cups};
@@ -17,9 +20,12 @@ use commonware_utils::ordered::Map;
 use commonware_utils::{NZU32, NZUsize};
 use parking_lot::Mutex;
 
+use crate::progress::SharedProgress;
+
 /// A connection that is silent for this long is closed. Pings arrive every `PING_INTERVAL`.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const PING_INTERVAL: Duration = Duration::from_secs(5);
+const BLOCK_DURATION: Duration = Duration::from_secs(30);
 /// The clock difference that a handshake tolerates. Block timestamps have a stricter rule of their own.
 const MAX_HANDSHAKE_SKEW: Duration = Duration::from_secs(300);
 /// The messages per second and peer on a channel of small messages.
@@ -47,6 +53,27 @@ impl SharedSender {
         if let Some(sender) = self.0.lock().as_mut() {
             sender.send(recipients, message, false);
         }
+    }
+}
+
+/// Reports each validator that Simplex disconnects for `BLOCK_DURATION`.
+#[derive(Clone)]
+pub(crate) struct ReportingBlocker {
+    pub(crate) oracle: Oracle,
+    pub(crate) progress: SharedProgress,
+}
+
+impl Blocker for ReportingBlocker {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, validator: PublicKey) -> Feedback {
+        tracing::warn!(%validator, "disconnecting a validator that equivocated or sent an invalid message");
+        self.progress.update(|progress| progress.misbehavior_count += 1);
+        self.oracle.block(validator)
+    }
+
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        self.oracle.blocked()
     }
 }
 
@@ -107,7 +134,7 @@ pub(crate) fn start_network(runtime: Runtime, config: NetworkConfig) -> (Channel
         dial_frequency: Duration::from_millis(100),
         dial_timeout: Duration::from_secs(5),
         tracked_peer_sets: NZUsize!(1),
-        block_duration: Duration::from_secs(30),
+        block_duration: BLOCK_DURATION,
         ..defaults
     };
     let (mut network, mut oracle) = lookup::Network::new(runtime, network_config);

@@ -38,6 +38,7 @@ pub(crate) struct Progress {
     pub(crate) first_vote_height: Option<u64>,
     pub(crate) snapshot_transfer_count: u64,
     pub(crate) equivocation_count: u64,
+    pub(crate) misbehavior_count: u64,
 }
 
 impl Progress {
@@ -54,6 +55,7 @@ impl Progress {
             first_vote_height: self.first_vote_height,
             snapshot_transfer_count: self.snapshot_transfer_count,
             equivocation_count: self.equivocation_count,
+            misbehavior_count: self.misbehavior_count,
         }
     }
 }

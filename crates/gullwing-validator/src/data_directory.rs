@@ -5,16 +5,17 @@ use std::{fs, io};
 
 use gullwing_consensus::{KeyShare, SnapshotStore};
 use gullwing_protocol::directory::validate_address;
-use gullwing_protocol::genesis::{GroupKey, ValidatorEntry};
+use gullwing_protocol::genesis::{GroupKey, NetworkId, ValidatorEntry};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, IDENTITY_FILE_NAME, WithPath as _};
+use serde::{Deserialize, Serialize};
 
 use crate::config::ValidatorConfig;
 use crate::{InitOptions, ValidatorError};
 
 pub(crate) const KEY_SHARE_FILE_NAME: &str = "key-share.key";
 /// The version of everything in `state/`, and of the block payloads.
-const STATE_FORMAT_VERSION: &str = "1";
+const STATE_FORMAT_VERSION: u32 = 1;
 
 /// Creates a validator's identity and configuration in `data_directory`. Never overwrites an identity.
 pub fn init_validator(data_directory: &Path, options: &InitOptions) -> Result<ValidatorEntry, ValidatorError> {
@@ -58,6 +59,29 @@ pub(crate) fn read_key_share(data_directory: &Path) -> Result<KeyShare, Validato
     Ok(KeyShare::decode_file(&files::read_secret_file(&path)?).with_path(&path)?)
 }
 
+#[derive(Serialize, Deserialize)]
+struct StateHeader {
+    format_version: u32,
+    /// Optional, so that the version of any newer header can be read.
+    network_id: Option<NetworkId>,
+}
+
+fn check_state_header(path: &Path, network_id: NetworkId) -> Result<(), FileError> {
+    if !path.exists() {
+        files::write_toml(path, &StateHeader { format_version: STATE_FORMAT_VERSION, network_id: Some(network_id) })?;
+    }
+    let reason = match files::read_toml(path)? {
+        StateHeader { format_version, .. } if format_version != STATE_FORMAT_VERSION => {
+            format!("format_version={format_version}, but this release reads only version {STATE_FORMAT_VERSION}")
+        }
+        header if header.network_id != Some(network_id) => {
+            "the state belongs to another network than network.toml describes".to_owned()
+        }
+        _ => return Ok(()),
+    };
+    Err(FileError::invalid(path, reason))
+}
+
 /// The `state/` directory.
 pub(crate) struct StateDirectory {
     pub(crate) consensus_directory: PathBuf,
@@ -65,22 +89,11 @@ pub(crate) struct StateDirectory {
 }
 
 impl StateDirectory {
-    /// Creates the directory, or checks its format version.
-    pub(crate) fn open(data_directory: &Path) -> Result<Self, FileError> {
+    /// Creates the directory, or checks its format version and network.
+    pub(crate) fn open(data_directory: &Path, network_id: NetworkId) -> Result<Self, FileError> {
         let directory = data_directory.join(files::STATE_DIRECTORY_NAME);
         files::create_private_directory(&directory)?;
-        let version_path = directory.join("format-version");
-        if !version_path.exists() {
-            files::create_file(&version_path, STATE_FORMAT_VERSION.as_bytes())?;
-        }
-        let version = fs::read_to_string(&version_path).with_path(&version_path)?;
-        if version.trim() != STATE_FORMAT_VERSION {
-            let reason = format!(
-                "format version {}, but this release reads only version {STATE_FORMAT_VERSION}",
-                version.trim()
-            );
-            return Err(FileError::invalid(&version_path, reason));
-        }
+        check_state_header(&directory.join("format.toml"), network_id)?;
         let consensus_directory = directory.join("consensus");
         files::create_private_directory(&consensus_directory)?;
         Ok(Self { consensus_directory, snapshot_path: directory.join("snapshot") })

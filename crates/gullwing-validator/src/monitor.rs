@@ -30,6 +30,7 @@ pub(crate) struct Metrics {
     height: Gauge,
     voting: Gauge,
     equivocations: Gauge,
+    misbehaviors: Gauge,
     mempool_transactions: Gauge,
     directory_version: Gauge,
 }
@@ -47,6 +48,7 @@ impl Metrics {
             ("height", "The last applied block", &metrics.height),
             ("voting", "1 while the validator is caught up and votes", &metrics.voting),
             ("equivocations", "Conflicting votes received since the start", &metrics.equivocations),
+            ("misbehaviors", "Validators disconnected for misbehavior since the start", &metrics.misbehaviors),
             ("mempool_transactions", "Transactions that wait for a block", &metrics.mempool_transactions),
             ("directory_version", "The newest certified directory", &metrics.directory_version),
         ] {
@@ -99,6 +101,7 @@ impl Monitor for Service {
         metrics.height.set(status.applied_height as i64);
         metrics.voting.set(status.is_voting.into());
         metrics.equivocations.set(status.equivocation_count as i64);
+        metrics.misbehaviors.set(status.misbehavior_count as i64);
         metrics.mempool_transactions.set(self.mempool.lock().len() as i64);
         metrics.directory_version.set(self.certified_directory.borrow().version() as i64);
         &metrics.registry
@@ -117,6 +120,7 @@ impl Monitor for Service {
             "directory_version": self.certified_directory.borrow().version(),
             "snapshot_transfer_count": status.snapshot_transfer_count,
             "equivocation_count": status.equivocation_count,
+            "misbehavior_count": status.misbehavior_count,
         })
         .to_string()
     }

@@ -72,9 +72,10 @@ fn create_engine(
     let addresses = genesis.validators.iter().map(|validator| {
         (validator.id.0, config.peer_addresses.get(&validator.id).unwrap_or(&validator.consensus_address).clone())
     });
-    let state = StateDirectory::open(data_directory)?;
+    let network_id = genesis.compute_network_id();
+    let state = StateDirectory::open(data_directory, network_id)?;
     Ok(Engine::new(Config {
-        network_id: genesis.compute_network_id().0,
+        network_id: network_id.0,
         identity_seed: identity.to_seed(),
         key_share,
         listen_address: config.consensus_listen_address.clone(),

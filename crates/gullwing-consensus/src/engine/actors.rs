@@ -25,7 +25,7 @@ use commonware_utils::{NZDuration, NZU16, NZU64, NZUsize};
 use crate::MAX_PROPOSAL_DELAY;
 use crate::block::Block;
 use crate::execution::ArchiveReporter;
-use crate::network::{Channel, Oracle};
+use crate::network::{Channel, Oracle, ReportingBlocker};
 use crate::progress::SharedProgress;
 use crate::proposal::Proposer;
 use crate::recovery::EvidenceRecorder;
@@ -169,6 +169,7 @@ impl Actors {
         recorder: EvidenceRecorder,
         [votes, certificates, certificate_backfill]: [Channel; 3],
     ) {
+        let blocker = ReportingBlocker { oracle: self.oracle.clone(), progress: proposer.progress.clone() };
         // `Inline` verifies a block before the notarize vote. `Deferred` would require a deterministic verdict, which
         // a check against the local clock is not.
         let automaton =
@@ -176,7 +177,7 @@ impl Actors {
         let config = simplex::Config {
             scheme: self.scheme.clone(),
             elector: RoundRobin::<Sha256>::default(),
-            blocker: self.oracle.clone(),
+            blocker,
             automaton: automaton.clone(),
             relay: automaton.clone(),
             reporter: Reporters::from((automaton, recorder)),
