@@ -6,6 +6,8 @@ use std::ops::Range;
 use anyhow::{Context as _, bail};
 use rand::seq::SliceRandom as _;
 
+use crate::provision::NodeAddresses;
+
 /// Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
 const PORT_RANGE: Range<u16> = 10_000..32_000;
 
@@ -35,5 +37,23 @@ impl PortAllocator {
             }
         }
         bail!("{} has no free port in {PORT_RANGE:?}", self.host)
+    }
+
+    /// Returns free addresses for a relay or issuer.
+    pub fn allocate_node_addresses(&mut self) -> anyhow::Result<NodeAddresses> {
+        let address = self.allocate_address()?;
+        Ok(NodeAddresses { listen: address.clone(), advertised: address, metrics: self.allocate_address()? })
+    }
+
+    /// Returns free addresses for a validator.
+    pub fn allocate_validator_addresses(&mut self) -> anyhow::Result<gullwing_validator::InitOptions> {
+        let (addresses, consensus_address) = (self.allocate_node_addresses()?, self.allocate_address()?);
+        Ok(gullwing_validator::InitOptions {
+            listen_address: addresses.listen,
+            advertised_address: addresses.advertised,
+            consensus_listen_address: consensus_address.clone(),
+            consensus_advertised_address: consensus_address,
+            metrics_address: addresses.metrics,
+        })
     }
 }

@@ -12,7 +12,7 @@ use gullwing_runtime::files::{NETWORK_FILE_NAME, WithPath as _, create_file, rea
 
 use super::{LocalNode, NODES_FILE_NAME, VOUCHER_FILE_NAME, read_nodes, write_nodes};
 use crate::ports::PortAllocator;
-use crate::provision::{NetworkPlan, NodeAddresses, RelayPlan, provision_network};
+use crate::provision::{NetworkPlan, RelayPlan, provision_network};
 
 const DEFAULT_RELAY_COUNT: u16 = 24;
 const DEFAULT_EPOCH_SECONDS: u32 = 86_400;
@@ -113,31 +113,17 @@ fn build_plan(options: &LocalNetworkOptions) -> anyhow::Result<NetworkPlan> {
 
     let ports = &mut PortAllocator::new(host);
     let relays = (0..relay_count.into())
-        .map(|operator_index| Ok(RelayPlan { addresses: allocate_addresses(ports)?, operator_index, is_founder: true }))
+        .map(|operator_index| {
+            Ok(RelayPlan { addresses: ports.allocate_node_addresses()?, operator_index, is_founder: true })
+        })
         .collect::<anyhow::Result<_>>()?;
     let validators =
-        (0..VALIDATOR_COUNT).map(|_| allocate_validator_addresses(ports)).collect::<anyhow::Result<_>>()?;
+        (0..VALIDATOR_COUNT).map(|_| ports.allocate_validator_addresses()).collect::<anyhow::Result<_>>()?;
     Ok(NetworkPlan {
         parameters,
         relays,
         validators,
-        issuer: allocate_addresses(ports)?,
+        issuer: ports.allocate_node_addresses()?,
         escrowed_token_count: ESCROWED_TOKEN_COUNT,
-    })
-}
-
-fn allocate_addresses(ports: &mut PortAllocator) -> anyhow::Result<NodeAddresses> {
-    let address = ports.allocate_address()?;
-    Ok(NodeAddresses { listen: address.clone(), advertised: address, metrics: ports.allocate_address()? })
-}
-
-fn allocate_validator_addresses(ports: &mut PortAllocator) -> anyhow::Result<gullwing_validator::InitOptions> {
-    let (addresses, consensus_address) = (allocate_addresses(ports)?, ports.allocate_address()?);
-    Ok(gullwing_validator::InitOptions {
-        listen_address: addresses.listen,
-        advertised_address: addresses.advertised,
-        consensus_listen_address: consensus_address.clone(),
-        consensus_advertised_address: consensus_address,
-        metrics_address: addresses.metrics,
     })
 }
