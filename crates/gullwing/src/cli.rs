@@ -14,6 +14,7 @@ mod mailbox;
 mod network;
 mod output;
 mod receive;
+mod relay;
 mod send;
 mod validator;
 
@@ -91,6 +92,9 @@ enum Command {
     /// Exchange the list of relays as a file
     #[command(subcommand)]
     Directory(identity::DirectoryCommand),
+    /// Operate a relay
+    #[command(subcommand)]
+    Relay(relay::RelayCommand),
     /// Operate a token issuer
     #[command(subcommand)]
     Issuer(issuer::IssuerCommand),
@@ -138,6 +142,7 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
         Command::Daemon(arguments) => block_on(daemon::run_daemon(context, arguments))?,
         Command::Voucher(command) => block_on(identity::run_voucher_command(context, command))?,
         Command::Directory(command) => block_on(identity::run_directory_command(context, command))?,
+        Command::Relay(command) => relay::run_relay_command(context, command)?,
         Command::Issuer(command) => issuer::run_issuer_command(context, command)?,
         Command::Validator(command) => validator::run_validator_command(context, command)?,
         Command::Network(command) => network::run_network_command(context, command)?,
