@@ -123,6 +123,7 @@ pub async fn run_relay(data_directory: &Path, host: Host, shutdown: Cancellation
 
 /// Orders the relay of `data_directory` to retire, now if it is running and otherwise when it next starts.
 pub fn request_retirement(data_directory: &Path) -> Result<(), FileError> {
+    read_config(data_directory)?;
     replace_file(&data_directory.join(RETIREMENT_FILE_NAME), b"")
 }
 

@@ -3,11 +3,10 @@
 use std::io;
 
 use gullwing_client::{Message, MessageDirection, MessageId};
-use jiff::tz::TimeZone;
 
 use super::context::Context;
 use super::identity::open_client;
-use super::output::Output;
+use super::output::{Output, format_time};
 use crate::records::build_message_record;
 
 /// Precedes each line of a message, so that a sender cannot imitate the heading of another message.
@@ -51,8 +50,7 @@ pub(super) async fn run_history_command(context: &Context, arguments: HistoryArg
 }
 
 pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()> {
-    let time = jiff::Timestamp::from_millisecond(message.timestamp.0.cast_signed()).unwrap_or(jiff::Timestamp::MAX);
-    let time = time.to_zoned_datetime(TimeZone::system()).strftime("%F %R");
+    let time = format_time(message.timestamp);
     let preposition = match message.direction {
         MessageDirection::Incoming => "From",
         MessageDirection::Outgoing if message.is_pending => "Pending to",

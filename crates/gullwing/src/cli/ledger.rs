@@ -207,7 +207,7 @@ fn describe_settlement(settlement: &SettlementReport) -> String {
     format!("  key {key_id:.8} of epoch {epoch}: escrow {escrow}, {phase}")
 }
 
-fn describe_claim(state: ClaimState) -> String {
+pub(super) fn describe_claim(state: ClaimState) -> String {
     match state {
         ClaimState::Published => "published".to_owned(),
         ClaimState::Passed { bucket_leaf_count } => format!("passed the audit of {bucket_leaf_count} receipts"),

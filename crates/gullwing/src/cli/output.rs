@@ -4,7 +4,9 @@ use std::fmt::Display;
 use std::io::{self, Write as _};
 use std::time::Duration;
 
+use gullwing_protocol::time::Timestamp;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use jiff::tz::TimeZone;
 use serde::Serialize;
 
 const SPINNER_INTERVAL: Duration = Duration::from_millis(120);
@@ -34,6 +36,12 @@ pub(super) fn show_progress(message: impl Into<String>) -> ProgressBar {
     let spinner = ProgressBar::new_spinner().with_style(style).with_message(message.into());
     spinner.enable_steady_tick(SPINNER_INTERVAL);
     spinner.with_finish(ProgressFinish::AndClear)
+}
+
+/// Returns `time` in the local time zone, to the minute.
+pub(super) fn format_time(time: Timestamp) -> String {
+    let time = jiff::Timestamp::from_millisecond(time.0.cast_signed()).unwrap_or(jiff::Timestamp::MAX);
+    time.to_zoned_datetime(TimeZone::system()).strftime("%F %R").to_string()
 }
 
 /// Escapes the characters with which another party's text could control a terminal or reorder a line.

@@ -1,21 +1,148 @@
 //! The `relay` commands.
 
-use gullwing_relay::run_relay;
-use gullwing_transport::host::Host;
-use tokio::runtime::Builder;
+use std::path::{Path, PathBuf};
 
-use super::context::{Context, run_server};
+use anyhow::Context as _;
+use gullwing_relay::claims::ClaimsStatus;
+use gullwing_relay::status::RelayStatus;
+use gullwing_relay::{
+    InitOptions, claim_receipts, describe_relay, init_relay, open_relay, read_config, request_retirement, run_relay,
+};
+use gullwing_runtime::files::NETWORK_FILE_NAME;
+use gullwing_transport::host::Host;
+use indicatif::HumanBytes;
+use serde_json::json;
+use tokio::runtime::Builder;
+use tokio::sync::watch;
+
+use super::context::{Context, block_on, run_server};
+use super::ledger::describe_claim;
+use super::output::{format_time, show_progress};
+use crate::monitoring_client::fetch_text;
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum RelayCommand {
-    /// Forward and store fragments until SIGINT or SIGTERM
+    /// Create a relay's keys and config.toml
+    Init {
+        /// The address on which to accept links
+        #[arg(long = "listen", value_name = "HOST:PORT", default_value = "0.0.0.0:7400")]
+        listen_address: String,
+        /// The address at which clients and other relays reach this relay
+        #[arg(long = "advertise", value_name = "HOST:PORT")]
+        advertised_address: String,
+        /// The address of /health, /metrics and /status
+        #[arg(long = "metrics", value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
+        metrics_address: String,
+        /// The operator.key of your other relays. All relays of one operator must share it
+        #[arg(long = "operator-key", value_name = "FILE")]
+        operator_key_file: Option<PathBuf>,
+    },
+    /// Register, forward, store and claim credit until SIGINT or SIGTERM
     Run,
+    /// Show a running relay's reachability, storage, receipts, claims and credit
+    Status,
+    /// Claim the receipts of a stopped or retired relay, and wait until they have settled
+    Claim,
+    /// Leave the network for good. The relay hands its fragments over and then stops
+    Retire,
 }
 
 pub(super) fn run_relay_command(context: &Context, command: RelayCommand) -> anyhow::Result<()> {
     let data_directory = &context.get_data_directory("relay")?;
-    let RelayCommand::Run = command;
-    run_server(Builder::new_current_thread(), async |shutdown| {
-        run_relay(data_directory, Host::default(), shutdown).await
-    })
+    match command {
+        RelayCommand::Init { listen_address, advertised_address, metrics_address, operator_key_file } => {
+            let options = InitOptions { listen_address, advertised_address, metrics_address, operator_key_file };
+            let identity = init_relay(data_directory, &options)?;
+            let text = format!(
+                "Created relay {} of operator {}.\nCopy the network's {NETWORK_FILE_NAME} to {}, review config.toml \
+                 there, and start `gullwing relay run`.",
+                identity.node.id,
+                identity.operator,
+                data_directory.display()
+            );
+            context.output.print_record(&identity, text)?;
+        }
+        RelayCommand::Run => run_server(Builder::new_current_thread(), async |shutdown| {
+            run_relay(data_directory, Host::default(), shutdown).await
+        })?,
+        RelayCommand::Status => {
+            let status = fetch_status(data_directory)?;
+            context.output.print_record(&status, format_status(&status))?;
+        }
+        RelayCommand::Claim => {
+            let status = block_on(wait_for_settlement(data_directory))?;
+            context.output.print_record(&status, format_claims(&status).join("\n"))?;
+        }
+        RelayCommand::Retire => {
+            request_retirement(data_directory)?;
+            let text = "The relay will retire. Run it until it stops by itself, then use `gullwing relay claim`.";
+            context.output.print_record(&json!({"state": "retiring"}), text)?;
+        }
+    }
+    Ok(())
+}
+
+fn fetch_status(data_directory: &Path) -> anyhow::Result<RelayStatus> {
+    let url = format!("http://{}/status", read_config(data_directory)?.metrics_address);
+    let text = fetch_text(&url).context("the relay does not answer; is `gullwing relay run` running?")?;
+    let status: RelayStatus = serde_json::from_str(&text).with_context(|| format!("{url} is not a relay's status"))?;
+    let expected_id = describe_relay(data_directory)?.node.id;
+    anyhow::ensure!(status.id == expected_id, "{url} belongs to relay {}, expected {expected_id}", status.id);
+    Ok(status)
+}
+
+async fn wait_for_settlement(data_directory: &Path) -> anyhow::Result<ClaimsStatus> {
+    let inputs = open_relay(data_directory, Host::default()).await?;
+    let (sender, mut status) = watch::channel(ClaimsStatus::default());
+    let progress = show_progress("Reading the ledger");
+    let report_progress = async {
+        while status.changed().await.is_ok() {
+            progress.set_message(format!("Waiting for {} units to settle", status.borrow().pending_credit));
+        }
+    };
+    tokio::join!(claim_receipts(inputs, sender), report_progress).0?;
+    Ok(status.borrow().clone())
+}
+
+fn format_status(status: &RelayStatus) -> String {
+    let RelayStatus { storage, membership, .. } = status;
+    let mut lines = vec![
+        format!("Relay:         {} (version {})", status.id, status.version),
+        format!("Operator:      {} ({} units)", status.operator, membership.operator_balance),
+        format!("State:         {} (directory version {})", status.state.description(), status.directory_version),
+        format!("Registration:  {}", membership.registration),
+        format!("Address:       {}", status.address.as_deref().unwrap_or("not listed")),
+        format!(
+            "Reachability:  reached by {} validators, connected to {}",
+            membership.reachable_vote_count, membership.connected_validator_count
+        ),
+        format!(
+            "Storage:       {} of {}; {} fragments, {} tombstones, {} receipts, {} damaged records",
+            HumanBytes(storage.used_bytes),
+            HumanBytes(storage.capacity_bytes),
+            storage.fragment_count,
+            storage.tombstone_count,
+            storage.receipt_count,
+            storage.damaged_record_count
+        ),
+    ];
+    lines.extend(membership.error.iter().map(|error| format!("Ledger error:  {error}")));
+    lines.extend(format_claims(&status.claims));
+    lines.join("\n")
+}
+
+fn format_claims(status: &ClaimsStatus) -> Vec<String> {
+    let mut lines =
+        vec![format!("Credit:        {} pending, {} settled", status.pending_credit, status.settled_credit)];
+    lines.extend(status.claims.iter().map(|claim| {
+        let state = describe_claim(claim.state);
+        format!("Claim:         epoch {}, {} receipts, {state}", claim.epoch, claim.root.leaf_count)
+    }));
+    let unclaimed = status.receipts.iter().filter(|item| status.claims.iter().all(|claim| claim.key_id != item.key_id));
+    lines.extend(unclaimed.map(|item| {
+        let time = format_time(item.claimable_at);
+        format!("Claim:         epoch {}, {} receipts, opens at {time}", item.epoch, item.receipt_count)
+    }));
+    lines.extend(status.last_error.iter().map(|error| format!("Claim error:   {error}")));
+    lines
 }
