@@ -15,7 +15,7 @@ pub use self::client::TestClient;
 pub use self::network::TestNetwork;
 
 /// Generous, because many networks share the machine. No test asserts speed.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
 pub const PASSPHRASE: &str = "test passphrase";
 
 /// Returns a command that runs the binary.

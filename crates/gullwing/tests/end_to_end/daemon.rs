@@ -1,0 +1,119 @@
+//! The JSON-RPC daemon.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::io::{BufRead as _, BufReader, Write as _};
+use std::os::unix::fs::PermissionsExt as _;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
+
+use serde_json::{Value, json};
+
+use crate::harness::{BackgroundProcess, TestNetwork, WAIT_TIMEOUT, assert_error};
+
+struct Connection {
+    reader: BufReader<UnixStream>,
+    notifications: VecDeque<Value>,
+}
+
+impl Connection {
+    fn open(path: &Path) -> Self {
+        let stream = UnixStream::connect(path).unwrap();
+        stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+        Self { reader: BufReader::new(stream), notifications: VecDeque::new() }
+    }
+
+    fn read_value(&mut self) -> Value {
+        serde_json::from_str(&(&mut self.reader).lines().next().unwrap().unwrap()).unwrap()
+    }
+
+    fn get_response(&mut self, method: &str, parameters: Value) -> Value {
+        writeln!(
+            self.reader.get_mut(),
+            "{}",
+            json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters})
+        )
+        .unwrap();
+        loop {
+            match self.read_value() {
+                response if response["id"] == 1 => return response,
+                notification => self.notifications.push_back(notification),
+            }
+        }
+    }
+
+    #[track_caller]
+    fn call_method(&mut self, method: &str, parameters: Value) -> Value {
+        let response = self.get_response(method, parameters);
+        response.get("result").unwrap_or_else(|| panic!("{method}: {response}")).clone()
+    }
+
+    fn wait_for_delivery(&mut self) -> Value {
+        loop {
+            let mut notification = self.notifications.pop_front().unwrap_or_else(|| self.read_value());
+            if notification["method"] == "receive" && notification["params"]["status"] == "delivered" {
+                return notification["params"].take();
+            }
+        }
+    }
+}
+
+#[test]
+fn exchanges_messages_on_an_owner_only_socket() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = (network.create_client("alice"), network.create_client("bob"));
+    let socket_path = bob.data_directory.join("daemon.sock");
+    // A killed daemon leaves such a socket.
+    drop(UnixListener::bind(&socket_path).unwrap());
+    assert_error(
+        &bob.get_output(&["daemon", "--socket", network.get_network_file().to_str().unwrap()]),
+        "cannot listen",
+    );
+    let mut daemon = BackgroundProcess::spawn(&mut bob.build_command(&["daemon"]));
+    assert_eq!(daemon.read_record(), json!({"socket": socket_path}));
+    assert_eq!(fs::metadata(&socket_path).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_error(&bob.get_output(&["daemon"]), "second daemon");
+
+    let (mut observer, mut connection) = (Connection::open(&socket_path), Connection::open(&socket_path));
+    assert_eq!(connection.call_method("contact.add", json!({"name": "alice", "link": alice.get_link()})), Value::Null);
+    alice.run_command(&[
+        "contact",
+        "add",
+        "bob",
+        connection.call_method("invite", json!({}))["link"].as_str().unwrap(),
+    ]);
+    alice.send_text("bob", "hello");
+    let message = connection.wait_for_delivery();
+    assert_eq!([&message["from"], &message["text"]], ["alice", "hello"]);
+    assert_eq!(observer.wait_for_delivery(), message);
+
+    assert_eq!(connection.call_method("send", json!({"name": "alice", "base64": "/w=="}))["status"], "saved");
+    assert_eq!(alice.run_command(&["receive"])[0]["base64"], "/w==");
+    for method in ["history", "outbox", "contact.list", "mailbox.list"] {
+        assert_eq!(
+            connection.call_method(method, json!({})),
+            json!(bob.run_command(&Vec::from_iter(method.split('.'))))
+        );
+    }
+    connection.call_method("history.delete", json!({"id": message["id"]}));
+    assert_eq!(connection.call_method("receive", json!({}))["delivered"], json!([]));
+    assert!(bob.list_received_texts().is_empty());
+
+    check_error_codes(&mut connection);
+    assert_eq!(daemon.terminate(), Some(0));
+    assert!(!socket_path.exists());
+}
+
+fn check_error_codes(connection: &mut Connection) {
+    for (method, parameters, expected_code) in [
+        ("unknown", json!({"name": "alice"}), -32601),
+        ("outbox", json!({"name": "alice"}), -32602),
+        ("send", json!({"name": "alice"}), -32602),
+        ("send", json!({"name": "alice", "text": "", "timeout": -1}), -32602),
+        ("send", json!({"name": "carol", "text": ""}), -32000),
+    ] {
+        assert_eq!(connection.get_response(method, parameters)["error"]["code"], expected_code, "{method}");
+    }
+    connection.reader.get_mut().write_all(&vec![b' '; (1 << 20) + 1]).unwrap();
+    assert_eq!(connection.read_value()["error"]["code"], -32700);
+}
