@@ -1,5 +1,6 @@
 //! Checks a [`History`] against the promises, given the faults that occurred. No I/O.
 
+mod credit;
 mod matching;
 mod qualification;
 #[cfg(test)]
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use gullwing_protocol::genesis::Coding;
 
+pub use self::credit::{CreditTally, HeldReceipts};
 use self::matching::match_deliveries;
 pub use self::qualification::Forwarder;
 use self::qualification::Qualifier;
@@ -110,7 +112,7 @@ struct Histograms {
 
 impl Histograms {
     fn record_message(&mut self, rules: &Rules, message: &SentMessage, poll: Option<Time>, delivery: Option<Time>) {
-        let save_latency = message.save.as_ref().map(|save| save.time - message.time);
+        let save_latency = message.get_save_latency();
         self.send_to_saved.record_latency(save_latency);
         if rules.rollover_windows.iter().any(|window| window.contains(&message.time)) {
             self.rollover_send_to_saved.record_latency(save_latency);

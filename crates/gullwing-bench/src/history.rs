@@ -56,6 +56,13 @@ pub struct SentMessage {
     pub save: Option<Save>,
 }
 
+impl SentMessage {
+    /// Returns the time from the scheduled send to the save.
+    pub fn get_save_latency(&self) -> Option<std::time::Duration> {
+        self.save.as_ref().map(|save| save.time - self.time)
+    }
+}
+
 /// A message that a client returned.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Delivery {

@@ -3,11 +3,22 @@
 //! A [`workload`] file determines a [`schedule`] of sends and polls and a [`timeline`] of faults. Executing
 //! them yields a [`history`], from which the [`checker`] computes the [`report`].
 
+pub mod agent;
+mod channel;
 pub mod checker;
+mod devices;
+mod emulation;
 pub mod histogram;
 pub mod history;
+mod machine;
+mod node;
+mod plan;
+pub mod process;
+mod provision;
 pub mod random;
+mod records;
 pub mod report;
+pub mod run;
 pub mod schedule;
 pub mod time;
 pub mod timeline;

@@ -1,12 +1,17 @@
 //! The `gullwing-bench` command.
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
 use gullwing::process::{init_logging, raise_file_limit};
+use gullwing_bench::agent::{DEFAULT_PORT, serve_agent};
+use gullwing_bench::process::{ChildKind, run_child, run_until_signal};
+use gullwing_bench::run::{RunOptions, run_workload};
 use gullwing_bench::schedule::summarize_schedule;
 use gullwing_bench::workload::Workload;
+use gullwing_transport::socket::bind_listener;
 use serde::Serialize;
 
 /// Load generator, fault injector and simulator for Gullwing.
@@ -15,6 +20,20 @@ use serde::Serialize;
 #[derive(Parser)]
 #[command(name = "gullwing-bench", version)]
 enum Command {
+    /// Execute a workload on real node processes, and check what the devices sent and received.
+    Run(RunOptions),
+    /// Run this machine's part of the workloads that `run --hosts` assigns to it.
+    Agent {
+        /// The agent's address. Its nodes listen on the same IP address and the following ports.
+        #[arg(long, default_value_t = SocketAddr::from((Ipv4Addr::LOCALHOST, DEFAULT_PORT)))]
+        listen: SocketAddr,
+        /// The directory for the nodes' files. An agent that restarts with it resumes their run.
+        #[arg(long)]
+        work_directory: PathBuf,
+    },
+    /// The child process of an agent.
+    #[command(hide = true)]
+    Node { kind: ChildKind },
     /// Validate a workload and count its messages and faults, without running it.
     Validate {
         /// The workload's TOML file.
@@ -30,6 +49,19 @@ fn print_report(report: &impl Serialize, violation_count: u64) -> anyhow::Result
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Run(options) => {
+            let report = run_until_signal(run_workload(&options))?;
+            let status = print_report(&report, report.violations.count_all())?;
+            match report.details.failures.first() {
+                Some(failure) if report.violations.count_all() == 0 => anyhow::bail!("{failure}"),
+                _ => Ok(status),
+            }
+        }
+        Command::Agent { listen, work_directory } => {
+            run_until_signal(async { serve_agent(bind_listener(&listen.to_string()).await?, &work_directory).await })
+                .map(|()| ExitCode::SUCCESS)
+        }
+        Command::Node { kind } => run_child(kind).map(|()| ExitCode::SUCCESS),
         Command::Validate { workload } => print_report(&summarize_schedule(&Workload::read(&workload)?), 0),
     }
 }

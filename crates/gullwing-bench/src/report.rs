@@ -16,6 +16,37 @@ pub struct Report {
     pub service_cpu_s: f64,
     pub bytes_per_device: f64,
     pub violations: Violations,
+    /// Further observations.
+    pub details: Details,
+}
+
+/// The fields that `workloads/FORMAT.md` does not require.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Details {
+    /// The number of agents.
+    pub machine_count: usize,
+    /// The agents that ended or stayed unreachable. Their devices count as offline from their last record.
+    pub lost_machine_count: u64,
+    /// The messages excluded from the latencies because the machine of their sender had failed.
+    pub ineligible_message_count: u64,
+    /// The CPU seconds of the simulated devices.
+    pub device_cpu_s: f64,
+    /// The peak resident memory of the largest relay process.
+    pub relay_peak_resident_mib: f64,
+    /// The same for validators and the issuer.
+    pub service_peak_resident_mib: f64,
+    /// The same for the processes that simulate devices.
+    pub worker_peak_resident_mib: f64,
+    /// The unauthorized fetches that reached a relay. If 0, the run does not test authorization.
+    pub answered_probe_count: u64,
+    /// The second receipts of `duplicate_receipts` events that relays accepted.
+    pub duplicate_receipt_count: u64,
+    /// The claims that failed their audit.
+    pub failed_claim_count: u64,
+    /// The relays that the directory lists as active at the end of the drain.
+    pub active_relay_count: usize,
+    /// The first process exits and errors that the workload did not cause. With any, the exit status is not 0.
+    pub failures: Vec<String>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,105 @@
+//! The worker process that simulates a range of devices with the production client.
+
+mod access;
+mod device;
+mod dishonest;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_client::DirectoryCache;
+use parking_lot::Mutex;
+
+pub use self::access::{
+    NetworkAccess, TokenMint, build_environment, count_tokens, derive_mailbox, record_delivery, send_payload,
+};
+use self::device::Device;
+use crate::channel::Channel;
+use crate::emulation::Emulator;
+use crate::histogram::Histogram;
+use crate::plan::RunPlan;
+use crate::records::{Records, Usage};
+use crate::schedule::ScheduledMessage;
+
+/// How often a worker sends its records to its agent.
+pub const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One device's part of the message schedule.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct DeviceLoad {
+    /// Its sends in time order.
+    pub sends: Vec<ScheduledMessage>,
+    /// The number of messages addressed to it.
+    pub incoming_count: u32,
+}
+
+/// The agent's first message. The worker answers `()` when it is ready, receives the stages, and then sends
+/// `Some(Records)` until the end of the drain and finally `None`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct WorkerSetup {
+    pub plan: RunPlan,
+    pub access: Arc<NetworkAccess>,
+    /// The index of the device with the first of `loads`.
+    pub first_device: u32,
+    pub loads: Vec<DeviceLoad>,
+}
+
+/// What the devices of one process share.
+struct Worker {
+    emulator: Arc<Emulator>,
+    access: Arc<NetworkAccess>,
+    directory_cache: Arc<DirectoryCache>,
+    records: Mutex<Records>,
+    lag: Mutex<Histogram>,
+    byte_count: Arc<AtomicU64>,
+    save_count: AtomicU64,
+}
+
+impl Worker {
+    fn take_records(&self, usage: &mut Usage) -> Records {
+        let drain_end = self.emulator.plan.workload.get_drain_end();
+        let mut records = Records {
+            lag_buckets: std::mem::take(&mut *self.lag.lock()).to_buckets(),
+            byte_count: self.byte_count.swap(0, Ordering::Relaxed),
+            device_usage: Usage::read(std::process::id()).map(|reading| usage.advance_to(reading)).unwrap_or_default(),
+            ..std::mem::take(&mut *self.records.lock())
+        };
+        records.saves.retain(|(_, save)| save.time <= drain_end);
+        records.deliveries.retain(|delivery| delivery.time <= drain_end);
+        records
+    }
+}
+
+/// Runs the devices that the agent assigns, until the end of the drain.
+pub async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
+    let WorkerSetup { plan, access, first_device, loads } = channel.receive_message().await?;
+    let mint = TokenMint::new(&access)?;
+    let worker = Arc::new(Worker {
+        emulator: Emulator::new(plan)?,
+        directory_cache: DirectoryCache::new(Arc::clone(&access.genesis)),
+        access,
+        records: Mutex::default(),
+        lag: Mutex::default(),
+        byte_count: Arc::default(),
+        save_count: AtomicU64::new(0),
+    });
+    for (index, load) in (first_device..).zip(loads) {
+        let tokens = mint.mint_tokens(&count_tokens(&worker.emulator.plan, &load.sends))?;
+        tokio::spawn(Device::create(Arc::clone(&worker), index, load.incoming_count, tokens)?.run(load.sends));
+        tokio::task::yield_now().await;
+    }
+    channel.send_message(&()).await?;
+
+    let (clock, drain_end) = (&worker.emulator.clock, worker.emulator.plan.workload.get_drain_end());
+    clock.set_stages(channel.receive_message().await?);
+    let mut usage = Usage::read(std::process::id()).unwrap_or_default();
+    let mut flush_time = clock.now();
+    while flush_time < drain_end {
+        flush_time = drain_end.min(clock.now() + FLUSH_INTERVAL);
+        clock.wait_until(flush_time).await;
+        channel.send_message(&Some(worker.take_records(&mut usage))).await?;
+    }
+    Ok(channel.send_message(&None::<Records>).await?)
+}

@@ -1,0 +1,156 @@
+//! One device's sends, polls and disconnections.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use gullwing_client::store::Store;
+use gullwing_client::{Client, Event, PollMode, SendStatus};
+use gullwing_protocol::token::SpendableToken;
+use gullwing_transport::host::Host;
+
+use super::{Worker, build_environment, derive_mailbox, record_delivery, send_payload};
+use crate::emulation::{EmulatedSockets, Emulator};
+use crate::plan::Defect;
+use crate::schedule::{PollKind, ScheduledMessage, build_payload, draw_polls};
+use crate::time::Time;
+use crate::timeline::Endpoint;
+use crate::workload::EventKind;
+
+/// How long a suspended app runs after a send or poll, which is also the timeout of every poll.
+const SUSPENSION_DELAY: Duration = Duration::from_secs(30);
+const SAVES_PER_PROBE: u64 = 1000;
+
+#[derive(Debug, Clone, Copy)]
+enum Operation {
+    Disconnect,
+    Reconnect,
+    Send(ScheduledMessage),
+    Poll(PollKind),
+}
+
+pub(super) struct Device {
+    pub(super) worker: Arc<Worker>,
+    pub(super) index: u32,
+    pub(super) store: Arc<dyn Store>,
+    client: Client,
+    sockets: Arc<EmulatedSockets>,
+    undelivered_count: Arc<AtomicI64>,
+}
+
+impl Device {
+    pub(super) fn create(
+        worker: Arc<Worker>,
+        index: u32,
+        incoming_count: u32,
+        tokens: Vec<SpendableToken>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let (emulator, endpoint) = (&worker.emulator, Endpoint::Device(index));
+        let sockets = Arc::new(EmulatedSockets::new(Arc::clone(emulator), endpoint, Arc::clone(&worker.byte_count)));
+        let host = Host { clock: emulator.build_clock(endpoint), sockets: sockets.clone() };
+        let environment = build_environment(host, &worker.directory_cache);
+        let store = Arc::clone(&environment.store);
+        let client = Client::with_mailbox(environment, derive_mailbox(emulator.plan.workload.seed, index))?;
+        client.import_tokens(tokens)?;
+        let undelivered_count = Arc::new(AtomicI64::new(incoming_count.into()));
+        let (recorder, counter) = (Arc::clone(&worker), Arc::clone(&undelivered_count));
+        client.set_event_handler(move |event| {
+            if let Event::Delivered(delivery) = event {
+                counter.fetch_sub(1, Ordering::Relaxed);
+                handle_delivery(&recorder, index, delivery);
+            }
+        });
+        Ok(Arc::new(Self { worker, index, store, client, sockets, undelivered_count }))
+    }
+
+    pub(super) fn emulator(&self) -> &Arc<Emulator> {
+        &self.worker.emulator
+    }
+
+    /// Starts each operation at its scheduled time, without waiting for earlier ones.
+    pub(super) async fn run(self: Arc<Self>, sends: Vec<ScheduledMessage>) {
+        let Emulator { plan, timeline, clock, .. } = &**self.emulator();
+        let schedule = draw_polls(&plan.workload, timeline, self.index);
+        let mut operations = Vec::with_capacity(schedule.polls.len() + sends.len());
+        for interval in timeline.list_offline_intervals(self.index) {
+            operations.extend([(interval.start, Operation::Disconnect), (interval.end, Operation::Reconnect)]);
+        }
+        operations.extend(sends.into_iter().map(|message| (message.time, Operation::Send(message))));
+        operations.extend(schedule.polls.into_iter().map(|poll| (poll.time, Operation::Poll(poll.kind))));
+        operations.sort_by_key(|(time, _)| *time);
+
+        let mut suspension_time = None;
+        for (time, operation) in operations {
+            if let Some(suspension_time) = suspension_time.take_if(|suspension_time| *suspension_time <= time) {
+                clock.wait_until(suspension_time).await;
+                self.client.suspend();
+            }
+            clock.wait_until(time).await;
+            if self.start_operation(time, operation) && schedule.is_suspended_app {
+                suspension_time = Some(time + SUSPENSION_DELAY);
+            }
+        }
+    }
+
+    /// Returns whether a send or poll was started.
+    fn start_operation(self: &Arc<Self>, time: Time, operation: Operation) -> bool {
+        match operation {
+            Operation::Disconnect => self.sockets.disconnect(),
+            Operation::Reconnect => self.sockets.reconnect(),
+            Operation::Poll(PollKind::Drain) if self.undelivered_count.load(Ordering::Relaxed) <= 0 => {}
+            Operation::Poll(kind) => return self.spawn_request(time, Arc::clone(self).poll_mailbox(kind)),
+            Operation::Send(message) => return self.spawn_request(time, Arc::clone(self).send_message(message)),
+        }
+        false
+    }
+
+    /// A client reports network faults as a pending result, so an error is a failure of the run.
+    fn spawn_request(&self, time: Time, request: impl Future<Output = anyhow::Result<()>> + Send + 'static) -> bool {
+        let (worker, index, request) = (Arc::clone(&self.worker), self.index, Box::pin(request));
+        tokio::spawn(async move {
+            worker.lag.lock().record_latency(Some(worker.emulator.clock.now() - time));
+            if let Err(error) = request.await {
+                let failure = format!("device {index}, operation scheduled at {} s: {error:#}", time.as_seconds());
+                worker.records.lock().failures.push(failure);
+            }
+        });
+        true
+    }
+
+    async fn send_message(self: Arc<Self>, message: ScheduledMessage) -> anyhow::Result<()> {
+        let Emulator { plan, clock, .. } = &**self.emulator();
+        let recipient = derive_mailbox(plan.workload.seed, message.recipient);
+        let payload = build_payload(plan.workload.seed, message.index, message.length);
+        let is_saved_early = plan.defect == Some(Defect::SaveEarly);
+        let timeout = if is_saved_early { Duration::ZERO } else { plan.workload.get_drain_end() - message.time };
+        let report = send_payload(&self.client, message.recipient, *recipient.keys(), &payload, timeout).await?;
+        if report.status == SendStatus::Saved || is_saved_early {
+            let save = self.worker.access.record_save(clock.now(), &report);
+            self.worker.records.lock().saves.push((message.index, save));
+            if self.worker.save_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(SAVES_PER_PROBE) {
+                Box::pin(self.probe_mailbox(recipient, &report)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn poll_mailbox(self: Arc<Self>, kind: PollKind) -> anyhow::Result<()> {
+        self.worker.records.lock().poll_count += 1;
+        let mode = if kind == PollKind::Drain { PollMode::Full } else { PollMode::Routine };
+        if self.emulator().is_active(Endpoint::Device(self.index), EventKind::DuplicateReceipts) {
+            tokio::spawn(Box::pin(self.prepare_duplicate_receipts()).await?);
+        }
+        self.client.poll(mode, SUSPENSION_DELAY).await?;
+        Ok(())
+    }
+}
+
+fn handle_delivery(worker: &Worker, device: u32, mut delivery: gullwing_client::Delivery) {
+    let defect = worker.emulator.plan.defect;
+    if defect == Some(Defect::CorruptPayloads) {
+        delivery.message.body[0] ^= 1;
+    }
+    let record = record_delivery(worker.emulator.clock.now(), device, &delivery);
+    let copy_count = if defect == Some(Defect::DeliverTwice) { 2 } else { 1 };
+    worker.records.lock().deliveries.extend(std::iter::repeat_n(record, copy_count));
+}

@@ -1,0 +1,90 @@
+//! The calendar and the network of a workload, as one node or device sees them.
+
+mod sockets;
+mod stages;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use gullwing_protocol::time::Timestamp;
+use gullwing_runtime::clock::Clock;
+use gullwing_transport::host::Host;
+use tokio::time::Instant;
+
+pub use self::sockets::EmulatedSockets;
+use self::sockets::Server;
+pub use self::stages::{RunClock, Stages, get_unix_time_us};
+use crate::plan::{Layout, RunPlan};
+use crate::timeline::{Endpoint, Timeline};
+use crate::workload::EventKind;
+
+/// The wall-clock length of an epoch in the settle stage.
+const SETTLE_EPOCH_S: f64 = 2.0;
+
+/// One process's view of a run.
+pub struct Emulator {
+    /// The coordinator's plan.
+    pub plan: RunPlan,
+    /// The faults that the workload determines.
+    pub timeline: Timeline,
+    /// The nodes and machines.
+    pub layout: Layout,
+    /// The stage boundaries.
+    pub clock: RunClock,
+    servers_by_address: HashMap<String, Server>,
+}
+
+impl Emulator {
+    /// Derives the timeline and the layout of `plan`. The clock is in the setup stage.
+    pub fn new(plan: RunPlan) -> anyhow::Result<Arc<Self>> {
+        let timeline = Timeline::new(&plan.workload);
+        let layout = Layout::new(&plan, &timeline)?;
+        let servers = layout.nodes.iter().map(|node| {
+            (plan.hosts[node.machine_index].format_address(node.port), Server::new(node.role.to_endpoint()))
+        });
+        Ok(Arc::new(Self { servers_by_address: servers.collect(), plan, timeline, layout, clock: RunClock::default() }))
+    }
+
+    /// Returns whether an event of `kind` applies to `endpoint` now.
+    pub fn is_active(&self, endpoint: Endpoint, kind: EventKind) -> bool {
+        self.clock.get_time(Instant::now()).is_some_and(|time| self.timeline.is_active(endpoint, kind, time))
+    }
+
+    /// Returns the calendar clock of `endpoint`.
+    pub fn build_clock(self: &Arc<Self>, endpoint: Endpoint) -> Arc<dyn Clock> {
+        Arc::new(EmulatedClock { emulator: Arc::clone(self), endpoint })
+    }
+
+    /// Returns the clock and sockets of a server. Its sockets are plain TCP if there is nothing to inject.
+    pub fn build_server_host(self: &Arc<Self>, endpoint: Endpoint) -> Host {
+        let workload = &self.plan.workload;
+        let mut host = Host { clock: self.build_clock(endpoint), ..Host::default() };
+        if workload.relay_rtt_ms > 0.0
+            || workload.has_event(EventKind::Delay)
+            || workload.has_event(EventKind::Partition)
+        {
+            host.sockets = Arc::new(EmulatedSockets::new(Arc::clone(self), endpoint, Arc::default()));
+        }
+        host
+    }
+}
+
+/// Stands still during setup, so that the rollovers do not depend on how long setup takes.
+struct EmulatedClock {
+    emulator: Arc<Emulator>,
+    endpoint: Endpoint,
+}
+
+impl Clock for EmulatedClock {
+    fn now(&self) -> Timestamp {
+        let Emulator { plan, timeline, clock, .. } = &*self.emulator;
+        let Some(time) = clock.get_time(Instant::now()) else { return plan.genesis_time };
+        let skew_s = timeline.sum_values(self.endpoint, EventKind::ClockSkew, time) * plan.workload.get_hour_s();
+        let settle_s = clock.get_settle_start().map_or(0.0, |start| (time - start).as_secs_f64());
+        let advance_s = settle_s * (plan.workload.day_length_s / SETTLE_EPOCH_S - 1.0);
+        Timestamp(plan.genesis_time.0.saturating_add_signed(((time.as_seconds() + skew_s + advance_s) * 1e3) as i64))
+    }
+}
+
+#[cfg(test)]
+mod tests;

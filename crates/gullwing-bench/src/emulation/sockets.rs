@@ -1,0 +1,225 @@
+//! TCP with the workload's delays and partitions. The dialing side applies them in both directions.
+
+use std::io;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{SinkExt as _, StreamExt as _, stream};
+use gullwing_transport::socket::{ByteStream, IncomingStreams, Sockets, TcpSockets};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWriteExt as _, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::sync::{OnceCell, mpsc};
+use tokio::time::Instant;
+use tokio_util::io::{CopyToBytes, SinkWriter, StreamReader};
+use tokio_util::sync::{CancellationToken, PollSender};
+
+use super::Emulator;
+use crate::timeline::Endpoint;
+use crate::workload::EventKind;
+
+/// The writes in flight in one direction. A sender with more is blocked, as by a full TCP window.
+const WINDOW_SEGMENT_COUNT: usize = 4096;
+const READ_BUFFER_LENGTH: usize = 16 << 10;
+/// Linux's initial retransmission timeouts for a SYN and for data. Each loss doubles them.
+const SYN_TIMEOUT: Duration = Duration::from_secs(1);
+const DATA_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The time of a write and its bytes. Empty bytes are the end of the stream.
+type Segment = (Instant, Bytes);
+
+/// A node that can be dialed.
+pub(super) struct Server {
+    endpoint: Endpoint,
+    /// Cached, because a name lookup per connection would dominate the cost of a simulated device.
+    socket_address: OnceCell<std::net::SocketAddr>,
+}
+
+impl Server {
+    pub(super) fn new(endpoint: Endpoint) -> Self {
+        Self { endpoint, socket_address: OnceCell::new() }
+    }
+
+    async fn connect(&self, address: &str) -> io::Result<TcpStream> {
+        let resolve = || async {
+            tokio::net::lookup_host(address).await?.next().ok_or(io::Error::from(io::ErrorKind::AddrNotAvailable))
+        };
+        let stream = TcpStream::connect(self.socket_address.get_or_try_init(resolve).await?).await?;
+        stream.set_nodelay(true)?;
+        Ok(stream)
+    }
+}
+
+/// One direction of a connection.
+struct Path {
+    emulator: Arc<Emulator>,
+    source: Endpoint,
+    destination: Endpoint,
+    /// When the previous segment was last transmitted. Later segments wait for it.
+    last_transmission: Instant,
+}
+
+impl Path {
+    fn is_partitioned(&self, instant: Instant) -> bool {
+        let mut partitions = self.emulator.timeline.list_partitions(self.source, self.destination);
+        self.emulator.clock.get_time(instant).is_some_and(|time| partitions.any(|interval| interval.contains(&time)))
+    }
+
+    fn get_delay(&self, instant: Instant) -> Duration {
+        let Emulator { plan, timeline, clock, .. } = &*self.emulator;
+        let has_device = [self.source, self.destination].iter().any(|endpoint| matches!(endpoint, Endpoint::Device(_)));
+        let round_trip_ms = if has_device { plan.workload.device_rtt_ms } else { plan.workload.relay_rtt_ms };
+        let added_ms = clock.get_time(instant).map(|time| timeline.sum_values(self.source, EventKind::Delay, time));
+        Duration::from_secs_f64((round_trip_ms / 2.0 + added_ms.unwrap_or_default()) / 1e3)
+    }
+
+    async fn wait_for_arrival(&mut self, written_at: Instant, mut retransmission_timeout: Duration) {
+        self.last_transmission = self.last_transmission.max(written_at);
+        while self.is_partitioned(self.last_transmission) {
+            self.last_transmission += retransmission_timeout;
+            retransmission_timeout = MAX_RETRANSMISSION_TIMEOUT.min(retransmission_timeout * 2);
+        }
+        let arrival = self.last_transmission + self.get_delay(self.last_transmission);
+        if arrival > Instant::now() {
+            tokio::time::sleep_until(arrival).await;
+        }
+    }
+}
+
+/// The sockets of one node or device.
+pub struct EmulatedSockets {
+    emulator: Arc<Emulator>,
+    endpoint: Endpoint,
+    byte_count: Arc<AtomicU64>,
+    /// Cancelled while the endpoint is disconnected.
+    connectivity: Mutex<CancellationToken>,
+}
+
+impl EmulatedSockets {
+    /// Returns sockets that add the payload bytes of their outgoing connections to `byte_count`.
+    pub fn new(emulator: Arc<Emulator>, endpoint: Endpoint, byte_count: Arc<AtomicU64>) -> Self {
+        Self { emulator, endpoint, byte_count, connectivity: Mutex::default() }
+    }
+
+    /// Breaks every connection and refuses new ones. Bytes that were already written still arrive.
+    pub fn disconnect(&self) {
+        self.connectivity.lock().cancel();
+    }
+
+    /// Permits new connections after [`Self::disconnect`].
+    pub fn reconnect(&self) {
+        *self.connectivity.lock() = CancellationToken::new();
+    }
+
+    async fn open_stream(&self, address: &str, connectivity: CancellationToken) -> io::Result<Box<dyn ByteStream>> {
+        let server = self.emulator.servers_by_address.get(address).ok_or(io::ErrorKind::HostUnreachable)?;
+        let [mut outbound, mut inbound] =
+            [(self.endpoint, server.endpoint), (server.endpoint, self.endpoint)].map(|(source, destination)| Path {
+                emulator: Arc::clone(&self.emulator),
+                source,
+                destination,
+                last_transmission: Instant::now(),
+            });
+        outbound.wait_for_arrival(Instant::now(), SYN_TIMEOUT).await;
+        let mut socket = server.connect(address).await?;
+        inbound.wait_for_arrival(Instant::now(), SYN_TIMEOUT).await;
+
+        let (outgoing_sender, outgoing) = mpsc::channel(WINDOW_SEGMENT_COUNT);
+        let (incoming_sender, incoming) = mpsc::channel(WINDOW_SEGMENT_COUNT);
+        let reader = build_reader(incoming, inbound, connectivity.clone(), Arc::clone(&self.byte_count));
+        let byte_count = Arc::clone(&self.byte_count);
+        tokio::spawn(async move {
+            let (read_half, write_half) = socket.split();
+            let receive = async {
+                receive_segments(read_half, incoming_sender).await;
+                std::future::pending::<()>().await;
+            };
+            tokio::select! {
+                _ = transmit_segments(outgoing, outbound, write_half, &connectivity, &byte_count) => {}
+                () = receive => {}
+            }
+        });
+        let sink = PollSender::new(outgoing_sender)
+            .sink_map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))
+            .with(|bytes| std::future::ready(io::Result::Ok((Instant::now(), bytes))));
+        Ok(Box::new(tokio::io::join(reader, SinkWriter::new(CopyToBytes::new(sink)))))
+    }
+}
+
+#[async_trait]
+impl Sockets for EmulatedSockets {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>> {
+        let connectivity = self.connectivity.lock().clone();
+        let result = connectivity.run_until_cancelled(self.open_stream(address, connectivity.clone())).await;
+        result.ok_or(io::ErrorKind::NetworkUnreachable)?
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<IncomingStreams> {
+        TcpSockets::default().listen(address).await
+    }
+}
+
+/// Writes each segment to `socket` at its arrival time, until the stream is dropped or disconnected.
+async fn transmit_segments(
+    mut segments: mpsc::Receiver<Segment>,
+    mut path: Path,
+    mut socket: WriteHalf<'_>,
+    connectivity: &CancellationToken,
+    byte_count: &AtomicU64,
+) -> io::Result<()> {
+    loop {
+        let segment = connectivity.run_until_cancelled(segments.recv()).await.unwrap_or_else(|| {
+            segments.close();
+            segments.try_recv().ok()
+        });
+        let Some((written_at, bytes)) = segment else { break };
+        byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        path.wait_for_arrival(written_at, DATA_TIMEOUT).await;
+        socket.write_all(&bytes).await?;
+    }
+    path.wait_for_arrival(Instant::now(), DATA_TIMEOUT).await;
+    Ok(())
+}
+
+/// Timestamps what the server writes, up to and including the end of the stream.
+async fn receive_segments(mut socket: ReadHalf<'_>, segments: mpsc::Sender<Segment>) {
+    loop {
+        // The buffer is on the stack and not in the future, because most connections are idle.
+        let read = std::future::poll_fn(|context| {
+            let mut storage = [MaybeUninit::uninit(); READ_BUFFER_LENGTH];
+            let mut buffer = ReadBuf::uninit(&mut storage);
+            Pin::new(&mut socket).poll_read(context, &mut buffer).map_ok(|()| Bytes::copy_from_slice(buffer.filled()))
+        });
+        let bytes = read.await.unwrap_or_default();
+        let is_end = bytes.is_empty();
+        if segments.send((Instant::now(), bytes)).await.is_err() || is_end {
+            return;
+        }
+    }
+}
+
+/// Returns a reader that yields each of `segments` at its arrival time.
+fn build_reader(
+    segments: mpsc::Receiver<Segment>,
+    path: Path,
+    connectivity: CancellationToken,
+    byte_count: Arc<AtomicU64>,
+) -> impl AsyncRead + Send + Unpin {
+    let arrivals = stream::unfold((segments, path), |(mut segments, mut path)| async move {
+        let (written_at, bytes) = segments.recv().await?;
+        path.wait_for_arrival(written_at, DATA_TIMEOUT).await;
+        (!bytes.is_empty()).then_some((bytes, (segments, path)))
+    });
+    let counted_arrivals = arrivals.take_until(connectivity.cancelled_owned()).map(move |bytes| {
+        byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        io::Result::Ok(bytes)
+    });
+    StreamReader::new(counted_arrivals.boxed())
+}

@@ -1,0 +1,185 @@
+//! One machine's part of a run: its node processes and device workers.
+
+mod assignment;
+mod inspection;
+mod supervisor;
+mod workers;
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context as _, bail};
+use gullwing::monitoring_client::fetch_text;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::Instant;
+
+pub use self::assignment::{Assignment, NodeFiles};
+pub use self::inspection::open_state_directory;
+use self::supervisor::{Supervisor, UsageMeter};
+use self::workers::start_workers;
+use crate::emulation::{Emulator, Stages};
+use crate::plan::NodePlacement;
+use crate::records::{Records, Usage};
+use crate::time::Time;
+
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(300);
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const USAGE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Returns the monitoring address of `node` on a machine whose nodes listen on `listen_ip`.
+pub fn get_metrics_address(listen_ip: IpAddr, node: &NodePlacement) -> SocketAddr {
+    SocketAddr::new(if listen_ip.is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { listen_ip }, node.metrics_port)
+}
+
+/// What the tasks of a [`Machine`] share.
+pub struct MachineState {
+    emulator: Arc<Emulator>,
+    assignment: Assignment,
+    run_directory: PathBuf,
+    stages: watch::Sender<Option<Stages>>,
+    records: Mutex<Records>,
+    nodes: Vec<(NodePlacement, Arc<UsageMeter>)>,
+    is_finished: AtomicBool,
+}
+
+impl MachineState {
+    /// Returns the cumulative usage of the relays and of the services.
+    pub fn read_usage(&self) -> [Usage; 2] {
+        let mut totals = [Usage::default(); 2];
+        for (node, meter) in &self.nodes {
+            totals[usize::from(node.role.to_relay().is_none())].merge(meter.read_usage());
+        }
+        totals
+    }
+
+    /// Applies the coordinator's announcement, and forwards it to every child.
+    pub fn set_stages(&self, stages: Stages) {
+        self.emulator.clock.set_stages(stages);
+        self.stages.send_replace(Some(stages));
+    }
+
+    /// Returns the records since the previous call, and whether they are the last of the drain.
+    pub fn take_records(&self) -> (Records, bool) {
+        let is_finished = self.is_finished.load(Ordering::Acquire);
+        (std::mem::take(&mut self.records.lock()), is_finished)
+    }
+
+    /// Fails if a child has ended unexpectedly since the previous [`Self::take_records`].
+    pub fn check_failures(&self) -> anyhow::Result<()> {
+        self.records.lock().failures.first().map_or(Ok(()), |failure| bail!("{failure}"))
+    }
+
+    fn record_failure(&self, error: &anyhow::Error) {
+        tracing::error!("{error:#}");
+        self.records.lock().failures.push(format!("{error:#}"));
+    }
+
+    /// Waits until each founding node can serve.
+    pub async fn wait_until_healthy(&self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + HEALTH_TIMEOUT;
+        let nodes = self.nodes.iter().map(|(node, _)| node);
+        for node in nodes.filter(|node| node.role.to_relay().is_none_or(|instance| instance.generation == 0)) {
+            let address = get_metrics_address(self.assignment.listen_ip, node);
+            while let Err(error) = spawn_blocking(move || fetch_text(&format!("http://{address}/health"))).await? {
+                self.check_failures()?;
+                if Instant::now() > deadline {
+                    return Err(error.context(format!("{} is not healthy", node.role.format_name())));
+                }
+                tokio::time::sleep(HEALTH_POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the nodes' usage from now to the end of the drain, and then the relays' fragments.
+    async fn observe_nodes(self: Arc<Self>) -> anyhow::Result<()> {
+        let (clock, drain_end) = (&self.emulator.clock, self.emulator.plan.workload.get_drain_end());
+        clock.wait_until(Time::ZERO).await;
+        let [mut relay_usage, mut service_usage] = self.read_usage();
+        while clock.now() < drain_end {
+            clock.wait_until(drain_end.min(clock.now() + USAGE_INTERVAL)).await;
+            let [relays, services] = self.read_usage();
+            let mut records = self.records.lock();
+            records.relay_usage.merge(relay_usage.advance_to(relays));
+            records.service_usage.merge(service_usage.advance_to(services));
+        }
+        let state = Arc::clone(&self);
+        let inventories = spawn_blocking(move || state.list_inventories()).await??;
+        self.records.lock().inventories = inventories;
+        Ok(())
+    }
+}
+
+/// The processes of one machine. Dropping it kills them.
+pub struct Machine {
+    state: Arc<MachineState>,
+    tasks: JoinSet<()>,
+}
+
+impl Machine {
+    /// Starts the nodes whose data directories are in `run_directory`, and applies their faults as time passes.
+    /// `stages` is `None` during setup.
+    pub fn start_nodes(assignment: Assignment, run_directory: &Path, stages: Option<Stages>) -> anyhow::Result<Self> {
+        let emulator = Emulator::new(assignment.plan.clone())?;
+        let (node_indexes, nodes): (Vec<_>, Vec<_>) = emulator.layout.list_nodes(assignment.machine_index).unzip();
+        let state = Arc::new(MachineState {
+            emulator,
+            assignment,
+            run_directory: run_directory.to_owned(),
+            stages: watch::Sender::new(None),
+            records: Mutex::default(),
+            nodes: nodes.into_iter().map(|node| (node, Arc::default())).collect(),
+            is_finished: AtomicBool::new(false),
+        });
+        stages.into_iter().for_each(|stages| state.set_stages(stages));
+        let mut machine = Self { state: Arc::clone(&state), tasks: JoinSet::new() };
+        for (node_index, (node, meter)) in node_indexes.into_iter().zip(&state.nodes) {
+            let (supervisor, name) =
+                (Supervisor::new(Arc::clone(&state), node_index, Arc::clone(meter)), node.role.format_name());
+            machine.spawn_task(async move { supervisor.run().await.context(name) });
+        }
+        Ok(machine)
+    }
+
+    /// Creates this machine's devices and their tokens, and records their history from t = 0.
+    pub async fn start_devices(&mut self) -> anyhow::Result<()> {
+        let workers = start_workers(&self.state).await?;
+        self.start_recording(workers);
+        Ok(())
+    }
+
+    /// Records the nodes of a machine whose devices were lost with its previous agent.
+    pub fn resume_recording(&mut self) {
+        self.start_recording(std::future::ready(()));
+    }
+
+    fn start_recording(&mut self, workers: impl Future<Output = ()> + Send + 'static) {
+        let state = Arc::clone(&self.state);
+        self.tasks.spawn(async move {
+            if let (Err(error), ()) = tokio::join!(Arc::clone(&state).observe_nodes(), workers) {
+                state.record_failure(&error);
+            }
+            state.is_finished.store(true, Ordering::Release);
+        });
+    }
+
+    fn spawn_task(&mut self, task: impl Future<Output = anyhow::Result<()>> + Send + 'static) {
+        let state = Arc::clone(&self.state);
+        self.tasks.spawn(async move { task.await.unwrap_or_else(|error| state.record_failure(&error)) });
+    }
+
+    /// Returns the state that the machine's tasks share.
+    pub fn state(&self) -> &Arc<MachineState> {
+        &self.state
+    }
+
+    /// Kills every process.
+    pub async fn stop(mut self) {
+        self.tasks.shutdown().await;
+    }
+}

@@ -1,0 +1,59 @@
+//! Reads what the relays of one machine hold from their files, without asking them.
+
+use std::io;
+use std::path::Path;
+
+use gullwing_protocol::receipt::{compute_nullifier, verify_stored_receipt};
+use gullwing_protocol::token::IssuerKeyId;
+use gullwing_relay::store::{list_stored_receipts, list_stored_tokens};
+use gullwing_runtime::disk::SystemDisk;
+use gullwing_runtime::files::STATE_DIRECTORY_NAME;
+
+use super::MachineState;
+use super::supervisor::{NodeState, get_node_state};
+use crate::checker::HeldReceipts;
+use crate::history::{Digest, Inventory};
+use crate::plan::NodeRole;
+use crate::time::Time;
+
+/// Opens the directory of everything that the node with `role` has written.
+pub fn open_state_directory(run_directory: &Path, role: NodeRole) -> io::Result<SystemDisk> {
+    SystemDisk::open(&run_directory.join(role.format_name()).join(STATE_DIRECTORY_NAME)).map_err(io::Error::other)
+}
+
+impl MachineState {
+    /// Lists the fragments of each relay that runs in the last instant of the drain. Blocks the thread.
+    pub(super) fn list_inventories(&self) -> anyhow::Result<Vec<Inventory>> {
+        let last_time = Time(self.emulator.plan.workload.get_drain_end().0 - 1);
+        let mut inventories = Vec::new();
+        for (node, _) in &self.nodes {
+            if let Some(instance) = node.role.to_relay()
+                && get_node_state(&self.emulator.timeline, node.role, last_time) == NodeState::Running
+            {
+                let fragments = list_stored_tokens(&open_state_directory(&self.run_directory, node.role)?)?;
+                let tokens = fragments.iter().map(|(token_id, _)| Digest::new(token_id)).collect();
+                inventories.push(Inventory { relay: instance.index, tokens });
+            }
+        }
+        Ok(inventories)
+    }
+
+    /// Lists each relay's receipts for `key_id` that have the recipient's preimage and signature. Blocks the thread.
+    pub fn list_receipts(&self, key_id: IssuerKeyId) -> anyhow::Result<Vec<HeldReceipts>> {
+        let mut lists = Vec::new();
+        for (&relay, &instance) in &self.assignment.access.relays {
+            let role = NodeRole::Relay(instance);
+            if self.nodes.iter().any(|(node, _)| node.role == role) {
+                let nullifiers = list_stored_receipts(&open_state_directory(&self.run_directory, role)?)?
+                    .into_iter()
+                    .filter(|record| record.manifest.token.issuer_key_id == key_id)
+                    .filter_map(|record| verify_stored_receipt(record, &relay).ok())
+                    .map(|record| {
+                        Digest::new(&compute_nullifier(&record.manifest.token.compute_id(), record.receipt.index))
+                    });
+                lists.push(HeldReceipts { relay, nullifiers: nullifiers.collect() });
+            }
+        }
+        Ok(lists)
+    }
+}

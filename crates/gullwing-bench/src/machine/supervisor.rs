@@ -1,0 +1,160 @@
+//! Starts, kills, pauses and restarts one node as the timeline requires.
+//!
+//! A killed relay gets SIGSTOP at once and SIGKILL only when it restarts. It never executes again, but the
+//! kernel keeps its sockets open, so that its peers see a timeout and not a connection reset.
+
+use std::sync::Arc;
+
+use anyhow::anyhow;
+use gullwing_runtime::files::STATE_DIRECTORY_NAME;
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tokio::process::Child;
+use tokio::sync::watch;
+
+use super::MachineState;
+use crate::channel::Channel;
+use crate::emulation::Stages;
+use crate::node::NodeSetup;
+use crate::plan::NodeRole;
+use crate::process::{ChildKind, signal_child, spawn_child};
+use crate::records::Usage;
+use crate::time::Time;
+use crate::timeline::Timeline;
+use crate::workload::EventKind;
+
+/// What the timeline requires of a node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum NodeState {
+    Running,
+    Paused,
+    /// In an outage of this kind. An identity is destroyed outside its lifetime.
+    Down(EventKind),
+}
+
+pub(super) fn get_node_state(timeline: &Timeline, role: NodeRole, time: Time) -> NodeState {
+    let Some(instance) = role.to_relay() else { return NodeState::Running };
+    match timeline.list_outages(instance.index).iter().find(|outage| outage.interval.contains(&time)) {
+        _ if !timeline.get_lifetime(instance).contains(&time) => NodeState::Down(EventKind::Destroy),
+        Some(outage) => NodeState::Down(outage.kind),
+        None if timeline.is_active(role.to_endpoint(), EventKind::Pause, time) => NodeState::Paused,
+        None => NodeState::Running,
+    }
+}
+
+/// The id of the current process of a node, the last reading of that process, and the total of all its processes.
+#[derive(Default)]
+pub(super) struct UsageMeter(Mutex<(Option<u32>, Usage, Usage)>);
+
+impl UsageMeter {
+    /// Returns the usage of all the node's processes so far.
+    pub(super) fn read_usage(&self) -> Usage {
+        let (process_id, last_reading, total) = &mut *self.0.lock();
+        if let Some(reading) = process_id.and_then(Usage::read) {
+            total.merge(last_reading.advance_to(reading));
+        }
+        *total
+    }
+
+    fn set_process(&self, process_id: Option<u32>) {
+        let total = self.read_usage();
+        *self.0.lock() = (process_id, Usage::default(), total);
+    }
+}
+
+pub(super) struct Supervisor {
+    machine: Arc<MachineState>,
+    node_index: usize,
+    role: NodeRole,
+    meter: Arc<UsageMeter>,
+    stages: watch::Receiver<Option<Stages>>,
+    state: NodeState,
+    process: Option<(Child, Channel)>,
+}
+
+impl Supervisor {
+    pub(super) fn new(machine: Arc<MachineState>, node_index: usize, meter: Arc<UsageMeter>) -> Self {
+        let (role, stages) = (machine.emulator.layout.nodes[node_index].role, machine.stages.subscribe());
+        Self { machine, node_index, role, meter, stages, state: NodeState::Down(EventKind::Crash), process: None }
+    }
+
+    /// Supervises the node until the future is dropped.
+    pub(super) async fn run(mut self) -> anyhow::Result<()> {
+        let (emulator, mut stages) = (Arc::clone(&self.machine.emulator), self.stages.clone());
+        let is_founder = self.role.to_relay().is_none_or(|instance| instance.generation == 0);
+        if is_founder && stages.borrow().is_none() {
+            self.enter_state(NodeState::Running).await?;
+        }
+        let (now, drain_end) = (emulator.clock.now(), emulator.plan.workload.get_drain_end());
+        let events = emulator.timeline.list_events(self.role.to_endpoint());
+        let mut changes: Vec<Time> = events.flat_map(|event| [event.interval.start, event.interval.end]).collect();
+        changes.push(now);
+        changes.retain(|time| (now..drain_end).contains(time));
+        changes.sort();
+        for time in changes {
+            self.monitor_until(emulator.clock.wait_until(time)).await;
+            self.enter_state(get_node_state(&emulator.timeline, self.role, time)).await?;
+        }
+        let is_settling = |stages: &Option<Stages>| stages.is_some_and(|stages| stages.settle_start.is_some());
+        self.monitor_until(async { drop(stages.wait_for(is_settling).await) }).await;
+        self.enter_state(get_node_state(&emulator.timeline, self.role, drain_end)).await?;
+        self.monitor_until(std::future::pending()).await;
+        Ok(())
+    }
+
+    /// Forwards stage announcements and records an exit of the process, until `condition` completes.
+    async fn monitor_until(&mut self, condition: impl Future<Output = ()>) {
+        let mut condition = std::pin::pin!(condition);
+        while let Some((child, channel)) = &mut self.process {
+            tokio::select! {
+                () = &mut condition => return,
+                Ok(()) = self.stages.changed() => {
+                    let stages = *self.stages.borrow_and_update();
+                    // A failed write means that the process has ended, which the next iteration records.
+                    channel.send_message(&stages).await.ok();
+                }
+                Ok(status) = child.wait() => {
+                    let (name, time_s) = (self.role.format_name(), self.machine.emulator.clock.now().as_seconds());
+                    self.machine.record_failure(&anyhow!("{name} ended unexpectedly at {time_s:.1} s with {status}"));
+                    self.meter.set_process(None);
+                    self.process = None;
+                }
+            }
+        }
+        condition.await;
+    }
+
+    async fn enter_state(&mut self, state: NodeState) -> anyhow::Result<()> {
+        if let NodeState::Down(kind) = self.state
+            && !matches!(state, NodeState::Down(_))
+        {
+            self.restart_process(kind == EventKind::Wipe).await?;
+        }
+        self.state = state;
+        let signal = if state == NodeState::Running { Signal::CONT } else { Signal::STOP };
+        Ok(self.process.iter().try_for_each(|(child, _)| signal_child(child, signal))?)
+    }
+
+    async fn restart_process(&mut self, is_wiped: bool) -> anyhow::Result<()> {
+        let MachineState { emulator, run_directory, .. } = &*self.machine;
+        self.meter.set_process(None);
+        if let Some((mut child, _channel)) = self.process.take() {
+            child.kill().await?;
+        }
+        let state_directory = run_directory.join(self.role.format_name()).join(STATE_DIRECTORY_NAME);
+        if is_wiped && state_directory.exists() {
+            tokio::fs::remove_dir_all(state_directory).await?;
+        }
+        let kind = if self.role.to_relay().is_some() { ChildKind::Relay } else { ChildKind::Service };
+        let (child, mut channel) = spawn_child(kind, self.role.format_name())?;
+        self.meter.set_process(child.id());
+        let run_directory = run_directory.to_string_lossy().into_owned();
+        channel
+            .send_message(&NodeSetup { plan: emulator.plan.clone(), node_index: self.node_index, run_directory })
+            .await?;
+        let stages = *self.stages.borrow_and_update();
+        channel.send_message(&stages).await?;
+        self.process = Some((child, channel));
+        Ok(())
+    }
+}

@@ -1,0 +1,57 @@
+//! The process of one relay, validator or issuer: the production node on an emulated host.
+
+mod dishonest_store;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tokio_util::sync::CancellationToken;
+
+use self::dishonest_store::wrap_store;
+use crate::channel::Channel;
+use crate::emulation::Emulator;
+use crate::plan::{NodeRole, RunPlan};
+
+/// The agent's first message to a node. Each later one is an optional [`crate::emulation::Stages`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct NodeSetup {
+    pub plan: RunPlan,
+    /// The position in the layout's nodes.
+    pub node_index: usize,
+    /// The parent of the machine's data directories.
+    pub run_directory: String,
+}
+
+/// Runs the node that the agent names, until the agent closes `channel`.
+pub async fn run_node(mut channel: Channel) -> anyhow::Result<()> {
+    let NodeSetup { plan, node_index, run_directory } = channel.receive_message().await?;
+    let emulator = Emulator::new(plan)?;
+    let mut receive_stages = async || {
+        let stages: Option<_> = channel.receive_message().await?;
+        stages.into_iter().for_each(|stages| emulator.clock.set_stages(stages));
+        anyhow::Ok(())
+    };
+    // A restarted node must not see the calendar of the setup stage.
+    receive_stages().await?;
+    tokio::select! {
+        result = run_role(&emulator, emulator.layout.nodes[node_index].role, Path::new(&run_directory)) => result,
+        () = async { while receive_stages().await.is_ok() {} } => Ok(()),
+    }
+}
+
+async fn run_role(emulator: &Arc<Emulator>, role: NodeRole, run_directory: &Path) -> anyhow::Result<()> {
+    let data_directory = run_directory.join(role.format_name());
+    let (host, shutdown) = (emulator.build_server_host(role.to_endpoint()), CancellationToken::new());
+    match role {
+        NodeRole::Relay(instance) => {
+            let mut inputs = gullwing_relay::open_relay(&data_directory, host).await?;
+            let (emulator, run_directory) = (Arc::clone(emulator), run_directory.to_owned());
+            inputs.wrap_store = Box::new(move |store| wrap_store(store, emulator, instance.index, run_directory));
+            gullwing_relay::run_node(inputs, shutdown).await?;
+        }
+        NodeRole::Validator(_) => gullwing_validator::run_validator(&data_directory, host, shutdown).await?,
+        NodeRole::Issuer => gullwing_issuer::run_issuer(&data_directory, host, shutdown).await?,
+    }
+    Ok(())
+}

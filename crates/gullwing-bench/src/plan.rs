@@ -1,0 +1,73 @@
+//! What every process of a run knows: the workload, the machines and the calendar.
+
+mod hosts;
+mod layout;
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
+use gullwing_runtime::clock::{Clock as _, SystemClock};
+
+pub use self::hosts::{HostEntry, parse_hosts};
+pub use self::layout::{Layout, MachineShare, NodePlacement, NodeRole};
+use crate::time::Time;
+use crate::workload::Workload;
+
+/// The epoch at t = 0. A clock that is days behind still has an epoch of its own.
+const FIRST_EPOCH: Epoch = Epoch(100);
+const GROUPS_PER_RELAY: u32 = 3;
+
+/// A deliberate bug, which the checker is not told about and must detect.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, BorshSerialize, BorshDeserialize)]
+pub enum Defect {
+    /// Clients report a send as saved without waiting for acknowledgements.
+    SaveEarly,
+    /// Every relay acknowledges fragments without storing them.
+    DropFragments,
+    /// Clients return each message twice.
+    DeliverTwice,
+    /// Clients flip a bit in each message that they return.
+    CorruptPayloads,
+    /// A sender's state includes its recipient's mailbox secret.
+    LeakMailboxSecret,
+    /// The ledger's answers list each claim twice.
+    PayTwice,
+    /// Every relay acknowledges tombstones without deleting.
+    IgnoreTombstones,
+}
+
+/// The input from which each process derives the layout, the timeline and its part of the schedule.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct RunPlan {
+    /// The workload.
+    pub workload: Workload,
+    /// The machines.
+    pub hosts: Vec<HostEntry>,
+    /// The calendar time during setup and at t = 0.
+    pub genesis_time: Timestamp,
+    /// The bug to inject, if any.
+    pub defect: Option<Defect>,
+}
+
+impl RunPlan {
+    /// Plans a run without a defect on a network that is founded now.
+    pub fn new(workload: Workload, hosts: Vec<HostEntry>) -> Self {
+        Self { workload, hosts, genesis_time: SystemClock.now(), defect: None }
+    }
+
+    /// Returns the default genesis parameters for the workload's calendar and size.
+    pub fn build_parameters(&self) -> Parameters {
+        let epoch_ms = (self.workload.day_length_s * 1e3).round() as u64;
+        let first_rollover = self.genesis_time + Duration::from_secs_f64(self.workload.get_first_rollover_s());
+        let past_epoch_count = u64::from(FIRST_EPOCH.0 + 1).min(first_rollover.0 / epoch_ms);
+        let calendar = Calendar::new(Timestamp(first_rollover.0 - past_epoch_count * epoch_ms), epoch_ms);
+        Parameters { group_count: self.workload.relay_count * GROUPS_PER_RELAY, ..Parameters::new(calendar) }
+    }
+
+    /// Returns the epoch of a correct clock at `time`.
+    pub fn get_epoch(&self, time: Time) -> Epoch {
+        self.build_parameters().calendar.get_epoch(self.genesis_time + (time - Time::ZERO))
+    }
+}

@@ -1,0 +1,77 @@
+//! Founds the network of a run, and packs each machine's part of it.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use gullwing::provision::{NetworkPlan, NodeAddresses, RelayPlan, provision_network};
+use gullwing_protocol::time::Epoch;
+
+use crate::devices::NetworkAccess;
+use crate::emulation::Emulator;
+use crate::machine::{Assignment, NodeFiles, get_metrics_address};
+use crate::plan::NodeRole;
+use crate::timeline::Endpoint;
+
+fn build_network_plan(emulator: &Emulator, listen_ips: &[IpAddr], escrowed_token_count: u64) -> NetworkPlan {
+    let (mut relays, mut validators, mut issuer) = (Vec::new(), Vec::new(), None);
+    for (node_index, node) in emulator.layout.nodes.iter().enumerate() {
+        let (host, listen_ip) = (&emulator.plan.hosts[node.machine_index], listen_ips[node.machine_index]);
+        let addresses = NodeAddresses {
+            listen: SocketAddr::new(listen_ip, node.port).to_string(),
+            advertised: host.format_address(node.port),
+            metrics: get_metrics_address(listen_ip, node).to_string(),
+        };
+        match node.role {
+            NodeRole::Relay(instance) => relays.push(RelayPlan {
+                addresses,
+                operator_index: emulator.layout.get_operator_index(node_index),
+                is_founder: instance.generation == 0,
+            }),
+            NodeRole::Validator(_) => validators.push(gullwing_validator::InitOptions {
+                listen_address: addresses.listen,
+                advertised_address: addresses.advertised,
+                consensus_listen_address: SocketAddr::new(listen_ip, node.port + 1).to_string(),
+                consensus_advertised_address: host.format_address(node.port + 1),
+                metrics_address: addresses.metrics,
+            }),
+            NodeRole::Issuer => issuer = Some(addresses),
+        }
+    }
+    let issuer = issuer.expect("every layout has an issuer");
+    NetworkPlan { parameters: emulator.plan.build_parameters(), relays, validators, issuer, escrowed_token_count }
+}
+
+/// Returns the assignment of each machine. `token_counts` has the tokens that setup will sign with each key.
+pub async fn provision_machines(
+    emulator: &Arc<Emulator>,
+    listen_ips: &[IpAddr],
+    token_counts: &BTreeMap<Epoch, usize>,
+) -> anyhow::Result<Vec<Assignment>> {
+    let directory = tempfile::tempdir()?;
+    let network_plan =
+        build_network_plan(emulator, listen_ips, token_counts.values().copied().max().unwrap_or(1) as u64);
+    let network = provision_network(directory.path(), &network_plan, &*emulator.build_clock(Endpoint::Service)).await?;
+
+    let issuer_directory = &network.nodes.last().context("the network has no issuer")?.data_directory;
+    let mut token_keys = BTreeMap::new();
+    for &epoch in token_counts.keys() {
+        gullwing_issuer::create_token_key(issuer_directory, epoch)?;
+        token_keys.insert(epoch, gullwing_issuer::load_token_signer(issuer_directory, epoch)?.to_pkcs8().to_vec());
+    }
+    let (mut relays, mut node_files) = (BTreeMap::new(), vec![Vec::new(); listen_ips.len()]);
+    for (placement, node) in emulator.layout.nodes.iter().zip(&network.nodes) {
+        relays.extend(placement.role.to_relay().map(|instance| (node.id, instance)));
+        node_files[placement.machine_index].push(NodeFiles::read(&node.data_directory)?);
+    }
+    let access = Arc::new(NetworkAccess { genesis: Arc::new(network.genesis), relays, token_keys });
+    let assignments = node_files.into_iter().enumerate().map(|(machine_index, node_files)| Assignment {
+        plan: emulator.plan.clone(),
+        machine_index,
+        listen_ip: listen_ips[machine_index],
+        access: Arc::clone(&access),
+        node_files,
+    });
+    Ok(assignments.collect())
+}

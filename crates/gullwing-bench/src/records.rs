@@ -1,0 +1,113 @@
+//! The observations that flow from device workers and agents to the coordinator.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::history::{Delivery, Digest, History, Inventory, Save, SentMessage};
+use crate::schedule::{ScheduledMessage, build_payload};
+
+/// The observations since the previous batch.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Records {
+    /// The schedule index and the report of each newly saved message.
+    pub saves: Vec<(u32, Save)>,
+    /// New deliveries.
+    pub deliveries: Vec<Delivery>,
+    /// The fragments of each relay that runs at the end of the drain.
+    pub inventories: Vec<Inventory>,
+    /// Histogram buckets of the actual start minus the scheduled time.
+    pub lag_buckets: Vec<(u64, u64)>,
+    /// Polls issued.
+    pub poll_count: u64,
+    /// TCP payload bytes that devices sent and received.
+    pub byte_count: u64,
+    /// Fetch probes that a relay answered.
+    pub probe_count: u64,
+    /// Fetch probes that obtained a fragment.
+    pub unauthorized_fetch_count: u64,
+    /// Second receipts for a fragment that a relay accepted.
+    pub duplicate_receipt_count: u64,
+    /// The resources of the relays.
+    pub relay_usage: Usage,
+    /// The resources of the validators and the issuer.
+    pub service_usage: Usage,
+    /// The resources of the device workers.
+    pub device_usage: Usage,
+    /// Process exits and errors that the workload did not cause.
+    pub failures: Vec<String>,
+}
+
+impl Records {
+    /// Moves the saves, deliveries and inventories into the history of `schedule`, which is in index order.
+    pub fn take_history(&mut self, seed: u64, schedule: Vec<ScheduledMessage>) -> History {
+        let build_message = |ScheduledMessage { index, time, sender, recipient, length }| SentMessage {
+            time,
+            sender,
+            recipient,
+            payload: Digest::new(&build_payload(seed, index, length)),
+            save: None,
+        };
+        let mut messages: Vec<SentMessage> = schedule.into_iter().map(build_message).collect();
+        for (index, save) in std::mem::take(&mut self.saves) {
+            messages[index as usize].save = Some(save);
+        }
+        History {
+            messages,
+            deliveries: std::mem::take(&mut self.deliveries),
+            inventories: std::mem::take(&mut self.inventories),
+        }
+    }
+
+    /// Appends a later batch.
+    pub fn merge(&mut self, batch: Self) {
+        self.saves.extend(batch.saves);
+        self.deliveries.extend(batch.deliveries);
+        self.inventories.extend(batch.inventories);
+        self.lag_buckets.extend(batch.lag_buckets);
+        self.poll_count += batch.poll_count;
+        self.byte_count += batch.byte_count;
+        self.probe_count += batch.probe_count;
+        self.unauthorized_fetch_count += batch.unauthorized_fetch_count;
+        self.duplicate_receipt_count += batch.duplicate_receipt_count;
+        self.relay_usage.merge(batch.relay_usage);
+        self.service_usage.merge(batch.service_usage);
+        self.device_usage.merge(batch.device_usage);
+        self.failures.extend(batch.failures);
+    }
+}
+
+/// The resources that some processes used.
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Usage {
+    /// User plus system CPU seconds of all of them.
+    pub cpu_s: f64,
+    /// The peak resident memory of the largest.
+    pub peak_resident_mib: f64,
+}
+
+impl Usage {
+    /// Reads the usage of a running or unreaped process from `/proc`.
+    pub fn read(process_id: u32) -> Option<Self> {
+        let read_file = |name| std::fs::read_to_string(format!("/proc/{process_id}/{name}")).ok();
+        // utime and stime are the 12th and 13th fields after the parenthesized command name.
+        let stat = read_file("stat")?;
+        let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let tick_count: f64 = fields.filter_map(|field| field.parse::<f64>().ok()).sum();
+        let status = read_file("status")?;
+        let peak_kib = status.split_once("VmHWM:").and_then(|(_, rest)| rest.split_whitespace().next()?.parse().ok());
+        Some(Self {
+            cpu_s: tick_count / rustix::param::clock_ticks_per_second() as f64,
+            peak_resident_mib: peak_kib.unwrap_or(0.0) / 1024.0,
+        })
+    }
+
+    /// Adds the usage of other processes, or of a later interval.
+    pub fn merge(&mut self, other: Self) {
+        self.cpu_s += other.cpu_s;
+        self.peak_resident_mib = self.peak_resident_mib.max(other.peak_resident_mib);
+    }
+
+    /// Replaces a cumulative reading by the `later` one, and returns the usage between them.
+    pub fn advance_to(&mut self, later: Self) -> Self {
+        Self { cpu_s: later.cpu_s - std::mem::replace(self, later).cpu_s, ..later }
+    }
+}

@@ -1,0 +1,120 @@
+//! Joins the schedule with the machines' records, and builds the report.
+
+use std::path::Path;
+
+use gullwing_protocol::directory::DirectoryView;
+use gullwing_runtime::files::WithPath as _;
+
+use super::Coordinator;
+use super::collection::Collection;
+use crate::checker::{Conditions, CreditTally, Forwarder, Rules, Verdict, check_history};
+use crate::emulation::Emulator;
+use crate::histogram::Histogram;
+use crate::history::{History, SentMessage};
+use crate::report::{Counts, Details, Report, Violations};
+use crate::schedule::{ScheduledMessage, draw_polls};
+use crate::time::Time;
+use crate::workload::Event;
+
+/// The number of failures that a report lists.
+const MAX_FAILURE_COUNT: usize = 10;
+
+fn round_hundredths(value: f64) -> f64 {
+    (value * 100.0).round() / 100.0
+}
+
+fn write_series(path: &Path, messages: &[SentMessage]) -> anyhow::Result<()> {
+    let get_second = |message: &SentMessage| message.time.as_seconds() as u64;
+    let mut text = String::new();
+    for messages in messages.chunk_by(|first, second| get_second(first) == get_second(second)) {
+        let mut histogram = Histogram::default();
+        messages.iter().for_each(|message| histogram.record_latency(message.get_save_latency()));
+        let line =
+            serde_json::json!({"time_s": get_second(&messages[0]), "send_to_saved": histogram.compute_percentiles()});
+        text += &format!("{line}\n");
+    }
+    Ok(std::fs::write(path, text).with_path(path)?)
+}
+
+impl Coordinator<'_> {
+    /// Returns the founders, and the replacements that `directory` lists.
+    fn list_forwarders(&self, directory: &DirectoryView) -> Vec<Forwarder> {
+        let Emulator { plan, timeline, .. } = &*self.emulator;
+        let founders = &self.access.genesis.directory.relays;
+        let replacements = directory.directory().relays.iter().filter(|entry| entry.index.0 as usize >= founders.len());
+        let build_forwarder = |entry: &gullwing_protocol::directory::RelayEntry| {
+            let instance = *self.access.relays.get(&entry.node.id)?;
+            let listed_at = Time::ZERO + entry.activity_changes.first()?.saturating_duration_since(plan.genesis_time);
+            let lifetime = listed_at..timeline.get_lifetime(instance).end;
+            Some(Forwarder { relay: instance.index, operator: entry.operator, class: entry.class, lifetime })
+        };
+        founders.iter().chain(replacements).filter_map(build_forwarder).collect()
+    }
+
+    fn compute_verdict(&self, history: &History, events: Vec<Event>, directory: &DirectoryView) -> Verdict {
+        let Emulator { plan, timeline, .. } = &*self.emulator;
+        let mut observed_timeline = timeline.clone();
+        observed_timeline.add_events(events);
+        let conditions = Conditions {
+            rules: &Rules::new(&plan.workload, directory.parameters().coding),
+            timeline: &observed_timeline,
+            forwarders: &self.list_forwarders(directory),
+            list_polls: &|device| {
+                draw_polls(&plan.workload, timeline, device).polls.iter().map(|poll| poll.time).collect()
+            },
+        };
+        let verdict = check_history(history, &conditions);
+        verdict.descriptions.iter().for_each(|description| tracing::error!("{description}"));
+        if let Some(message) = history.messages.iter().find(|message| message.save.is_none()) {
+            tracing::warn!("the first message that was not saved: {message:?}");
+        }
+        verdict
+    }
+
+    pub(super) fn build_report(
+        &self,
+        messages: Vec<ScheduledMessage>,
+        collection: Collection,
+        directory: &DirectoryView,
+        credit: &CreditTally,
+    ) -> Report {
+        let (workload, Collection { mut records, lag, events, lost_machine_count }) =
+            (&self.emulator.plan.workload, collection);
+        let history = records.take_history(workload.seed, messages);
+        let verdict = self.compute_verdict(&history, events, directory);
+        if let Some(Err(error)) = self.options.series.as_ref().map(|path| write_series(path, &history.messages)) {
+            records.failures.push(format!("{error:#}"));
+        }
+        records.failures.truncate(MAX_FAILURE_COUNT);
+        Report {
+            workload: self.options.workload.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
+            seed: workload.seed,
+            power_loss_emulated: false,
+            schedule_lag_p99_ms: lag.compute_percentiles().p99,
+            counts: Counts { polls: records.poll_count, credited_fragments: credit.credited_count, ..verdict.counts },
+            latency_ms: verdict.latencies,
+            relay_cpu_s: round_hundredths(records.relay_usage.cpu_s),
+            service_cpu_s: round_hundredths(records.service_usage.cpu_s),
+            bytes_per_device: round_hundredths(records.byte_count as f64 / f64::from(workload.device_count)),
+            violations: Violations {
+                unauthorized_fetch: records.unauthorized_fetch_count,
+                invalid_credit: credit.invalid_count,
+                ..verdict.violations
+            },
+            details: Details {
+                machine_count: self.agents.len(),
+                lost_machine_count,
+                ineligible_message_count: verdict.ineligible_count,
+                device_cpu_s: round_hundredths(records.device_usage.cpu_s),
+                relay_peak_resident_mib: round_hundredths(records.relay_usage.peak_resident_mib),
+                service_peak_resident_mib: round_hundredths(records.service_usage.peak_resident_mib),
+                worker_peak_resident_mib: round_hundredths(records.device_usage.peak_resident_mib),
+                answered_probe_count: records.probe_count,
+                duplicate_receipt_count: records.duplicate_receipt_count,
+                failed_claim_count: credit.failed_claim_count,
+                active_relay_count: directory.directory().relays.iter().filter(|entry| entry.is_active()).count(),
+                failures: records.failures,
+            },
+        }
+    }
+}
