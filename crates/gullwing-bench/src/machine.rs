@@ -48,6 +48,11 @@ pub struct MachineState {
 }
 
 impl MachineState {
+    /// Returns this process's view of the run.
+    pub fn emulator(&self) -> &Arc<Emulator> {
+        &self.emulator
+    }
+
     /// Returns the cumulative usage of the relays and of the services.
     pub fn read_usage(&self) -> [Usage; 2] {
         let mut totals = [Usage::default(); 2];

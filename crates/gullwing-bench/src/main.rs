@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use gullwing::process::{init_logging, raise_file_limit};
 use gullwing_bench::agent::{DEFAULT_PORT, serve_agent};
+use gullwing_bench::capacity::{CapacityOptions, measure_capacity};
 use gullwing_bench::process::{ChildKind, run_child, run_until_signal};
 use gullwing_bench::run::{RunOptions, run_workload};
 use gullwing_bench::schedule::summarize_schedule;
@@ -22,6 +23,8 @@ use serde::Serialize;
 enum Command {
     /// Execute a workload on real node processes, and check what the devices sent and received.
     Run(RunOptions),
+    /// Saturate a local network, and measure the server CPU per delivered message and per empty poll.
+    Capacity(CapacityOptions),
     /// Run this machine's part of the workloads that `run --hosts` assigns to it.
     Agent {
         /// The agent's address. Its nodes listen on the same IP address and the following ports.
@@ -56,6 +59,10 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
                 Some(failure) if report.violations.count_all() == 0 => anyhow::bail!("{failure}"),
                 _ => Ok(status),
             }
+        }
+        Command::Capacity(options) => {
+            let report = run_until_signal(measure_capacity(&options))?;
+            print_report(&report, report.count_violations())
         }
         Command::Agent { listen, work_directory } => {
             run_until_signal(async { serve_agent(bind_listener(&listen.to_string()).await?, &work_directory).await })

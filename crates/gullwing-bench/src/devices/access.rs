@@ -29,7 +29,7 @@ use crate::timeline::RelayInstance;
 const KEY_INTERVAL_EPOCHS: u32 = 4;
 
 /// What devices need to know of a provisioned network.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct NetworkAccess {
     /// The network.
     pub genesis: Arc<Genesis>,

@@ -23,7 +23,7 @@ pub fn open_state_directory(run_directory: &Path, role: NodeRole) -> io::Result<
 
 impl MachineState {
     /// Lists the fragments of each relay that runs in the last instant of the drain. Blocks the thread.
-    pub(super) fn list_inventories(&self) -> anyhow::Result<Vec<Inventory>> {
+    pub fn list_inventories(&self) -> anyhow::Result<Vec<Inventory>> {
         let last_time = Time(self.emulator.plan.workload.get_drain_end().0 - 1);
         let mut inventories = Vec::new();
         for (node, _) in &self.nodes {

@@ -1,0 +1,135 @@
+//! `gullwing-bench capacity`: the server CPU per delivered message on a saturated loopback network.
+//!
+//! Each message is one full envelope to a mailbox drawn by Zipf weight. Its cost includes the put, the
+//! delivery, the receipts and the deletion, on every relay, validator and issuer.
+
+mod population;
+mod traffic;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::value_parser;
+use serde::Serialize;
+
+use self::population::Population;
+use self::traffic::{Pacing, TrafficResult};
+use crate::agent::bind_private_loopback;
+use crate::emulation::{Emulator, Stages, get_unix_time_us};
+use crate::machine::Machine;
+use crate::plan::{HostEntry, RunPlan};
+use crate::provision::provision_machines;
+use crate::time::Time;
+use crate::workload::Workload;
+
+const IDLE_DURATION: Duration = Duration::from_secs(2);
+
+/// The arguments of `gullwing-bench capacity`.
+#[derive(Debug, Clone, clap::Args)]
+pub struct CapacityOptions {
+    /// The number of relay processes.
+    #[arg(long, default_value_t = 24)]
+    relay_count: u32,
+    /// The number of recipients. Each is a device with its own connection.
+    #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(1..))]
+    mailbox_count: u32,
+    /// The number of sending devices.
+    #[arg(long, default_value_t = 128, value_parser = value_parser!(u32).range(1..))]
+    sender_count: u32,
+    /// The number of undelivered messages in the closed loop.
+    #[arg(long, default_value_t = 4096, value_parser = value_parser!(u32).range(1..))]
+    window: u32,
+    /// The length of the closed loop in seconds. The open loop at half its rate is half as long.
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u64).range(1..=3600))]
+    duration_s: u64,
+    /// The number of tokens for the closed loop, which ends early if it spends them all.
+    #[arg(long, default_value_t = 200_000, value_parser = value_parser!(u32).range(1..))]
+    max_message_count: u32,
+    /// Recipients poll at this interval instead of receiving pushes.
+    #[arg(long, value_parser = value_parser!(u64).range(1..=30_000))]
+    poll_interval_ms: Option<u64>,
+    /// Seeds the recipients and the payloads.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+/// The result of `gullwing-bench capacity`. CPU time is that of all server processes.
+#[derive(Debug, Serialize)]
+pub struct CapacityReport {
+    /// The closed loop.
+    pub saturated: TrafficResult,
+    /// The open loop at half of the highest rate.
+    pub half_rate: TrafficResult,
+    /// The cores that the servers use without traffic. The other figures include this.
+    pub idle_server_cores: f64,
+    /// A device's first empty poll, with a new connection and new circuits.
+    pub first_empty_poll_cpu_us: f64,
+    /// A later empty poll on a new connection.
+    pub empty_poll_cpu_us: f64,
+    /// The rate of the closed loop.
+    pub highest_messages_per_s: f64,
+    /// The efficiency of the closed loop.
+    pub messages_per_core_second: f64,
+}
+
+impl CapacityReport {
+    /// Returns the number of broken promises, unfinished messages and undeleted fragments.
+    pub fn count_violations(&self) -> u64 {
+        self.saturated.count_violations() + self.half_rate.count_violations()
+    }
+}
+
+/// Starts a network on this machine and measures it.
+pub async fn measure_capacity(options: &CapacityOptions) -> anyhow::Result<CapacityReport> {
+    let workload = Workload::parse(&format!(
+        "duration_s = 36000\nmessages_per_s = 0\ndevice_count = 100\nrelay_rtt_ms = 0\nrelay_count = {}",
+        options.relay_count
+    ))?;
+    // The listener only reserves the loopback address.
+    let (listener, run_directory) = (bind_private_loopback().await?, tempfile::tempdir()?);
+    let address = listener.local_addr()?;
+    let emulator = Emulator::new(RunPlan::new(workload, vec![HostEntry::from_address(address)]))?;
+    let token_counts = BTreeMap::from([(emulator.plan.get_epoch(Time::ZERO), 2 * options.max_message_count as usize)]);
+    let assignment = provision_machines(&emulator, &[address.ip()], &token_counts).await?.remove(0);
+    assignment.install_nodes(run_directory.path())?;
+
+    let access = Arc::clone(&assignment.access);
+    let machine = Machine::start_nodes(assignment, run_directory.path(), None)?;
+    let result = async {
+        machine.state().wait_until_healthy().await?;
+        machine.state().set_stages(Stages { load_start_unix_us: get_unix_time_us(), settle_start: None });
+        measure_population(Population::create(options, Arc::clone(machine.state()), access)?, options).await
+    };
+    let result = result.await.and_then(|report| machine.state().check_failures().map(|()| report));
+    machine.stop().await;
+    result
+}
+
+async fn measure_population(population: Arc<Population>, options: &CapacityOptions) -> anyhow::Result<CapacityReport> {
+    let first_empty_poll_cpu_us = population.measure_empty_polls().await?;
+    let empty_poll_cpu_us = population.measure_empty_polls().await?;
+    let idle_start_s = population.read_server_cpu_s();
+    tokio::time::sleep(IDLE_DURATION).await;
+    let idle_server_cores = (population.read_server_cpu_s() - idle_start_s) / IDLE_DURATION.as_secs_f64();
+    tracing::info!(first_empty_poll_cpu_us, empty_poll_cpu_us, idle_server_cores);
+
+    let mut receivers = population.start_receivers().await;
+    let duration = Duration::from_secs(options.duration_s);
+    let saturated = population.measure_traffic(0..options.max_message_count, Pacing::ClosedLoop { duration }).await?;
+    tracing::info!(saturated.messages_per_s, saturated.messages_per_core_second);
+    let messages_per_s = saturated.messages_per_s / 2.0;
+    let message_count = ((messages_per_s * duration.as_secs_f64() / 2.0) as u32).min(options.max_message_count);
+    let indexes = options.max_message_count..options.max_message_count + message_count;
+    let half_rate = population.measure_traffic(indexes, Pacing::OpenLoop { messages_per_s }).await?;
+    receivers.try_join_next().transpose()?.transpose()?;
+    Ok(CapacityReport {
+        idle_server_cores,
+        first_empty_poll_cpu_us,
+        empty_poll_cpu_us,
+        highest_messages_per_s: saturated.messages_per_s,
+        messages_per_core_second: saturated.messages_per_core_second,
+        saturated,
+        half_rate,
+    })
+}
