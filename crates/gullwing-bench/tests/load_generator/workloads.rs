@@ -1,0 +1,77 @@
+//! The workloads that fit a small machine.
+
+use super::*;
+
+fn list_workloads(directory: &str) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(get_workload_path(directory)).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == "toml")).collect()
+}
+
+#[test]
+fn parses_every_workload() {
+    let paths = [list_workloads("."), list_workloads("faults")].concat();
+    assert!(paths.len() > 20);
+    paths.iter().for_each(|path| drop(gullwing_bench::workload::Workload::read(path).unwrap()));
+}
+
+#[test]
+fn exits_with_status_2_for_an_invalid_workload() {
+    let output = build_command("run").arg(&write_file("unknown_key = 1")).output().unwrap();
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(2), 0));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("unknown_key"));
+}
+
+#[test]
+fn delivers_every_message_of_the_smoke_workload() {
+    let report = run_workload(&get_workload_path("smoke.toml"), &[], 0);
+    assert_promises_kept(&report);
+    assert_eq!(report.counts.delivered, report.counts.scheduled);
+    assert!(report.relay_cpu_s > 0.0 && report.bytes_per_device > 0.0 && report.counts.polls > 400);
+}
+
+#[test]
+fn keeps_the_promises_under_mixed_faults() {
+    assert_promises_kept(&run_workload(&get_workload_path("faults/mixed.toml"), &[], 0));
+}
+
+#[test]
+fn loses_nothing_in_a_rolling_restart() {
+    let report = run_workload(&get_workload_path("faults/rolling-restart.toml"), &[], 0);
+    assert_eq!(report.counts.delivered, report.counts.scheduled);
+}
+
+#[test]
+fn lists_replacement_relays_in_the_directory() {
+    let report = run_workload(&get_workload_path("faults/destroy.toml"), &[], 0);
+    assert_promises_kept(&report);
+    assert_eq!(report.details.active_relay_count, 36);
+}
+
+#[test]
+fn pays_only_honest_claims() {
+    let report = run_workload(&get_workload_path("faults/dishonest.toml"), &["--settle"], 0);
+    assert_promises_kept(&report);
+    assert!(report.counts.credited_fragments > report.counts.delivered, "{report:?}");
+    assert!(report.details.duplicate_receipt_count > 0);
+    assert_eq!(report.details.failed_claim_count, 4);
+}
+
+#[test]
+#[ignore = "takes about half an hour"]
+fn keeps_the_promises_under_each_fault() {
+    for path in list_workloads("faults") {
+        let report = run_workload(&path, &["--settle"], 0);
+        assert_promises_kept(&report);
+        assert!(report.counts.credited_fragments > 0, "{report:?}");
+    }
+}
+
+#[test]
+fn measures_capacity() {
+    let arguments = "--mailbox-count 100 --sender-count 4 --window 16 --max-message-count 200".split(' ');
+    let output = build_command("capacity").args(arguments).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["saturated"]["counts"]["delivered"], 200);
+    assert!(report["messages_per_core_second"].as_f64().unwrap() > 0.0);
+}
