@@ -12,9 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_client::DirectoryCache;
 use parking_lot::Mutex;
 
-pub use self::access::{
-    NetworkAccess, TokenMint, build_environment, count_tokens, derive_mailbox, record_delivery, send_payload,
-};
+pub use self::access::{NetworkAccess, TokenMint, build_environment, count_tokens, derive_mailbox, send_payload};
 use self::device::Device;
 use crate::channel::Channel;
 use crate::emulation::Emulator;

@@ -1,7 +1,12 @@
 //! The record of what clients sent and got back.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_client::SendReport;
 use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 
 use crate::time::Time;
@@ -41,6 +46,18 @@ pub struct Save {
     pub envelopes: Box<[SavedEnvelope]>,
 }
 
+impl Save {
+    /// Converts the `report` of a send that is saved at `time`. A relay that is not in `relays` is omitted.
+    pub fn new(time: Time, report: &SendReport, relays: &BTreeMap<NodeId, RelayInstance>) -> Self {
+        let envelopes = report.envelopes.iter().map(|envelope| SavedEnvelope {
+            token: Digest::new(&envelope.token_id),
+            epoch: envelope.epoch,
+            relays: envelope.relays.iter().filter_map(|id| relays.get(id).copied()).collect(),
+        });
+        Self { time, id: Digest::new(&report.id), envelopes: envelopes.collect() }
+    }
+}
+
 /// A scheduled message and the result of its send.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SentMessage {
@@ -58,7 +75,7 @@ pub struct SentMessage {
 
 impl SentMessage {
     /// Returns the time from the scheduled send to the save.
-    pub fn get_save_latency(&self) -> Option<std::time::Duration> {
+    pub fn get_save_latency(&self) -> Option<Duration> {
         self.save.as_ref().map(|save| save.time - self.time)
     }
 }
@@ -76,6 +93,14 @@ pub struct Delivery {
     pub payload: Digest,
     /// The token ids of the envelopes from which it was rebuilt.
     pub tokens: Box<[Digest]>,
+}
+
+impl Delivery {
+    /// Converts a `delivery` that the client of `device` returned at `time`.
+    pub fn new(time: Time, device: u32, delivery: &gullwing_client::Delivery) -> Self {
+        let (id, payload) = (Digest::new(&delivery.message.id), Digest::new(&delivery.message.body));
+        Self { time, device, id, payload, tokens: delivery.token_ids.iter().map(Digest::new).collect() }
+    }
 }
 
 /// The fragments that a running relay holds at the end of the drain.

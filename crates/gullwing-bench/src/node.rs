@@ -1,6 +1,7 @@
 //! The process of one relay, validator or issuer: the production node on an emulated host.
 
-mod dishonest_store;
+pub mod dishonest_store;
+mod relay_faults;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio_util::sync::CancellationToken;
 
-use self::dishonest_store::wrap_store;
+use self::relay_faults::RelayFaults;
 use crate::channel::Channel;
 use crate::emulation::Emulator;
 use crate::plan::{NodeRole, RunPlan};
@@ -46,8 +47,12 @@ async fn run_role(emulator: &Arc<Emulator>, role: NodeRole, run_directory: &Path
     match role {
         NodeRole::Relay(instance) => {
             let mut inputs = gullwing_relay::open_relay(&data_directory, host).await?;
-            let (emulator, run_directory) = (Arc::clone(emulator), run_directory.to_owned());
-            inputs.wrap_store = Box::new(move |store| wrap_store(store, emulator, instance.index, run_directory));
+            let faults = RelayFaults {
+                emulator: Arc::clone(emulator),
+                relay: instance.index,
+                run_directory: run_directory.to_owned(),
+            };
+            inputs.wrap_store = Box::new(|store| faults.wrap_store(store));
             gullwing_relay::run_node(inputs, shutdown).await?;
         }
         NodeRole::Validator(_) => gullwing_validator::run_validator(&data_directory, host, shutdown).await?,

@@ -13,7 +13,8 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use super::CapacityOptions;
-use crate::devices::{NetworkAccess, build_environment, derive_mailbox, record_delivery};
+use crate::devices::{NetworkAccess, build_environment, derive_mailbox};
+use crate::history::Delivery;
 use crate::machine::MachineState;
 use crate::records::Records;
 use crate::timeline::Endpoint;
@@ -53,7 +54,7 @@ impl Population {
                 (Arc::clone(machine.emulator()), Arc::clone(&records), Arc::clone(&deliveries));
             client.set_event_handler(move |event| {
                 if let Event::Delivered(delivery) = event {
-                    let record = record_delivery(emulator.clock.now(), index, &delivery);
+                    let record = Delivery::new(emulator.clock.now(), index, &delivery);
                     records.lock().deliveries.push(record);
                     deliveries.notify_one();
                 }

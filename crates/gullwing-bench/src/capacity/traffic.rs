@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use super::population::{OPERATION_TIMEOUT, Population};
 use crate::checker::{Conditions, Rules, Verdict, check_history};
 use crate::devices::{TokenMint, send_payload};
+use crate::history::Save;
 use crate::random::{Stream, derive_rng};
 use crate::records::Usage;
 use crate::report::{Counts, Percentiles, Violations};
@@ -156,7 +157,7 @@ impl Population {
         let payload = build_payload(self.options.seed, message.index, message.length);
         let report = send_payload(client, message.recipient, keys, &payload, OPERATION_TIMEOUT).await?;
         if report.status == SendStatus::Saved {
-            let save = self.access.record_save(self.machine.emulator().clock.now(), &report);
+            let save = Save::new(self.machine.emulator().clock.now(), &report, &self.access.relays);
             self.records.lock().saves.push((position, save));
         }
         Ok(())

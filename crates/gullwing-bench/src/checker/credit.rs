@@ -4,7 +4,11 @@ use std::collections::{BTreeMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_ledger::report::ClaimState;
+use gullwing_protocol::receipt::{compute_nullifier, verify_stored_receipt};
 use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::token::IssuerKeyId;
+use gullwing_relay::store::{StoreError, list_stored_receipts};
+use gullwing_runtime::disk::Disk;
 
 use crate::history::Digest;
 
@@ -15,6 +19,18 @@ pub struct HeldReceipts {
     pub relay: NodeId,
     /// One nullifier per receipt.
     pub nullifiers: Vec<Digest>,
+}
+
+impl HeldReceipts {
+    /// Reads and verifies the receipts for `key_id` in the files of `relay`.
+    pub fn read(disk: &dyn Disk, relay: NodeId, key_id: IssuerKeyId) -> Result<Self, StoreError> {
+        let nullifiers = list_stored_receipts(disk)?
+            .into_iter()
+            .filter(|record| record.manifest.token.issuer_key_id == key_id)
+            .filter_map(|record| verify_stored_receipt(record, &relay).ok())
+            .map(|record| Digest::new(&compute_nullifier(&record.manifest.token.compute_id(), record.receipt.index)));
+        Ok(Self { relay, nullifiers: nullifiers.collect() })
+    }
 }
 
 /// The payments of the settled issuer keys.

@@ -18,7 +18,6 @@ use gullwing_transport::host::Host;
 use gullwing_transport::tls::TlsNetwork;
 use rand::RngExt as _;
 
-use crate::history::{Delivery, Digest, Save, SavedEnvelope};
 use crate::plan::RunPlan;
 use crate::random::{Stream, derive_rng};
 use crate::schedule::ScheduledMessage;
@@ -37,24 +36,6 @@ pub struct NetworkAccess {
     pub relays: BTreeMap<NodeId, RelayInstance>,
     /// The issuer's private keys as PKCS #8, so that each machine can sign its own devices' tokens in setup.
     pub token_keys: BTreeMap<Epoch, Vec<u8>>,
-}
-
-impl NetworkAccess {
-    /// Converts the `report` of a send that is saved at `time`. A relay that does not exist is omitted.
-    pub fn record_save(&self, time: Time, report: &SendReport) -> Save {
-        let envelopes = report.envelopes.iter().map(|envelope| SavedEnvelope {
-            token: Digest::new(&envelope.token_id),
-            epoch: envelope.epoch,
-            relays: envelope.relays.iter().filter_map(|id| self.relays.get(id).copied()).collect(),
-        });
-        Save { time, id: Digest::new(&report.id), envelopes: envelopes.collect() }
-    }
-}
-
-/// Converts a `delivery` that the client of `device` returned at `time`.
-pub fn record_delivery(time: Time, device: u32, delivery: &gullwing_client::Delivery) -> Delivery {
-    let (id, payload) = (Digest::new(&delivery.message.id), Digest::new(&delivery.message.body));
-    Delivery { time, device, id, payload, tokens: delivery.token_ids.iter().map(Digest::new).collect() }
 }
 
 /// Returns the number of tokens of each issuer key that `messages` may need.

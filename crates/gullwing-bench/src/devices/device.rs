@@ -9,8 +9,9 @@ use gullwing_client::{Client, Event, PollMode, SendStatus};
 use gullwing_protocol::token::SpendableToken;
 use gullwing_transport::host::Host;
 
-use super::{Worker, build_environment, derive_mailbox, record_delivery, send_payload};
+use super::{Worker, build_environment, derive_mailbox, send_payload};
 use crate::emulation::{EmulatedSockets, Emulator};
+use crate::history::{Delivery, Save};
 use crate::plan::Defect;
 use crate::schedule::{PollKind, ScheduledMessage, build_payload, draw_polls};
 use crate::time::Time;
@@ -125,7 +126,7 @@ impl Device {
         let timeout = if is_saved_early { Duration::ZERO } else { plan.workload.get_drain_end() - message.time };
         let report = send_payload(&self.client, message.recipient, *recipient.keys(), &payload, timeout).await?;
         if report.status == SendStatus::Saved || is_saved_early {
-            let save = self.worker.access.record_save(clock.now(), &report);
+            let save = Save::new(clock.now(), &report, &self.worker.access.relays);
             self.worker.records.lock().saves.push((message.index, save));
             if self.worker.save_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(SAVES_PER_PROBE) {
                 Box::pin(self.probe_mailbox(recipient, &report)).await?;
@@ -150,7 +151,7 @@ fn handle_delivery(worker: &Worker, device: u32, mut delivery: gullwing_client::
     if defect == Some(Defect::CorruptPayloads) {
         delivery.message.body[0] ^= 1;
     }
-    let record = record_delivery(worker.emulator.clock.now(), device, &delivery);
+    let record = Delivery::new(worker.emulator.clock.now(), device, &delivery);
     let copy_count = if defect == Some(Defect::DeliverTwice) { 2 } else { 1 };
     worker.records.lock().deliveries.extend(std::iter::repeat_n(record, copy_count));
 }

@@ -3,9 +3,8 @@
 use std::io;
 use std::path::Path;
 
-use gullwing_protocol::receipt::{compute_nullifier, verify_stored_receipt};
 use gullwing_protocol::token::IssuerKeyId;
-use gullwing_relay::store::{list_stored_receipts, list_stored_tokens};
+use gullwing_relay::store::list_stored_tokens;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::STATE_DIRECTORY_NAME;
 
@@ -44,14 +43,7 @@ impl MachineState {
         for (&relay, &instance) in &self.assignment.access.relays {
             let role = NodeRole::Relay(instance);
             if self.nodes.iter().any(|(node, _)| node.role == role) {
-                let nullifiers = list_stored_receipts(&open_state_directory(&self.run_directory, role)?)?
-                    .into_iter()
-                    .filter(|record| record.manifest.token.issuer_key_id == key_id)
-                    .filter_map(|record| verify_stored_receipt(record, &relay).ok())
-                    .map(|record| {
-                        Digest::new(&compute_nullifier(&record.manifest.token.compute_id(), record.receipt.index))
-                    });
-                lists.push(HeldReceipts { relay, nullifiers: nullifiers.collect() });
+                lists.push(HeldReceipts::read(&open_state_directory(&self.run_directory, role)?, relay, key_id)?);
             }
         }
         Ok(lists)

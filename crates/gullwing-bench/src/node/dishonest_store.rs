@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -14,69 +13,45 @@ use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKeyId, TokenId};
 use gullwing_protocol::tombstone::Tombstone;
-use gullwing_relay::store::{
-    Page, PutOutcome, Store, StoreDecorator, StoreError, TombstoneSource, list_stored_receipts,
-};
+use gullwing_relay::store::{Page, PutOutcome, Store, StoreDecorator, StoreError, TombstoneSource};
 use parking_lot::Mutex;
 
-use crate::emulation::Emulator;
-use crate::machine::open_state_directory;
+use crate::history::Digest;
 use crate::plan::Defect;
-use crate::time::Time;
-use crate::timeline::Endpoint;
-use crate::workload::EventKind::{self, CorruptReads, DiscardWrites, DuplicateClaims, ForgeClaims};
+use crate::workload::EventKind::{self, CorruptReads, DiscardWrites, ForgeClaims};
 
-/// Returns `store` unchanged if `relay` is honest throughout the run.
-pub fn wrap_store(
-    store: Arc<dyn Store>,
-    emulator: Arc<Emulator>,
-    relay: u32,
-    run_directory: PathBuf,
-) -> Arc<dyn Store> {
-    let kinds = [DiscardWrites, CorruptReads, ForgeClaims, DuplicateClaims];
-    let has_event = emulator.timeline.has_event(Endpoint::Relay(relay), &kinds, &(Time::ZERO..Time::MAX));
-    if !has_event && emulator.plan.defect.is_none() {
-        return store;
-    }
-    Arc::new(DishonestStore { inner: store, emulator, relay, run_directory, padded_logs: Mutex::default() })
+/// The lies that a relay tells at present.
+pub trait StoreFaults: Send + Sync {
+    /// Returns whether an event of `kind` applies to the relay.
+    fn is_active(&self, kind: EventKind) -> bool;
+    /// Returns whether the run has `defect`.
+    fn has_defect(&self, defect: Defect) -> bool;
+    /// Returns the receipts of other relays that this one also claims.
+    fn copy_receipts(&self) -> Result<Vec<ReceiptRecord>, StoreError>;
 }
 
-struct DishonestStore {
+/// A store with the faults of a [`StoreFaults`].
+pub struct DishonestStore {
     inner: Arc<dyn Store>,
-    emulator: Arc<Emulator>,
-    relay: u32,
-    run_directory: PathBuf,
-    /// The receipt logs that the claim worker sees in place of the real ones.
+    faults: Box<dyn StoreFaults>,
+    /// The receipt logs that the claim worker sees instead of the real ones.
     padded_logs: Mutex<BTreeMap<IssuerKeyId, Vec<ReceiptRecord>>>,
 }
 
 impl DishonestStore {
-    fn is_active(&self, kind: EventKind) -> bool {
-        self.emulator.is_active(Endpoint::Relay(self.relay), kind)
+    /// Wraps `inner`.
+    pub fn new(inner: Arc<dyn Store>, faults: Box<dyn StoreFaults>) -> Self {
+        Self { inner, faults, padded_logs: Mutex::default() }
     }
 
     fn corrupt_fragments(&self, mut fragments: Vec<Fragment>) -> Vec<Fragment> {
-        if self.is_active(CorruptReads) {
+        if self.faults.is_active(CorruptReads) {
             for fragment in &mut fragments {
-                let bit_index = rand::random_range(0..fragment.data.len() * 8);
+                let bit_index = Digest::new(&fragment.data).0 as usize % (fragment.data.len() * 8);
                 fragment.data[bit_index / 8] ^= 1 << (bit_index % 8);
             }
         }
         fragments
-    }
-
-    /// Reads the receipts of the next relay in the range of each active `duplicate_claims` event.
-    fn copy_receipts(&self, key_id: &IssuerKeyId) -> Result<Vec<ReceiptRecord>, StoreError> {
-        let Emulator { timeline, layout, clock, .. } = &*self.emulator;
-        let mut receipts = Vec::new();
-        for event in timeline.list_active_events(Endpoint::Relay(self.relay), DuplicateClaims, clock.now()) {
-            let next_relay = if self.relay + 1 < event.relays.end { self.relay + 1 } else { event.relays.start };
-            for node in layout.nodes.iter().filter(|node| node.role.to_endpoint() == Endpoint::Relay(next_relay)) {
-                receipts.extend(list_stored_receipts(&open_state_directory(&self.run_directory, node.role)?)?);
-            }
-        }
-        receipts.retain(|receipt| receipt.manifest.token.issuer_key_id == *key_id);
-        Ok(receipts)
     }
 }
 
@@ -94,7 +69,7 @@ impl StoreDecorator for DishonestStore {
     }
 
     fn put_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
-        if self.is_active(DiscardWrites) || self.emulator.plan.defect == Some(Defect::DropFragments) {
+        if self.faults.is_active(DiscardWrites) || self.faults.has_defect(Defect::DropFragments) {
             return Ok(PutOutcome::Stored);
         }
         self.inner.put_fragment(fragment)
@@ -122,7 +97,7 @@ impl StoreDecorator for DishonestStore {
         tombstone: &Tombstone,
         source: TombstoneSource,
     ) -> Result<Option<PublicManifest>, StoreError> {
-        if self.emulator.plan.defect == Some(Defect::IgnoreTombstones) {
+        if self.faults.has_defect(Defect::IgnoreTombstones) {
             return Ok(None);
         }
         self.inner.add_tombstone(epoch, group, tombstone, source)
@@ -131,8 +106,10 @@ impl StoreDecorator for DishonestStore {
     async fn flush_receipts(&self, key_id: &IssuerKeyId) -> Result<u64, StoreError> {
         let record_count = self.inner.flush_receipts(key_id).await?;
         let receipts = self.inner.read_receipts(key_id, 0..record_count)?.into_iter().map(|(_, receipt)| receipt);
-        let forgeries = receipts.clone().filter(|_| self.is_active(ForgeClaims)).map(forge_receipt);
-        let log: Vec<_> = receipts.chain(forgeries).chain(self.copy_receipts(key_id)?).collect();
+        let forgeries = receipts.clone().filter(|_| self.faults.is_active(ForgeClaims)).map(forge_receipt);
+        let mut copies = self.faults.copy_receipts()?;
+        copies.retain(|receipt| receipt.manifest.token.issuer_key_id == *key_id);
+        let log: Vec<_> = receipts.chain(forgeries).chain(copies).collect();
         let padded_count = log.len() as u64;
         self.padded_logs.lock().insert(*key_id, log);
         Ok(padded_count)
