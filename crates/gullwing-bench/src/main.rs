@@ -75,7 +75,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    init_logging("warn,gullwing_bench=info");
+    // Nodes warn about every fault that a workload injects.
+    init_logging(if matches!(command, Command::Node { .. }) { "error" } else { "warn,gullwing_bench=info" });
     raise_file_limit();
     run_command(command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
