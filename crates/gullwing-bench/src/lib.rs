@@ -21,6 +21,7 @@ mod records;
 pub mod report;
 pub mod run;
 pub mod schedule;
+pub mod simulate;
 pub mod time;
 pub mod timeline;
 pub mod workload;

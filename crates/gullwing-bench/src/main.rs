@@ -11,6 +11,8 @@ use gullwing_bench::capacity::{CapacityOptions, measure_capacity};
 use gullwing_bench::process::{ChildKind, run_child, run_until_signal};
 use gullwing_bench::run::{RunOptions, run_workload};
 use gullwing_bench::schedule::summarize_schedule;
+use gullwing_bench::simulate::durability::{DurabilityOptions, measure_durability};
+use gullwing_bench::simulate::{SimulateOptions, run_seeds};
 use gullwing_bench::workload::Workload;
 use gullwing_transport::socket::bind_listener;
 use serde::Serialize;
@@ -21,6 +23,10 @@ use serde::Serialize;
 #[derive(Parser)]
 #[command(name = "gullwing-bench", version)]
 enum Command {
+    /// Run production nodes and clients under seeded faults, on simulated time, links and disks.
+    Simulate(SimulateOptions),
+    /// Simulate a week of permanent departures, with and without repair, and count the surviving messages.
+    Durability(DurabilityOptions),
     /// Execute a workload on real node processes, and check what the devices sent and received.
     Run(RunOptions),
     /// Saturate a local network, and measure the server CPU per delivered message and per empty poll.
@@ -52,6 +58,14 @@ fn print_report(report: &impl Serialize, violation_count: u64) -> anyhow::Result
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Simulate(options) => {
+            let report = run_seeds(&options);
+            print_report(&report, report.violations.values().sum())
+        }
+        Command::Durability(options) => {
+            let report = measure_durability(options)?;
+            print_report(&report, report.count_violations())
+        }
         Command::Run(options) => {
             let report = run_until_signal(run_workload(&options))?;
             let status = print_report(&report, report.violations.count_all())?;

@@ -7,7 +7,7 @@ use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::disk::{Disk, SystemDisk};
-use gullwing_runtime::files::{self, FileError, WithPath as _};
+use gullwing_runtime::files;
 use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
@@ -52,7 +52,7 @@ pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: Cancellatio
     let _lock = files::lock_directory(data_directory)?;
     let identity = files::read_key_file(&data_directory.join(files::IDENTITY_FILE_NAME))?;
     let config: IssuerConfig = files::read_toml(&data_directory.join(files::CONFIG_FILE_NAME))?;
-    let genesis = read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?;
+    let genesis = files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?;
     let address = config.metrics_address.clone();
     let listener = TcpListener::bind(&address).await.map_err(|cause| IssuerError::Listen { address, cause })?;
     let inputs = IssuerInputs {
@@ -67,10 +67,6 @@ pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: Cancellatio
         monitoring_listener: Some(listener),
     };
     run_node(inputs, shutdown).await
-}
-
-fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
-    Genesis::from_toml(&std::fs::read_to_string(path).with_path(path)?).map_err(|error| FileError::invalid(path, error))
 }
 
 /// Runs an issuer until `shutdown` is cancelled. Dropping the future stops all its tasks.

@@ -1,0 +1,68 @@
+//! Calendar clocks that follow tokio's paused time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use gullwing_protocol::time::Timestamp;
+use gullwing_runtime::clock::Clock;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+struct Setting {
+    instant: Instant,
+    timestamp: Timestamp,
+    rate: u32,
+}
+
+/// The true calendar time of a world.
+pub struct WorldClock(Mutex<Setting>);
+
+impl WorldClock {
+    /// Returns a clock that reads `timestamp` now.
+    pub fn new(timestamp: Timestamp) -> Self {
+        Self(Mutex::new(Setting { instant: Instant::now(), timestamp, rate: 1 }))
+    }
+
+    /// Makes the calendar run `rate` times as fast as timers do.
+    pub fn set_rate(&self, rate: u32) {
+        *self.0.lock() = Setting { instant: Instant::now(), timestamp: self.now(), rate };
+    }
+
+    /// Moves the calendar forward by `duration` without firing a timer.
+    pub fn advance_calendar(&self, duration: Duration) {
+        let mut setting = self.0.lock();
+        setting.timestamp = setting.timestamp + duration;
+    }
+}
+
+impl Clock for WorldClock {
+    fn now(&self) -> Timestamp {
+        let setting = self.0.lock();
+        setting.timestamp + setting.instant.elapsed() * setting.rate
+    }
+}
+
+/// One machine's clock.
+pub struct MachineClock {
+    world_clock: Arc<WorldClock>,
+    skew_ms: AtomicI64,
+}
+
+impl MachineClock {
+    /// Returns a correct clock.
+    pub fn new(world_clock: Arc<WorldClock>) -> Self {
+        Self { world_clock, skew_ms: AtomicI64::new(0) }
+    }
+
+    /// Sets how far the clock is ahead.
+    pub fn set_skew(&self, skew_ms: i64) {
+        self.skew_ms.store(skew_ms, Ordering::Relaxed);
+    }
+}
+
+impl Clock for MachineClock {
+    fn now(&self) -> Timestamp {
+        Timestamp(self.world_clock.now().0.saturating_add_signed(self.skew_ms.load(Ordering::Relaxed)))
+    }
+}

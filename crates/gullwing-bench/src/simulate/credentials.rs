@@ -1,0 +1,56 @@
+//! The simulated issuer's keys and vouchers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use gullwing_issuer::{Credentials, IssuerError, VoucherId};
+use gullwing_protocol::genesis::Genesis;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token_signer::TokenSigner;
+use parking_lot::Mutex;
+
+/// Returns the issuer's key of `epoch`. All epochs and worlds share one modulus, because generating an RSA key
+/// is slow and cannot be seeded. The key ids still differ by epoch.
+pub fn get_signer(epoch: Epoch) -> Arc<TokenSigner> {
+    static SIGNERS: Mutex<BTreeMap<Epoch, Arc<TokenSigner>>> = Mutex::new(BTreeMap::new());
+    let parse_key =
+        || TokenSigner::from_pkcs8(epoch, include_bytes!("issuer-key.der")).expect("the embedded key is valid").into();
+    Arc::clone(SIGNERS.lock().entry(epoch).or_insert_with(parse_key))
+}
+
+/// Credentials that survive a simulated crash.
+pub(super) struct MemoryCredentials {
+    pub(super) quotas: Mutex<BTreeMap<VoucherId, u64>>,
+    signers: Mutex<BTreeMap<Epoch, Arc<TokenSigner>>>,
+}
+
+impl MemoryCredentials {
+    pub(super) fn new(genesis: &Genesis) -> Self {
+        let keys = genesis.directory.issuers.iter().flat_map(|issuer| &issuer.keys);
+        Self {
+            quotas: Mutex::default(),
+            signers: Mutex::new(keys.map(|key| (key.epoch, get_signer(key.epoch))).collect()),
+        }
+    }
+}
+
+#[async_trait]
+impl Credentials for MemoryCredentials {
+    fn find_quota(&self, voucher_id: &VoucherId) -> Result<Option<u64>, IssuerError> {
+        Ok(self.quotas.lock().get(voucher_id).copied())
+    }
+
+    fn find_signer(&self, epoch: Epoch) -> Result<Option<Arc<TokenSigner>>, IssuerError> {
+        Ok(self.signers.lock().get(&epoch).cloned())
+    }
+
+    async fn create_signer(&self, epoch: Epoch) -> Result<Arc<TokenSigner>, IssuerError> {
+        Ok(Arc::clone(self.signers.lock().entry(epoch).or_insert_with(|| get_signer(epoch))))
+    }
+
+    fn remove_signer(&self, epoch: Epoch) -> Result<(), IssuerError> {
+        self.signers.lock().remove(&epoch);
+        Ok(())
+    }
+}

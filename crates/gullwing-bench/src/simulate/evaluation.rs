@@ -1,0 +1,135 @@
+//! Runs one seed, and checks its history and its settlements.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gullwing_client::PollMode;
+use gullwing_relay::store::list_stored_tokens;
+use serde::Serialize;
+
+use super::execution::Execution;
+use super::fault::Fault;
+use super::network::Machine;
+use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, Scenario};
+use super::settlement::settle_credit;
+use super::world::run_simulation;
+use crate::checker::{Conditions, Forwarder, Rules, Verdict, check_history};
+use crate::history::{Digest, Inventory};
+use crate::plan::Defect;
+use crate::time::Time;
+use crate::timeline::{RelayInstance, Timeline};
+
+/// Three directory intervals, each with a round of anti-entropy.
+const DELETION_DEADLINE: Duration = Duration::from_secs(60);
+
+/// What a run did.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Totals {
+    /// The number of injected faults.
+    pub faults: u64,
+    /// The number of messages committed to an outbox.
+    pub sent: u64,
+    /// The number of those that were saved.
+    pub saved: u64,
+    /// The number that were delivered.
+    pub delivered: u64,
+    /// The number that were saved, and lost more than n-k of their holders before a poll.
+    pub beyond_tolerance: u64,
+    /// The number of fragments that were paid.
+    pub credited_fragments: u64,
+    /// The number of claims that failed their audit.
+    pub failed_claims: u64,
+}
+
+impl std::ops::AddAssign for Totals {
+    fn add_assign(&mut self, other: Self) {
+        self.faults += other.faults;
+        self.sent += other.sent;
+        self.saved += other.saved;
+        self.delivered += other.delivered;
+        self.beyond_tolerance += other.beyond_tolerance;
+        self.credited_fragments += other.credited_fragments;
+        self.failed_claims += other.failed_claims;
+    }
+}
+
+/// The result of one seed.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct SeedOutcome {
+    /// A hash of every packet.
+    pub trace_hash: u64,
+    /// What the run did.
+    pub totals: Totals,
+    /// Each violation, starting with its kind.
+    pub violations: Vec<String>,
+}
+
+/// Runs the scenario of `seed`. Each relay's store has `defect`, if one is given.
+pub fn run_seed(seed: u64, defect: Option<Defect>) -> anyhow::Result<SeedOutcome> {
+    run_simulation(seed, async {
+        let scenario = Scenario::draw(seed);
+        tracing::debug!("{:?}", scenario.plan);
+        let mut execution = Execution::start(&scenario, defect)?;
+        execution.run_steps(&scenario).await?;
+        let Verdict { counts, descriptions: mut violations, .. } = check_messages(&scenario, &execution)?;
+        violations.extend(list_unsaved_messages(&execution));
+        let tally = settle_credit(&mut execution, &mut violations).await?;
+        violations
+            .extend(execution.world.list_node_failures().iter().map(|failure| format!("node_failure: {failure}")));
+        let totals = Totals {
+            faults: scenario.faults.len() as u64,
+            sent: counts.scheduled,
+            saved: counts.saved,
+            delivered: counts.delivered,
+            beyond_tolerance: counts.pending,
+            credited_fragments: tally.credited_count,
+            failed_claims: tally.failed_claim_count,
+        };
+        Ok(SeedOutcome { trace_hash: execution.get_trace_hash(), totals, violations })
+    })
+}
+
+fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<Verdict> {
+    let (genesis, history) = (&execution.world.genesis, &mut execution.recorder.lock().history);
+    for relay in 0..scenario.plan.relay_count {
+        let tokens = list_stored_tokens(&execution.world.get_disk(Machine::Relay(relay)))?;
+        let tokens: BTreeSet<_> = tokens.iter().map(|(token_id, _)| Digest::new(token_id)).collect();
+        history.inventories.push(Inventory { relay, tokens: tokens.into_iter().collect() });
+    }
+    let mut timeline = Timeline::default();
+    timeline.add_events(scenario.faults.iter().map(Fault::to_event));
+    timeline.add_events(scenario.faults.iter().filter_map(Fault::to_offline_event));
+    let forwarders = genesis.directory.relays.iter().map(|relay| Forwarder {
+        relay: relay.index.0,
+        operator: relay.operator,
+        class: relay.class,
+        lifetime: timeline.get_lifetime(RelayInstance { index: relay.index.0, generation: 0 }),
+    });
+    let calendar = &genesis.parameters.calendar;
+    let rules = Rules {
+        coding: genesis.parameters.coding,
+        warmup_end: Time::ZERO,
+        load_end: Time::from_seconds(LOAD_S),
+        drain_end: Time::from_seconds(LOAD_S + DRAIN_S),
+        qualification_window: OPERATION_TIMEOUT,
+        retention: calendar.epoch_duration() * calendar.retention_epochs,
+        deletion_deadline: DELETION_DEADLINE,
+        rollover_windows: Vec::new(),
+    };
+    let list_polls = |device| {
+        let is_full_poll =
+            |(_, poller, operation): &&_| *poller == device && matches!(operation, Operation::Poll(PollMode::Full));
+        scenario.operations.iter().filter(is_full_poll).map(|(time, ..)| *time).collect()
+    };
+    let forwarders = &forwarders.collect::<Vec<_>>();
+    Ok(check_history(history, &Conditions { rules: &rules, timeline: &timeline, forwarders, list_polls: &list_polls }))
+}
+
+/// Every fault ends with the load, so the polls of the drain must empty each outbox.
+fn list_unsaved_messages(execution: &Execution) -> Vec<String> {
+    let recorder = execution.recorder.lock();
+    let unsaved = recorder.history.messages.iter().enumerate().filter(|(_, message)| message.save.is_none());
+    unsaved
+        .map(|(index, message)| format!("unsaved: {message:?}: {:?}", recorder.pending_reasons.get(&index)))
+        .collect()
+}

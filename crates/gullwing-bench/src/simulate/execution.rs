@@ -1,0 +1,257 @@
+//! Executes a [`Scenario`] on a [`World`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash as _, Hasher as _};
+use std::sync::Arc;
+
+use gullwing_client::Client;
+use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::disk::Disk as _;
+use gullwing_runtime::memory_disk::MemoryDisk;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom as _;
+use rand::{Rng as _, RngExt as _};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::fault::{DiskState, FaultKind, FaultSchedule, FaultTap, RelayFaults};
+use super::network::{Machine, Packet, Route, Transit};
+use super::recorder::Recorder;
+use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, Scenario};
+use super::world::{World, create_disk};
+use crate::history::{Digest, SentMessage};
+use crate::node::dishonest_store::DishonestStore;
+use crate::plan::Defect;
+use crate::time::Time;
+
+/// Far more than a device spends. A client prefetches in proportion to it, and tokens are costly to simulate.
+const VOUCHER_TOKEN_COUNT: u64 = 96;
+
+#[derive(Debug, Clone, Copy)]
+enum Step {
+    Operate { device: u32, operation: Operation },
+    TakeBackups { fault_index: usize },
+    StartFault { fault_index: usize },
+    EndFault { fault_index: usize },
+}
+
+/// A world under a scenario's faults, with everything that has been observed of it.
+pub(super) struct Execution {
+    pub(super) world: World,
+    pub(super) schedule: Arc<FaultSchedule>,
+    pub(super) recorder: Arc<Mutex<Recorder>>,
+    trace: Arc<Mutex<DefaultHasher>>,
+    stopped_machines: BTreeSet<Machine>,
+    /// By fault index and relay, so that a replacement is never given its predecessor's disk.
+    backups: BTreeMap<(usize, Option<NodeId>), MemoryDisk>,
+    rng: StdRng,
+}
+
+impl Execution {
+    /// Starts every machine, and makes the devices each other's contacts.
+    pub(super) fn start(scenario: &Scenario, defect: Option<Defect>) -> anyhow::Result<Self> {
+        let mut world = World::new(&scenario.plan)?;
+        let mut execution = Self {
+            rng: world.fork_rng(),
+            world,
+            schedule: Arc::new(FaultSchedule { start: Instant::now(), faults: scenario.faults.clone() }),
+            recorder: Arc::default(),
+            trace: Arc::default(),
+            stopped_machines: BTreeSet::new(),
+            backups: BTreeMap::new(),
+        };
+        execution.install_hooks(defect);
+        (0..scenario.plan.relay_count).for_each(|index| execution.record_relay(index));
+        let (world, devices) = (&mut execution.world, 0..scenario.plan.client_count);
+        world.start_all_machines();
+        for (device, client) in
+            devices.clone().filter_map(|device| Some((device, world.get_client(device)?))).collect::<Vec<_>>()
+        {
+            client.add_voucher(&world.create_voucher(VOUCHER_TOKEN_COUNT))?;
+            for contact in devices.clone().filter(|&contact| contact != device) {
+                client.add_contact(&Machine::Client(contact).to_string(), &world.get_link(contact))?;
+            }
+        }
+        Ok(execution)
+    }
+
+    fn install_hooks(&mut self, defect: Option<Defect>) {
+        let (schedule, disks) = (Arc::clone(&self.schedule), Arc::clone(&self.world.disks));
+        self.world.store_hook = Arc::new(move |relay, store| {
+            let faults = RelayFaults { schedule: Arc::clone(&schedule), disks: Arc::clone(&disks), relay, defect };
+            let is_dishonest = schedule
+                .faults
+                .iter()
+                .any(|fault| matches!(fault.kind, FaultKind::Dishonesty(_)) && fault.targets.relays.contains(&relay));
+            if is_dishonest || defect.is_some() {
+                Arc::new(DishonestStore::new(store, Box::new(faults)))
+            } else {
+                store
+            }
+        });
+        let (schedule, recorder) = (Arc::clone(&self.schedule), Arc::clone(&self.recorder));
+        self.world.event_hook =
+            Arc::new(move |device, event| recorder.lock().record_event(schedule.now(), device, event));
+
+        let fault_tap = FaultTap { schedule: Arc::clone(&self.schedule), rng: self.world.fork_rng() };
+        self.world.network.add_tap(fault_tap);
+        let (schedule, trace) = (Arc::clone(&self.schedule), Arc::clone(&self.trace));
+        self.world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            tracing::trace!(
+                link_id = route.link_id,
+                copy_count = transit.copy_count,
+                "{} > {} {packet}",
+                route.source,
+                route.destination
+            );
+            (schedule.now().0, route.source, route.destination, packet, *transit).hash(&mut *trace.lock());
+        });
+    }
+
+    fn record_relay(&self, index: u32) {
+        let id = self.world.keys.get_node_id(Machine::Relay(index)).expect("a relay has an identity");
+        self.recorder.lock().add_relay(index, id);
+    }
+
+    /// Returns a hash of the time, ends, content and transit of every packet so far.
+    pub(super) fn get_trace_hash(&self) -> u64 {
+        self.trace.lock().finish()
+    }
+
+    /// Runs the load and the drain.
+    pub(super) async fn run_steps(&mut self, scenario: &Scenario) -> anyhow::Result<()> {
+        for (time, step) in list_steps(scenario) {
+            self.wait_until(time).await;
+            match step {
+                Step::Operate { device, operation } => self.start_operation(device, operation)?,
+                Step::TakeBackups { fault_index } => self.take_backups(fault_index),
+                Step::StartFault { fault_index } | Step::EndFault { fault_index } => {
+                    let fault = &scenario.faults[fault_index];
+                    tracing::debug!("{step:?}: {fault:?}");
+                    for machine in fault.targets.list_machines() {
+                        self.update_machine(machine, time);
+                        if matches!(step, Step::StartFault { .. }) {
+                            self.alter_disk(machine, fault_index)?;
+                        }
+                    }
+                }
+            }
+        }
+        self.wait_until(Time::from_seconds(LOAD_S + DRAIN_S)).await;
+        Ok(())
+    }
+
+    async fn wait_until(&self, time: Time) {
+        sleep_until(self.schedule.start + (time - Time::ZERO)).await;
+    }
+
+    fn take_backups(&mut self, fault_index: usize) {
+        for machine in self.schedule.faults[fault_index].targets.list_machines() {
+            let key = (fault_index, self.world.keys.get_node_id(machine));
+            self.backups.insert(key, self.world.get_disk(machine).copy_after_power_loss(&mut self.rng));
+        }
+    }
+
+    /// Gives `machine` the combined effect of the faults that apply at `time`.
+    fn update_machine(&mut self, machine: Machine, time: Time) {
+        let (mut is_off, mut is_full, mut total_skew_ms) = (false, false, 0);
+        for fault in self.schedule.list_faults(machine, time) {
+            match fault.kind {
+                FaultKind::PowerLoss(_) => is_off = true,
+                FaultKind::FullDisk => is_full = true,
+                FaultKind::ClockSkew { skew_ms } => total_skew_ms += skew_ms,
+                _ => {}
+            }
+        }
+        self.world.get_clock(machine).set_skew(total_skew_ms);
+        self.world.get_disk(machine).set_capacity(is_full.then_some(0));
+        if is_off && self.stopped_machines.insert(machine) {
+            self.world.crash_machine(machine);
+        } else if !is_off && self.stopped_machines.remove(&machine) {
+            self.world.start_machine(machine);
+        }
+    }
+
+    fn alter_disk(&mut self, machine: Machine, fault_index: usize) -> std::io::Result<()> {
+        let disk = self.world.get_disk(machine);
+        match (self.schedule.faults[fault_index].kind, machine) {
+            (FaultKind::SyncFailure, _) => disk.fail_next_syncs(1),
+            (FaultKind::PowerLoss(DiskState::Damaged), _) => damage_files(&disk, &mut self.rng)?,
+            (FaultKind::PowerLoss(DiskState::Old | DiskState::Empty), _) => {
+                let backup = self.backups.remove(&(fault_index, self.world.keys.get_node_id(machine)));
+                self.world.disks.lock().insert(machine, backup.unwrap_or_else(create_disk));
+            }
+            (FaultKind::PowerLoss(DiskState::Replaced), Machine::Relay(index)) => {
+                self.world.replace_relay(index);
+                self.record_relay(index);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn start_operation(&mut self, device: u32, operation: Operation) -> anyhow::Result<()> {
+        let (machine, Some(client)) = (Machine::Client(device), self.world.get_client(device)) else { return Ok(()) };
+        tracing::debug!(device, "{operation:?}");
+        match operation {
+            Operation::Send { recipient, length } => self.start_send(client, device, recipient, length)?,
+            Operation::Poll(mode) => self.world.spawn_task(machine, async move {
+                let result = client.poll(mode, OPERATION_TIMEOUT).await;
+                tracing::debug!(result = ?result.map(|report| (report.is_complete, report.pending)), "the poll ended");
+            }),
+            Operation::Follow(duration) => self.world.spawn_task(machine, async move {
+                let result = timeout(duration, client.follow()).await;
+                tracing::debug!(?result, "the subscription ended");
+            }),
+            Operation::Suspend => client.suspend(),
+        }
+        Ok(())
+    }
+
+    fn start_send(&mut self, client: Client, sender: u32, recipient: u32, length: usize) -> anyhow::Result<()> {
+        let mut body = vec![0; length];
+        self.rng.fill_bytes(&mut body);
+        let id = client.enqueue_message(&Machine::Client(recipient).to_string(), &body)?;
+        let (time, recorder) = (self.schedule.now(), Arc::clone(&self.recorder));
+        recorder
+            .lock()
+            .record_send(id, SentMessage { time, sender, recipient, payload: Digest::new(&body), save: None });
+        self.world.spawn_task(Machine::Client(sender), async move {
+            let result = client.transmit_message(id, OPERATION_TIMEOUT).await;
+            let reason = result.map_or_else(|error| Some(error.to_string()), |report| report.pending_reason);
+            tracing::debug!(?id, ?reason, "the send ended");
+            recorder.lock().record_pending_reason(id, reason);
+        });
+        Ok(())
+    }
+}
+
+fn list_steps(scenario: &Scenario) -> Vec<(Time, Step)> {
+    let mut steps: Vec<_> = scenario
+        .operations
+        .iter()
+        .map(|&(time, device, operation)| (time, Step::Operate { device, operation }))
+        .collect();
+    for (fault_index, fault) in scenario.faults.iter().enumerate() {
+        steps.push((fault.interval.start, Step::StartFault { fault_index }));
+        if fault.interval.end != Time::MAX {
+            steps.push((fault.interval.end, Step::EndFault { fault_index }));
+        }
+        if fault.kind == FaultKind::PowerLoss(DiskState::Old) {
+            steps.push((Time(fault.interval.start.0 / 2), Step::TakeBackups { fault_index }));
+        }
+    }
+    steps.sort_by_key(|(time, _)| *time);
+    steps
+}
+
+/// Inverts up to two of the nonzero bytes of each file.
+fn damage_files(disk: &MemoryDisk, rng: &mut StdRng) -> std::io::Result<()> {
+    for (name, content) in disk.read_files() {
+        let byte_count = rng.random_range(0..=2);
+        for (offset, byte) in (0..).zip(content).filter(|(_, byte)| *byte != 0).sample(rng, byte_count) {
+            disk.open_file(&name)?.write_all_at(&[!byte], offset)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,235 @@
+//! An in-memory [`Network`] whose packets [`Tap`]s can observe, delay, drop, repeat and reorder.
+//!
+//! A connection takes two round trips, like TCP with TLS 1.3. A machine that is off is silent. Once it has
+//! restarted, a packet for one of its old links resets that link.
+
+mod pipe;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt as _;
+use futures::channel::mpsc;
+use futures::stream::BoxStream;
+use gullwing_protocol::signature::NodeId;
+use gullwing_transport::link::{Link, LinkProtocol, Network};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// The first retransmission timeout of a handshake packet. It doubles, as in TCP.
+const HANDSHAKE_RETRANSMISSION_DELAY: Duration = Duration::from_secs(1);
+
+/// A simulated host. It stands for an IP address.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Machine {
+    /// The host of a relay and of its replacements.
+    Relay(u32),
+    /// A device.
+    Client(u32),
+    /// The issuer.
+    Issuer,
+    /// The validator.
+    Validator,
+    /// The harness, when it reads the ledger or grants a bond.
+    Observer,
+}
+
+impl Machine {
+    /// Returns the `host:port` of the machine's server.
+    pub fn get_address(self) -> String {
+        format!("{self}.invalid:1")
+    }
+}
+
+impl fmt::Display for Machine {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Relay(index) => write!(formatter, "relay-{index}"),
+            Self::Client(index) => write!(formatter, "client-{index}"),
+            Self::Issuer => formatter.write_str("issuer"),
+            Self::Validator => formatter.write_str("validator"),
+            Self::Observer => formatter.write_str("observer"),
+        }
+    }
+}
+
+/// One direction of a link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Route {
+    /// The link's serial number, common to both directions.
+    pub link_id: u64,
+    /// The link's protocol.
+    pub protocol: LinkProtocol,
+    /// The sending machine.
+    pub source: Machine,
+    /// The receiving machine.
+    pub destination: Machine,
+}
+
+impl Route {
+    fn reverse(self) -> Self {
+        Self { source: self.destination, destination: self.source, ..self }
+    }
+}
+
+/// What travels on a [`Route`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Packet<'a> {
+    /// One of the four flights that open a link. It is retransmitted if dropped.
+    Handshake,
+    /// A frame, as the link's two ends see it.
+    Frame(&'a Bytes),
+    /// The end or reset of a link.
+    Close,
+}
+
+impl fmt::Display for Packet<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Frame(frame) => write!(formatter, "Frame(first_byte={:?}, length={})", frame.first(), frame.len()),
+            _ => write!(formatter, "{self:?}"),
+        }
+    }
+}
+
+/// How a packet is delivered.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Transit {
+    /// The time until it arrives.
+    pub delay: Duration,
+    /// How many times it arrives. Zero drops it. A ledger link never repeats a frame, and fails after a loss.
+    pub copy_count: u8,
+    /// Whether later frames wait for it. Always so on a ledger link.
+    pub is_ordered: bool,
+}
+
+/// An observer of every packet, called when the packet is sent.
+pub trait Tap: Send + 'static {
+    /// Observes `packet`, and may change `transit`, which earlier taps have set.
+    fn inspect_packet(&mut self, route: Route, packet: Packet<'_>, transit: &mut Transit);
+}
+
+impl<F: FnMut(Route, Packet<'_>, &mut Transit) + Send + 'static> Tap for F {
+    fn inspect_packet(&mut self, route: Route, packet: Packet<'_>, transit: &mut Transit) {
+        self(route, packet, transit);
+    }
+}
+
+#[derive(Default)]
+struct Host {
+    /// Distinguishes the links of the current run from those of earlier ones.
+    boot_count: u32,
+    is_running: bool,
+    identity: Option<NodeId>,
+    listener: Option<(LinkProtocol, mpsc::UnboundedSender<Link>)>,
+}
+
+#[derive(Default)]
+struct Hosts {
+    by_machine: BTreeMap<Machine, Host>,
+    by_address: BTreeMap<String, Machine>,
+    link_count: u64,
+}
+
+/// The links between all machines of a world. Without a tap, packets arrive at once.
+#[derive(Default)]
+pub struct SimulatedNetwork {
+    hosts: Mutex<Hosts>,
+    taps: Mutex<Vec<Box<dyn Tap>>>,
+}
+
+impl SimulatedNetwork {
+    /// Appends `tap`. Taps are called in the order in which they were added.
+    pub fn add_tap(&self, tap: impl Tap) {
+        self.taps.lock().push(Box::new(tap));
+    }
+
+    /// Turns `machine` on, and returns its access to the network. A server proves `identity`.
+    pub fn start_machine(self: &Arc<Self>, machine: Machine, identity: Option<NodeId>) -> Arc<dyn Network> {
+        let mut hosts = self.hosts.lock();
+        hosts.by_address.insert(machine.get_address(), machine);
+        let host = hosts.by_machine.entry(machine).or_default();
+        *host = Host { boot_count: host.boot_count + 1, is_running: true, identity, listener: None };
+        Arc::new(Interface { network: Arc::clone(self), machine, identity, boot_count: host.boot_count })
+    }
+
+    /// Turns `machine` off. Its peers are not told.
+    pub fn stop_machine(&self, machine: Machine) {
+        self.access_host(machine, |host| host.is_running = false);
+    }
+
+    fn access_host<T>(&self, machine: Machine, access: impl FnOnce(&mut Host) -> T) -> T {
+        access(self.hosts.lock().by_machine.entry(machine).or_default())
+    }
+
+    /// Returns `None` if `machine` is off.
+    fn get_boot_count(&self, machine: Machine) -> Option<u32> {
+        self.access_host(machine, |host| host.is_running.then_some(host.boot_count))
+    }
+
+    fn plan_transit(&self, route: Route, packet: Packet<'_>) -> Transit {
+        let mut transit = Transit { delay: Duration::ZERO, copy_count: 1, is_ordered: true };
+        self.taps.lock().iter_mut().for_each(|tap| tap.inspect_packet(route, packet, &mut transit));
+        transit
+    }
+
+    /// Retransmits a handshake packet until it is not dropped, and returns its time of arrival.
+    async fn send_handshake(&self, route: Route) -> Instant {
+        let mut retransmission_delay = HANDSHAKE_RETRANSMISSION_DELAY;
+        loop {
+            let transit = self.plan_transit(route, Packet::Handshake);
+            if transit.copy_count > 0 && self.get_boot_count(route.destination).is_some() {
+                return Instant::now() + transit.delay;
+            }
+            sleep(retransmission_delay).await;
+            retransmission_delay *= 2;
+        }
+    }
+}
+
+/// One run of one machine.
+struct Interface {
+    network: Arc<SimulatedNetwork>,
+    machine: Machine,
+    identity: Option<NodeId>,
+    boot_count: u32,
+}
+
+#[async_trait]
+impl Network for Interface {
+    async fn connect(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Link> {
+        let network = &self.network;
+        let route = {
+            let mut hosts = network.hosts.lock();
+            let destination = *hosts.by_address.get(address).ok_or(io::ErrorKind::HostUnreachable)?;
+            hosts.link_count += 1;
+            Route { link_id: hosts.link_count, protocol, source: self.machine, destination }
+        };
+        for route in [route, route.reverse(), route, route.reverse()] {
+            sleep_until(network.send_handshake(route).await).await;
+        }
+        let (listener, peer_boot_count) = network
+            .access_host(route.destination, |host| match &host.listener {
+                Some((served_protocol, listener)) if (*served_protocol, host.identity) == (protocol, Some(peer)) => {
+                    Some((listener.clone(), host.boot_count))
+                }
+                _ => None,
+            })
+            .ok_or(io::ErrorKind::ConnectionRefused)?;
+        let [local, remote] = pipe::create_links(network, route, [self.boot_count, peer_boot_count]);
+        listener
+            .unbounded_send(Link { peer: self.identity, ..remote })
+            .map_err(|_| io::ErrorKind::ConnectionRefused)?;
+        Ok(Link { peer: Some(peer), ..local })
+    }
+
+    async fn listen(&self, _address: &str, protocol: LinkProtocol) -> io::Result<BoxStream<'static, Link>> {
+        let (sender, receiver) = mpsc::unbounded();
+        self.network.access_host(self.machine, |host| host.listener = Some((protocol, sender)));
+        Ok(receiver.boxed())
+    }
+}

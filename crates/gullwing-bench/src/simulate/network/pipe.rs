@@ -1,0 +1,164 @@
+//! The frames in flight on a simulated link.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::Bytes;
+use futures::{Sink, Stream};
+use gullwing_transport::link::{Link, LinkProtocol};
+use parking_lot::Mutex;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use super::{Packet, Route, SimulatedNetwork};
+
+/// One direction of a link.
+#[derive(Default)]
+struct Pipe {
+    /// In order of arrival. `None` ends the stream.
+    arrivals: VecDeque<(Instant, Option<Bytes>)>,
+    last_ordered_arrival: Option<Instant>,
+    /// Set when a ledger frame is lost, after which no frame may arrive.
+    is_broken: bool,
+    /// Set when the reader has seen the end of the stream.
+    is_finished: bool,
+    reader: Option<Waker>,
+}
+
+impl Pipe {
+    fn push_frame(&mut self, mut arrival: Instant, frame: Option<Bytes>, is_ordered: bool) {
+        if is_ordered {
+            arrival = arrival.max(self.last_ordered_arrival.unwrap_or(arrival));
+            self.last_ordered_arrival = Some(arrival);
+        }
+        let index = self.arrivals.partition_point(|(time, _)| *time <= arrival);
+        self.arrivals.insert(index, (arrival, frame));
+        if let Some(reader) = self.reader.take_if(|_| index == 0) {
+            reader.wake();
+        }
+    }
+}
+
+/// One end of a link, shared by its sink and its stream.
+struct LinkEnd {
+    network: Arc<SimulatedNetwork>,
+    route: Route,
+    boot_count: u32,
+    peer_boot_count: u32,
+    outgoing: Arc<Mutex<Pipe>>,
+    incoming: Arc<Mutex<Pipe>>,
+}
+
+impl LinkEnd {
+    fn is_running(&self) -> bool {
+        self.network.get_boot_count(self.route.source) == Some(self.boot_count)
+    }
+
+    fn send_frame(&self, frame: &Bytes) -> io::Result<()> {
+        if frame.len() > self.route.protocol.max_frame_length() {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        if !self.is_running() || self.incoming.lock().is_finished {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        let transit = self.network.plan_transit(self.route, Packet::Frame(frame));
+        let (arrival, is_ledger) = (Instant::now() + transit.delay, self.route.protocol == LinkProtocol::Ledger);
+        let mut pipe = self.outgoing.lock();
+        match self.network.get_boot_count(self.route.destination).filter(|_| transit.copy_count > 0) {
+            None => pipe.is_broken |= is_ledger,
+            Some(boot_count) if boot_count != self.peer_boot_count || pipe.is_broken => {
+                self.send_close(self.route.reverse(), &self.incoming, arrival);
+            }
+            Some(_) if is_ledger => pipe.push_frame(arrival, Some(frame.clone()), true),
+            Some(_) => {
+                (0..transit.copy_count).for_each(|_| pipe.push_frame(arrival, Some(frame.clone()), transit.is_ordered))
+            }
+        }
+        Ok(())
+    }
+
+    fn send_close(&self, route: Route, pipe: &Mutex<Pipe>, departure: Instant) {
+        let transit = self.network.plan_transit(route, Packet::Close);
+        if transit.copy_count > 0 {
+            pipe.lock().push_frame(departure + transit.delay, None, true);
+        }
+    }
+}
+
+impl Drop for LinkEnd {
+    fn drop(&mut self) {
+        if self.is_running() {
+            self.send_close(self.route, &self.outgoing, Instant::now());
+        }
+    }
+}
+
+/// Never exerts backpressure: links have unlimited bandwidth.
+struct PipeSink(Arc<LinkEnd>);
+
+impl Sink<Bytes> for PipeSink {
+    type Error = io::Error;
+
+    fn poll_ready(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn start_send(self: Pin<&mut Self>, frame: Bytes) -> io::Result<()> {
+        self.0.send_frame(&frame)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_close(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+struct PipeStream {
+    end: Arc<LinkEnd>,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Stream for PipeStream {
+    type Item = io::Result<Bytes>;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let Self { end, timer } = self.get_mut();
+        let mut pipe = end.incoming.lock();
+        if pipe.is_finished {
+            return Poll::Ready(None);
+        }
+        pipe.reader = Some(context.waker().clone());
+        let Some(&(arrival, _)) = pipe.arrivals.front() else { return Poll::Pending };
+        if arrival > Instant::now() {
+            if timer.deadline() != arrival {
+                timer.as_mut().reset(arrival);
+            }
+            ready!(timer.as_mut().poll(context));
+        }
+        let frame = pipe.arrivals.pop_front().and_then(|(_, frame)| frame);
+        pipe.is_finished = frame.is_none();
+        Poll::Ready(frame.map(Ok))
+    }
+}
+
+/// Returns the ends of a new link at the source and at the destination of `route`, without peer identities.
+pub(super) fn create_links(network: &Arc<SimulatedNetwork>, route: Route, boot_counts: [u32; 2]) -> [Link; 2] {
+    let pipes: [Arc<Mutex<Pipe>>; 2] = Default::default();
+    [(route, 0, 1), (route.reverse(), 1, 0)].map(|(route, local, remote)| {
+        let end = Arc::new(LinkEnd {
+            network: Arc::clone(network),
+            route,
+            boot_count: boot_counts[local],
+            peer_boot_count: boot_counts[remote],
+            outgoing: Arc::clone(&pipes[local]),
+            incoming: Arc::clone(&pipes[remote]),
+        });
+        let stream = PipeStream { end: Arc::clone(&end), timer: Box::pin(sleep_until(Instant::now())) };
+        Link { peer: None, sink: Box::pin(PipeSink(end)), stream: Box::pin(stream) }
+    })
+}

@@ -1,0 +1,51 @@
+//! Builds a [`History`] from what simulated clients send and report.
+
+use std::collections::BTreeMap;
+
+use gullwing_client::{Event, MessageId};
+use gullwing_protocol::signature::NodeId;
+
+use crate::history::{Delivery, History, Save, SentMessage};
+use crate::time::Time;
+use crate::timeline::RelayInstance;
+
+#[derive(Default)]
+pub(super) struct Recorder {
+    pub(super) history: History,
+    /// Every founding and replacement relay.
+    pub(super) relays: BTreeMap<NodeId, RelayInstance>,
+    /// Why each message was last left pending.
+    pub(super) pending_reasons: BTreeMap<usize, String>,
+    message_indexes: BTreeMap<MessageId, usize>,
+}
+
+impl Recorder {
+    pub(super) fn add_relay(&mut self, index: u32, id: NodeId) {
+        let generation = self.relays.values().filter(|instance| instance.index == index).count() as u32;
+        self.relays.insert(id, RelayInstance { index, generation });
+    }
+
+    pub(super) fn record_send(&mut self, id: MessageId, message: SentMessage) {
+        self.message_indexes.insert(id, self.history.messages.len());
+        self.history.messages.push(message);
+    }
+
+    pub(super) fn record_pending_reason(&mut self, id: MessageId, reason: Option<String>) {
+        self.pending_reasons.extend(self.message_indexes.get(&id).copied().zip(reason));
+    }
+
+    pub(super) fn record_event(&mut self, time: Time, device: u32, event: Event) {
+        match event {
+            Event::Delivered(delivery) => {
+                tracing::debug!(device, id = ?delivery.message.id, "delivered");
+                self.history.deliveries.push(Delivery::new(time, device, &delivery));
+            }
+            Event::Saved(report) => {
+                tracing::debug!(device, id = ?report.id, "saved");
+                let message = &mut self.history.messages[self.message_indexes[&report.id]];
+                message.save.get_or_insert_with(|| Save::new(time, &report, &self.relays));
+            }
+            Event::Pending(_) => {}
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Advances a world until its receipts have settled, and checks the payments against them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use gullwing_ledger::report::{ClaimState, Query, RelayReport};
+use gullwing_ledger::trie::KeyPrefix;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::token::IssuerKeyId;
+use gullwing_relay::store::list_stored_receipts;
+use rand::RngExt as _;
+use tokio::time::sleep;
+
+use super::execution::Execution;
+use super::fault::FaultKind;
+use super::network::Machine;
+use super::world::World;
+use crate::checker::{CreditTally, HeldReceipts};
+use crate::workload::EventKind;
+
+const QUERY_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_QUERY_COUNT: usize = 60;
+
+type Receipts = BTreeMap<IssuerKeyId, Vec<HeldReceipts>>;
+
+/// Stops the devices, skips the calendar to the claim windows, and cuts a relay's power before each query.
+pub(super) async fn settle_credit(
+    execution: &mut Execution,
+    violations: &mut Vec<String>,
+) -> anyhow::Result<CreditTally> {
+    let world = &mut execution.world;
+    world
+        .keys
+        .list_machines()
+        .filter(|machine| matches!(machine, Machine::Client(_)))
+        .for_each(|machine| world.crash_machine(machine));
+    sleep(QUERY_INTERVAL).await;
+    let receipts = collect_receipts(world)?;
+    let parameters = &world.genesis.parameters;
+    let epoch_count = parameters.token_lifetime_epochs + parameters.calendar.retention_epochs + 1;
+    world.clock.advance_calendar(parameters.calendar.epoch_duration() * epoch_count);
+    if !wait_for_settlements(world, &receipts).await? {
+        violations.push(format!("unsettled: a key is open after {MAX_QUERY_COUNT} queries"));
+    }
+
+    let total: u64 = world.ledger.query_state(Query::Balances).await?.balances.iter().map(|entry| entry.balance).sum();
+    if Some(total) != world.genesis.compute_supply() {
+        violations.push(format!("supply_changed: balances sum to {total}"));
+    }
+    let relays = world.ledger.query_state(Query::Relays(KeyPrefix::ALL)).await?.relays;
+    let tally = tally_credit(&receipts, &relays);
+    if tally.invalid_count > 0 {
+        violations.push(format!("invalid_credit: {} fragments", tally.invalid_count));
+    }
+    violations.extend(list_wrong_verdicts(execution, &receipts, &relays));
+    Ok(tally)
+}
+
+fn collect_receipts(world: &World) -> anyhow::Result<Receipts> {
+    let mut receipts = Receipts::new();
+    for (index, keys) in (0..).zip(&world.keys.relays) {
+        let (relay, disk) = (NodeId(keys.identity.public_key()), world.get_disk(Machine::Relay(index)));
+        let key_ids: BTreeSet<_> =
+            list_stored_receipts(&disk)?.iter().map(|record| record.manifest.token.issuer_key_id).collect();
+        for key_id in key_ids {
+            receipts.entry(key_id).or_default().push(HeldReceipts::read(&disk, relay, key_id)?);
+        }
+    }
+    Ok(receipts)
+}
+
+/// Returns whether every key of `receipts` has settled.
+async fn wait_for_settlements(world: &mut World, receipts: &Receipts) -> anyhow::Result<bool> {
+    let mut rng = world.fork_rng();
+    for _ in 0..MAX_QUERY_COUNT {
+        let machine = Machine::Relay(rng.random_range(0..world.keys.relays.len() as u32));
+        world.crash_machine(machine);
+        sleep(QUERY_INTERVAL).await;
+        world.start_machine(machine);
+        let open_keys = world.ledger.query_state(Query::Summary).await?.summary.settlements;
+        if open_keys.iter().all(|key| !receipts.contains_key(&key.key_id)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn list_claims(relays: &[RelayReport], key_id: &IssuerKeyId) -> Vec<(NodeId, ClaimState)> {
+    let claims = relays.iter().flat_map(|relay| relay.claims.iter().map(|claim| (relay.node.id, claim)));
+    claims.filter(|(_, claim)| claim.key_id == *key_id).map(|(relay, claim)| (relay, claim.state)).collect()
+}
+
+fn tally_credit(receipts: &Receipts, relays: &[RelayReport]) -> CreditTally {
+    let mut tally = CreditTally::default();
+    receipts.iter().for_each(|(key_id, held)| tally.add_settlement(&list_claims(relays, key_id), held));
+    relays.iter().for_each(|relay| tally.check_total(&relay.node.id, relay.settled_credit));
+    tally
+}
+
+/// An honest relay that holds receipts must be paid, and a relay that forges half of its claim must not be.
+fn list_wrong_verdicts(execution: &Execution, receipts: &Receipts, relays: &[RelayReport]) -> Vec<String> {
+    let (schedule, mut descriptions) = (&execution.schedule, Vec::new());
+    for (key_id, held_receipts) in receipts {
+        let states: BTreeMap<_, _> = list_claims(relays, key_id).into_iter().collect();
+        for held in held_receipts {
+            let (machine, state) =
+                (Machine::Relay(execution.recorder.lock().relays[&held.relay].index), states.get(&held.relay));
+            let has_fault = |kind| {
+                schedule.list_faults(machine, schedule.now()).any(|fault| fault.kind == FaultKind::Dishonesty(kind))
+            };
+            match (matches!(state, Some(ClaimState::Paid { .. })), has_fault(EventKind::ForgeClaims)) {
+                (true, true) => {
+                    descriptions.push(format!("invalid_credit: the forged claim of {machine} for {key_id:?} was paid"))
+                }
+                (false, false) if !has_fault(EventKind::DuplicateClaims) => {
+                    descriptions
+                        .push(format!("unpaid_claim: the honest claim of {machine} for {key_id:?} is {state:?}"));
+                }
+                _ => {}
+            }
+        }
+    }
+    descriptions
+}

@@ -1,0 +1,78 @@
+use gullwing_client::SendStatus;
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::time::Calendar;
+use tokio::time::sleep;
+
+use super::durability::{DurabilityOptions, measure_durability};
+use super::network::Machine;
+use super::world::{World, WorldPlan, run_simulation};
+use super::*;
+use crate::plan::Defect;
+
+#[test]
+fn a_fixed_set_of_seeds_keeps_every_promise() {
+    let report = run_seeds(&SimulateOptions { first_seed: 0, seed_count: 32, seed: None, thread_count: None });
+    assert_eq!(report.failed_seeds, BTreeMap::new());
+    let Totals { delivered, credited_fragments, failed_claims, .. } = report.counts;
+    assert!(delivered > 200 && credited_fragments > delivered && failed_claims > 0, "{report:?}");
+}
+
+#[test]
+fn a_seed_determines_every_packet() {
+    let [first, repeated, other] = [10, 10, 11].map(supervise_seed);
+    assert_eq!(first, repeated);
+    assert_ne!(first.trace_hash, other.trace_hash);
+}
+
+#[test]
+fn detects_relays_that_drop_fragments_or_ignore_tombstones() {
+    for (defect, kind) in [(Defect::DropFragments, "lost:"), (Defect::IgnoreTombstones, "late_deletion:")] {
+        let violations = run_seed(0, Some(defect)).unwrap().violations;
+        assert!(violations.iter().any(|violation| violation.starts_with(kind)), "{defect:?}: {violations:?}");
+    }
+}
+
+#[test]
+fn messages_survive_departures_only_with_repair() {
+    let options = DurabilityOptions {
+        seed: 1,
+        relay_count: 24,
+        recipient_count: 5,
+        messages_per_recipient: 2,
+        offline_hours: 72,
+        compression: 30,
+    };
+    let report = measure_durability(options).unwrap();
+    assert!(report.with_repair.delivered == 10 && report.without_repair.delivered < 5, "{report:?}");
+}
+
+#[test]
+fn the_issuer_rotates_two_second_keys_and_resumes_after_many_epochs() {
+    run_simulation(0, async {
+        let parameters = Parameters { group_count: 2, ..Parameters::new(Calendar::new(scenario::ORIGIN, 2_000)) };
+        let mut world =
+            World::new(&WorldPlan { device_rtt: Duration::ZERO, ..WorldPlan::new(0, parameters, 24, 4) }).unwrap();
+        world.start_all_machines();
+        let send_with_new_tokens = async |world: &mut World, device| {
+            let client = world.get_client(device).unwrap();
+            client.add_voucher(&world.create_voucher(100)).unwrap();
+            client.add_contact("recipient", &world.get_link(3)).unwrap();
+            let report = client.send("recipient", b"text", Duration::from_secs(60)).await.unwrap();
+            assert_eq!(report.status, SendStatus::Saved, "device {device}: {report:?}");
+        };
+        sleep(Duration::from_secs(30)).await;
+        send_with_new_tokens(&mut world, 0).await;
+
+        world.crash_machine(Machine::Issuer);
+        sleep(Duration::from_secs(80)).await;
+        world.start_machine(Machine::Issuer);
+        sleep(Duration::from_secs(5)).await;
+        send_with_new_tokens(&mut world, 1).await;
+
+        // The escrow that an earlier run recorded suffices without a validator.
+        world.crash_machine(Machine::Validator);
+        world.crash_machine(Machine::Issuer);
+        world.start_machine(Machine::Issuer);
+        send_with_new_tokens(&mut world, 2).await;
+    });
+}

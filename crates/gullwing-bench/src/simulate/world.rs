@@ -1,0 +1,358 @@
+//! Production relays, clients, an issuer and a validator on simulated machines.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_client::store::MemoryStore;
+use gullwing_client::{Client, ContactLink, DirectoryCache, Environment, Event, RoutingOptions};
+use gullwing_issuer::{InitOptions, IssuerConfig, IssuerInputs};
+use gullwing_ledger::executor::SerialExecutor;
+use gullwing_ledger::transaction::{Action, Decision, Proposal, Transaction};
+use gullwing_protocol::genesis::{Genesis, Parameters};
+use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::voucher::Voucher;
+use gullwing_relay::RelayInputs;
+use gullwing_relay::config::RelayConfig;
+use gullwing_relay::store::Store;
+use gullwing_runtime::memory_disk::MemoryDisk;
+use gullwing_transport::ledger_client::LedgerClient;
+use gullwing_transport::link::Network;
+use gullwing_validator::{Sequencer, ServiceInputs};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+use tracing::Instrument as _;
+
+use super::clock::{MachineClock, WorldClock};
+use super::credentials::MemoryCredentials;
+use super::keys::{RelayKeys, WorldKeys};
+use super::network::{Machine, Packet, Route, SimulatedNetwork, Transit};
+
+const SYNC_LATENCY: Duration = Duration::from_millis(5);
+const GRANT_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// Runs `future` on paused time with a seeded scheduler. A panic in any task propagates to the caller.
+pub fn run_simulation<T>(seed: u64, future: impl Future<Output = T>) -> T {
+    Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
+        .unhandled_panic(UnhandledPanic::ShutdownRuntime)
+        .build()
+        .expect("a runtime without I/O needs no resources")
+        .block_on(async {
+            let _subscriber = super::logging::install_subscriber();
+            future.await
+        })
+}
+
+/// The size and constants of a [`World`].
+#[derive(Debug, Clone)]
+pub struct WorldPlan {
+    /// Determines every key and every node's randomness.
+    pub seed: u64,
+    /// The genesis parameters. The world starts at the calendar's origin.
+    pub parameters: Parameters,
+    /// The number of relay machines, each with its own operator.
+    pub relay_count: u32,
+    /// The number of devices.
+    pub client_count: u32,
+    /// The round trip between a device and a server.
+    pub device_rtt: Duration,
+    /// The round trip between two servers.
+    pub relay_rtt: Duration,
+    /// The clients' routing policy.
+    pub routing_options: RoutingOptions,
+}
+
+impl WorldPlan {
+    /// Returns a plan with the workloads' default round trips and the default routing policy.
+    pub fn new(seed: u64, parameters: Parameters, relay_count: u32, client_count: u32) -> Self {
+        let (device_rtt, relay_rtt) = (Duration::from_millis(150), Duration::from_millis(50));
+        Self {
+            seed,
+            parameters,
+            relay_count,
+            client_count,
+            device_rtt,
+            relay_rtt,
+            routing_options: RoutingOptions::default(),
+        }
+    }
+}
+
+/// Decorates the store of the relay with the given index.
+pub type StoreHook = Arc<dyn Fn(u32, Arc<dyn Store>) -> Arc<dyn Store> + Send + Sync>;
+/// Receives each event of the client with the given index.
+pub type EventHook = Arc<dyn Fn(u32, Event) + Send + Sync>;
+/// Each machine's current disk. A change takes effect at the machine's next start.
+pub type Disks = Arc<Mutex<BTreeMap<Machine, MemoryDisk>>>;
+
+struct Host {
+    clock: Arc<MachineClock>,
+    tasks: JoinSet<()>,
+    client: Option<Client>,
+    client_store: Arc<MemoryStore>,
+}
+
+/// A whole network inside [`run_simulation`]. Dropping it stops every node.
+pub struct World {
+    /// The founding document.
+    pub genesis: Arc<Genesis>,
+    /// Every private key.
+    pub keys: WorldKeys,
+    /// The links. The first tap applies the plan's round trips.
+    pub network: Arc<SimulatedNetwork>,
+    /// The true calendar.
+    pub clock: Arc<WorldClock>,
+    /// The servers' disks.
+    pub disks: Disks,
+    /// A connection to the validator from [`Machine::Observer`].
+    pub ledger: LedgerClient,
+    /// Applied at each start of a relay.
+    pub store_hook: StoreHook,
+    /// Installed at each start of a client.
+    pub event_hook: EventHook,
+    routing_options: RoutingOptions,
+    hosts: BTreeMap<Machine, Host>,
+    sequencer: Sequencer,
+    credentials: Arc<MemoryCredentials>,
+    directory_cache: Arc<DirectoryCache>,
+    node_failures: Arc<Mutex<Vec<String>>>,
+    rng: StdRng,
+}
+
+/// Returns an empty disk.
+pub fn create_disk() -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    disk.set_sync_latency(SYNC_LATENCY);
+    disk
+}
+
+impl World {
+    /// Creates a world whose machines are all off.
+    pub fn new(plan: &WorldPlan) -> anyhow::Result<Self> {
+        let mut rng = StdRng::seed_from_u64(plan.seed);
+        let keys = WorldKeys::generate(plan.relay_count, plan.client_count, &mut rng);
+        let genesis = Arc::new(keys.build_genesis(plan.parameters.clone())?);
+        let clock = Arc::new(WorldClock::new(genesis.directory.timestamp));
+        let network = Arc::new(SimulatedNetwork::default());
+        let WorldPlan { device_rtt, relay_rtt, .. } = *plan;
+        network.add_tap(move |route: Route, _: Packet<'_>, transit: &mut Transit| {
+            let has_device = [route.source, route.destination].iter().any(|end| matches!(end, Machine::Client(_)));
+            transit.delay += if has_device { device_rtt } else { relay_rtt } / 2;
+        });
+        let create_host = || Host {
+            clock: Arc::new(MachineClock::new(Arc::clone(&clock))),
+            tasks: JoinSet::new(),
+            client: None,
+            client_store: Arc::default(),
+        };
+        Ok(Self {
+            hosts: keys.list_machines().map(|machine| (machine, create_host())).collect(),
+            disks: Arc::new(Mutex::new(keys.list_machines().map(|machine| (machine, create_disk())).collect())),
+            ledger: LedgerClient::new(Arc::clone(&genesis), network.start_machine(Machine::Observer, None), &mut rng),
+            store_hook: Arc::new(|_, store| store),
+            event_hook: Arc::new(|_, _| {}),
+            routing_options: plan.routing_options.clone(),
+            sequencer: Sequencer::new(keys.group_key.clone()),
+            credentials: Arc::new(MemoryCredentials::new(&genesis)),
+            directory_cache: DirectoryCache::new(Arc::clone(&genesis)),
+            node_failures: Arc::default(),
+            genesis,
+            keys,
+            network,
+            clock,
+            rng,
+        })
+    }
+
+    fn get_host(&mut self, machine: Machine) -> &mut Host {
+        self.hosts.get_mut(&machine).unwrap_or_else(|| panic!("the world has no {machine}"))
+    }
+
+    /// Returns a generator that the world's seed determines.
+    pub fn fork_rng(&mut self) -> StdRng {
+        StdRng::from_rng(&mut self.rng)
+    }
+
+    /// Returns the calendar clock of `machine`.
+    pub fn get_clock(&self, machine: Machine) -> Arc<MachineClock> {
+        Arc::clone(&self.hosts[&machine].clock)
+    }
+
+    /// Returns the current disk of `machine`.
+    pub fn get_disk(&self, machine: Machine) -> MemoryDisk {
+        self.disks.lock()[&machine].clone()
+    }
+
+    /// Returns the client of a running device. Use it only in [`Self::spawn_task`], so that a crash stops it.
+    pub fn get_client(&self, index: u32) -> Option<Client> {
+        self.hosts[&Machine::Client(index)].client.clone()
+    }
+
+    /// Returns the link of a device's first mailbox.
+    pub fn get_link(&self, index: u32) -> ContactLink {
+        ContactLink { keys: *self.keys.mailboxes[index as usize].keys(), voucher: None }
+    }
+
+    /// Returns a description of each node that failed to start, or stopped by itself.
+    pub fn list_node_failures(&self) -> Vec<String> {
+        self.node_failures.lock().clone()
+    }
+
+    /// Creates a voucher for `token_count` tokens.
+    pub fn create_voucher(&mut self, token_count: u64) -> Voucher {
+        let issuer_id = self.genesis.directory.issuers[0].node.id;
+        let voucher = Voucher::generate(&issuer_id, &mut self.rng);
+        self.credentials.quotas.lock().insert((&voucher.secret).into(), token_count);
+        voucher
+    }
+
+    /// Runs `task` until it ends or `machine` crashes.
+    pub fn spawn_task(&mut self, machine: Machine, task: impl Future<Output = ()> + Send + 'static) {
+        let tasks = &mut self.get_host(machine).tasks;
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn(task.instrument(tracing::info_span!("machine", %machine)));
+    }
+
+    /// Cuts the power of `machine`. A server loses a random part of its unsynchronized writes.
+    pub fn crash_machine(&mut self, machine: Machine) {
+        self.network.stop_machine(machine);
+        let disk = self.get_disk(machine).copy_after_power_loss(&mut self.rng);
+        self.disks.lock().insert(machine, disk);
+        let host = self.get_host(machine);
+        (host.tasks, host.client) = (JoinSet::new(), None);
+    }
+
+    /// Gives a stopped relay machine an empty disk, a new identity and a new operator, and grants its bond.
+    pub fn replace_relay(&mut self, index: u32) {
+        let keys = RelayKeys::generate(&mut self.rng);
+        let decision = Decision::Grant {
+            account: AccountId(keys.operator.public_key()),
+            amount: self.genesis.parameters.relay_bond,
+        };
+        let vote = Action::Vote(Proposal { nonce: self.rng.random(), decision });
+        let (ledger, transaction) =
+            (self.ledger.clone(), Transaction::sign(vote, &self.keys.validator, self.ledger.network_id()));
+        self.keys.relays[index as usize] = keys;
+        self.disks.lock().insert(Machine::Relay(index), create_disk());
+        self.spawn_task(Machine::Observer, async move {
+            while ledger.submit_transaction(&transaction).await.is_err() {
+                tokio::time::sleep(GRANT_RETRY_DELAY).await;
+            }
+        });
+    }
+
+    /// Starts every machine.
+    pub fn start_all_machines(&mut self) {
+        self.keys.list_machines().for_each(|machine| self.start_machine(machine));
+    }
+
+    /// Starts the node of a machine that is off.
+    pub fn start_machine(&mut self, machine: Machine) {
+        let connect = || self.network.start_machine(machine, self.keys.get_node_id(machine));
+        match machine {
+            Machine::Relay(index) => self.start_relay(index, connect()),
+            Machine::Client(index) => self.start_client(index, connect()),
+            Machine::Issuer => self.start_issuer(connect()),
+            Machine::Validator => self.start_validator(connect()),
+            Machine::Observer => {}
+        }
+    }
+
+    fn spawn_server<E: Display>(
+        &mut self,
+        machine: Machine,
+        server: impl Future<Output = Result<(), E>> + Send + 'static,
+    ) {
+        let failures = Arc::clone(&self.node_failures);
+        self.spawn_task(machine, async move {
+            let reason = server.await.map_or_else(|error| error.to_string(), |()| "no error".to_owned());
+            failures.lock().push(format!("{machine} stopped: {reason}"));
+        });
+    }
+
+    fn start_relay(&mut self, index: u32, network: Arc<dyn Network>) {
+        let (machine, store_hook) = (Machine::Relay(index), Arc::clone(&self.store_hook));
+        let (keys, genesis) = (self.keys.relays[index as usize].clone(), Arc::clone(&self.genesis));
+        let (clock, disk, mut rng) = (self.get_clock(machine), Arc::new(self.get_disk(machine)), self.fork_rng());
+        let mut run_relay = move || {
+            let store_hook = Arc::clone(&store_hook);
+            let inputs = RelayInputs {
+                genesis: Arc::clone(&genesis),
+                identity: keys.identity.clone(),
+                operator_key: keys.operator.clone(),
+                config: RelayConfig::new(machine.get_address(), machine.get_address(), machine.get_address()),
+                clock: clock.clone(),
+                network: Arc::clone(&network),
+                disk: disk.clone(),
+                wrap_store: Box::new(move |store| store_hook(index, store)),
+                rng: StdRng::from_rng(&mut rng),
+                retirement: CancellationToken::new(),
+                monitoring_listener: None,
+                lock: None,
+            };
+            gullwing_relay::run_node(inputs, CancellationToken::new())
+        };
+        self.spawn_server(machine, async move {
+            match run_relay().await {
+                // A relay refuses to start on a disk that fails to synchronize. Its service manager starts it again.
+                Err(error) if error.to_string().contains("injected fsync failure") => run_relay().await,
+                result => result,
+            }
+        });
+    }
+
+    fn start_client(&mut self, index: u32, network: Arc<dyn Network>) {
+        let (machine, event_hook) = (Machine::Client(index), Arc::clone(&self.event_hook));
+        let environment = Environment {
+            clock: self.get_clock(machine),
+            network,
+            store: self.get_host(machine).client_store.clone(),
+            rng: self.fork_rng(),
+            directory_cache: Arc::clone(&self.directory_cache),
+            routing_options: self.routing_options.clone(),
+        };
+        match Client::with_mailbox(environment, self.keys.mailboxes[index as usize].clone()) {
+            Ok(client) => {
+                self.get_host(machine).client.insert(client).set_event_handler(move |event| event_hook(index, event))
+            }
+            Err(error) => self.node_failures.lock().push(format!("{machine} did not start: {error}")),
+        }
+    }
+
+    fn start_issuer(&mut self, network: Arc<dyn Network>) {
+        let [listen_address, advertised_address, metrics_address] = [Machine::Issuer; 3].map(Machine::get_address);
+        let inputs = IssuerInputs {
+            genesis: Arc::clone(&self.genesis),
+            identity: self.keys.issuer.clone(),
+            config: IssuerConfig::new(&InitOptions { listen_address, advertised_address, metrics_address }),
+            clock: self.get_clock(Machine::Issuer),
+            network,
+            disk: Arc::new(self.get_disk(Machine::Issuer)),
+            credentials: self.credentials.clone(),
+            rng: self.fork_rng(),
+            monitoring_listener: None,
+        };
+        self.spawn_server(Machine::Issuer, gullwing_issuer::run_node(inputs, CancellationToken::new()));
+    }
+
+    fn start_validator(&mut self, network: Arc<dyn Network>) {
+        let inputs = ServiceInputs {
+            genesis: Arc::clone(&self.genesis),
+            identity: self.keys.validator.clone(),
+            listen_address: Machine::Validator.get_address(),
+            clock: self.get_clock(Machine::Validator),
+            network,
+            executor: Arc::new(SerialExecutor),
+        };
+        let sequencer = self.sequencer.clone();
+        self.spawn_server(Machine::Validator, async move { sequencer.run(inputs).await });
+    }
+}
