@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use gullwing_client::{Client, ClientOptions, Genesis, PollMode, SendStatus};
-use gullwing_ledger::report::Query;
+use gullwing_ledger::report::{ClaimState, Query};
 use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::files::{NETWORK_FILE_NAME, read_genesis};
@@ -125,12 +125,12 @@ impl Demo<'_> {
         let ledger = LedgerClient::new(Arc::clone(&self.genesis), network, &mut rand::make_rng());
         let query_paid_relays = async || {
             let mut relays = ledger.query_state(Query::Relays(KeyPrefix::ALL)).await?.relays;
-            relays.retain(|relay| relay.settled_credit > 0);
+            relays.retain(|relay| relay.claims.iter().any(|claim| matches!(claim.state, ClaimState::Paid { .. })));
             Ok((!relays.is_empty()).then_some(relays))
         };
         for relay in wait_for("the claims, the audit and the settlement", query_paid_relays).await? {
             let (id, credit) = (relay.node.id, relay.settled_credit);
-            let text = format!("Relay {id:.8} proved its receipt. Its settled credit is {credit}.");
+            let text = format!("Relay {id:.8} proved its receipt. Settled credit: {credit} (0.9, rounded at random).");
             self.output.print_record(&json!({"step": "credited", "relay": id, "credit": credit}), text)?;
         }
         Ok(())

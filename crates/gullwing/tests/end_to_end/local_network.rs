@@ -11,6 +11,7 @@ fn demo_carries_a_message_to_settled_credit_and_cleans_up() {
     assert_eq!(steps, ["started", "saved", "killed", "delivered", "erased", "credited", "credited", "credited"]);
     assert_eq!(records[2]["relays"].as_array().unwrap().len(), 2);
     assert_eq!(records[3]["text"], records[1]["text"]);
+    assert!(records[5..].iter().map(|record| record["credit"].as_u64().unwrap()).sum::<u64>() >= 2);
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
 

@@ -31,7 +31,7 @@ fn sort_texts(mut texts: Vec<String>) -> Vec<String> {
 
 /// Kills every relay that has a fragment, spare copies included, except `survivors`.
 fn kill_other_holders(network: &mut TestNetwork, survivors: &[NodeId]) {
-    // Without validators, no relay is declared inactive, so nothing is repaired.
+    // Without validators, the directory keeps listing the dead relays.
     network.kill_nodes(&network.list_ids(Role::Validator));
     let mut holders = network.list_ids(Role::Relay);
     holders.retain(|&id| !survivors.contains(&id) && network.get_relay_metric(id, "stored_fragments") > 0);

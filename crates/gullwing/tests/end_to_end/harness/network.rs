@@ -32,7 +32,8 @@ pub struct TestNetwork {
 fn start_supervisor(directory: &Path, options: &[&str]) -> BackgroundProcess {
     let mut command = build_command();
     command.args(["localnet", "start", "--dir"]).arg(directory).args(options);
-    let supervisor = BackgroundProcess::spawn(&mut command);
+    let supervisor =
+        BackgroundProcess::spawn(command.env("GULLWING_LOG", "error,gullwing=info,gullwing::localnet=error"));
     assert_eq!(supervisor.read_line(), "ready");
     supervisor
 }
