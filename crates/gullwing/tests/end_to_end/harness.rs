@@ -4,6 +4,7 @@ mod client;
 mod network;
 
 use std::io::{BufRead as _, BufReader, Write as _};
+use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
@@ -46,6 +47,13 @@ pub fn assert_error(output: &Output, expected_text: &str) {
     assert_eq!(parse_records(output, 1), Vec::<Value>::new());
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(stderr.contains(expected_text), "expected {expected_text:?} in: {stderr}");
+}
+
+/// Returns the JSON lines of `gullwing ledger ARGUMENTS`.
+#[track_caller]
+pub fn read_ledger(network_file: &Path, arguments: &[&str]) -> Vec<Value> {
+    let output = build_command().args(["--json", "ledger"]).args(arguments).arg("--network").arg(network_file).output();
+    parse_records(&output.unwrap(), 0)
 }
 
 /// Polls `condition` until it holds.

@@ -1,7 +1,9 @@
 //! Tests of the `gullwing` binary on local networks, with each node its own process.
 
 mod bad_input;
+mod committee_faults;
 mod daemon;
+mod founding;
 mod harness;
 mod local_network;
 mod mailboxes;
