@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::{BoxStream, FuturesUnordered};
+use futures::stream::BoxStream;
 use futures::{SinkExt as _, StreamExt as _, TryStreamExt as _};
 use gullwing_ledger::api::{
     Frame, LINK_IDLE_TIMEOUT, MAX_CONCURRENT_REQUESTS, Request, Response, get_directory_poll_timeout,
@@ -78,20 +78,24 @@ pub(crate) async fn serve_links(service: Arc<Service>, mut links: BoxStream<'sta
 }
 
 async fn serve_link(service: Arc<Service>, mut link: Link) -> io::Result<()> {
-    let mut replies = FuturesUnordered::new();
-    let handle_frame = async |peer, Frame { request_id, body }| (request_id, service.handle_request(peer, body).await);
+    // Each request is a task of its own. Otherwise a caller that stops reading could suspend a request that holds
+    // the ledger's lock, and with it the execution of blocks.
+    let mut requests = JoinSet::<(u64, Reply)>::new();
     loop {
         tokio::select! {
             biased;
-            Some((request_id, reply)) = replies.next() => {
-                let frame = encode_value(&Frame { request_id, body: Reply::into_response(reply) });
+            Some(result) = requests.join_next() => {
+                let (request_id, reply) = result?;
+                let frame = encode_value(&Frame { request_id, body: reply.into_response() });
                 timeout(SEND_TIMEOUT, link.sink.send(frame.into())).await??;
             }
-            frame = timeout(LINK_IDLE_TIMEOUT, link.stream.try_next()), if replies.len() < MAX_CONCURRENT_REQUESTS => {
+            frame = timeout(LINK_IDLE_TIMEOUT, link.stream.try_next()), if requests.len() < MAX_CONCURRENT_REQUESTS => {
                 let Some(bytes) = frame?? else { return Ok(()) };
                 // Reading pauses while a block is applied, so that unchecked transactions do not accumulate.
                 drop(service.ledger.read().await);
-                replies.push(handle_frame(link.peer, borsh::from_slice(&bytes)?));
+                let Frame { request_id, body } = borsh::from_slice(&bytes)?;
+                let (service, peer) = (Arc::clone(&service), link.peer);
+                requests.spawn(async move { (request_id, service.handle_request(peer, body).await) });
             }
         }
     }
