@@ -116,6 +116,8 @@ impl MembershipContext {
             status.registration = report.state.into();
             status.reachable_vote_count = report.reachable_vote_count;
             status.operator_balance = report.operator_balance;
+        } else if is_retiring {
+            status.registration = Registration::Retired;
         }
         let Some(transaction) = self.build_correction(is_retiring, report) else {
             return Ok(matches!(status.registration, Registration::Active | Registration::Retired));
