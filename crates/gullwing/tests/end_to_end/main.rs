@@ -9,4 +9,6 @@ mod local_network;
 mod mailboxes;
 mod messaging;
 mod receive_faults;
+mod relay_operation;
+mod relay_refusals;
 mod send_faults;

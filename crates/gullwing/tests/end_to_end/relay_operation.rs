@@ -1,0 +1,91 @@
+//! What an operator does with a relay: inspect, move, restart and retire it.
+
+use std::process::Output;
+
+use gullwing::provision::Role;
+use gullwing_protocol::signature::NodeId;
+use gullwing_relay::read_config;
+use gullwing_runtime::files::CONFIG_FILE_NAME;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{TestNetwork, assert_error, build_command, parse_records, wait_until};
+
+fn run_relay_command(network: &TestNetwork, id: NodeId, name: &str) -> Output {
+    let data_directory = &network.get_node(id).node.data_directory;
+    build_command().arg("--data-dir").arg(data_directory).args(["--json", "relay", name]).output().unwrap()
+}
+
+fn get_status(network: &TestNetwork, id: NodeId) -> Value {
+    parse_records(&run_relay_command(network, id, "status"), 0).remove(0)
+}
+
+fn stop_relay(network: &mut TestNetwork, id: NodeId) {
+    network.signal_nodes(&[id], Signal::TERM);
+    network.wait_for_exit(id);
+}
+
+#[test]
+fn serves_its_fragments_at_a_new_address() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let (alice, bob) = network.create_contacts();
+    let holders = alice.send_text("bob", "text");
+    let status = get_status(&network, holders[0]);
+    assert_eq!((&status["state"], &status["storage"]["fragment_count"]), (&"serving".into(), &1.into()));
+    assert_error(&run_relay_command(&network, holders[0], "run"), "another process");
+
+    stop_relay(&mut network, holders[0]);
+    assert_error(&run_relay_command(&network, holders[0], "status"), "does not answer");
+    // With two more holders gone no repair is possible, so delivery needs the moved relay.
+    network.kill_nodes(&holders[1..3]);
+    let data_directory = &network.get_node(holders[0]).node.data_directory;
+    let mut config = read_config(data_directory).unwrap();
+    config.listen_address = format!("{}:7400", config.listen_address.rsplit_once(':').unwrap().0);
+    config.advertised_address = config.listen_address.clone();
+    std::fs::write(data_directory.join(CONFIG_FILE_NAME), config.to_commented_toml()).unwrap();
+    network.restart_nodes(&holders[..1]);
+
+    wait_until("the directory lists the address", || {
+        get_status(&network, holders[0])["address"] == config.advertised_address
+    });
+    wait_until("the message arrives", || bob.receive_texts() == ["text"]);
+    assert_eq!(get_status(&network, holders[0])["storage"]["receipt_count"], 1);
+}
+
+#[test]
+fn keeps_a_message_whose_holders_all_retire() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let (alice, bob) = network.create_contacts();
+    let holders = alice.send_text("bob", "text");
+    for &id in &holders {
+        parse_records(&run_relay_command(&network, id, "retire"), 0);
+    }
+    holders.iter().for_each(|&id| network.wait_for_exit(id));
+    assert!(network.sum_relay_metric("stored_fragments") >= 5);
+    wait_until("the message arrives", || bob.receive_texts() == ["text"]);
+    assert_eq!(parse_records(&run_relay_command(&network, holders[0], "claim"), 0)[0]["pending_credit"], 0);
+}
+
+#[test]
+fn loses_nothing_in_a_rolling_restart_under_load() {
+    let mut network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    let mut expected_texts = Vec::new();
+    std::thread::scope(|scope| {
+        let restarts = scope.spawn(|| {
+            for id in network.list_ids(Role::Relay) {
+                stop_relay(&mut network, id);
+                network.restart_nodes(&[id]);
+            }
+        });
+        while !restarts.is_finished() {
+            let text = format!("message {:04}", expected_texts.len());
+            assert_eq!(alice.send_text("bob", &text).len(), 5);
+            expected_texts.push(text);
+        }
+    });
+    let mut texts = bob.receive_texts();
+    texts.sort();
+    assert!(!texts.is_empty());
+    assert_eq!(texts, expected_texts);
+}
