@@ -32,6 +32,10 @@ pub(crate) struct Channel<L, S> {
 }
 
 impl<L: Layer, S> Channel<L, S> {
+    pub(crate) fn previous_hop(&self) -> &NodeId {
+        &self.route.0
+    }
+
     pub(crate) fn binding(&self) -> ChannelBinding {
         self.keys.binding()
     }

@@ -178,14 +178,13 @@ impl EventLoop {
                     chunks.for_each(|cell| links.send_on_link(link, &cell));
                 }
             }
-            Ok(cell) => {
-                // Otherwise any client could exhaust the limit with cells that no rate limit covers.
-                if peer.is_some() {
-                    links.charge_bytes(frame.len());
-                }
+            Ok(cell) if peer.is_some() => {
+                links.charge_bytes(frame.len());
                 self.handle_response(peer, cell);
             }
-            Err(_) => {
+            // A new relay sends a few such cells before this relay's directory lists it.
+            Ok(_) if links.admit_client_cells(link, 1, *now) => {}
+            _ => {
                 metrics.invalid_cells.inc();
                 links.close_link(link);
             }

@@ -215,6 +215,12 @@ impl Links {
         }
     }
 
+    /// Returns the number of further cells that the send queue for `node` can take.
+    pub(crate) fn get_queue_capacity(&self, node: &NodeId) -> usize {
+        let entry = self.peers.get(node).and_then(|peer| self.entries.get(&peer.link?));
+        entry.map_or(SEND_QUEUE_LENGTH, |entry| entry.queue.capacity()).min(self.shared_cells.available_permits())
+    }
+
     /// Sends `cell` on link `id`, or drops it.
     pub(crate) fn send_on_link(&mut self, id: LinkId, cell: &Cell) {
         if self.enqueue_cell(id, cell).is_err() {

@@ -31,7 +31,10 @@ use crate::request_queue::{Role, SealedRequest};
 use crate::store::{PutOutcome, Store, TombstoneSource};
 
 /// The most fragments in a page. It bounds the time for which a flooded mailbox occupies the event loop.
-const MAX_PAGE_LENGTH: u16 = 64;
+const MAX_PAGE_LENGTH: usize = 64;
+/// A page takes at most the free part of its link's send queue divided by this. Pages thus shrink under load,
+/// instead of displacing other mailboxes' responses.
+const PAGE_QUEUE_DIVISOR: usize = 48;
 
 /// Names a request, for its responses.
 #[derive(Debug, Clone, Copy)]
@@ -190,7 +193,9 @@ impl MailboxService {
         if !self.catch_up.is_caught_up(mailbox.epoch, compute_group(context, mailbox)) {
             return Err(Refusal::CatchingUp);
         }
-        let page = self.store.read_page(mailbox.epoch, &mailbox.address, start, limit.min(MAX_PAGE_LENGTH).into());
+        let middle = self.channels.get_mut(id.channel).ok_or(Refusal::Overloaded)?.previous_hop();
+        let max_length = (context.links.get_queue_capacity(middle) / PAGE_QUEUE_DIVISOR).clamp(1, MAX_PAGE_LENGTH);
+        let page = self.store.read_page(mailbox.epoch, &mailbox.address, start, max_length.min(limit.into()));
         let page = page.map_err(|error| error.to_refusal())?;
         let fragment_count = page.fragments.len() as u16;
         context.metrics.fetches.inc();

@@ -8,7 +8,7 @@ use futures::SinkExt as _;
 use gullwing_protocol::directory::{Direction, RelayEntry, RelayIndex};
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
-use gullwing_transport::cell::{Cell, ForwardFailure};
+use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure};
 use gullwing_transport::link::Link;
 use gullwing_transport::socket::Sockets as _;
 
@@ -116,4 +116,20 @@ async fn replaces_the_longest_idle_client_at_the_connection_limit() {
     }
     assert_eq!(receive_cell(&mut links[1]).await, None);
     assert!(exchange_cell(&mut links[99], Cell::StatusRequest).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn limits_the_cell_rate_of_each_client_separately() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let guard = target.get_forwarders(Direction::Send)[0];
+    let is_overloaded = async |link: &mut Link| {
+        let tag = CircuitTag(1);
+        let response = exchange_cell(link, Cell::ToGuard { tag, middle: guard.index, layer: Bytes::new() }).await;
+        response == Some(Cell::FromGuard { tag, layer: Err(ForwardFailure::Overloaded) })
+    };
+    let mut link = connect_relay(&target.network, guard).await;
+    for cell_index in 0..8_010 {
+        assert_eq!(is_overloaded(&mut link).await, cell_index >= 8_000);
+    }
+    assert!(!is_overloaded(&mut connect_relay(&target.network, guard).await).await);
 }

@@ -157,3 +157,20 @@ async fn stores_for_a_quiet_mailbox_and_still_serves_a_flooded_one() {
     }
     assert_eq!(owner.fetch_fragments(&flooded.key).await, []);
 }
+
+#[tokio::test]
+async fn answers_every_fetch_of_a_burst_by_shortening_its_pages() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    for _ in 0..64 {
+        target.store_envelope(&mailbox).await;
+    }
+    let mut circuits = Vec::new();
+    for _ in 0..100 {
+        let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+        assert_eq!(circuit.fetch_fragments(&mailbox.key).await.len(), 64);
+        circuits.push(circuit);
+    }
+    let pages = futures::future::join_all(circuits.iter_mut().map(|circuit| circuit.fetch_fragments(&mailbox.key)));
+    assert!(pages.await.iter().all(|fragments| !fragments.is_empty()));
+}
