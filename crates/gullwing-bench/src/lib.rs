@@ -22,6 +22,7 @@ pub mod report;
 pub mod run;
 pub mod schedule;
 pub mod simulate;
+pub mod store;
 pub mod time;
 pub mod timeline;
 pub mod workload;

@@ -13,6 +13,8 @@ use gullwing_bench::run::{RunOptions, run_workload};
 use gullwing_bench::schedule::summarize_schedule;
 use gullwing_bench::simulate::durability::{DurabilityOptions, measure_durability};
 use gullwing_bench::simulate::{SimulateOptions, run_seeds};
+use gullwing_bench::store::comparison::{ComparisonOptions, compare_stores};
+use gullwing_bench::store::full_store::{FullStoreOptions, measure_full_store};
 use gullwing_bench::workload::Workload;
 use gullwing_transport::socket::bind_listener;
 use serde::Serialize;
@@ -31,6 +33,10 @@ enum Command {
     Run(RunOptions),
     /// Saturate a local network, and measure the server CPU per delivered message and per empty poll.
     Capacity(CapacityOptions),
+    /// Measure the resident memory and the restart time of a relay process with a full store.
+    FullStore(FullStoreOptions),
+    /// Compare the CPU time, commit latency and erasure of the slot file and SQLite.
+    CompareStores(ComparisonOptions),
     /// Run this machine's part of the workloads that `run --hosts` assigns to it.
     Agent {
         /// The agent's address. Its nodes listen on the same IP address and the following ports.
@@ -82,6 +88,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             run_until_signal(async { serve_agent(bind_listener(&listen.to_string()).await?, &work_directory).await })
                 .map(|()| ExitCode::SUCCESS)
         }
+        Command::FullStore(options) => print_report(&run_until_signal(measure_full_store(&options))?, 0),
+        Command::CompareStores(options) => print_report(&run_until_signal(compare_stores(&options))?, 0),
         Command::Node { kind } => run_child(kind).map(|()| ExitCode::SUCCESS),
         Command::Validate { workload } => print_report(&summarize_schedule(&Workload::read(&workload)?), 0),
     }

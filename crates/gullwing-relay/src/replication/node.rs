@@ -12,7 +12,7 @@ use gullwing_runtime::clock::Clock;
 use parking_lot::Mutex;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::audit::Suspicions;
@@ -22,6 +22,9 @@ use super::rpc::Rpc;
 use super::wire::{Header, Summary};
 use super::{ReplicationContext, ReplicationMetrics};
 use crate::store::{GroupId, Inventory, KeyRange, Replica, Store, TokenPrefix};
+
+/// The most large groups whose defects, of up to 1.5 MB per group, are in memory at once.
+const MAX_CONCURRENT_LARGE_CENSUSES: usize = 24;
 
 /// Intervals that follow the directory interval, down to floors that network timeouts set. The values in the
 /// descriptions are those of the default directory interval.
@@ -61,6 +64,7 @@ pub(super) struct Node {
     pub retirement: CancellationToken,
     pub helper: HelperState,
     pub repair_limiter: RepairLimiter,
+    pub large_census_permits: Semaphore,
     pub suspicions: Mutex<Suspicions>,
     /// The groups for which a peer has asked for a round, and whether for an exhaustive one.
     pub requested_rounds: Mutex<BTreeMap<GroupId, bool>>,
@@ -83,6 +87,7 @@ impl Node {
             retirement: context.retirement.clone(),
             helper: HelperState::new(context.identity.clone()),
             repair_limiter: RepairLimiter::new(),
+            large_census_permits: Semaphore::new(MAX_CONCURRENT_LARGE_CENSUSES),
             suspicions: Mutex::default(),
             requested_rounds: Mutex::default(),
             round_requested: Notify::new(),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use gullwing_protocol::directory::RelayIndex;
 use rand::RngExt as _;
 use rand::seq::IndexedRandom as _;
@@ -23,7 +23,10 @@ const AUDIT_PERIOD: u32 = 32;
 const EXHAUSTIVE_PERIOD: u32 = 512;
 /// The consecutive unfinished rounds after which a round stops waiting for peers to act.
 const MAX_WAIT_ROUND_COUNT: u32 = 3;
+/// The most defects for which a round asks for tombstones by token.
 const MAX_DEFECT_LOOKUP_COUNT: usize = 256;
+/// The number of fragments above which a census needs a permit.
+const LARGE_GROUP_SIZE: u32 = 1024;
 
 /// What a relay remembers of a group between rounds.
 #[derive(Default)]
@@ -119,6 +122,8 @@ async fn restore_redundancy(roster: &Roster<'_>, history: &mut GroupHistory, is_
     if !is_retiring && !roster.members.iter().any(|member| member.is_local && member.is_counted) {
         return true;
     }
+    let is_large = roster.members.iter().filter(|member| member.summary.fragments.count > LARGE_GROUP_SIZE).count() > 1;
+    let _permit = OptionFuture::from(is_large.then(|| node.large_census_permits.acquire())).await;
     let undecided_holder_count = history.count_undecided_holders(roster);
     let is_exhaustive = history.update_fragment_counts(roster) || history.is_exhaustive || is_retiring;
     let mut census = take_census(roster, is_exhaustive).await;

@@ -21,7 +21,7 @@ use super::node::Node;
 use super::round::{GroupHistory, RoundOutcome, run_round};
 use crate::store::GroupId;
 
-/// The most concurrent rounds. One takes about 10 KB, and up to 1 MB while it has defects.
+/// The most concurrent rounds. One takes about 10 KB, apart from its defects.
 const MAX_CONCURRENT_ROUNDS: usize = 128;
 /// A group with tombstones but no fragments has one periodic round in this many round intervals.
 const TOMBSTONE_ROUND_PERIOD: u64 = 4;

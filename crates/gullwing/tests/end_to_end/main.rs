@@ -12,3 +12,4 @@ mod receive_faults;
 mod relay_operation;
 mod relay_refusals;
 mod send_faults;
+mod storage_faults;

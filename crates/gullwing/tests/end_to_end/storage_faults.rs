@@ -1,0 +1,201 @@
+//! Repair, erasure and recovery in relay processes, and what their files reveal.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::{IpAddr, TcpStream};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing::localnet::LOG_FILE_NAME;
+use gullwing::monitoring_client::fetch_text;
+use gullwing::provision::Role;
+use gullwing_protocol::bytes_type::hex;
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::token::TokenId;
+use gullwing_relay::store::{SlotStore, Store as _, StoreLimits, list_stored_tokens};
+use gullwing_runtime::clock::{Clock as _, SystemClock};
+use gullwing_runtime::disk::SystemDisk;
+use gullwing_runtime::files::STATE_DIRECTORY_NAME;
+
+use crate::harness::{TestNetwork, wait_until};
+
+/// File contents by path.
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
+/// Starts a network with the longest epoch that has the shortest repair timers.
+fn start_network() -> TestNetwork {
+    let network = TestNetwork::start(&["--epoch-seconds", "1440"]);
+// A rollover during a test would move the mailbox to other relays.
+network.wait_for_epoch(network.genesis.parameters.calendar.get_epoch(SystemClock.now() + Duration::from_secs(60)));
+network
+}
+
+fn read_files(directory: &Path) -> Files {
+    let mut files = Files::new();
+    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            files.extend(read_files(&path));
+        } else if let Ok(content) = fs::read(&path) {
+            files.insert(path, content);
+        }
+    }
+    files
+}
+
+fn replace_files(directory: &Path, files: &Files) {
+    fs::remove_dir_all(directory).unwrap();
+    gullwing_runtime::files::create_private_directory(directory).unwrap();
+    files.iter().for_each(|(path, content)| fs::write(directory.join(path.file_name().unwrap()), content).unwrap());
+}
+
+fn get_state_directory(network: &TestNetwork, id: NodeId) -> PathBuf {
+    network.get_node(id).node.data_directory.join(STATE_DIRECTORY_NAME)
+}
+
+fn list_fragments(network: &TestNetwork, id: NodeId) -> Vec<(TokenId, u8)> {
+    list_stored_tokens(&SystemDisk::open(&get_state_directory(network, id)).unwrap()).unwrap()
+}
+
+/// Returns the number of distinct fragments in the files of the relays other than `ignored_ids`.
+fn count_distinct_fragments(network: &TestNetwork, ignored_ids: &[NodeId]) -> usize {
+    let ids = network.list_ids(Role::Relay).into_iter().filter(|id| !ignored_ids.contains(id));
+    ids.flat_map(|id| list_fragments(network, id)).collect::<BTreeSet<_>>().len()
+}
+
+fn read_fragments(network: &TestNetwork, id: NodeId) -> Vec<Fragment> {
+    let copy = tempfile::tempdir().unwrap();
+    replace_files(copy.path(), &read_files(&get_state_directory(network, id)));
+    let disk = Arc::new(SystemDisk::open(copy.path()).unwrap());
+    let opening = SlotStore::open(disk.clone(), &network.genesis.parameters, StoreLimits { capacity_bytes: 0 });
+    let store = tokio::runtime::Runtime::new().unwrap().block_on(opening).unwrap();
+    list_stored_tokens(disk.as_ref())
+        .unwrap()
+        .iter()
+        .flat_map(|(token_id, _)| store.read_fragments(token_id).unwrap())
+        .collect()
+}
+
+#[test]
+fn delivers_after_every_original_holder_has_left_and_erases_their_copies_when_they_return() {
+    let mut network = start_network();
+    let (alice, bob) = network.create_contacts();
+    let holders = alice.send_text("bob", "hello");
+    for departed_count in 1..=holders.len() {
+        network.kill_nodes(&holders[departed_count - 1..departed_count]);
+        wait_until("the fragment is repaired", || count_distinct_fragments(&network, &holders[..departed_count]) == 5);
+    }
+    assert!(network.sum_relay_metric("repaired_fragments_total") > 0);
+    assert_eq!(bob.receive_texts(), ["hello"]);
+    wait_until("the running relays have erased the message", || count_distinct_fragments(&network, &holders) == 0);
+
+    assert_eq!(count_distinct_fragments(&network, &[]), 5);
+    network.restart_nodes(&holders);
+    wait_until("the stale copies are erased", || count_distinct_fragments(&network, &[]) == 0);
+    assert!(bob.receive_texts().is_empty());
+}
+
+#[test]
+fn recovers_from_an_old_backup_damaged_files_and_an_empty_disk() {
+    let mut network = start_network();
+    let (alice, bob) = network.create_contacts();
+    let holders = alice.send_text("bob", "old");
+    let backup = read_files(&get_state_directory(&network, holders[0]));
+    assert_eq!(bob.receive_texts(), ["old"]);
+    wait_until("the message is erased", || count_distinct_fragments(&network, &[]) == 0);
+    let (token_id, _) = list_fragments(&network, alice.send_text("bob", "new")[0])[0];
+
+    let damage_files = |files: &mut Files| {
+        files.values_mut().flat_map(|content| content.iter_mut().step_by(97)).for_each(|byte| *byte ^= 0x55)
+    };
+    let faults: [&dyn Fn(&mut Files); 3] = [&|files| files.clone_from(&backup), &damage_files, &Files::clear];
+    for (&id, apply_fault) in holders.iter().zip(faults) {
+        network.kill_nodes(&[id]);
+        let mut files = read_files(&get_state_directory(&network, id));
+        apply_fault(&mut files);
+        replace_files(&get_state_directory(&network, id), &files);
+        network.restart_nodes(&[id]);
+        wait_until("exactly the new message is stored", || {
+            list_fragments(&network, id).iter().all(|entry| entry.0 == token_id)
+                && count_distinct_fragments(&network, &[]) == 5
+        });
+    }
+    assert_eq!(bob.receive_texts(), ["new"]);
+}
+
+#[test]
+fn a_relay_whose_files_cannot_grow_refuses_puts_and_still_serves_and_erases() {
+    let mut network = start_network();
+    let (alice, bob) = network.create_contacts();
+    let id = alice.send_text("bob", "first")[0];
+    network.kill_nodes(&[id]);
+    // 200 blocks of 512 bytes hold the first extension of the slot file, but not the second.
+    let wrapper = ["sh", "-c", "trap '' XFSZ; ulimit -f 200; exec \"$@\"", "sh"].map(PathBuf::from);
+    network.nodes.iter_mut().find(|local| local.node.id == id).unwrap().argv.splice(..0, wrapper);
+    network.restart_nodes(&[id]);
+    let (mut message_count, long_text) = (1, "x".repeat(20_000));
+    wait_until("the relay refuses a put", || {
+        alice.send_text("bob", &long_text);
+        message_count += 1;
+        fetch_text(&network.get_node(id).metrics_url).unwrap().contains("StorageFull")
+    });
+    assert!(list_fragments(&network, id).len() > 1);
+    assert_eq!(bob.receive_texts().len(), message_count);
+    assert!(network.get_relay_metric(id, "served_fragments_total") > 0);
+    wait_until("the fragments are erased", || count_distinct_fragments(&network, &[]) == 0);
+}
+
+/// Returns every relay's files, log, metrics and status.
+fn seize_relays(network: &TestNetwork) -> Vec<Vec<u8>> {
+    let mut contents = Vec::new();
+    for relay in network.list_ids(Role::Relay).into_iter().map(|id| network.get_node(id)) {
+        let files = read_files(&relay.node.data_directory);
+        assert!(!files[&relay.node.data_directory.join(LOG_FILE_NAME)].is_empty());
+        contents.extend(files.into_values());
+        contents.extend(
+            ["/metrics", "/status"]
+                .map(|path| fetch_text(&relay.metrics_url.replace("/metrics", path)).unwrap().into()),
+        );
+    }
+    contents
+}
+
+/// Returns whether `secret` occurs as bytes, in hexadecimal, or as Rust formats a byte array.
+fn contains_secret(contents: &[Vec<u8>], secret: &[u8]) -> bool {
+    let encodings =
+        [secret.to_vec(), hex::encode(secret).into(), format!("{secret:?}").trim_matches(['[', ']']).into()];
+    encodings
+        .iter()
+        .any(|encoding| contents.iter().any(|content| content.windows(encoding.len()).any(|window| window == encoding)))
+}
+
+#[test]
+fn relays_keep_no_client_address_no_plaintext_and_nothing_of_a_delivered_message() {
+    const TEXT: &str = "the source's name";
+    let network = start_network();
+    let (alice, bob) = network.create_contacts();
+    let fragments: Vec<_> =
+        alice.send_text("bob", TEXT).into_iter().flat_map(|id| read_fragments(&network, id)).collect();
+    let private = &fragments[0].manifest.private;
+    let mut stored_secrets = vec![&private.address.0[..16], &private.address.0[16..]];
+    stored_secrets.extend(private.fragment_hashes.iter().map(|hash| &hash.0[..16]));
+    stored_secrets.extend(fragments.iter().flat_map(|fragment| fragment.data.chunks_exact(16).step_by(7)));
+    let connection = TcpStream::connect(&network.genesis.directory.relays[0].node.address).unwrap();
+    let IpAddr::V4(client_address) = connection.local_addr().unwrap().ip() else { panic!("expected an IPv4 address") };
+    let relay_address = connection.peer_addr().unwrap().ip();
+
+    let before_delivery = seize_relays(&network);
+    assert!(stored_secrets.iter().all(|secret| contains_secret(&before_delivery, secret)));
+    assert!(contains_secret(&before_delivery, relay_address.to_string().as_bytes()));
+    assert_eq!(bob.receive_texts(), [TEXT]);
+    wait_until("the fragments are erased", || count_distinct_fragments(&network, &[]) == 0);
+    let after_delivery = seize_relays(&network);
+    assert!(!stored_secrets.iter().any(|secret| contains_secret(&after_delivery, secret)));
+    for secret in [TEXT.as_bytes(), client_address.to_string().as_bytes(), &client_address.octets()] {
+        assert!(
+            !contains_secret(&before_delivery, secret) && !contains_secret(&after_delivery, secret),
+            "found {secret:?}"
+        );
+    }
+}
