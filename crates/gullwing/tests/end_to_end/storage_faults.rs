@@ -27,9 +27,9 @@ type Files = BTreeMap<PathBuf, Vec<u8>>;
 /// Starts a network with the longest epoch that has the shortest repair timers.
 fn start_network() -> TestNetwork {
     let network = TestNetwork::start(&["--epoch-seconds", "1440"]);
-// A rollover during a test would move the mailbox to other relays.
-network.wait_for_epoch(network.genesis.parameters.calendar.get_epoch(SystemClock.now() + Duration::from_secs(60)));
-network
+    // A rollover during a test would move the mailbox to other relays.
+    network.wait_for_epoch(network.genesis.parameters.calendar.get_epoch(SystemClock.now() + Duration::from_secs(60)));
+    network
 }
 
 fn read_files(directory: &Path) -> Files {
