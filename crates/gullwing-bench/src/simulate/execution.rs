@@ -245,7 +245,8 @@ fn list_steps(scenario: &Scenario) -> Vec<(Time, Step)> {
     steps
 }
 
-/// Inverts up to two of the nonzero bytes of each file.
+/// Inverts up to two of the nonzero bytes of each file. The writes are not synchronized, so a later power loss can
+/// undo them, which models a transient read error.
 fn damage_files(disk: &MemoryDisk, rng: &mut StdRng) -> std::io::Result<()> {
     for (name, content) in disk.read_files() {
         let byte_count = rng.random_range(0..=2);

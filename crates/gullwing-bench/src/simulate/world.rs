@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,9 +14,9 @@ use gullwing_ledger::transaction::{Action, Decision, Proposal, Transaction};
 use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::voucher::Voucher;
-use gullwing_relay::RelayInputs;
 use gullwing_relay::config::RelayConfig;
-use gullwing_relay::store::Store;
+use gullwing_relay::store::{Store, StoreError};
+use gullwing_relay::{RelayError, RelayInputs};
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::Network;
@@ -34,6 +35,7 @@ use super::keys::{RelayKeys, WorldKeys};
 use super::network::{Machine, Packet, Route, SimulatedNetwork, Transit};
 
 const SYNC_LATENCY: Duration = Duration::from_millis(5);
+const RESTART_DELAY: Duration = Duration::from_millis(500);
 const GRANT_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Runs `future` on paused time with a seeded scheduler. A panic in any task propagates to the caller.
@@ -300,11 +302,13 @@ impl World {
             };
             gullwing_relay::run_node(inputs, CancellationToken::new())
         };
+        let is_new = self.get_disk(machine).read_files().values().all(Vec::is_empty);
         self.spawn_server(machine, async move {
-            match run_relay().await {
-                // A relay refuses to start on a disk that fails to synchronize. Its service manager starts it again.
-                Err(error) if error.to_string().contains("injected fsync failure") => run_relay().await,
-                result => result,
+            loop {
+                match run_relay().await {
+                    Err(error) if is_valid_refusal(&error, is_new) => tokio::time::sleep(RESTART_DELAY).await,
+                    result => return result,
+                }
             }
         });
     }
@@ -355,4 +359,11 @@ impl World {
         let sequencer = self.sequencer.clone();
         self.spawn_server(Machine::Validator, async move { sequencer.run(inputs).await });
     }
+}
+
+/// Returns whether a relay may refuse to start with `error`, to be started again by its service manager: its disk
+/// fails to synchronize, or has no space to create a store. An existing store must open on a full disk.
+fn is_valid_refusal(error: &RelayError, is_new: bool) -> bool {
+    let RelayError::Store(StoreError::Io(error)) = error else { return false };
+    error.kind() == ErrorKind::Other || (is_new && error.kind() == ErrorKind::StorageFull)
 }
