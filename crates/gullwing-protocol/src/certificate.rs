@@ -1,5 +1,8 @@
 //! Statements that the validators sign with their threshold key.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
+
 use blst::BLST_ERROR;
 use blst::min_sig::{PublicKey, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,6 +12,14 @@ use crate::hash::compute_hash;
 
 /// The hash-to-curve domain separation tag of every [`GroupSignature`].
 pub const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+const RECENT_CERTIFICATE_COUNT: usize = 16;
+
+thread_local! {
+    /// The certificates that this thread verified last. A verification takes about 1 ms, and the clients or nodes of
+    /// one process receive the same certificates.
+    static RECENT_CERTIFICATES: RefCell<VecDeque<(GroupKey, [u8; 32], GroupSignature)>> = RefCell::default();
+}
 
 /// A fact about finalized ledger state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -48,11 +59,24 @@ impl Statement {
         group_key: &GroupKey,
         signature: &GroupSignature,
     ) -> Result<(), CertificateError> {
-        let key = PublicKey::from_bytes(&group_key.0).map_err(|_| CertificateError)?;
-        let signature = Signature::from_bytes(&signature.0).map_err(|_| CertificateError)?;
-        match signature.verify(true, &self.compute_message(network_id), SIGNATURE_DOMAIN, &[], &key, true) {
-            BLST_ERROR::BLST_SUCCESS => Ok(()),
-            _ => Err(CertificateError),
-        }
+        let message = self.compute_message(network_id);
+        let certificate = (*group_key, message, *signature);
+        RECENT_CERTIFICATES.with_borrow_mut(|recent| {
+            if !recent.contains(&certificate) {
+                verify_group_signature(group_key, &message, signature)?;
+                recent.truncate(RECENT_CERTIFICATE_COUNT - 1);
+                recent.push_front(certificate);
+            }
+            Ok(())
+        })
+    }
+}
+
+fn verify_group_signature(key: &GroupKey, message: &[u8], signature: &GroupSignature) -> Result<(), CertificateError> {
+    let key = PublicKey::from_bytes(&key.0).map_err(|_| CertificateError)?;
+    let signature = Signature::from_bytes(&signature.0).map_err(|_| CertificateError)?;
+    match signature.verify(true, message, SIGNATURE_DOMAIN, &[], &key, true) {
+        BLST_ERROR::BLST_SUCCESS => Ok(()),
+        _ => Err(CertificateError),
     }
 }

@@ -1,7 +1,8 @@
 //! The fixed set of receipts behind one claim.
 //!
 //! Before a claim is published, the receipt log is copied. The copy's length excludes receipts that arrive later,
-//! and a record that is damaged in one of the two files is read from the other. So the audit rebuilds the same trie.
+//! and it stores `None` for a record that was unreadable. A record that is damaged in the copy is read from the log.
+//! So the audit rebuilds the same trie.
 
 use std::io;
 use std::ops::Range;
@@ -26,6 +27,7 @@ const RECORD_BATCH_LENGTH: u64 = 256;
 const BRANCH_BATCH_LENGTH: usize = 2048;
 /// The number of records between fsyncs of the copy, about 23 MB. A longer backlog would delay the store's commits.
 const SYNC_RECORD_COUNT: u64 = 128 * RECORD_BATCH_LENGTH;
+const OPTION_TAG_LENGTH: usize = 1;
 
 fn get_file_name(key_id: &IssuerKeyId) -> String {
     format!("claim-{key_id}.log")
@@ -52,7 +54,8 @@ impl ClaimSnapshot {
         key_id: IssuerKeyId,
         view: &DirectoryView,
     ) -> Result<Self, StoreError> {
-        let (file_name, record_length) = (get_file_name(&key_id), get_receipt_record_length(view.parameters().coding));
+        let file_name = get_file_name(&key_id);
+        let record_length = get_receipt_record_length(view.parameters().coding) + OPTION_TAG_LENGTH;
         if disk.list_files()?.contains(&file_name) {
             read_header(disk, &file_name)?;
             let copy = RecordFile::open(disk, &file_name, record_length)?;
@@ -86,7 +89,7 @@ impl ClaimSnapshot {
         for positions in split_into_batches(self.record_count) {
             let mut buffer = vec![0; positions.clone().count() * record_length];
             for (record, bytes) in self.read_batch(positions.clone())?.iter().zip(buffer.chunks_mut(record_length)) {
-                record.iter().try_for_each(|record| encode_record(record, bytes))?;
+                encode_record(record, bytes)?;
             }
             copy.write_records(&buffer, positions.start)?;
             if positions.end % SYNC_RECORD_COUNT == 0 {
@@ -97,21 +100,23 @@ impl ClaimSnapshot {
         Ok(())
     }
 
-    /// Returns one entry per position, with `None` for a record that is damaged in both files.
+    /// Returns one entry per position, with `None` for a record that is excluded, or damaged in both files.
     fn read_batch(&self, positions: Range<u64>) -> Result<Vec<Option<ReceiptRecord>>, StoreError> {
         let start = positions.start;
-        let mut records = vec![None; positions.clone().count()];
-        let log_result = self.store.read_receipts(&self.key_id, positions.clone()).map(|entries| {
-            entries.into_iter().for_each(|(position, record)| records[(position - start) as usize] = Some(record));
-        });
-        let Some(copy) = self.copy.as_ref().filter(|_| records.iter().any(Option::is_none)) else {
-            return log_result.map(|()| records);
-        };
-        copy.scan_records(start..positions.end.min(copy.count_records()?), |position, bytes| {
-            let record = &mut records[(position - start) as usize];
-            *record = record.take().or_else(|| decode_record(bytes));
-        })?;
-        Ok(records)
+        let mut entries: Vec<Option<Option<ReceiptRecord>>> = vec![None; positions.clone().count()];
+        if let Some(copy) = &self.copy
+            && let Err(error) = copy.scan_records(positions.clone(), |position, bytes| {
+                entries[(position - start) as usize] = decode_record(bytes);
+            })
+        {
+            tracing::debug!(%error, "cannot read the copy of a claim's receipts; reading the log");
+        }
+        if entries.iter().any(Option::is_none) {
+            for (position, record) in self.store.read_receipts(&self.key_id, positions)? {
+                entries[(position - start) as usize].get_or_insert(Some(record));
+            }
+        }
+        Ok(entries.into_iter().map(Option::flatten).collect())
     }
 
     /// Returns the record at a `position` that [`Self::build_trie`] stored.

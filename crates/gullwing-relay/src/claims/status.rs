@@ -14,7 +14,7 @@ pub struct PendingReceipts {
     pub key_id: IssuerKeyId,
     /// Its epoch.
     pub epoch: Epoch,
-    /// The number of receipts.
+    /// The number of receipts. Until they are claimed, it includes any that a crash has repeated.
     pub receipt_count: u64,
     /// The time from which they can be claimed.
     pub claimable_at: Timestamp,
@@ -37,21 +37,17 @@ pub struct ClaimsStatus {
 
 impl ClaimsStatus {
     pub(super) fn update_receipts(&mut self, receipt_counts: &[(IssuerKeyId, u64)], view: &DirectoryView) {
-        let is_decided = |key_id: &IssuerKeyId| {
-            let claim = self.claims.iter().find(|claim| claim.key_id == *key_id);
-            claim.is_some_and(|claim| matches!(claim.state, ClaimState::Failed { .. } | ClaimState::Paid { .. }))
-        };
-        let describe_key = |&(key_id, receipt_count): &(IssuerKeyId, u64)| {
+        let describe_key = |&(key_id, stored_count): &(IssuerKeyId, u64)| {
+            let receipt_count = match self.claims.iter().find(|claim| claim.key_id == key_id) {
+                Some(ClaimReport { state: ClaimState::Failed { .. } | ClaimState::Paid { .. }, .. }) => return None,
+                Some(claim) => claim.root.leaf_count.into(),
+                None => stored_count,
+            };
             let epoch = view.get_issuer_key(&key_id)?.key.epoch;
-            Some(PendingReceipts {
-                key_id,
-                epoch,
-                receipt_count,
-                claimable_at: get_claim_opening(view.parameters(), epoch),
-            })
+            let claimable_at = get_claim_opening(view.parameters(), epoch);
+            Some(PendingReceipts { key_id, epoch, receipt_count, claimable_at })
         };
-        self.receipts =
-            receipt_counts.iter().filter(|(key_id, _)| !is_decided(key_id)).filter_map(describe_key).collect();
+        self.receipts = receipt_counts.iter().filter_map(describe_key).collect();
         self.receipts.sort_by_key(|receipts| receipts.epoch);
         let receipt_count: u64 = self.receipts.iter().map(|receipts| receipts.receipt_count).sum();
         self.pending_credit = (receipt_count * u64::from(view.parameters().payout_percent) + 50) / 100;
