@@ -41,6 +41,7 @@ pub use self::exchange::{Event, EventKind, Exchange, RequestId};
 use self::guard_link::GuardLinks;
 pub use self::options::{Hedging, RoutingOptions};
 use self::overlap::ContactLog;
+pub use self::overlap::Overlap;
 use self::sample::Samples;
 use self::synchronization::SynchronizationState;
 use crate::store::{Store, StoreError};

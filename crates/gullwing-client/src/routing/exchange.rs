@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::request::PendingRequest;
 use super::circuit::{Delivery, Hop};
+use super::overlap::{Contact, Overlap};
 use super::{CircuitKey, Router, RoutingError, State};
 
 /// The most responses queued for one exchange, about 3 MB. Further ones are dropped and requested again.
@@ -82,9 +83,13 @@ impl Exchange {
             let guards = state.samples.get_guards(&state.directory, key.get_class());
             let circuit = state.circuits.get_circuit(key);
             let middles = circuit.get_middles(&mut state.samples, &state.directory, core.clock.now());
-            let connected_guard = guards.iter().find(|&&guard| state.links.find_link(guard).is_some());
-            for &relay in connected_guard.or(guards.first()).into_iter().chain(middles.first()) {
-                state.contacts.record_contact(key, relay, Instant::now());
+            let connected_guards = guards.iter().filter(|&&guard| state.links.find_link(guard).is_some());
+            let next_guard = guards.iter().find(|&&guard| state.links.get_failure_time(guard).is_none());
+            let expected_guards = guards.first().into_iter().chain(next_guard).chain(connected_guards);
+            let guard_contacts = expected_guards.map(|&guard| (guard, Contact::Guard));
+            for (relay, contact) in guard_contacts.chain(middles.first().map(|&middle| (middle, Contact::Middle(key))))
+            {
+                state.contacts.record_contact(relay, contact, Instant::now());
             }
         }
         let (inbox_sender, inbox) = mpsc::channel(INBOX_CAPACITY);
@@ -111,12 +116,12 @@ impl Exchange {
     ) -> RequestId {
         let mut start_time = Instant::now();
         if let Destination::Relay(relay) = destination {
-            let core = self.router.core();
+            let (core, has_overlap) = (self.router.core(), self.has_overlap(relay));
             let state = &mut *core.state.lock();
-            if state.contacts.has_overlap(&state.directory, self.key, relay) {
+            if has_overlap {
                 start_time += state.rng.random_range(Duration::ZERO..=core.options.max_overlap_delay);
             }
-            state.contacts.record_contact(self.key, relay, start_time);
+            state.contacts.record_contact(relay, Contact::Storage(self.key), start_time);
         }
         let id = RequestId(self.next_request_id);
         self.next_request_id += 1;
@@ -134,8 +139,14 @@ impl Exchange {
 
     /// Returns whether the operator of `relay` has just met this client on a circuit that it must not link to this one.
     pub fn has_overlap(&self, relay: RelayIndex) -> bool {
-        let state = self.router.core().state.lock();
-        state.contacts.has_overlap(&state.directory, self.key, relay)
+        self.get_overlap(relay).is_some()
+    }
+
+    /// Returns the most harmful role in which the operator of `relay` has just met this client.
+    pub fn get_overlap(&self, relay: RelayIndex) -> Option<Overlap> {
+        let core = self.router.core();
+        let state = core.state.lock();
+        state.contacts.get_overlap(&state.directory, self.key, relay).filter(|_| core.options.avoids_overlaps)
     }
 
     /// Returns whether `relay` was recently late or unreachable on this circuit.
@@ -147,7 +158,7 @@ impl Exchange {
     /// Returns `relays` in their order, except that overlapping relays and then silent relays come last.
     pub fn rank_relays(&self, relays: &[RelayIndex]) -> Vec<RelayIndex> {
         let mut relays = relays.to_vec();
-        relays.sort_by_cached_key(|&relay| (self.is_silent(relay), self.has_overlap(relay)));
+        relays.sort_by_cached_key(|&relay| (self.is_silent(relay), self.get_overlap(relay)));
         relays
     }
 

@@ -7,6 +7,7 @@ use gullwing_protocol::directory::{OperatorClass, RelayIndex};
 use tokio::time::{Instant, timeout_at};
 
 use super::guard_link::{GuardLink, GuardLinks, LINK_TIMEOUT, LinkId};
+use super::overlap::Contact;
 use super::{Core, Router, RoutingError, State};
 
 /// For how long a relay that failed is tried after the others. The directory lists it as inactive by then.
@@ -73,6 +74,16 @@ impl Core {
 
     /// Returns the link to the most preferred responsive guard, or starts the connections that are due.
     pub(super) fn select_link(self: &Arc<Self>, state: &mut State, query: &LinkQuery, now: Instant) -> LinkSelection {
+        let selection = self.advance_connections(state, query, now);
+        for guard in state.samples.get_guards(&state.directory, query.class) {
+            if state.links.find_link(guard).is_some() {
+                state.contacts.record_contact(guard, Contact::Guard, now);
+            }
+        }
+        selection
+    }
+
+    fn advance_connections(self: &Arc<Self>, state: &mut State, query: &LinkQuery, now: Instant) -> LinkSelection {
         state.links.close_timed_out(now);
         loop {
             let mut guards = state.samples.get_guards(&state.directory, query.class);

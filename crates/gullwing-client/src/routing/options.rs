@@ -20,6 +20,9 @@ pub struct RoutingOptions {
     /// Whether the directory is written to the store. Without it a reopened client starts from genesis, which
     /// suits only simulated devices whose stores are in memory.
     pub persist_directory: bool,
+    /// Whether to avoid operators that have just met this client in another role. Without it one operator can link
+    /// addresses by timing, so it is turned off only to measure that.
+    pub avoids_overlaps: bool,
     /// The upper bound of the random delay before a request to an operator that has just met this client on the
     /// circuit of another address.
     pub max_overlap_delay: Duration,
@@ -36,6 +39,11 @@ impl RoutingOptions {
 
 impl Default for RoutingOptions {
     fn default() -> Self {
-        Self { persist_directory: true, max_overlap_delay: Duration::from_secs(2), hedging: Hedging::default() }
+        Self {
+            persist_directory: true,
+            avoids_overlaps: true,
+            max_overlap_delay: Duration::from_secs(2),
+            hedging: Hedging::default(),
+        }
     }
 }

@@ -13,40 +13,59 @@ use super::CircuitKey;
 /// For how long after a contact a second one counts as simultaneous.
 const OVERLAP_WINDOW: Duration = Duration::from_secs(4);
 
-struct CircuitContacts {
-    key: CircuitKey,
-    relays: Vec<(RelayIndex, Instant)>,
+/// The role in which an operator has just met this client, in ascending order of what a request would reveal to it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Overlap {
+    /// It could link the address to the guard and the storage relays of another.
+    Middle,
+    /// It could link two addresses.
+    Storage,
+    /// It could link the address to the client's IP address.
+    Guard,
+}
+
+/// How a relay met the client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Contact {
+    Middle(CircuitKey),
+    Storage(CircuitKey),
+    /// A dial or a cell, for any purpose.
+    Guard,
+}
+
+impl Contact {
+    fn get_overlap(self, key: CircuitKey) -> Option<Overlap> {
+        match self {
+            Self::Middle(other_key) => are_linkable(key, other_key).then_some(Overlap::Middle),
+            Self::Storage(other_key) => are_linkable(key, other_key).then_some(Overlap::Storage),
+            Self::Guard => Some(Overlap::Guard),
+        }
+    }
 }
 
 /// The contacts within [`OVERLAP_WINDOW`].
 #[derive(Default)]
-pub(super) struct ContactLog(Vec<CircuitContacts>);
+pub(super) struct ContactLog(Vec<(RelayIndex, Contact, Instant)>);
 
 impl ContactLog {
-    /// Records that the circuit `key` uses `relay`, in any role, at `time`.
-    pub fn record_contact(&mut self, key: CircuitKey, relay: RelayIndex, time: Instant) {
-        match self.0.iter_mut().find(|contacts| contacts.key == key) {
-            Some(contacts) => {
-                contacts.relays.retain(|&(other_relay, _)| other_relay != relay);
-                contacts.relays.push((relay, time));
-            }
-            None => {
-                let now = Instant::now();
-                self.0.retain(|contacts| contacts.relays.iter().any(|&(_, time)| now < time + OVERLAP_WINDOW));
-                self.0.push(CircuitContacts { key, relays: vec![(relay, time)] });
-            }
-        }
+    pub fn record_contact(&mut self, relay: RelayIndex, contact: Contact, time: Instant) {
+        let now = Instant::now();
+        self.0.retain(|&(other_relay, other_contact, time)| {
+            now < time + OVERLAP_WINDOW && (other_relay, other_contact) != (relay, contact)
+        });
+        self.0.push((relay, contact, time));
     }
 
-    /// Returns whether a request to `relay` on the circuit `key` would show its operator a second circuit.
-    pub fn has_overlap(&self, directory: &DirectoryView, key: CircuitKey, relay: RelayIndex) -> bool {
+    /// Returns the most harmful overlap that a request to `relay` on the circuit `key` would cause.
+    pub fn get_overlap(&self, directory: &DirectoryView, key: CircuitKey, relay: RelayIndex) -> Option<Overlap> {
         let get_operator = |index| directory.get_relay(index).map(|entry| entry.operator);
         let (operator, now) = (get_operator(relay), Instant::now());
-        self.0
-            .iter()
-            .filter(|contacts| are_linkable(contacts.key, key))
-            .flat_map(|contacts| &contacts.relays)
-            .any(|&(other_relay, time)| now < time + OVERLAP_WINDOW && get_operator(other_relay) == operator)
+        let recent_contacts = self.0.iter().filter(|&&(_, _, time)| now < time + OVERLAP_WINDOW);
+        recent_contacts
+            .filter_map(|&(other_relay, contact, _)| {
+                contact.get_overlap(key).filter(|_| get_operator(other_relay) == operator)
+            })
+            .max()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gullwing_client::routing::CircuitKey;
+use gullwing_client::routing::{CircuitKey, Overlap};
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
 use gullwing_transport::cell::Destination;
@@ -84,7 +84,21 @@ async fn a_guard_or_middle_overlaps_with_the_storage_of_the_next_epoch_for_a_sho
     let key =
         CircuitKey::Mailbox { epoch: FIRST_EPOCH + 1, direction: Direction::Send, address: MailboxAddress([1; 32]) };
     let exchange = device.router.open_exchange(key);
-    assert!(exchange.has_overlap(route.guard) && exchange.has_overlap(route.middle));
+    assert_eq!(
+        [route.guard, route.middle].map(|relay| exchange.get_overlap(relay)),
+        [Some(Overlap::Guard), Some(Overlap::Middle)]
+    );
     sleep(Duration::from_secs(60)).await;
     assert!(!exchange.has_overlap(route.middle));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_that_was_only_asked_for_its_status_overlaps() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 0);
+    device.router.synchronize().await.unwrap();
+    let key =
+        CircuitKey::Mailbox { epoch: FIRST_EPOCH - 1, direction: Direction::Receive, address: MailboxAddress([1; 32]) };
+    let guard = network.lock().connections[0];
+    assert_eq!(device.router.open_exchange(key).get_overlap(guard), Some(Overlap::Guard));
 }

@@ -14,6 +14,7 @@ use super::{Exchange, RequestId};
 use crate::routing::circuit::{Hop, PathId, ReplyRoute};
 use crate::routing::guard_link::{LINK_TIMEOUT, LinkId};
 use crate::routing::guard_selection::{LinkQuery, LinkSelection};
+use crate::routing::overlap::Contact;
 use crate::routing::{RoutingError, State};
 
 /// The most requests of one exchange that are in flight and not late: about 55 KB of puts.
@@ -155,9 +156,7 @@ impl Exchange {
         request.transmit_time = None;
         let page = Page::default();
         request.attempts.push(Attempt { id, link_id, sent_at: now, state: AttemptState::Sent, timeout_factor, page });
-        for relay in [path_id.guard, path_id.middle] {
-            state.contacts.record_contact(self.key, relay, now);
-        }
+        state.contacts.record_contact(path_id.middle, Contact::Middle(self.key), now);
         Ok((path_id, forward))
     }
 }
