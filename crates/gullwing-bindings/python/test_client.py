@@ -98,11 +98,12 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(message.body, b"hello")
 
     async def test_raises_typed_errors(self) -> None:
-        with self.assertRaises(GullwingError.IncorrectPassphrase):
+        # UniFFI attaches the subclasses at run time, where mypy cannot see them.
+        with self.assertRaises(GullwingError.IncorrectPassphrase):  # type: ignore[attr-defined]
             await Client.open(str(self.directory / "alice"), "another passphrase")
-        with self.assertRaises(GullwingError.AlreadyExists):
+        with self.assertRaises(GullwingError.AlreadyExists):  # type: ignore[attr-defined]
             await self.create_client("alice")
-        with self.assertRaisesRegex(GullwingError.NotFound, "carol"):
+        with self.assertRaisesRegex(GullwingError.NotFound, "carol"):  # type: ignore[attr-defined]
             await self.alice.send("carol", b"hello", TIMEOUT)
-        with self.assertRaisesRegex(GullwingError.InvalidArgument, "link"):
+        with self.assertRaisesRegex(GullwingError.InvalidArgument, "link"):  # type: ignore[attr-defined]
             self.alice.add_contact("carol", self.bob.get_link()[:-1])
