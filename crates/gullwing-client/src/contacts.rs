@@ -229,7 +229,7 @@ impl Client {
 
     /// Erases a contact with its history and its pending messages.
     pub fn remove_contact(&self, name: &str) -> Result<(), ClientError> {
-        self.store().write(|transaction| {
+        self.store().erase(|transaction| {
             let contact = find_contact(transaction, name)?;
             delete_contact_history(transaction, contact.id)?;
             delete_contact_outbox(transaction, contact.id)?;

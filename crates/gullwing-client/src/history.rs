@@ -100,7 +100,7 @@ impl Client {
     /// Erases a message from the local store, and stops sending it if it is pending. Only the id of a received
     /// message remains, so that it is not delivered again.
     pub fn delete_message(&self, id: MessageId) -> Result<(), ClientError> {
-        self.store().write(|transaction| {
+        self.store().erase(|transaction| {
             let was_received = HISTORY.delete(transaction, &(MessageDirection::Incoming, id))?;
             let was_sent = HISTORY.delete(transaction, &(MessageDirection::Outgoing, id))?;
             let was_pending = delete_outbox_entry(transaction, id)?;
@@ -110,7 +110,7 @@ impl Client {
 
     /// Applies [`Client::delete_message`] to every message exchanged with `contact`, and returns their number.
     pub fn delete_conversation(&self, contact: &str) -> Result<usize, ClientError> {
-        self.store().write(|transaction| {
+        self.store().erase(|transaction| {
             let contact_id = find_contact(transaction, contact)?.id;
             Ok(delete_contact_history(transaction, contact_id)?)
         })

@@ -158,9 +158,10 @@ impl Client {
         let time = self.router().now().min(self.router().get_directory().timestamp());
         let oldest_epoch = self.parameters().calendar.get_oldest_retained_epoch(time);
         if self.store().read(|transaction| OLDEST_EPOCH.get(transaction, &()))?.unwrap_or_default() >= oldest_epoch {
-            return Ok(());
+            // This covers spent tokens, and an erasure that a crash interrupted.
+            return self.store().purge_deleted_records();
         }
-        self.store().write(|transaction| {
+        self.store().erase(|transaction| {
             erase_expired_keys(transaction, oldest_epoch)?;
             inbox::delete_expired_records(transaction, oldest_epoch)?;
             progress::PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;

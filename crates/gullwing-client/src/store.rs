@@ -67,6 +67,11 @@ pub type Value = Zeroizing<Vec<u8>>;
 pub trait Store: Send + Sync + 'static {
     /// Starts a transaction. A thread must not start a second one while it has one open.
     fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError>;
+
+    /// Removes every remaining copy of the deleted and replaced values, for example from a write-ahead log.
+    fn purge_deleted_records(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
 }
 
 /// An open transaction. Dropping it without [`Transaction::commit`] rolls it back.
@@ -75,7 +80,7 @@ pub trait Transaction {
     fn get_record(&mut self, table: &'static str, key: &[u8]) -> Result<Option<Value>, StoreError>;
     /// Inserts a record, or replaces its value and keeps its position in insertion order.
     fn put_record(&mut self, table: &'static str, key: &[u8], value: &[u8]) -> Result<(), StoreError>;
-    /// Erases a record, and returns whether it existed.
+    /// Deletes a record, and returns whether it existed.
     fn delete_record(&mut self, table: &'static str, key: &[u8]) -> Result<bool, StoreError>;
     /// Returns the first `limit` keys and values in insertion order.
     fn list_records(&mut self, table: &'static str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError>;
@@ -102,6 +107,16 @@ impl dyn Store {
         let mut transaction = self.begin_transaction(AccessMode::Write)?;
         let output = operation(transaction.as_mut())?;
         transaction.commit()?;
+        Ok(output)
+    }
+
+    /// Like `write`, and leaves no copy of what `operation` deleted.
+    pub fn erase<T, E: From<StoreError>>(
+        &self,
+        operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let output = self.write(operation)?;
+        self.purge_deleted_records()?;
         Ok(output)
     }
 }

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gullwing_protocol::hash::encode_value;
 use gullwing_runtime::files::{WithPath as _, create_file, create_private_directory};
@@ -21,11 +21,12 @@ const FORMAT_VERSION: u32 = 1;
 
 /// How long a transaction waits for one in another process.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(5);
 
-/// A write-ahead log would keep deleted rows until a checkpoint. The rollback journal is emptied by each
-/// commit, and `secure_delete` zeroes the space that a row occupied.
+/// `secure_delete` zeroes the space that a row occupied. Older versions of its page last until
+/// [`Store::purge_deleted_records`] or the close of the last connection.
 const CONNECTION_SETTINGS: &str = "
-    PRAGMA journal_mode = TRUNCATE;
+    PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     PRAGMA secure_delete = ON;
@@ -123,6 +124,18 @@ fn read_format_version(connection: &Connection) -> rusqlite::Result<u32> {
 impl Store for SqliteStore {
     fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
         Ok(self.start_transaction(mode)?)
+    }
+
+    fn purge_deleted_records(&self) -> Result<(), StoreError> {
+        let deadline = Instant::now() + BUSY_TIMEOUT;
+        // SQLite waits for transactions, but reports `busy` at once during another process's checkpoint.
+        while self.connection.lock().query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get("busy"))? {
+            if Instant::now() >= deadline {
+                return Err(StoreError::Backend("another process prevents the erasure of deleted records".into()));
+            }
+            std::thread::sleep(CHECKPOINT_RETRY_DELAY);
+        }
+        Ok(())
     }
 }
 

@@ -33,6 +33,7 @@ async fn writes_the_fixtures() {
     bob.run_poll(Full).await;
     bob.enqueue_message("alice", b"answer").unwrap();
     fs::write(get_fixture_path("backup-v1"), bob.create_backup(PASSPHRASE).await.unwrap()).unwrap();
+    bob.store.purge_deleted_records().unwrap();
     fs::copy(directory.path().join("client.db"), get_fixture_path("client-v1.db")).unwrap();
 }
 

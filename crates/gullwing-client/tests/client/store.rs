@@ -84,6 +84,7 @@ async fn stores_no_plaintext_and_erases_the_ciphertext_of_a_deleted_message() {
     let id = client.enqueue_message("confidential name", "confidential text".repeat(1000).as_bytes()).unwrap();
     let query = "SELECT ciphertext FROM records ORDER BY position DESC";
     let ciphertext: Vec<u8> = open_database(directory.path()).query_row(query, [], |row| row.get(0)).unwrap();
+    let _second_process = SqliteStore::open(directory.path(), PASSPHRASE).unwrap();
     let count_stored_chunks = || {
         let content = read_all_files(directory.path());
         assert!(!contains_bytes(&content, b"confidential") && !contains_bytes(&content, b"history"));
