@@ -60,9 +60,10 @@ impl Endpoint {
         while let Ok(Some(Ok(frame))) = timeout(IDLE_TIMEOUT, stream.next()).await {
             while requests.try_join_next().is_some() {}
             match Cell::decode(&frame) {
-                Ok(Cell::StatusRequest) => {
-                    queue_cell(&replies, &Cell::Status { time: self.service.clock.now(), directory_version: 0 })
-                }
+                Ok(Cell::StatusRequest) => queue_cell(
+                    &replies,
+                    &Cell::Status { time: self.service.clock.now(), directory_version: 0, silent_relays: Vec::new() },
+                ),
                 Ok(Cell::ToDestination { tag, layer }) => {
                     let Ok(permit) = Arc::clone(&self.request_permits).try_acquire_owned() else {
                         queue_cell(&replies, &Cell::FromDestination { tag, layer: Err(ForwardFailure::Overloaded) });

@@ -75,7 +75,7 @@ pub async fn run_node(mut inputs: IssuerInputs, shutdown: CancellationToken) -> 
     let address = inputs.config.listen_address.clone();
     let links = inputs
         .network
-        .listen(&address, LinkProtocol::Cells)
+        .listen(&address, LinkProtocol::Cells, None)
         .await
         .map_err(|cause| IssuerError::Listen { address, cause })?;
     tracing::info!(address = inputs.config.listen_address, "the issuer is listening");

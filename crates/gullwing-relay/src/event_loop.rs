@@ -117,7 +117,12 @@ impl EventLoop {
 
     fn handle_tick(&mut self) {
         let now = Instant::now();
-        self.context.links.handle_tick(&self.context.directory, now);
+        let RelayContext { id, directory, clock, links, status_source, .. } = &mut self.context;
+        links.handle_tick(directory, now);
+        if let Some(entry) = directory.find_relay(id) {
+            links.warm_up_links(entry, directory, clock.now());
+            status_source.set_silent_relays(links.list_silent_relays(entry, directory));
+        }
         self.middle.remove_expired(now);
         self.mailboxes.remove_expired(now);
     }
@@ -192,9 +197,9 @@ impl EventLoop {
     }
 
     fn send_status(&mut self, link: LinkId) {
-        let RelayContext { directory, links, now, clock, .. } = &mut self.context;
+        let RelayContext { status_source, links, now, .. } = &mut self.context;
         if links.admit_client_cells(link, 1, *now) {
-            links.send_on_link(link, &Cell::Status { time: clock.now(), directory_version: directory.version() });
+            links.send_on_link(link, &status_source.build_status());
         }
     }
 

@@ -15,6 +15,7 @@ mod data_directory;
 mod directory_server;
 mod error;
 mod event_loop;
+mod greeting;
 mod guard;
 mod links;
 mod mailbox;

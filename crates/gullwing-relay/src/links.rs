@@ -2,6 +2,7 @@
 //!
 //! Sending never waits: a cell is queued, or refused at once. Retries are end to end, so a link may drop cells.
 
+mod next_hops;
 mod peer;
 mod task;
 
@@ -19,6 +20,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::next_hops::WarmUp;
 use self::peer::{Peer, PeerAction};
 pub(crate) use self::task::LinkEvent;
 use self::task::{LinkTask, QueuedFrame, accept_links};
@@ -69,6 +71,7 @@ pub(crate) struct Links {
     entries: LinkedHashMap<LinkId, LinkEntry>,
     peers: BTreeMap<NodeId, Peer>,
     closed_links: Vec<LinkId>,
+    warm_up: WarmUp,
     next_id: u64,
     max_link_count: usize,
     shared_cells: Arc<Semaphore>,
@@ -99,6 +102,7 @@ impl Links {
             entries: LinkedHashMap::new(),
             peers: BTreeMap::new(),
             closed_links: Vec::new(),
+            warm_up: WarmUp::default(),
             next_id: 0,
             max_link_count: config.connection_limit,
             shared_cells: Arc::new(Semaphore::new(SHARED_CELL_COUNT)),

@@ -26,6 +26,7 @@ use crate::config::RelayConfig;
 use crate::context::RelayContext;
 use crate::error::RelayError;
 use crate::event_loop::{EventLoop, EventSources};
+use crate::greeting::StatusSource;
 use crate::links::Links;
 use crate::mailbox::MailboxService;
 use crate::membership::{MembershipContext, MembershipStatus, Registration, load_directory, run_membership};
@@ -147,7 +148,9 @@ impl Node {
     /// Starts the listener, replication and the event loop, and returns the event loop's task.
     async fn spawn_data_plane(&mut self, shutdown: CancellationToken) -> Result<tokio::task::Id, RelayError> {
         let network = Arc::clone(&self.inputs.network);
-        let incoming = network.listen(&self.inputs.config.listen_address, LinkProtocol::Cells).await?;
+        let status_source = StatusSource::new(Arc::clone(&self.inputs.clock), self.directory.subscribe());
+        let greeting = Some(status_source.clone().into_greeting());
+        let incoming = network.listen(&self.inputs.config.listen_address, LinkProtocol::Cells, greeting).await?;
         let metrics = Arc::new(Metrics::register(&mut self.registry));
         let (links, link_events) = Links::new(network, incoming, &self.inputs.config, Arc::clone(&metrics));
         let (to_replication, inbound) = mpsc::channel(REPLICATION_QUEUE_LENGTH);
@@ -161,6 +164,7 @@ impl Node {
             clock: Arc::clone(&self.inputs.clock),
             now: tokio::time::Instant::now(),
             links,
+            status_source,
             metrics,
         };
         let (store, retirement) = (Arc::clone(&self.store), self.inputs.retirement.clone());

@@ -18,6 +18,9 @@ pub const MAX_CELL_LENGTH: usize = 1374;
 /// The most bytes in a [`Cell::DirectoryChunk`] or [`Cell::Peer`].
 pub const MAX_CHUNK_LENGTH: usize = 1344;
 
+/// The most relays that a [`Cell::Status`] reports as silent.
+pub const MAX_SILENT_RELAY_COUNT: usize = 256;
+
 /// Names a circuit on one hop. The end nearer to the client draws it at random, so that tags on different
 /// hops or circuits cannot be related. A response carries the tag of its request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -93,12 +96,14 @@ pub enum Cell {
     },
     /// Asks a relay or issuer for a [`Cell::Status`]. It also probes a silent link.
     StatusRequest,
-    /// A relay's clock and directory version.
+    /// A relay's view of the network. It is also the greeting of every link from a client.
     Status {
         /// Its calendar time.
         time: Timestamp,
         /// The newest directory version that it can serve.
         directory_version: u64,
+        /// At most [`MAX_SILENT_RELAY_COUNT`] of its next hops that have stopped answering it.
+        silent_relays: Vec<RelayIndex>,
     },
     /// Asks a relay for the update from the requester's directory to its own.
     DirectoryRequest {

@@ -2,9 +2,11 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{Sink, StreamExt as _};
 use gullwing_protocol::signature::NodeId;
@@ -55,14 +57,31 @@ pub struct Link {
     pub stream: FrameStream,
 }
 
+/// The handshake of a connection whose address has answered. Nothing is sent before it is polled.
+pub type Handshake = BoxFuture<'static, io::Result<Link>>;
+
+/// Builds the first frame of a link from a client. The frame is never lost, and arrives with the handshake.
+pub type Greeting = Arc<dyn Fn() -> Bytes + Send + Sync>;
+
 /// One node's or client's access to the others.
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
-    /// Opens a link to the node at `address`, which must prove the identity `peer`. The caller applies the
-    /// timeout.
-    async fn connect(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Link>;
+    /// Waits for `address` to answer, and returns the handshake in which the node must prove the identity `peer`.
+    /// Dialing costs no cryptography and no payload bytes, so a caller can dial several nodes and keep one.
+    async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake>;
+
+    /// Dials `address` and completes the handshake. The caller applies the timeout.
+    async fn connect(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Link> {
+        self.dial(peer, address, protocol).await?.await
+    }
+
     /// Listens on `address`, and yields each link whose handshake succeeds.
-    async fn listen(&self, address: &str, protocol: LinkProtocol) -> io::Result<BoxStream<'static, Link>>;
+    async fn listen(
+        &self,
+        address: &str,
+        protocol: LinkProtocol,
+        greeting: Option<Greeting>,
+    ) -> io::Result<BoxStream<'static, Link>>;
 }
 
 /// Writes the frames of `queue` to `sink`, flushing whenever the queue is empty, until either is closed.

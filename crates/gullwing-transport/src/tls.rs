@@ -2,7 +2,7 @@
 
 mod config;
 
-use std::io;
+use std::io::{self, Write as _};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +13,14 @@ use futures::stream::BoxStream;
 use futures::{StreamExt as _, TryStreamExt as _, future};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use rustls::pki_types::ServerName;
+use rustls::server::Acceptor;
 use rustls::sign::CertifiedKey;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
-use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
+use tokio_util::codec::{Encoder as _, FramedRead, FramedWrite, LengthDelimitedCodec};
 
+use self::config::ServerConfigs;
 use crate::cell::MAX_CELL_LENGTH;
-use crate::link::{Link, LinkProtocol, Network};
+use crate::link::{Greeting, Handshake, Link, LinkProtocol, Network};
 use crate::socket::{ByteStream, Sockets};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,17 +51,25 @@ impl TlsNetwork {
 
 #[async_trait]
 impl Network for TlsNetwork {
-    async fn connect(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Link> {
+    async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
         let stream = self.sockets.connect(address).await?;
-        let connector = TlsConnector::from(config::build_client_config(self.identity.clone(), peer, protocol));
-        // The verifier ignores the name, and an IP address is never sent as SNI.
-        let stream = connector.connect(ServerName::from(Ipv4Addr::UNSPECIFIED), stream).await?;
-        Ok(build_link(Some(peer), stream, protocol))
+        let identity = self.identity.clone();
+        Ok(Box::pin(async move {
+            let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol));
+            // The verifier ignores the name, and an IP address is never sent as SNI.
+            let stream = connector.connect(ServerName::from(Ipv4Addr::UNSPECIFIED), stream).await?;
+            Ok(build_link(Some(peer), stream, protocol))
+        }))
     }
 
-    async fn listen(&self, address: &str, protocol: LinkProtocol) -> io::Result<BoxStream<'static, Link>> {
+    async fn listen(
+        &self,
+        address: &str,
+        protocol: LinkProtocol,
+        greeting: Option<Greeting>,
+    ) -> io::Result<BoxStream<'static, Link>> {
         let identity = self.identity.clone().ok_or_else(|| io::Error::other("listening requires an identity"))?;
-        let acceptor = TlsAcceptor::from(config::build_server_config(identity, protocol));
+        let acceptor = LinkAcceptor { configs: ServerConfigs::new(identity, protocol), protocol, greeting };
         let streams = self.sockets.listen(address).await?.filter_map(|accepted| async {
             if let Err(error) = &accepted {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -68,21 +78,45 @@ impl Network for TlsNetwork {
             accepted.ok()
         });
         Ok(streams
-            .map(move |stream| accept_link(acceptor.clone(), stream, protocol))
+            .map(move |stream| tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.clone().accept_link(stream)))
             .buffer_unordered(MAX_CONCURRENT_HANDSHAKES)
-            .filter_map(future::ready)
+            .filter_map(|result| future::ready(result.ok().and_then(Result::ok)))
             .boxed())
     }
 }
 
-async fn accept_link(acceptor: TlsAcceptor, stream: Box<dyn ByteStream>, protocol: LinkProtocol) -> Option<Link> {
-    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await.ok()?.ok()?;
-    let peer = stream.get_ref().1.peer_certificates().and_then(|keys| config::parse_node_id(keys.first()?));
-    Some(build_link(peer, stream, protocol))
+#[derive(Clone)]
+struct LinkAcceptor {
+    configs: ServerConfigs,
+    protocol: LinkProtocol,
+    greeting: Option<Greeting>,
+}
+
+impl LinkAcceptor {
+    async fn accept_link(self, stream: Box<dyn ByteStream>) -> io::Result<Link> {
+        let handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        let is_node = handshake.client_hello().client_cert_types().is_some();
+        let mut early_bytes = BytesMut::new();
+        if let Some(build_greeting) = self.greeting.filter(|_| !is_node) {
+            build_codec(self.protocol).encode(build_greeting(), &mut early_bytes)?;
+        }
+        let config = if is_node { self.configs.for_nodes } else { self.configs.for_clients };
+        let mut write_result = Ok(());
+        let handshake =
+            handshake.into_stream_with(config, |connection| write_result = connection.writer().write_all(&early_bytes));
+        write_result?;
+        let stream = handshake.await?;
+        let peer = stream.get_ref().1.peer_certificates().and_then(|keys| config::parse_node_id(keys.first()?));
+        Ok(build_link(peer, stream, self.protocol))
+    }
+}
+
+fn build_codec(protocol: LinkProtocol) -> LengthDelimitedCodec {
+    LengthDelimitedCodec::builder().max_frame_length(protocol.max_frame_length()).new_codec()
 }
 
 fn build_link(peer: Option<NodeId>, stream: impl ByteStream, protocol: LinkProtocol) -> Link {
-    let codec = LengthDelimitedCodec::builder().max_frame_length(protocol.max_frame_length()).new_codec();
+    let codec = build_codec(protocol);
     let (reader, writer) = tokio::io::split(stream);
     // Most links are idle, so their buffers start small and grow with use.
     let mut sink = FramedWrite::with_capacity(writer, codec.clone(), 0);

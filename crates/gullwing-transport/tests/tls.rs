@@ -15,10 +15,14 @@ fn create_node() -> (NodeId, TlsNetwork) {
     (NodeId(key.public_key()), TlsNetwork::for_node(Arc::new(TcpSockets::default()), &key))
 }
 
+fn allocate_address() -> String {
+    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+}
+
 async fn start_server() -> (NodeId, String, JoinHandle<Link>) {
     let (id, network) = create_node();
-    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    let mut links = network.listen(&address, LinkProtocol::Cells).await.unwrap();
+    let address = allocate_address();
+    let mut links = network.listen(&address, LinkProtocol::Cells, None).await.unwrap();
     (id, address, tokio::spawn(async move { links.next().await.unwrap() }))
 }
 
@@ -43,4 +47,20 @@ async fn rejects_another_identity_or_protocol() {
     assert!(network.connect(other_id, &address, LinkProtocol::Cells).await.is_err());
     assert!(network.connect(id, &address, LinkProtocol::Ledger).await.is_err());
     assert!(network.connect(id, &address, LinkProtocol::Cells).await.is_ok());
+}
+
+#[tokio::test]
+async fn greets_a_client_before_reading_the_end_of_its_handshake() {
+    let (id, server) = create_node();
+    let address = allocate_address();
+    let greeting = Arc::new(|| Bytes::from_static(b"greeting"));
+    let mut links = server.listen(&address, LinkProtocol::Cells, Some(greeting)).await.unwrap();
+    let client = TlsNetwork::for_client(Arc::new(TcpSockets::default()));
+    // The server is not polled after the client has sent its last handshake message.
+    let mut link = tokio::select! {
+        link = client.connect(id, &address, LinkProtocol::Cells) => link.unwrap(),
+        _ = links.next() => panic!("the server finished its handshake first"),
+    };
+    let frame = tokio::time::timeout(std::time::Duration::from_secs(30), link.stream.next()).await.unwrap();
+    assert_eq!(frame.unwrap().unwrap(), b"greeting".as_slice());
 }

@@ -100,7 +100,8 @@ async fn found_network(data_directories: &[PathBuf], relay_keys: &[SigningKey]) 
 async fn run_relay(genesis: Arc<Genesis>, index: usize, key: SigningKey, directory: SharedDirectory) {
     sleep(RAMP_DURATION.mul_f64(rand::random())).await;
     let network = Arc::new(TlsNetwork::for_node(Host::default().sockets, &key));
-    let probes = network.listen(&genesis.directory.relays[index].node.address, LinkProtocol::Cells).await.unwrap();
+    let probes =
+        network.listen(&genesis.directory.relays[index].node.address, LinkProtocol::Cells, None).await.unwrap();
     let ledger = LedgerClient::new(genesis, network, &mut rand::make_rng());
     let follow_directory = async {
         let mut current = directory.borrow().clone();

@@ -51,7 +51,8 @@ pub async fn run_key_generation(
         founders.iter().filter(|founder| founder.id != id).map(|peer| (peer.id, &*peer.consensus_address)).collect();
     let network = TlsNetwork::for_node(Host::default().sockets, &identity);
     let address = listen_address.unwrap_or(&config.consensus_listen_address);
-    let listener = network.listen(address, LinkProtocol::Ledger).await.map_err(ValidatorError::from_listen(address))?;
+    let listener =
+        network.listen(address, LinkProtocol::Ledger, None).await.map_err(ValidatorError::from_listen(address))?;
     let mut links = FounderLinks::establish(&network, listener, &peers).await?;
 
     let committee: Vec<_> = founders.iter().map(|founder| founder.id.0).collect();

@@ -83,8 +83,11 @@ impl Service {
         max_block_delay: Duration,
     ) -> Result<(Arc<Self>, JoinSet<()>), ValidatorError> {
         let address = &inputs.listen_address;
-        let links =
-            inputs.network.listen(address, LinkProtocol::Ledger).await.map_err(ValidatorError::from_listen(address))?;
+        let links = inputs
+            .network
+            .listen(address, LinkProtocol::Ledger, None)
+            .await
+            .map_err(ValidatorError::from_listen(address))?;
         tracing::info!(address, "the validator is listening");
         let ledger = Ledger::new(&inputs.genesis);
         let (forwarded_transactions, mut forwarded_queue) = mpsc::channel(FORWARDED_QUEUE_LENGTH);

@@ -16,7 +16,7 @@ use futures::StreamExt as _;
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use gullwing_protocol::signature::NodeId;
-use gullwing_transport::link::{Link, LinkProtocol, Network};
+use gullwing_transport::link::{Greeting, Handshake, Link, LinkProtocol, Network};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -119,13 +119,20 @@ impl<F: FnMut(Route, Packet<'_>, &mut Transit) + Send + 'static> Tap for F {
     }
 }
 
+#[derive(Clone)]
+struct Listener {
+    protocol: LinkProtocol,
+    greeting: Option<Greeting>,
+    links: mpsc::UnboundedSender<Link>,
+}
+
 #[derive(Default)]
 struct Host {
     /// Distinguishes the links of the current run from those of earlier ones.
     boot_count: u32,
     is_running: bool,
     identity: Option<NodeId>,
-    listener: Option<(LinkProtocol, mpsc::UnboundedSender<Link>)>,
+    listener: Option<Listener>,
 }
 
 #[derive(Default)]
@@ -177,6 +184,13 @@ impl SimulatedNetwork {
         transit
     }
 
+    /// Waits for one round trip of handshake packets.
+    async fn exchange_handshakes(&self, route: Route) {
+        for route in [route, route.reverse()] {
+            sleep_until(self.send_handshake(route).await).await;
+        }
+    }
+
     /// Retransmits a handshake packet until it is not dropped, and returns its time of arrival.
     async fn send_handshake(&self, route: Route) -> Instant {
         let mut retransmission_delay = HANDSHAKE_RETRANSMISSION_DELAY;
@@ -192,6 +206,7 @@ impl SimulatedNetwork {
 }
 
 /// One run of one machine.
+#[derive(Clone)]
 struct Interface {
     network: Arc<SimulatedNetwork>,
     machine: Machine,
@@ -199,9 +214,32 @@ struct Interface {
     boot_count: u32,
 }
 
+impl Interface {
+    async fn open_link(self, route: Route, peer: NodeId) -> io::Result<Link> {
+        self.network.exchange_handshakes(route).await;
+        let find_listener = |host: &mut Host| {
+            let listener = host.listener.clone()?;
+            ((listener.protocol, host.identity) == (route.protocol, Some(peer))).then_some((listener, host.boot_count))
+        };
+        let (listener, peer_boot_count) =
+            self.network.access_host(route.destination, find_listener).ok_or(io::ErrorKind::ConnectionRefused)?;
+        let [local, remote] = pipe::create_links(&self.network, route, [self.boot_count, peer_boot_count]);
+        listener
+            .links
+            .unbounded_send(Link { peer: self.identity, ..remote })
+            .map_err(|_| io::ErrorKind::ConnectionRefused)?;
+        let greeting = listener.greeting.filter(|_| self.identity.is_none()).map(|build_greeting| Ok(build_greeting()));
+        Ok(Link {
+            peer: Some(peer),
+            sink: local.sink,
+            stream: futures::stream::iter(greeting).chain(local.stream).boxed(),
+        })
+    }
+}
+
 #[async_trait]
 impl Network for Interface {
-    async fn connect(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Link> {
+    async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
         let network = &self.network;
         let route = {
             let mut hosts = network.hosts.lock();
@@ -209,27 +247,19 @@ impl Network for Interface {
             hosts.link_count += 1;
             Route { link_id: hosts.link_count, protocol, source: self.machine, destination }
         };
-        for route in [route, route.reverse(), route, route.reverse()] {
-            sleep_until(network.send_handshake(route).await).await;
-        }
-        let (listener, peer_boot_count) = network
-            .access_host(route.destination, |host| match &host.listener {
-                Some((served_protocol, listener)) if (*served_protocol, host.identity) == (protocol, Some(peer)) => {
-                    Some((listener.clone(), host.boot_count))
-                }
-                _ => None,
-            })
-            .ok_or(io::ErrorKind::ConnectionRefused)?;
-        let [local, remote] = pipe::create_links(network, route, [self.boot_count, peer_boot_count]);
-        listener
-            .unbounded_send(Link { peer: self.identity, ..remote })
-            .map_err(|_| io::ErrorKind::ConnectionRefused)?;
-        Ok(Link { peer: Some(peer), ..local })
+        network.exchange_handshakes(route).await;
+        Ok(Box::pin(self.clone().open_link(route, peer)))
     }
 
-    async fn listen(&self, _address: &str, protocol: LinkProtocol) -> io::Result<BoxStream<'static, Link>> {
+    async fn listen(
+        &self,
+        _address: &str,
+        protocol: LinkProtocol,
+        greeting: Option<Greeting>,
+    ) -> io::Result<BoxStream<'static, Link>> {
         let (sender, receiver) = mpsc::unbounded();
-        self.network.access_host(self.machine, |host| host.listener = Some((protocol, sender)));
+        self.network
+            .access_host(self.machine, |host| host.listener = Some(Listener { protocol, greeting, links: sender }));
         Ok(receiver.boxed())
     }
 }

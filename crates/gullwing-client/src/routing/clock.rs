@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::{Calendar, Timestamp};
+use gullwing_runtime::clock::Clock;
+use tokio::time::Instant;
 
 use crate::store::{Store, StoreError, Table};
 
 const CLOCK_OFFSET: Table<(), ClockOffset> = Table::new("clock_offset");
 
-/// The largest error that is left uncorrected, unless half of the calendar's grace is smaller.
+/// The bounds of the largest error that is left uncorrected, which is otherwise half of the calendar's grace.
+const MIN_TOLERANCE: Duration = Duration::from_millis(20);
 const MAX_TOLERANCE: Duration = Duration::from_secs(10);
 
 /// The network's time minus the device's, in milliseconds.
@@ -45,6 +48,29 @@ impl ClockOffset {
     }
 }
 
+/// The device's calendar and monotonic clocks at one moment.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct ClockReading {
+    pub device_time: Timestamp,
+    pub instant: Instant,
+}
+
+impl ClockReading {
+    pub fn new(clock: &dyn Clock) -> Self {
+        Self { device_time: clock.now(), instant: Instant::now() }
+    }
+
+    /// Returns whether the calendar was set, or the device slept, between `earlier` and this reading.
+    pub fn has_jumped_since(&self, earlier: &Self, calendar: &Calendar) -> bool {
+        let expected_time = earlier.device_time + self.instant.saturating_duration_since(earlier.instant);
+        Duration::from_millis(expected_time.0.abs_diff(self.device_time.0)) > get_tolerance(calendar)
+    }
+}
+
+fn get_tolerance(calendar: &Calendar) -> Duration {
+    (calendar.grace() / 2).clamp(MIN_TOLERANCE, MAX_TOLERANCE)
+}
+
 /// One guard's claim about the offset.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct ClockSample {
@@ -61,7 +87,7 @@ impl ClockSample {
     }
 
     pub fn agrees_with(&self, offset: ClockOffset, calendar: &Calendar) -> bool {
-        let tolerance = MAX_TOLERANCE.min(calendar.grace() / 2) + self.uncertainty;
+        let tolerance = get_tolerance(calendar) + self.uncertainty;
         Duration::from_millis(self.offset.0.abs_diff(offset.0)) <= tolerance
     }
 }

@@ -9,7 +9,7 @@ mod transmission;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::request::{ChannelBinding, Request, Response};
 use gullwing_transport::cell::Destination;
@@ -157,9 +157,28 @@ impl Exchange {
 
     /// Returns `relays` in their order, except that overlapping relays and then silent relays come last.
     pub fn rank_relays(&self, relays: &[RelayIndex]) -> Vec<RelayIndex> {
+        let reported_relays = self.list_reported_relays(relays);
         let mut relays = relays.to_vec();
-        relays.sort_by_cached_key(|&relay| (self.is_silent(relay), self.get_overlap(relay)));
+        relays.sort_by_cached_key(|&relay| {
+            (self.is_silent(relay), self.get_overlap(relay), reported_relays.contains(&relay))
+        });
         relays
+    }
+
+    /// Returns the first n-k of `relays` that the guard reports as silent, if the circuit carries puts. With that
+    /// limit, a false report cannot move every fragment out of the relays that a routine poll asks. Fetches ignore
+    /// reports, because a guard could steer them to relays that hold nothing.
+    fn list_reported_relays(&self, relays: &[RelayIndex]) -> Vec<RelayIndex> {
+        let state = &mut *self.router.core().state.lock();
+        let guards = state.samples.get_guards(&state.directory, self.key.get_class());
+        let (Direction::Send, Some(link)) =
+            (self.key.direction(), state.links.find_responsive_link(&guards, Instant::now()))
+        else {
+            return Vec::new();
+        };
+        let coding = state.directory.parameters().coding;
+        let reported_relays = relays.iter().copied().filter(|relay| link.silent_relays.contains(relay));
+        reported_relays.take((coding.fragment_count - coding.required_count).into()).collect()
     }
 
     /// Returns the next event, or `None` if no request is outstanding. Cancel-safe.

@@ -1,28 +1,29 @@
 //! The links to guards: their tasks, liveness probes and round-trip times.
 
-use std::io;
+mod task;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt as _;
-use gullwing_protocol::directory::{NodeDescriptor, OperatorClass, RelayEntry, RelayIndex};
-use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::directory::{RelayEntry, RelayIndex};
 use gullwing_transport::cell::Cell;
-use gullwing_transport::link::{FrameStream, LinkProtocol, write_frames};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::clock::ClockSample;
+use self::task::LinkTask;
+use super::Core;
+use super::clock::{ClockReading, ClockSample};
 use super::round_trip::RoundTripEstimator;
-use super::sample::SAMPLE_LENGTH;
-use super::{Core, State};
 
 /// The time allowed for the TCP and TLS handshakes, and for the answer to a probe.
 pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(10);
-/// The assumed duration of both handshakes before one was measured: two round trips of a mobile network.
-const INITIAL_CONNECT_TIME: Duration = Duration::from_millis(300);
+/// The assumed round-trip time to a guard before one was measured: that of a mobile network.
+const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
+/// A guard that answers waits for its own dial time divided by this for a preferred guard to answer too. Otherwise
+/// the order of the sample would not decide between two that were dialed together.
+const PREFERENCE_DELAY_DIVISOR: u32 = 16;
 /// A link that closes sooner after opening counts as a failure of its guard.
 const MIN_LINK_LIFETIME: Duration = Duration::from_secs(1);
 /// The most cells queued for one guard, about 1.4 MB. Further cells are dropped and later retransmitted.
@@ -36,21 +37,24 @@ pub(super) struct LinkId(u64);
 #[derive(Debug, Clone, Copy)]
 pub(super) struct GuardStatus {
     pub link_id: LinkId,
-    pub device_time: Timestamp,
+    pub received_at: ClockReading,
     pub clock_sample: ClockSample,
     pub directory_version: u64,
 }
 
-/// A connection to a guard, from the start of its handshake. Dropping it closes the connection.
+/// A connection to a guard, from the moment it is dialed. Dropping it closes the connection.
 pub(super) struct GuardLink {
     pub id: LinkId,
     pub guard: RelayIndex,
     pub started_at: Instant,
+    pub handshake_started_at: Option<Instant>,
     pub opened_at: Option<Instant>,
     /// Whether guard selection has returned this link.
     pub is_selected: bool,
     pub round_trip: RoundTripEstimator,
     pub status: Option<GuardStatus>,
+    /// The relays that the guard's last status reported as silent. They affect only paths through this guard.
+    pub silent_relays: Vec<RelayIndex>,
     pub last_received_at: Instant,
     probe_sent_at: Option<Instant>,
     queue: mpsc::Sender<Bytes>,
@@ -73,6 +77,14 @@ impl GuardLink {
         }
     }
 
+    /// Returns the last status, or sends a probe if it was discarded.
+    pub fn get_or_request_status(&mut self) -> Option<GuardStatus> {
+        if self.status.is_none() {
+            self.send_probe(Instant::now());
+        }
+        self.status
+    }
+
     /// Returns when the guard becomes unresponsive, if nothing has arrived since the last probe.
     pub fn get_probe_deadline(&self) -> Option<Instant> {
         let sent_at = self.probe_sent_at.filter(|&sent_at| sent_at >= self.last_received_at)?;
@@ -83,16 +95,19 @@ impl GuardLink {
         self.opened_at.is_some() && self.get_probe_deadline().is_none_or(|deadline| now < deadline)
     }
 
-    fn record_status(
-        &mut self,
-        time: Timestamp,
-        directory_version: u64,
-        device_time: Timestamp,
-    ) -> Option<GuardStatus> {
-        let round_trip_time = self.last_received_at - self.probe_sent_at.take()?;
+    /// Records the status that answers the handshake or the pending probe.
+    fn record_status(&mut self, cell: Cell, received_at: ClockReading) -> Option<GuardStatus> {
+        let Cell::Status { time, directory_version, silent_relays } = cell else { return None };
+
+        let round_trip_time = if self.opened_at.is_some() {
+            received_at.instant - self.probe_sent_at.take()?
+        } else {
+            received_at.instant - self.handshake_started_at?
+        };
         self.round_trip.add_sample(round_trip_time);
-        let clock_sample = ClockSample::new(time, device_time, round_trip_time);
-        self.status = Some(GuardStatus { link_id: self.id, device_time, clock_sample, directory_version });
+        self.silent_relays = silent_relays;
+        let clock_sample = ClockSample::new(time, received_at.device_time, round_trip_time);
+        self.status = Some(GuardStatus { link_id: self.id, received_at, clock_sample, directory_version });
         self.status
     }
 }
@@ -105,13 +120,14 @@ pub(super) struct GuardLinks {
     links: Vec<GuardLink>,
     failures: Vec<(RelayIndex, Instant)>,
     next_id: u64,
-    pub connect_time: RoundTripEstimator,
+    /// Of one of the two steps that open a link: the dial and the handshake.
+    pub round_trip: RoundTripEstimator,
 }
 
 impl Default for GuardLinks {
     fn default() -> Self {
-        let connect_time = RoundTripEstimator::new(INITIAL_CONNECT_TIME);
-        Self { links: Vec::new(), failures: Vec::new(), next_id: 0, connect_time }
+        let round_trip = RoundTripEstimator::new(INITIAL_ROUND_TRIP_TIME);
+        Self { links: Vec::new(), failures: Vec::new(), next_id: 0, round_trip }
     }
 }
 
@@ -126,6 +142,11 @@ impl GuardLinks {
 
     pub fn find_link(&self, guard: RelayIndex) -> Option<&GuardLink> {
         self.links.iter().find(|link| link.guard == guard)
+    }
+
+    /// Returns the link to the first responsive one of `guards`.
+    pub fn find_responsive_link(&self, guards: &[RelayIndex], now: Instant) -> Option<&GuardLink> {
+        guards.iter().filter_map(|&guard| self.find_link(guard)).find(|link| link.is_responsive(now))
     }
 
     pub fn get_failure_time(&self, guard: RelayIndex) -> Option<Instant> {
@@ -147,16 +168,18 @@ impl GuardLinks {
         let id = LinkId(self.next_id);
         self.next_id += 1;
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
-        let task = LinkTask { core: core.clone(), id, class: guard.class };
+        let task = LinkTask { core: core.clone(), id, guard: guard.index, class: guard.class };
         self.links.reserve_exact(1);
         self.links.push(GuardLink {
             id,
             guard: guard.index,
             started_at: now,
+            handshake_started_at: None,
             opened_at: None,
             is_selected: false,
-            round_trip: self.connect_time,
+            round_trip: RoundTripEstimator::new(INITIAL_ROUND_TRIP_TIME),
             status: None,
+            silent_relays: Vec::new(),
             last_received_at: now,
             probe_sent_at: None,
             queue,
@@ -164,18 +187,22 @@ impl GuardLinks {
         });
     }
 
-    /// Marks link `id` as open, and cancels the hedged connections to the less preferred of `guards`. Returns the
-    /// rank of its guard.
-    fn handle_open(&mut self, id: LinkId, guards: &[RelayIndex]) -> Option<usize> {
-        let link = self.get_link_mut(id)?;
+    /// Starts the handshake of link `id`, and cancels the dials to the guards in `less_preferred`.
+    fn handle_answer(&mut self, id: LinkId, less_preferred: &[RelayIndex]) {
+        if let Some(link) = self.get_link_mut(id) {
+            link.handshake_started_at = Some(Instant::now());
+        }
+        self.links.retain(|link| link.handshake_started_at.is_some() || !less_preferred.contains(&link.guard));
+    }
+
+    /// Marks link `id` as open, and closes the unused links to the guards in `less_preferred`.
+    fn handle_open(&mut self, id: LinkId, less_preferred: &[RelayIndex]) {
+        let Some(link) = self.get_link_mut(id) else { return };
         let (guard, connect_time) = (link.guard, link.started_at.elapsed());
-        link.opened_at = Some(link.started_at + connect_time);
-        link.round_trip = RoundTripEstimator::new(connect_time / 2);
-        self.connect_time.add_sample(connect_time);
+        link.opened_at = Some(Instant::now());
+        self.round_trip.add_sample(connect_time / 2);
         self.failures.retain(|&(relay, _)| relay != guard);
-        let rank = guards.iter().position(|&relay| relay == guard)?;
-        self.links.retain(|link| link.is_selected || !guards[rank + 1..].contains(&link.guard));
-        Some(rank)
+        self.links.retain(|link| link.is_selected || !less_preferred.contains(&link.guard));
     }
 
     fn handle_close(&mut self, id: LinkId) {
@@ -185,73 +212,6 @@ impl GuardLinks {
         if link.opened_at.is_none_or(|opened_at| opened_at.elapsed() < MIN_LINK_LIFETIME) {
             self.failures.retain(|&(relay, _)| relay != link.guard);
             self.failures.push((link.guard, link.started_at));
-        }
-    }
-}
-
-struct LinkTask {
-    core: Arc<Core>,
-    id: LinkId,
-    class: OperatorClass,
-}
-
-impl LinkTask {
-    async fn run(self, guard: NodeDescriptor, frames: mpsc::Receiver<Bytes>) {
-        // A guard is recorded before it sees the client, so that a crash cannot reset the growth limit.
-        let samples = self.core.state.lock().samples.take_modified();
-        if let Some(Err(error)) = samples.map(|samples| samples.save(&*self.core.store)) {
-            tracing::warn!(%error, "the guard samples were not saved");
-        }
-        if let Err(error) = self.transfer_cells(&guard, frames).await {
-            tracing::debug!(kind = %error.kind(), "a guard link failed");
-        }
-        self.core.state.lock().links.handle_close(self.id);
-        self.core.link_changes.send_replace(());
-    }
-
-    async fn transfer_cells(&self, guard: &NodeDescriptor, frames: mpsc::Receiver<Bytes>) -> io::Result<()> {
-        let connection = self.core.network.connect(guard.id, &guard.address, LinkProtocol::Cells);
-        let link = timeout(LINK_TIMEOUT, connection).await??;
-        self.handle_open(&mut self.core.state.lock());
-        tokio::select! {
-            biased;
-            result = write_frames(frames, link.sink) => result,
-            result = self.read_cells(link.stream) => result,
-        }
-    }
-
-    fn handle_open(&self, state: &mut State) {
-        let guards = state.samples.get_guards(&state.directory, self.class);
-        if state.links.handle_open(self.id, &guards).is_some_and(|rank| rank < SAMPLE_LENGTH) {
-            state.samples.reset_guard_growth(self.class);
-        }
-        self.core.link_changes.send_replace(());
-    }
-
-    async fn read_cells(&self, mut stream: FrameStream) -> io::Result<()> {
-        while let Some(frame) = stream.next().await {
-            self.handle_cell(&mut self.core.state.lock(), Cell::decode(&frame?)?);
-        }
-        Ok(())
-    }
-
-    fn handle_cell(&self, state: &mut State, cell: Cell) {
-        let Some(link) = state.links.get_link_mut(self.id) else { return };
-        let now = Instant::now();
-        if !link.is_responsive(now) {
-            self.core.link_changes.send_replace(());
-        }
-        link.last_received_at = now;
-        match cell {
-            Cell::FromGuard { tag, layer } => state.circuits.handle_response(self.id, tag, layer, now),
-            Cell::Status { time, directory_version } => {
-                if let Some(status) = link.record_status(time, directory_version, self.core.clock.now()) {
-                    self.core.handle_status(state, status);
-                    self.core.link_changes.send_replace(());
-                }
-            }
-            chunk @ Cell::DirectoryChunk { .. } => state.synchronization.handle_chunk(self.id, chunk),
-            _ => {}
         }
     }
 }

@@ -6,8 +6,10 @@ use std::time::Duration;
 use gullwing_protocol::directory::{OperatorClass, RelayIndex};
 use tokio::time::{Instant, timeout_at};
 
+use super::clock::ClockReading;
 use super::guard_link::{GuardLink, GuardLinks, LINK_TIMEOUT, LinkId};
 use super::overlap::Contact;
+use super::synchronization::is_clock_disputed;
 use super::{Core, Router, RoutingError, State};
 
 /// For how long a relay that failed is tried after the others. The directory lists it as inactive by then.
@@ -18,7 +20,7 @@ pub(super) struct LinkQuery<'a> {
     pub class: OperatorClass,
     /// The start of the operation. A guard is not retried if a connection that started since then has failed.
     pub started_at: Instant,
-    /// The number of connections to start without waiting for the hedge timer.
+    /// The number of guards to dial without waiting for the hedge timer.
     pub parallel_count: usize,
     /// Guards that accept connections but did not forward the operation's cells.
     pub excluded_guards: &'a [RelayIndex],
@@ -35,10 +37,22 @@ pub(super) enum LinkSelection {
 }
 
 impl Router {
-    /// Waits until a guard of `class` is connected.
+    /// Waits until a guard of `class` is connected and, if it disputes the clock, until the clock is corrected.
     pub(crate) async fn connect(&self, class: OperatorClass) -> Result<(), RoutingError> {
-        let parallel_count = self.core().options.get_parallel_count(class.direction);
-        self.core().wait_for_link(class, parallel_count, |_| Some(())).await
+        let (core, calendar) = (self.core(), &self.genesis().parameters.calendar);
+        let started_at = Instant::now();
+        let get_status = |link: &mut GuardLink| {
+            let reading = ClockReading::new(&*core.clock);
+            link.status.take_if(|status| {
+                status.received_at.instant <= started_at && reading.has_jumped_since(&status.received_at, calendar)
+            });
+            link.get_or_request_status()
+        };
+        let status = core.wait_for_link(class, core.options.get_dial_count(class.direction), get_status).await?;
+        if is_clock_disputed(&core.state.lock(), &status) {
+            self.wait_for_synchronization().await;
+        }
+        Ok(())
     }
 }
 
@@ -88,8 +102,8 @@ impl Core {
         loop {
             let mut guards = state.samples.get_guards(&state.directory, query.class);
             guards.retain(|guard| !query.excluded_guards.contains(guard));
-            if let Some(selection) = select_open_link(&mut state.links, &guards, now) {
-                return selection;
+            if let Some(link_id) = select_open_link(&mut state.links, &guards, now) {
+                return LinkSelection::Ready(link_id);
             }
             if let Some(hedge_time) = get_hedge_time(&state.links, &guards, query).filter(|&time| now < time) {
                 return LinkSelection::Pending(hedge_time);
@@ -99,36 +113,27 @@ impl Core {
                 state.links.start_link(self, guard, now);
             } else if !state.samples.try_grow_guards(query.class, self.clock.now()) {
                 let has_link = guards.iter().any(|&guard| state.links.find_link(guard).is_some());
-                let retry_time = now + state.links.connect_time.get_timeout().min(LINK_TIMEOUT);
+                let retry_time = now + state.links.round_trip.get_timeout().min(LINK_TIMEOUT);
                 return if has_link { LinkSelection::Pending(retry_time) } else { LinkSelection::Unavailable };
             }
         }
     }
 }
 
-fn select_open_link(links: &mut GuardLinks, guards: &[RelayIndex], now: Instant) -> Option<LinkSelection> {
-    let ranked_links = || guards.iter().filter_map(|&guard| links.find_link(guard));
-    let link = ranked_links().find(|link| link.is_responsive(now))?;
-    // A preferred guard gets slightly more time than this one took. Otherwise the order of the sample would not
-    // decide between two connections that started together.
-    let allowed_time = (link.opened_at? - link.started_at) * 9 / 8;
-    let preferred_links = ranked_links().take_while(|other| other.id != link.id);
-    let deadline =
-        preferred_links.filter(|other| other.opened_at.is_none()).map(|other| other.started_at + allowed_time).max();
-    if let Some(deadline) = deadline.filter(|&deadline| !link.is_selected && now < deadline) {
-        return Some(LinkSelection::Pending(deadline));
-    }
-    let id = link.id;
+fn select_open_link(links: &mut GuardLinks, guards: &[RelayIndex], now: Instant) -> Option<LinkId> {
+    let id = links.find_responsive_link(guards, now)?.id;
     links.get_link_mut(id)?.is_selected = true;
-    Some(LinkSelection::Ready(id))
+    Some(id)
 }
 
 /// Returns when the connections in progress are late, or `None` if another should start regardless.
 fn get_hedge_time(links: &GuardLinks, guards: &[RelayIndex], query: &LinkQuery) -> Option<Instant> {
     let connecting_links =
-        guards.iter().filter_map(|&guard| links.find_link(guard)).filter(|link| link.opened_at.is_none());
-    let latest_start = connecting_links.clone().map(|link| link.started_at).max()?;
-    (connecting_links.count() >= query.parallel_count).then(|| latest_start + links.connect_time.get_timeout())
+        || guards.iter().filter_map(|&guard| links.find_link(guard)).filter(|link| link.opened_at.is_none());
+    let latest_step = connecting_links().map(|link| link.handshake_started_at.unwrap_or(link.started_at)).max()?;
+    let has_answer = connecting_links().any(|link| link.handshake_started_at.is_some());
+    (has_answer || connecting_links().count() >= query.parallel_count)
+        .then(|| latest_step + links.round_trip.get_timeout())
 }
 
 fn find_next_guard(links: &GuardLinks, guards: &[RelayIndex], query: &LinkQuery, now: Instant) -> Option<RelayIndex> {

@@ -4,14 +4,20 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::Direction;
 
-/// When a send uses a second guard and a second middle. Polls always hedge on a timer.
+/// What a send duplicates from the start. Everything else, and every poll, is hedged on a timer.
+/// `journal/hedging.md` compares the modes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Hedging {
-    /// After the first is late.
-    #[default]
+    /// Nothing. The second guard then sees the client only when the first fails, but a dead guard costs a timeout.
+    /// Use it where a dial is expensive, as through Tor.
     Timer,
-    /// From the start, unless the first has just answered.
-    Immediate,
+    /// Two guards are dialed at once, and only the first that answers gets a handshake.
+    #[default]
+    ImmediateDial,
+    /// As `ImmediateDial`, and the puts go through two middles unless one has just answered. That hides a dead middle
+    /// that the guard has not detected yet. It is off because it doubles a send's bytes for a gain beyond the 99th
+    /// percentile. Use it on an unmetered link.
+    ImmediatePut,
 }
 
 /// The settings of a [`super::Router`].
@@ -26,14 +32,19 @@ pub struct RoutingOptions {
     /// The upper bound of the random delay before a request to an operator that has just met this client on the
     /// circuit of another address.
     pub max_overlap_delay: Duration,
-    /// When a send uses a second guard and middle.
+    /// What a send duplicates from the start.
     pub hedging: Hedging,
 }
 
 impl RoutingOptions {
-    /// Returns the number of guards, and of middles, that are tried without waiting for a timer.
-    pub(super) fn get_parallel_count(&self, direction: Direction) -> usize {
-        if (self.hedging, direction) == (Hedging::Immediate, Direction::Send) { 2 } else { 1 }
+    /// Returns the number of guards that are dialed without waiting for a timer.
+    pub(super) fn get_dial_count(&self, direction: Direction) -> usize {
+        if direction == Direction::Send && self.hedging != Hedging::Timer { 2 } else { 1 }
+    }
+
+    /// Returns the number of middles that get a request without waiting for a timer.
+    pub(super) fn get_copy_count(&self, direction: Direction) -> usize {
+        if direction == Direction::Send && self.hedging == Hedging::ImmediatePut { 2 } else { 1 }
     }
 }
 

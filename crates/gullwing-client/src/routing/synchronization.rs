@@ -11,19 +11,20 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::clock::ClockReading;
 use super::guard_link::{GuardStatus, LinkId};
 use super::{Core, Router, RoutingError, State};
 
-/// The pause after a background synchronization that a guard's false status caused.
-const FALSE_STATUS_PAUSE: Duration = Duration::from_secs(60);
+/// For how long after several guards agreed with the clock one guard cannot make the client ask them again.
+const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(60);
 /// The age, in directory intervals, at which a guard is suspected of withholding newer versions.
 const STALE_INTERVAL_COUNT: u32 = 60;
 
 #[derive(Default)]
 pub(super) struct SynchronizationState {
     task: Option<AbortOnDropHandle<()>>,
-    /// Until when one guard's disagreement with the clock is ignored, because other guards contradicted it.
-    clock_confirmed_until: Option<Instant>,
+    /// When several guards last agreed with the clock.
+    clock_confirmed_at: Option<ClockReading>,
     /// The receiver of the chunks of the download in progress.
     pub download: Option<(LinkId, mpsc::WeakSender<Cell>)>,
 }
@@ -67,7 +68,7 @@ impl Router {
         {
             let age = self.now().saturating_duration_since(self.get_directory().timestamp());
             let is_stale = age > Duration::from_millis(parameters.directory_interval_ms) * STALE_INTERVAL_COUNT;
-            if !is_stale || is_clock_confirmed(&core.state.lock()) {
+            if !is_stale || is_clock_confirmed(&core.state.lock(), &status) {
                 return Ok(());
             }
         }
@@ -79,14 +80,22 @@ fn agrees_with_clock(state: &State, status: &GuardStatus) -> bool {
     status.clock_sample.agrees_with(state.clock_offset, &state.directory.parameters().calendar)
 }
 
-fn is_clock_confirmed(state: &State) -> bool {
-    state.synchronization.clock_confirmed_until.is_some_and(|time| Instant::now() < time)
+/// Returns whether several guards agreed with the clock shortly before `status` arrived.
+fn is_clock_confirmed(state: &State, GuardStatus { received_at, .. }: &GuardStatus) -> bool {
+    state.synchronization.clock_confirmed_at.is_some_and(|confirmed_at| {
+        received_at.instant < confirmed_at.instant + CONFIRMATION_LIFETIME
+            && !received_at.has_jumped_since(&confirmed_at, &state.directory.parameters().calendar)
+    })
+}
+
+pub(super) fn is_clock_disputed(state: &State, status: &GuardStatus) -> bool {
+    !agrees_with_clock(state, status) && !is_clock_confirmed(state, status)
 }
 
 impl Core {
     /// Starts a background synchronization if `status` contradicts the clock or announces a newer directory.
     pub(super) fn handle_status(self: &Arc<Self>, state: &mut State, status: GuardStatus) {
-        let is_clock_disputed = !agrees_with_clock(state, &status) && !is_clock_confirmed(state);
+        let is_clock_disputed = is_clock_disputed(state, &status);
         let has_newer_directory = status.directory_version > state.directory.version();
         if state.synchronization.task.is_some() || !(is_clock_disputed || has_newer_directory) {
             return;
@@ -108,16 +117,10 @@ impl Core {
 
     /// Returns a new status from the first working guard of `class`.
     async fn query_status(self: &Arc<Self>, class: OperatorClass) -> Result<GuardStatus, RoutingError> {
-        let mut probed_link_ids = Vec::new();
+        let started_at = Instant::now();
         self.wait_for_link(class, 1, |link| {
-            if !probed_link_ids.contains(&link.id) {
-                probed_link_ids.push(link.id);
-                link.status = None;
-            }
-            if link.status.is_none() {
-                link.send_probe(Instant::now());
-            }
-            link.status
+            link.status.take_if(|status| status.received_at.instant <= started_at);
+            link.get_or_request_status()
         })
         .await
     }
@@ -144,7 +147,7 @@ impl Core {
             let offset = state.clock_offset.compute_median(&samples, &state.directory.parameters().calendar);
             if offset == state.clock_offset {
                 let is_confirmed = statuses.iter().filter(|status| agrees_with_clock(&state, status)).count() > 1;
-                state.synchronization.clock_confirmed_until = is_confirmed.then(|| Instant::now() + FALSE_STATUS_PAUSE);
+                state.synchronization.clock_confirmed_at = is_confirmed.then(|| ClockReading::new(&*self.clock));
                 return Ok(());
             }
             state.clock_offset = offset;

@@ -22,14 +22,34 @@ async fn saves_with_five_cells_and_one_round_trip_after_the_handshake() {
     assert_eq!(device.save_message(0).await, Duration::from_millis(550));
     assert_eq!(device.save_message(1).await, Duration::from_millis(250));
     assert_eq!(network.lock().nodes.observations.len(), 10);
+    assert_eq!(network.lock().handshake_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_guard_and_reported_relays_cost_no_round_trip() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let relays = vec![route.guard, route.middle, route.preference_list[0], route.preference_list[5]];
+    network.lock().faults.silent_relays.extend(&relays);
+    network.lock().faults.reported_relays = relays;
+    assert_eq!(Device::new(&network, 1).save_message(0).await, Duration::from_millis(560));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_report_moves_at_most_two_fragments() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.lock().faults.reported_relays = route.preference_list[..5].to_vec();
+    Device::new(&network, 1).save_message(0).await;
+    let holders: BTreeSet<_> = network.lock().nodes.fragments.keys().copied().collect();
+    assert_eq!(holders, route.preference_list[2..7].iter().copied().collect());
 }
 
 #[tokio::test(start_paused = true)]
 async fn saves_despite_every_combination_of_a_silent_guard_middle_and_storage_relays() {
     let route = find_route().await;
     let hops = [&[route.guard][..], &[route.middle], &route.preference_list[..2]];
-    for (hedging, is_silence_detected) in
-        [Hedging::Timer, Hedging::Immediate].into_iter().flat_map(|hedging| [(hedging, false), (hedging, true)])
+    for (hedging, is_silence_detected) in [Hedging::Timer, Hedging::ImmediateDial, Hedging::ImmediatePut]
+        .into_iter()
+        .flat_map(|hedging| [(hedging, false), (hedging, true)])
     {
         for mask in 1..8 {
             let network = TestNetwork::new();

@@ -19,7 +19,7 @@ use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_transport::cell::Cell;
-use gullwing_transport::link::{Link, LinkProtocol, Network};
+use gullwing_transport::link::{Greeting, Handshake, Link, LinkProtocol, Network};
 use gullwing_transport::onion::OnionSecret;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
@@ -42,6 +42,8 @@ pub struct Faults {
     pub silent_relays: BTreeSet<RelayIndex>,
     /// Whether guards and middles know which relays are silent.
     pub is_silence_detected: bool,
+    /// The relays that guards report as silent, truthfully or not.
+    pub reported_relays: Vec<RelayIndex>,
     /// Guards that answer probes and forward nothing.
     pub dropping_guards: BTreeSet<RelayIndex>,
     pub is_device_offline: bool,
@@ -55,6 +57,7 @@ pub struct NetworkState {
     pub nodes: Nodes,
     /// The guard of each connection attempt.
     pub connections: Vec<RelayIndex>,
+    pub handshake_count: usize,
     pub open_link_count: usize,
     rng: StdRng,
 }
@@ -102,6 +105,7 @@ impl TestNetwork {
             faults: Faults::default(),
             nodes: Nodes::new(DirectoryView::from_genesis(&genesis), relay_secrets, issuer_secret),
             connections: Vec::new(),
+            handshake_count: 0,
             open_link_count: 0,
             rng: StdRng::seed_from_u64(0),
         };
@@ -148,7 +152,11 @@ impl TestNetwork {
         let ((request_sender, mut requests), (response_sender, responses)) =
             (mpsc::unbounded::<bytes::Bytes>(), mpsc::unbounded());
         let network = self.clone();
-        self.lock().open_link_count += 1;
+        {
+            let NetworkState { faults, nodes, open_link_count, .. } = &mut *self.lock();
+            *open_link_count += 1;
+            response_sender.unbounded_send(Ok(nodes.build_status(guard, faults, self.get_time()).encode())).unwrap();
+        }
         tokio::spawn(async move {
             while let Some(frame) = requests.next().await {
                 for (delay, cell) in network.exchange_cell(guard, Cell::decode(&frame).unwrap()) {
@@ -171,7 +179,7 @@ impl TestNetwork {
 
 #[async_trait]
 impl Network for TestNetwork {
-    async fn connect(&self, peer: NodeId, _: &str, _: LinkProtocol) -> io::Result<Link> {
+    async fn dial(&self, peer: NodeId, _: &str, _: LinkProtocol) -> io::Result<Handshake> {
         let (guard, is_dropped) = {
             let mut state = self.lock();
             let guard = state.nodes.directory.find_relay(&peer).unwrap().index;
@@ -181,11 +189,16 @@ impl Network for TestNetwork {
         if is_dropped {
             return std::future::pending().await;
         }
-        sleep(2 * DEVICE_ROUND_TRIP_TIME).await;
-        Ok(self.serve_link(guard, peer))
+        sleep(DEVICE_ROUND_TRIP_TIME).await;
+        let network = self.clone();
+        Ok(Box::pin(async move {
+            network.lock().handshake_count += 1;
+            sleep(DEVICE_ROUND_TRIP_TIME).await;
+            Ok(network.serve_link(guard, peer))
+        }))
     }
 
-    async fn listen(&self, _: &str, _: LinkProtocol) -> io::Result<BoxStream<'static, Link>> {
+    async fn listen(&self, _: &str, _: LinkProtocol, _: Option<Greeting>) -> io::Result<BoxStream<'static, Link>> {
         Err(io::ErrorKind::Unsupported.into())
     }
 }

@@ -64,6 +64,15 @@ impl Nodes {
         }
     }
 
+    pub fn build_status(&self, guard: RelayIndex, faults: &Faults, time: Timestamp) -> Cell {
+        let time = time + faults.clock_advances.get(&guard).copied().unwrap_or_default();
+        Cell::Status {
+            time,
+            directory_version: self.directory.version(),
+            silent_relays: faults.reported_relays.clone(),
+        }
+    }
+
     /// Returns the answers of `guard` to `cell`, each with the time that relays add.
     pub fn handle_cell(
         &mut self,
@@ -73,10 +82,7 @@ impl Nodes {
         time: Timestamp,
     ) -> Vec<(Duration, Cell)> {
         match cell {
-            Cell::StatusRequest => {
-                let time = time + faults.clock_advances.get(&guard).copied().unwrap_or_default();
-                vec![(Duration::ZERO, Cell::Status { time, directory_version: self.directory.version() })]
-            }
+            Cell::StatusRequest => vec![(Duration::ZERO, self.build_status(guard, faults, time))],
             Cell::DirectoryRequest { since, first_chunk_index } => {
                 let update = self.directory.encode_update(since).unwrap();
                 let (version, chunk_count) = (self.directory.version(), update.len().div_ceil(CHUNK_LENGTH) as u16);

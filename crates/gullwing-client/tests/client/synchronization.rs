@@ -14,17 +14,16 @@ fn assert_clock_is_correct(device: &Device, network: &TestNetwork) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_device_with_a_wrong_clock_saves_into_the_current_epoch() {
+async fn a_device_with_a_wrong_clock_saves_into_the_current_epoch_and_wastes_no_token() {
     for error_minutes in [-20_000, -1_800, -7, 7, 1_800, 20_000] {
         let network = TestNetwork::new();
         let device = Device::new(&network, 2);
         sleep(HOUR).await;
         device.set_clock_error_ms(error_minutes * 60_000);
-        let saved = match device.send_bytes(0, 10).await {
-            Err(error) if error.is_retriable() => device.send_bytes(0, 10).await,
-            result => result,
-        };
-        assert_eq!(saved.unwrap().epoch, FIRST_EPOCH, "error_minutes={error_minutes}");
+        assert_eq!(device.send_bytes(0, 10).await.unwrap().epoch, FIRST_EPOCH, "error_minutes={error_minutes}");
+        // The clock jumps while the links are open.
+        device.set_clock_error_ms(error_minutes * -120_000);
+        assert_eq!(device.send_bytes(1, 10).await.unwrap().epoch, FIRST_EPOCH, "error_minutes={error_minutes}");
         sleep(Duration::from_secs(1)).await;
         assert_clock_is_correct(&device.restart(), &network);
     }

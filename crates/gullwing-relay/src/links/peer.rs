@@ -47,6 +47,11 @@ impl Peer {
         self.backoff_ticks == 0 && *self.silent_ticks.get_or_insert(0) < UNREACHABLE_TICKS
     }
 
+    /// Returns whether a probe is unanswered after a tick, or the peer has refused a new connection.
+    pub(super) fn is_silent(&self) -> bool {
+        self.silent_ticks.is_some_and(|ticks| ticks > PROBE_TICKS) || self.failure_count > 1
+    }
+
     /// Records a handshake or cell from the peer on `link`.
     pub(super) fn record_activity(&mut self, link: LinkId) {
         *self = Self { link: Some(link), ..Self::default() };

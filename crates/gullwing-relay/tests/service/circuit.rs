@@ -30,8 +30,12 @@ pub async fn wait_until<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     tokio::time::timeout(TIMEOUT, attempts).await.expect("the condition did not hold within TIMEOUT")
 }
 
+/// Connects as a client, and reads the greeting.
 pub async fn connect_relay(network: &dyn Network, relay: &RelayEntry) -> Link {
-    wait_until(async || network.connect(relay.node.id, &relay.node.address, LinkProtocol::Cells).await.ok()).await
+    let mut link =
+        wait_until(async || network.connect(relay.node.id, &relay.node.address, LinkProtocol::Cells).await.ok()).await;
+    assert!(matches!(receive_cell(&mut link).await, Some(Cell::Status { .. })));
+    link
 }
 
 /// Returns the next cell, or `None` if the relay closed the link.

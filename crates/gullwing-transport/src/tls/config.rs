@@ -9,7 +9,7 @@ use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoClientAuth, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig,
@@ -55,16 +55,33 @@ pub(super) fn build_client_config(
     Arc::new(config)
 }
 
-pub(super) fn build_server_config(identity: Arc<CertifiedKey>, protocol: LinkProtocol) -> Arc<ServerConfig> {
-    let mut config = ServerConfig::builder_with_provider(Arc::clone(&PROVIDER))
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .expect("the provider supports TLS 1.3")
-        .with_client_cert_verifier(Arc::new(AnyNodeOrClient))
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
-    config.alpn_protocols = vec![protocol.name().into()];
-    config.session_storage = Arc::new(NoServerSessionStorage {});
-    config.send_tls13_tickets = 0;
-    Arc::new(config)
+/// The configurations between which a listener chooses by whether the `ClientHello` offers an identity.
+#[derive(Clone)]
+pub(super) struct ServerConfigs {
+    pub for_nodes: Arc<ServerConfig>,
+    /// Requests no identity, which lets application data follow the server's first flight.
+    pub for_clients: Arc<ServerConfig>,
+}
+
+impl ServerConfigs {
+    pub fn new(identity: Arc<CertifiedKey>, protocol: LinkProtocol) -> Self {
+        let build_config = |verifier| {
+            let mut config = ServerConfig::builder_with_provider(Arc::clone(&PROVIDER))
+                .with_protocol_versions(&[&rustls::version::TLS13])
+                .expect("the provider supports TLS 1.3")
+                .with_client_cert_verifier(verifier)
+                .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(Arc::clone(&identity))));
+            config.alpn_protocols = vec![protocol.name().into()];
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.send_tls13_tickets = 0;
+            config.send_half_rtt_data = true;
+            Arc::new(config)
+        };
+        Self {
+            for_nodes: build_config(Arc::new(AnyNode) as Arc<dyn ClientCertVerifier>),
+            for_clients: build_config(Arc::new(NoClientAuth)),
+        }
+    }
 }
 
 fn verify_handshake_signature(
@@ -128,15 +145,11 @@ impl ServerCertVerifier for ExpectedNode {
     implement_signature_verification!();
 }
 
-/// Accepts any identity or none. The receiver of a link decides what its peer may do.
+/// Accepts any identity. The receiver of a link decides what its peer may do.
 #[derive(Debug)]
-struct AnyNodeOrClient;
+struct AnyNode;
 
-impl ClientCertVerifier for AnyNodeOrClient {
-    fn client_auth_mandatory(&self) -> bool {
-        false
-    }
-
+impl ClientCertVerifier for AnyNode {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
     }
@@ -163,7 +176,7 @@ impl ResolvesClientCert for OptionalIdentity {
     }
 
     fn only_raw_public_keys(&self) -> bool {
-        true
+        self.0.is_some()
     }
 
     fn has_certs(&self) -> bool {

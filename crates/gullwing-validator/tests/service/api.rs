@@ -142,7 +142,7 @@ async fn serve_forgeries(genesis: Arc<Genesis>, mut link: Link) -> io::Result<()
 async fn fails_over_from_dead_and_lying_validators() {
     let fixture = Fixture::new(4);
     let genesis = fixture.genesis.clone();
-    let links = build_network(1).listen(&genesis.validators[1].address, LinkProtocol::Ledger).await.unwrap();
+    let links = build_network(1).listen(&genesis.validators[1].address, LinkProtocol::Ledger, None).await.unwrap();
     tokio::spawn(links.map(move |link| tokio::spawn(serve_forgeries(genesis.clone(), link))).count());
     let initial = DirectoryView::from_genesis(&fixture.genesis);
     assert!(matches!(fixture.submit_grant(0, 1).await, Err(LedgerError::Unavailable { .. })));

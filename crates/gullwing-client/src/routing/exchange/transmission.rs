@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_protocol::directory::Direction;
 use gullwing_protocol::request::Request;
 use gullwing_transport::cell::Forward;
 use rand::RngExt as _;
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::request::{Attempt, AttemptState, Page, PendingRequest};
 use super::{Exchange, RequestId};
 use crate::routing::circuit::{Hop, PathId, ReplyRoute};
-use crate::routing::guard_link::{LINK_TIMEOUT, LinkId};
+use crate::routing::guard_link::{GuardLink, LINK_TIMEOUT, LinkId};
 use crate::routing::guard_selection::{LinkQuery, LinkSelection};
 use crate::routing::overlap::Contact;
 use crate::routing::{RoutingError, State};
@@ -31,7 +31,7 @@ impl Exchange {
             return None;
         }
         let excluded_guards = &state.circuits.get_circuit(self.key).silent_hops.list_guards(now);
-        let parallel_count = self.get_parallel_count();
+        let parallel_count = self.router.core().options.get_dial_count(self.key.direction());
         let query = LinkQuery { class: self.key.get_class(), started_at, parallel_count, excluded_guards };
         match self.router.core().select_link(state, &query, now) {
             LinkSelection::Ready(link_id) => self.transmit_requests(state, &request_ids, link_id, now),
@@ -59,13 +59,8 @@ impl Exchange {
         retries.chain(first_attempts).map(|request| request.id).collect()
     }
 
-    fn get_parallel_count(&self) -> usize {
-        self.router.core().options.get_parallel_count(self.key.direction())
-    }
-
     fn transmit_requests(&mut self, state: &mut State, request_ids: &[RequestId], link_id: LinkId, now: Instant) {
-        let Some(guard) = state.links.get_link(link_id).map(|link| link.guard) else { return };
-        let paths = self.rank_paths(state, guard, now);
+        let paths = self.rank_paths(state, link_id, now);
         let preferred_path = paths.first().and_then(|&id| state.circuits.get_circuit(self.key).get_path(id));
         let is_path_live =
             preferred_path.and_then(|path| path.last_reply_at).is_some_and(|at| now < at + LIVENESS_PERIOD);
@@ -74,7 +69,11 @@ impl Exchange {
         for &request_id in request_ids {
             let is_retry = !self.requests[&request_id].attempts.is_empty();
             has_retry |= is_retry;
-            let copy_count = if is_retry || is_path_live { 1 } else { self.get_parallel_count() };
+            let copy_count = if is_retry || is_path_live {
+                1
+            } else {
+                self.router.core().options.get_copy_count(self.key.direction())
+            };
             let result = (0..copy_count).try_for_each(|_| {
                 let (path_id, forward) = self.seal_attempt(state, request_id, &paths, link_id, now)?;
                 forwards.entry(path_id).or_default().push(forward);
@@ -101,7 +100,7 @@ impl Exchange {
         let device_time = self.router.core().clock.now();
         let interval_ms = state.directory.parameters().directory_interval_ms;
         let is_status_current =
-            link.status.is_some_and(|status| status.device_time.0.abs_diff(device_time.0) < interval_ms);
+            link.status.is_some_and(|status| status.received_at.device_time.0.abs_diff(device_time.0) < interval_ms);
         let idle_time = now - link.last_received_at;
         let is_send = self.key.direction() == Direction::Send;
         if !is_status_current
@@ -112,14 +111,19 @@ impl Exchange {
         }
     }
 
-    /// Returns the paths through `guard` in the order of the middle sample, with silent middles last.
-    fn rank_paths(&self, state: &mut State, guard: RelayIndex, now: Instant) -> Vec<PathId> {
+    /// Returns the paths on link `link_id` in the order of the middle sample, with silent middles last.
+    fn rank_paths(&self, state: &mut State, link_id: LinkId, now: Instant) -> Vec<PathId> {
+        let Some(&GuardLink { guard, ref silent_relays, .. }) = state.links.get_link(link_id) else {
+            return Vec::new();
+        };
         let get_operator = |relay| state.directory.get_relay(relay).map(|entry| entry.operator);
         let circuit = state.circuits.get_circuit(self.key);
         let mut middles =
             circuit.get_middles(&mut state.samples, &state.directory, self.router.core().clock.now()).to_vec();
         middles.retain(|&middle| get_operator(middle) != get_operator(guard));
-        middles.sort_by_key(|&middle| circuit.silent_hops.get_failure_time(Hop::Middle(middle), now));
+        middles.sort_by_key(|&middle| {
+            (circuit.silent_hops.get_failure_time(Hop::Middle(middle), now), silent_relays.contains(&middle))
+        });
         middles.into_iter().map(|middle| PathId { guard, middle }).collect()
     }
 

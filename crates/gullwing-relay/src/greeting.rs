@@ -1,0 +1,37 @@
+//! The status with which a relay greets clients and answers probes.
+
+use std::sync::Arc;
+
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_runtime::clock::Clock;
+use gullwing_transport::cell::{Cell, MAX_SILENT_RELAY_COUNT};
+use gullwing_transport::link::Greeting;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// Builds [`Cell::Status`]. The listener uses it outside the event loop, during handshakes.
+#[derive(Clone)]
+pub(crate) struct StatusSource {
+    clock: Arc<dyn Clock>,
+    directory: watch::Receiver<Arc<DirectoryView>>,
+    silent_relays: Arc<Mutex<Vec<RelayIndex>>>,
+}
+
+impl StatusSource {
+    pub(crate) fn new(clock: Arc<dyn Clock>, directory: watch::Receiver<Arc<DirectoryView>>) -> Self {
+        Self { clock, directory, silent_relays: Arc::default() }
+    }
+
+    pub(crate) fn set_silent_relays(&self, relays: impl Iterator<Item = RelayIndex>) {
+        *self.silent_relays.lock() = relays.take(MAX_SILENT_RELAY_COUNT).collect();
+    }
+
+    pub(crate) fn build_status(&self) -> Cell {
+        let (directory_version, silent_relays) = (self.directory.borrow().version(), self.silent_relays.lock().clone());
+        Cell::Status { time: self.clock.now(), directory_version, silent_relays }
+    }
+
+    pub(crate) fn into_greeting(self) -> Greeting {
+        Arc::new(move || self.build_status().encode())
+    }
+}
