@@ -1,12 +1,22 @@
 //! Mistakes that an operator can make with a data directory.
 
 use std::fs;
+use std::path::Path;
+use std::time::Duration;
 
+use futures::future::try_join;
+use futures::{SinkExt as _, StreamExt as _};
+use gullwing_ledger::api::{Frame, Request, Response};
+use gullwing_ledger::report::{BalanceReport, Query};
 use gullwing_protocol::genesis::{Genesis, GroupKey};
-use gullwing_runtime::files::{NETWORK_FILE_NAME, write_toml};
+use gullwing_protocol::hash::encode_value;
+use gullwing_runtime::files::{CONFIG_FILE_NAME, NETWORK_FILE_NAME, create_file, read_genesis, write_toml};
 use gullwing_transport::host::Host;
+use gullwing_transport::link::{LinkProtocol, Network as _};
+use gullwing_transport::tls::TlsNetwork;
 use gullwing_validator::{InitOptions, init_validator, read_group_key, run_key_generation, run_validator};
 use tempfile::TempDir;
+use tokio_util::sync::CancellationToken;
 
 use crate::{allocate_address, build_test_genesis};
 
@@ -61,4 +71,58 @@ async fn names_an_occupied_port_a_foreign_state_a_foreign_key_and_a_missing_key(
     assert_start_fails(&directory, "not for the group key").await;
     fs::remove_file(directory.path().join("key-share.key")).unwrap();
     assert_start_fails(&directory, "run the key generation").await;
+}
+
+/// Copies with mode 0600, which the key files need and Git does not record.
+fn copy_privately(source: &Path, target: &Path) {
+    if source.is_file() {
+        return create_file(target, &fs::read(source).unwrap()).unwrap();
+    }
+    fs::create_dir_all(target).unwrap();
+    source
+        .read_dir()
+        .unwrap()
+        .flatten()
+        .for_each(|entry| copy_privately(&entry.path(), &target.join(entry.file_name())));
+}
+
+async fn fetch_balances(genesis: &Genesis, address: &str) -> Option<Vec<BalanceReport>> {
+    let network = TlsNetwork::for_client(Host::default().sockets);
+    let mut link = network.connect(genesis.validators[0].id, address, LinkProtocol::Ledger).await.ok()?;
+    let request = Frame { request_id: 0, body: Request::Query { query: Query::Balances, min_height: 0 } };
+    link.sink.send(encode_value(&request).into()).await.ok()?;
+    let Frame { body: Response::Answer(answer), .. } = borsh::from_slice(&link.stream.next().await?.ok()?).unwrap()
+    else {
+        return None;
+    };
+    Some(answer.verify(&Query::Balances, &genesis.compute_network_id(), &genesis.group_key).unwrap().balances)
+}
+
+/// The fixture is a committee of one that granted 10 units before its snapshot and 5 units after it.
+#[tokio::test]
+async fn resumes_from_a_version_1_data_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    copy_privately(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1").as_ref(), directory.path());
+    let api_address = allocate_address();
+    let unused_addresses = ["advertised", "consensus_listen", "consensus_advertised", "metrics"]
+        .map(|name| format!("{name}_address = \"127.0.0.1:0\"\n"));
+    fs::write(
+        directory.path().join(CONFIG_FILE_NAME),
+        format!("listen_address = {api_address:?}\n{}", unused_addresses.concat()),
+    )
+    .unwrap();
+    let genesis = read_genesis(&directory.path().join(NETWORK_FILE_NAME)).unwrap();
+    let shutdown = CancellationToken::new();
+    let wait_for_balances = async {
+        let _stop_on_drop = shutdown.drop_guard_ref();
+        loop {
+            if let Some(balances) = fetch_balances(&genesis, &api_address).await {
+                return Ok(balances);
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let run = try_join(run_validator(directory.path(), Host::default(), shutdown.clone()), wait_for_balances);
+    let ((), balances) = tokio::time::timeout(Duration::from_secs(180), run).await.unwrap().unwrap();
+    assert_eq!(balances.iter().find(|entry| entry.account == "07".repeat(32)).unwrap().balance, 15);
 }
