@@ -21,6 +21,7 @@ mod records;
 pub mod report;
 pub mod run;
 pub mod schedule;
+pub mod settlement;
 pub mod simulate;
 pub mod store;
 pub mod time;

@@ -11,6 +11,7 @@ use gullwing_bench::capacity::{CapacityOptions, measure_capacity};
 use gullwing_bench::process::{ChildKind, run_child, run_until_signal};
 use gullwing_bench::run::{RunOptions, run_workload};
 use gullwing_bench::schedule::summarize_schedule;
+use gullwing_bench::settlement::{SettlementOptions, run_settlement};
 use gullwing_bench::simulate::durability::{DurabilityOptions, measure_durability};
 use gullwing_bench::simulate::{SimulateOptions, run_seeds};
 use gullwing_bench::store::comparison::{ComparisonOptions, compare_stores};
@@ -49,6 +50,8 @@ enum Command {
     /// The child process of an agent.
     #[command(hide = true)]
     Node { kind: ChildKind },
+    /// Audit and settle a fleet day's claims through four validator processes.
+    Settlement(SettlementOptions),
     /// Validate a workload and count its messages and faults, without running it.
     Validate {
         /// The workload's TOML file.
@@ -91,6 +94,10 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::FullStore(options) => print_report(&run_until_signal(measure_full_store(&options))?, 0),
         Command::CompareStores(options) => print_report(&run_until_signal(compare_stores(&options))?, 0),
         Command::Node { kind } => run_child(kind).map(|()| ExitCode::SUCCESS),
+        Command::Settlement(options) => {
+            let report = run_until_signal(run_settlement(&options))?;
+            print_report(&report, report.violation_count)
+        }
         Command::Validate { workload } => print_report(&summarize_schedule(&Workload::read(&workload)?), 0),
     }
 }

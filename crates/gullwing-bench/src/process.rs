@@ -21,6 +21,8 @@ pub enum ChildKind {
     Service,
     /// A range of devices.
     Devices,
+    /// One validator of the settlement benchmark.
+    SteppedValidator,
 }
 
 impl ChildKind {
@@ -29,6 +31,7 @@ impl ChildKind {
             Self::Relay => "relay",
             Self::Service => "service",
             Self::Devices => "devices",
+            Self::SteppedValidator => "stepped-validator",
         }
     }
 }
@@ -65,12 +68,16 @@ pub(crate) fn signal_child(child: &Child, signal: Signal) -> io::Result<()> {
 pub fn run_child(kind: ChildKind) -> anyhow::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     std::fs::write("/proc/self/comm", format!("bench-{}", kind.as_str())).ok();
-    let mut builder =
-        if kind == ChildKind::Service { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    let mut builder = if matches!(kind, ChildKind::Service | ChildKind::SteppedValidator) {
+        Builder::new_multi_thread()
+    } else {
+        Builder::new_current_thread()
+    };
     builder.enable_all().build()?.block_on(async {
         let channel = Channel::from_standard_input()?;
         match kind {
             ChildKind::Relay | ChildKind::Service => crate::node::run_node(channel).await,
+            ChildKind::SteppedValidator => crate::settlement::run_stepped_validator(channel).await,
             ChildKind::Devices => crate::devices::run_worker(channel).await,
         }
     })

@@ -2,6 +2,7 @@
 
 mod agents;
 mod defects;
+mod settlement;
 mod workloads;
 
 use std::path::{Path, PathBuf};

@@ -1,0 +1,288 @@
+//! The relay's claim worker, with its real store, against a validator on loopback.
+
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing::ports::PortAllocator;
+use gullwing_ledger::executor::SerialExecutor;
+use gullwing_ledger::get_claim_opening;
+use gullwing_ledger::report::{Answer, Phase, Query};
+use gullwing_ledger::transaction::{Action, Transaction};
+use gullwing_ledger::trie::KeyPrefix;
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, OnionKey, PlacementGroup};
+use gullwing_protocol::genesis::{
+    FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, Parameters, ValidatorEntry, build_genesis,
+};
+use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
+use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_relay::claims::{ClaimsContext, ClaimsStatus, finish_claims};
+use gullwing_relay::store::{SlotStore, Store, StoreLimits};
+use gullwing_runtime::disk::Disk as _;
+use gullwing_runtime::memory_disk::MemoryDisk;
+use gullwing_transport::ledger_client::LedgerClient;
+use gullwing_transport::socket::TcpSockets;
+use gullwing_transport::tls::TlsNetwork;
+use gullwing_validator::{Sequencer, ServiceInputs, SoloKey};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::committee::SteppedClock;
+use super::receipts::DeliveryFactory;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const CALENDAR_STEP: Duration = Duration::from_secs(1);
+const RELAY_SEED: u8 = 0;
+const VALIDATOR_SEED: u8 = 100;
+const ISSUER_SEED: u8 = 101;
+/// Enough for two audit responses.
+const RECEIPT_COUNT: u64 = 300;
+const FULL_CREDIT: u64 = 270;
+
+fn derive_key(seed: u8) -> SigningKey {
+    SigningKey::from_seed(&[seed; 32])
+}
+
+fn derive_id(seed: u8) -> NodeId {
+    NodeId(derive_key(seed).public_key())
+}
+
+/// Every node advertises the validator's `address`.
+fn create_genesis(address: &str, group_key: &SoloKey, signer: &TokenSigner) -> Arc<Genesis> {
+    let describe_node =
+        |seed| NodeDescriptor { id: derive_id(seed), onion_key: OnionKey([9; 32]), address: address.into() };
+    let defaults = Parameters::new(Calendar::new(Timestamp(0), 8_000));
+    let keys = vec![signer.public_key().clone()];
+    let plan = GenesisPlan {
+        parameters: Parameters {
+            preference_list_length: 12,
+            claim_window_epochs: 1,
+            audit_window_epochs: 1,
+            ..defaults
+        },
+        timestamp: Timestamp(0),
+        group_key: group_key.get_group_key(),
+        validators: vec![ValidatorEntry {
+            id: derive_id(VALIDATOR_SEED),
+            address: address.into(),
+            consensus_address: address.into(),
+        }],
+        relays: (0..24)
+            .map(|seed| FoundingRelay { node: describe_node(seed), operator: AccountId([seed; 32]) })
+            .collect(),
+        issuers: vec![FoundingIssuer { node: describe_node(ISSUER_SEED), keys, escrow: 5_000, balance: 0 }],
+        treasury: 0,
+    };
+    Arc::new(build_genesis(plan).unwrap())
+}
+
+struct Scenario {
+    genesis: Arc<Genesis>,
+    clock: Arc<SteppedClock>,
+    ledger: LedgerClient,
+    factory: DeliveryFactory,
+    disk: MemoryDisk,
+    status: watch::Sender<ClaimsStatus>,
+    _validator: AbortOnDropHandle<()>,
+}
+
+impl Scenario {
+    /// Starts at the opening of the claim window, with `RECEIPT_COUNT` receipts that survived a power loss.
+    async fn start() -> Self {
+        let address = PortAllocator::new(Ipv4Addr::LOCALHOST.into()).allocate_address().unwrap();
+        let (group_key, signer) = (SoloKey::generate(&mut rand::make_rng()), TokenSigner::generate(Epoch(0)));
+        let (genesis, clock) = (create_genesis(&address, &group_key, &signer), Arc::new(SteppedClock::default()));
+        clock.set_time(get_claim_opening(&genesis.parameters, Epoch(0)));
+        let sockets = Arc::new(TcpSockets::default());
+        let inputs = ServiceInputs {
+            genesis: Arc::clone(&genesis),
+            identity: derive_key(VALIDATOR_SEED),
+            listen_address: address,
+            clock: clock.clone(),
+            network: Arc::new(TlsNetwork::for_node(sockets.clone(), &derive_key(VALIDATOR_SEED))),
+            executor: Arc::new(SerialExecutor),
+        };
+        let mut scenario = Self {
+            ledger: LedgerClient::new(
+                Arc::clone(&genesis),
+                Arc::new(TlsNetwork::for_client(sockets)),
+                &mut rand::make_rng(),
+            ),
+            factory: DeliveryFactory::new(&signer, genesis.parameters.coding),
+            genesis,
+            clock,
+            disk: MemoryDisk::default(),
+            status: watch::Sender::default(),
+            _validator: AbortOnDropHandle::new(tokio::spawn(async {
+                Sequencer::new(group_key).run(inputs).await.unwrap()
+            })),
+        };
+        scenario.add_receipts(1..RECEIPT_COUNT + 1, Epoch(0)).await;
+        scenario.wait_until(Duration::ZERO, |answer| answer.summary.directory_version > 0).await;
+        scenario
+    }
+
+    fn cut_power(&mut self) {
+        self.disk = self.disk.copy_after_power_loss(&mut rand::rng());
+    }
+
+    async fn open_store(&self) -> Arc<dyn Store> {
+        let limits = StoreLimits { capacity_bytes: 1 << 30 };
+        Arc::new(SlotStore::open(Arc::new(self.disk.clone()), &self.genesis.parameters, limits).await.unwrap())
+    }
+
+    async fn add_receipts(&mut self, scalars: Range<u64>, epoch: Epoch) {
+        let store = self.open_store().await;
+        for delivery in scalars.map(|scalar| self.factory.create_delivery(scalar, epoch, PlacementGroup(0))) {
+            store.add_receipt(&delivery.sign_record(0, derive_id(RELAY_SEED))).unwrap();
+        }
+        store.commit().await.unwrap();
+        self.cut_power();
+    }
+
+    async fn flush_receipts(&self) {
+        let store = self.open_store().await;
+        store.flush_receipts(&self.factory.key_id).await.unwrap();
+        store.commit().await.unwrap();
+    }
+
+    /// Inverts one byte in each of ten records, from `first_position` on. A second call restores them.
+    fn invert_record_bytes(&self, file_prefix: &str, first_position: u64) {
+        let file = self.disk.open_file(&format!("{file_prefix}-{}.log", self.factory.key_id)).unwrap();
+        let record_length = file.get_length().unwrap() / RECEIPT_COUNT;
+        for position in first_position..first_position + 10 {
+            let (offset, mut byte) = (position * record_length + record_length / 2, [0]);
+            file.read_exact_at(&mut byte, offset).unwrap();
+            file.write_all_at(&[!byte[0]], offset).unwrap();
+        }
+    }
+
+    async fn spawn_worker(&self) -> AbortOnDropHandle<()> {
+        AbortOnDropHandle::new(tokio::spawn(finish_claims(ClaimsContext {
+            identity: derive_key(RELAY_SEED),
+            store: self.open_store().await,
+            disk: Arc::new(self.disk.clone()),
+            ledger: self.ledger.clone(),
+            directory: watch::channel(DirectoryView::from_genesis(&self.genesis)).1,
+            status: self.status.clone(),
+            rng: rand::make_rng(),
+        })))
+    }
+
+    /// Keeps the calendar `step` ahead of the ledger until `is_expected` accepts the relay's state.
+    async fn wait_until(&self, step: Duration, is_expected: impl Fn(&Answer) -> bool) -> Answer {
+        let query = Query::Relays(KeyPrefix::from_key(derive_id(RELAY_SEED).0));
+        let poll_ledger = async {
+            loop {
+                match self.ledger.query_state(query).await {
+                    Ok(answer) if is_expected(&answer) => return answer,
+                    Ok(answer) if !step.is_zero() => self.clock.set_time(answer.summary.timestamp + step),
+                    _ => {}
+                }
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(TIMEOUT, poll_ledger).await.unwrap()
+    }
+
+    /// Runs the worker until its claim is published, cuts the power, and closes the claim window.
+    async fn publish_claim(&mut self) {
+        let worker = self.spawn_worker().await;
+        self.wait_until(Duration::ZERO, |answer| !answer.relays[0].claims.is_empty()).await;
+        drop(worker);
+        self.cut_power();
+        self.wait_until(CALENDAR_STEP, |answer| matches!(answer.summary.settlements[0].phase, Phase::Auditing { .. }))
+            .await;
+    }
+
+    /// Runs the worker until it has removed the receipts, and checks the operator's balance.
+    async fn assert_settled_credit(&self, expected_credit: u64) {
+        timeout(TIMEOUT, self.spawn_worker().await).await.unwrap().unwrap();
+        assert_eq!(self.wait_until(Duration::ZERO, |_| true).await.relays[0].operator_balance, expected_credit);
+        let status = self.status.borrow();
+        assert_eq!((status.settled_credit, status.pending_credit, &status.last_error), (expected_credit, 0, &None));
+        assert!(self.disk.list_files().unwrap().iter().all(|name| !name.contains(&self.factory.key_id.to_string())));
+    }
+}
+
+#[tokio::test]
+async fn is_paid_once_despite_power_losses_at_every_stage() {
+    let mut scenario = Scenario::start().await;
+    for delay_ms in (0..200).step_by(10) {
+        scenario.disk.set_sync_latency(Duration::from_millis(10));
+        let worker = scenario.spawn_worker().await;
+        sleep(Duration::from_millis(delay_ms)).await;
+        drop(worker);
+        scenario.cut_power();
+    }
+    scenario.publish_claim().await;
+    let backup = scenario.disk.copy_disk();
+    scenario.assert_settled_credit(FULL_CREDIT).await;
+    scenario.disk = backup;
+    scenario.assert_settled_credit(FULL_CREDIT).await;
+}
+
+#[tokio::test]
+async fn passes_the_audit_despite_ineligible_and_late_receipts() {
+    let mut scenario = Scenario::start().await;
+    scenario.add_receipts(1_000..1_010, Epoch(1)).await;
+    scenario.publish_claim().await;
+    scenario.add_receipts(2_000..2_010, Epoch(0)).await;
+    scenario.assert_settled_credit(FULL_CREDIT).await;
+}
+
+#[tokio::test]
+async fn loses_only_the_receipts_that_were_damaged_before_the_claim() {
+    let mut scenario = Scenario::start().await;
+    scenario.flush_receipts().await;
+    scenario.invert_record_bytes("receipts", 0);
+    scenario.publish_claim().await;
+    scenario.invert_record_bytes("receipts", 100);
+    scenario.invert_record_bytes("claim", 200);
+    scenario.assert_settled_credit(FULL_CREDIT - 9).await;
+}
+
+#[tokio::test]
+async fn excludes_a_receipt_that_becomes_readable_after_the_claim() {
+    let mut scenario = Scenario::start().await;
+    scenario.flush_receipts().await;
+    scenario.invert_record_bytes("receipts", 0);
+    scenario.publish_claim().await;
+    scenario.invert_record_bytes("receipts", 0);
+    scenario.assert_settled_credit(FULL_CREDIT - 9).await;
+}
+
+#[tokio::test]
+async fn reports_a_receipt_that_is_damaged_in_both_files() {
+    let mut scenario = Scenario::start().await;
+    scenario.publish_claim().await;
+    scenario.invert_record_bytes("receipts", 0);
+    scenario.invert_record_bytes("claim", 0);
+    let (_worker, mut status) = (scenario.spawn_worker().await, scenario.status.subscribe());
+    let has_error =
+        |status: &ClaimsStatus| status.last_error.iter().any(|text| text.contains("leaf_count=290, expected 300"));
+    timeout(TIMEOUT, status.wait_for(has_error)).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn claims_with_a_full_disk() {
+    let mut scenario = Scenario::start().await;
+    scenario.flush_receipts().await;
+    scenario.disk.set_capacity(Some(scenario.disk.read_files().values().map(Vec::len).sum()));
+    scenario.publish_claim().await;
+    scenario.assert_settled_credit(FULL_CREDIT).await;
+}
+
+#[tokio::test]
+async fn claims_for_a_retired_relay() {
+    let mut scenario = Scenario::start().await;
+    let retirement = Action::RetireRelay { relay: derive_id(RELAY_SEED) };
+    let transaction = Transaction::sign(retirement, &derive_key(RELAY_SEED), scenario.ledger.network_id());
+    scenario.ledger.submit_transaction(&transaction).await.unwrap();
+    scenario.publish_claim().await;
+    assert_eq!(scenario.status.borrow().pending_credit, FULL_CREDIT);
+    scenario.assert_settled_credit(FULL_CREDIT).await;
+}
