@@ -3,11 +3,11 @@
 use curve25519_dalek::MontgomeryPoint;
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
-use hpke::kem::X25519HkdfSha256;
 use hpke::{Deserializable, HpkeError, OpModeR, OpModeS, Serializable as _};
 use rand::CryptoRng;
 
 use crate::define_bytes_type;
+use crate::kem::X25519Kem;
 use crate::secret::Secret;
 
 const ENCAPSULATION_LENGTH: usize = 32;
@@ -56,7 +56,7 @@ pub(crate) fn seal_plaintext(
     plaintext: &[u8],
     rng: &mut impl CryptoRng,
 ) -> Result<(Vec<u8>, Secret), HpkeError> {
-    let (encapsulation, mut context) = hpke::setup_sender_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+    let (encapsulation, mut context) = hpke::setup_sender_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519Kem>(
         &OpModeS::Base,
         &Deserializable::from_bytes(&key.0)?,
         info,
@@ -69,7 +69,7 @@ pub(crate) fn seal_plaintext(
 /// Returns the plaintext and the exported secret, if `sealed` was sealed to `private_key` with `info`.
 pub(crate) fn open_ciphertext(private_key: &Secret, info: &[u8], sealed: &[u8]) -> Option<(Vec<u8>, Secret)> {
     let (encapsulation, ciphertext) = sealed.split_at_checked(ENCAPSULATION_LENGTH)?;
-    let mut context = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+    let mut context = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, X25519Kem>(
         &OpModeR::Base,
         &Deserializable::from_bytes(private_key.as_bytes()).ok()?,
         &Deserializable::from_bytes(encapsulation).ok()?,

@@ -13,6 +13,7 @@ pub mod envelope;
 pub mod fragment;
 pub mod genesis;
 pub mod hash;
+pub mod kem;
 pub mod key_chain;
 pub mod mailbox;
 pub mod message;

@@ -25,7 +25,7 @@ use gullwing_protocol::request::{ChannelBinding, MAX_PAYLOAD_LENGTH, Request, Re
 use gullwing_protocol::signature::SigningKey;
 use hpke::aead::ExportOnlyAead;
 use hpke::kdf::HkdfSha256;
-use hpke::kem::X25519HkdfSha256 as Kem;
+use gullwing_protocol::kem::X25519Kem as Kem;
 use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable as _};
 use rand::CryptoRng;
 use zeroize::Zeroizing;
