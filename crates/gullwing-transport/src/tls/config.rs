@@ -6,6 +6,7 @@ use aws_lc_rs::signature::Ed25519KeyPair;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, Resumption};
+use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
 use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -21,8 +22,9 @@ use crate::link::LinkProtocol;
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` (RFC 8410), without the key.
 const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 
+/// X25519 only, as in the onion layers. A hybrid ML-KEM exchange would add 2.3 kB to each of a phone's connections.
 static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+    LazyLock::new(|| Arc::new(CryptoProvider { kx_groups: vec![kx_group::X25519], ..default_provider() }));
 
 pub(super) fn parse_node_id(public_key_info: &[u8]) -> Option<NodeId> {
     public_key_info.strip_prefix(&ED25519_SPKI_PREFIX)?.try_into().ok().map(NodeId)
