@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{Sink, StreamExt as _};
+use gullwing_ledger::transaction::MAX_TRANSACTION_LENGTH;
 use gullwing_protocol::signature::NodeId;
 use tokio::sync::mpsc;
 
@@ -32,8 +33,17 @@ impl LinkProtocol {
         }
     }
 
-    /// Returns the length in bytes above which a frame fails the link.
-    pub fn max_frame_length(self) -> usize {
+    /// Returns the length in bytes above which a frame from the connecting end fails the link.
+    pub fn max_request_length(self) -> usize {
+        match self {
+            Self::Cells => MAX_CELL_LENGTH,
+            // The margin covers the request's header.
+            Self::Ledger => MAX_TRANSACTION_LENGTH + 64,
+        }
+    }
+
+    /// Returns the length in bytes above which a frame from the listening end fails the link.
+    pub fn max_response_length(self) -> usize {
         match self {
             Self::Cells => MAX_CELL_LENGTH,
             Self::Ledger => 8 << 20,

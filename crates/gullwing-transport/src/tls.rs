@@ -2,6 +2,7 @@
 
 mod config;
 
+use std::collections::VecDeque;
 use std::io::{self, Write as _};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::BytesMut;
+use futures::future::AbortHandle;
 use futures::stream::BoxStream;
 use futures::{StreamExt as _, TryStreamExt as _, future};
 use gullwing_protocol::signature::{NodeId, SigningKey};
@@ -24,7 +26,8 @@ use crate::link::{Greeting, Handshake, Link, LinkProtocol, Network};
 use crate::socket::{ByteStream, Sockets};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds the memory of unfinished handshakes to about 40 MB. Further connections wait in the listen backlog.
+/// Bounds the memory of unfinished handshakes to about 40 MB. A further connection ends the oldest, so
+/// stalled handshakes cannot block new ones.
 const MAX_CONCURRENT_HANDSHAKES: usize = 2048;
 /// Prevents a busy loop while `accept` fails, as it does at the file descriptor limit.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -58,7 +61,7 @@ impl Network for TlsNetwork {
             let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol));
             // The verifier ignores the name, and an IP address is never sent as SNI.
             let stream = connector.connect(ServerName::from(Ipv4Addr::UNSPECIFIED), stream).await?;
-            Ok(build_link(Some(peer), stream, protocol))
+            Ok(build_link(Some(peer), stream, protocol.max_response_length(), protocol.max_request_length()))
         }))
     }
 
@@ -77,10 +80,19 @@ impl Network for TlsNetwork {
             }
             accepted.ok()
         });
+        let mut recent_handshakes = VecDeque::<AbortHandle>::new();
+        let start_handshake = move |stream| {
+            let (handshake, handle) = future::abortable(acceptor.clone().accept_link(stream));
+            recent_handshakes.push_back(handle);
+            if recent_handshakes.len() >= MAX_CONCURRENT_HANDSHAKES {
+                recent_handshakes.pop_front().inspect(AbortHandle::abort);
+            }
+            tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)
+        };
         Ok(streams
-            .map(move |stream| tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.clone().accept_link(stream)))
+            .map(start_handshake)
             .buffer_unordered(MAX_CONCURRENT_HANDSHAKES)
-            .filter_map(|result| future::ready(result.ok().and_then(Result::ok)))
+            .filter_map(|result| future::ready(result.ok().and_then(|result| result.ok()?.ok())))
             .boxed())
     }
 }
@@ -98,7 +110,7 @@ impl LinkAcceptor {
         let is_node = handshake.client_hello().client_cert_types().is_some();
         let mut early_bytes = BytesMut::new();
         if let Some(build_greeting) = self.greeting.filter(|_| !is_node) {
-            build_codec(self.protocol).encode(build_greeting(), &mut early_bytes)?;
+            build_codec(self.protocol.max_response_length()).encode(build_greeting(), &mut early_bytes)?;
         }
         let config = if is_node { self.configs.for_nodes } else { self.configs.for_clients };
         let mut write_result = Ok(());
@@ -107,20 +119,20 @@ impl LinkAcceptor {
         write_result?;
         let stream = handshake.await?;
         let peer = stream.get_ref().1.peer_certificates().and_then(|keys| config::parse_node_id(keys.first()?));
-        Ok(build_link(peer, stream, self.protocol))
+        Ok(build_link(peer, stream, self.protocol.max_request_length(), self.protocol.max_response_length()))
     }
 }
 
-fn build_codec(protocol: LinkProtocol) -> LengthDelimitedCodec {
-    LengthDelimitedCodec::builder().max_frame_length(protocol.max_frame_length()).new_codec()
+fn build_codec(max_frame_length: usize) -> LengthDelimitedCodec {
+    LengthDelimitedCodec::builder().max_frame_length(max_frame_length).new_codec()
 }
 
-fn build_link(peer: Option<NodeId>, stream: impl ByteStream, protocol: LinkProtocol) -> Link {
-    let codec = build_codec(protocol);
+fn build_link(peer: Option<NodeId>, stream: impl ByteStream, max_read_length: usize, max_write_length: usize) -> Link {
     let (reader, writer) = tokio::io::split(stream);
     // Most links are idle, so their buffers start small and grow with use.
-    let mut sink = FramedWrite::with_capacity(writer, codec.clone(), 0);
+    let mut sink = FramedWrite::with_capacity(writer, build_codec(max_write_length), 0);
     sink.set_backpressure_boundary(WRITE_BATCH_LENGTH);
-    let stream = FramedRead::with_capacity(reader, codec, MAX_CELL_LENGTH).map_ok(BytesMut::freeze);
+    let stream =
+        FramedRead::with_capacity(reader, build_codec(max_read_length), MAX_CELL_LENGTH).map_ok(BytesMut::freeze);
     Link { peer, sink: Box::pin(sink), stream: stream.boxed() }
 }
