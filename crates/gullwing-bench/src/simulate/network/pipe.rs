@@ -57,7 +57,7 @@ impl LinkEnd {
     }
 
     fn send_frame(&self, frame: &Bytes) -> io::Result<()> {
-        if frame.len() > self.route.protocol.max_frame_length() {
+        if frame.len() > self.route.protocol.max_response_length() {
             return Err(io::ErrorKind::InvalidInput.into());
         }
         if !self.is_running() || self.incoming.lock().is_finished {
