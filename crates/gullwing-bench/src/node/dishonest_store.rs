@@ -109,6 +109,10 @@ impl StoreDecorator for DishonestStore {
         let forgeries = receipts.clone().filter(|_| self.faults.is_active(ForgeClaims)).map(forge_receipt);
         let mut copies = self.faults.copy_receipts()?;
         copies.retain(|receipt| receipt.manifest.token.issuer_key_id == *key_id);
+        // The claim worker omits a receipt of a group that is not the relay's, so the copies name one that is.
+        for (copy, own_receipt) in copies.iter_mut().zip(receipts.clone().cycle()) {
+            (copy.manifest.epoch, copy.manifest.group) = (own_receipt.manifest.epoch, own_receipt.manifest.group);
+        }
         let log: Vec<_> = receipts.chain(forgeries).chain(copies).collect();
         let padded_count = log.len() as u64;
         self.padded_logs.lock().insert(*key_id, log);
