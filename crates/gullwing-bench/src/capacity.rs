@@ -7,10 +7,14 @@ mod population;
 mod traffic;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use clap::value_parser;
+use gullwing_relay::config::RelayConfig;
+use gullwing_relay::read_config;
+use gullwing_runtime::files::{CONFIG_FILE_NAME, replace_file};
 use serde::Serialize;
 
 use self::population::Population;
@@ -18,7 +22,7 @@ use self::traffic::{Pacing, TrafficResult};
 use crate::agent::bind_private_loopback;
 use crate::emulation::{Emulator, Stages, get_unix_time_us};
 use crate::machine::Machine;
-use crate::plan::{HostEntry, RunPlan};
+use crate::plan::{HostEntry, NodeRole, RunPlan};
 use crate::provision::provision_machines;
 use crate::time::Time;
 use crate::workload::Workload;
@@ -49,6 +53,9 @@ pub struct CapacityOptions {
     /// Recipients poll at this interval instead of receiving pushes.
     #[arg(long, value_parser = value_parser!(u64).range(1..=30_000))]
     poll_interval_ms: Option<u64>,
+    /// Relays exchange cells over UDP instead of TLS.
+    #[arg(long)]
+    datagram_links: bool,
     /// Seeds the recipients and the payloads.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -93,6 +100,9 @@ pub async fn measure_capacity(options: &CapacityOptions) -> anyhow::Result<Capac
     let token_counts = BTreeMap::from([(emulator.plan.get_epoch(Time::ZERO), 2 * options.max_message_count as usize)]);
     let assignment = provision_machines(&emulator, &[address.ip()], &token_counts).await?.remove(0);
     assignment.install_nodes(run_directory.path())?;
+    if options.datagram_links {
+        enable_datagram_links(&emulator, run_directory.path())?;
+    }
 
     let access = Arc::clone(&assignment.access);
     let machine = Machine::start_nodes(assignment, run_directory.path(), None)?;
@@ -104,6 +114,15 @@ pub async fn measure_capacity(options: &CapacityOptions) -> anyhow::Result<Capac
     let result = result.await.and_then(|report| machine.state().check_failures().map(|()| report));
     machine.stop().await;
     result
+}
+
+fn enable_datagram_links(emulator: &Emulator, run_directory: &Path) -> anyhow::Result<()> {
+    for node in emulator.layout.nodes.iter().filter(|node| matches!(node.role, NodeRole::Relay(_))) {
+        let data_directory = run_directory.join(node.role.format_name());
+        let config = RelayConfig { datagram_links: true, ..read_config(&data_directory)? };
+        replace_file(&data_directory.join(CONFIG_FILE_NAME), config.to_commented_toml().as_bytes())?;
+    }
+    Ok(())
 }
 
 async fn measure_population(population: Arc<Population>, options: &CapacityOptions) -> anyhow::Result<CapacityReport> {

@@ -40,6 +40,9 @@ pub struct RelayConfig {
     pub bandwidth_limit_per_second: ByteSize,
     /// The number of links at which a new one replaces the one that has been idle for longest.
     pub connection_limit: usize,
+    /// Whether cells to relays with the same setting use UDP. See `journal/relay-links.md`.
+    #[serde(default)]
+    pub datagram_links: bool,
 }
 
 impl RelayConfig {
@@ -52,6 +55,7 @@ impl RelayConfig {
             disk_limit: DEFAULT_DISK_LIMIT,
             bandwidth_limit_per_second: DEFAULT_BANDWIDTH_LIMIT,
             connection_limit: DEFAULT_CONNECTION_LIMIT,
+            datagram_links: false,
         }
     }
 
@@ -79,6 +83,7 @@ impl RelayConfig {
             disk_limit = self.disk_limit,
             bandwidth_limit_per_second = self.bandwidth_limit_per_second,
             connection_limit = self.connection_limit,
+            datagram_links = self.datagram_links,
         )
     }
 }

@@ -13,6 +13,7 @@ use gullwing_runtime::files::{
     create_key_file, create_private_directory, lock_directory, read_genesis, read_key_file, read_secret_file,
     read_toml, replace_file,
 };
+use gullwing_transport::datagram::DatagramEndpoint;
 use gullwing_transport::host::Host;
 use gullwing_transport::socket::bind_listener;
 use gullwing_transport::tls::TlsNetwork;
@@ -97,11 +98,15 @@ pub async fn open_relay(data_directory: &Path, host: Host) -> Result<RelayInputs
     let config = read_config(data_directory)?;
     let lock = lock_directory(data_directory)?;
     let identity = read_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    let mut network = TlsNetwork::for_node(host.sockets, &identity);
+    if config.datagram_links {
+        network = network.with_datagrams(DatagramEndpoint::bind(&config.listen_address).await?);
+    }
     Ok(RelayInputs {
         genesis: Arc::new(read_genesis(&data_directory.join(NETWORK_FILE_NAME))?),
         operator_key: read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?,
         clock: host.clock,
-        network: Arc::new(TlsNetwork::for_node(host.sockets, &identity)),
+        network: Arc::new(network),
         disk: Arc::new(SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?),
         wrap_store: Box::new(|store| store),
         rng: rand::make_rng(),

@@ -5,6 +5,7 @@
 //! [`onion`] layers of a circuit. The load generator substitutes the sockets; the simulator, the network.
 
 pub mod cell;
+pub mod datagram;
 pub mod host;
 pub mod ledger_client;
 pub mod link;

@@ -11,7 +11,7 @@
 //! therefore only a cache: no lost cell, eviction, reconnection or restart costs a round trip. A replayed
 //! request can recreate a channel, so responses use random nonces and not a counter.
 
-mod replay;
+pub(crate) mod replay;
 
 use std::marker::PhantomData;
 
@@ -277,13 +277,13 @@ fn check_length(layer: &[u8], lengths: &[usize]) -> Result<(), OnionError> {
     if lengths.contains(&layer.len()) { Ok(()) } else { Err(OnionError::InvalidLength { length: layer.len() }) }
 }
 
-fn build_nonce(sequence_number: u32) -> [u8; NONCE_LEN] {
+pub(crate) fn build_nonce(sequence_number: u32) -> [u8; NONCE_LEN] {
     let mut nonce = [0; NONCE_LEN];
     nonce[..4].copy_from_slice(&sequence_number.to_le_bytes());
     nonce
 }
 
-fn expand_key(key: &[u8; 32]) -> LessSafeKey {
+pub(crate) fn expand_key(key: &[u8; 32]) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("an AES-256 key has 32 bytes"))
 }
 

@@ -2,7 +2,7 @@
 
 /// Tolerates reordering by up to `u128::BITS` requests. An older request counts as a replay.
 #[derive(Debug, Default)]
-pub(super) struct ReplayWindow {
+pub(crate) struct ReplayWindow {
     highest: u32,
     /// Bit `i` is set if `highest - i` was accepted.
     accepted: u128,
@@ -10,7 +10,7 @@ pub(super) struct ReplayWindow {
 
 impl ReplayWindow {
     /// Records `number` and returns whether it is new.
-    pub(super) fn insert(&mut self, number: u32) -> bool {
+    pub(crate) fn insert(&mut self, number: u32) -> bool {
         if number > self.highest {
             self.accepted = self.accepted.unbounded_shl(number - self.highest);
             self.highest = number;

@@ -17,8 +17,6 @@ use rustls::{
     SignatureScheme,
 };
 
-use crate::link::LinkProtocol;
-
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` (RFC 8410), without the key.
 const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 
@@ -43,7 +41,7 @@ pub(super) fn build_certified_key(identity: &SigningKey) -> Arc<CertifiedKey> {
 pub(super) fn build_client_config(
     identity: Option<Arc<CertifiedKey>>,
     peer: NodeId,
-    protocol: LinkProtocol,
+    protocol_names: Vec<Vec<u8>>,
 ) -> Arc<ClientConfig> {
     let mut config = ClientConfig::builder_with_provider(Arc::clone(&PROVIDER))
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -51,7 +49,7 @@ pub(super) fn build_client_config(
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(ExpectedNode(peer)))
         .with_client_cert_resolver(Arc::new(OptionalIdentity(identity)));
-    config.alpn_protocols = vec![protocol.name().into()];
+    config.alpn_protocols = protocol_names;
     // A session ticket would identify a client across connections.
     config.resumption = Resumption::disabled();
     Arc::new(config)
@@ -66,14 +64,14 @@ pub(super) struct ServerConfigs {
 }
 
 impl ServerConfigs {
-    pub fn new(identity: Arc<CertifiedKey>, protocol: LinkProtocol) -> Self {
+    pub fn new(identity: Arc<CertifiedKey>, protocol_names: &[Vec<u8>]) -> Self {
         let build_config = |verifier| {
             let mut config = ServerConfig::builder_with_provider(Arc::clone(&PROVIDER))
                 .with_protocol_versions(&[&rustls::version::TLS13])
                 .expect("the provider supports TLS 1.3")
                 .with_client_cert_verifier(verifier)
                 .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(Arc::clone(&identity))));
-            config.alpn_protocols = vec![protocol.name().into()];
+            config.alpn_protocols = protocol_names.to_vec();
             config.session_storage = Arc::new(NoServerSessionStorage {});
             config.send_tls13_tickets = 0;
             config.send_half_rtt_data = true;
