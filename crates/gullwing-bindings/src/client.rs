@@ -99,6 +99,11 @@ impl Client {
         Ok(self.inner.refill_tokens().await?)
     }
 
+    /// Returns a random time until the next background poll. A fixed period would identify the client across days.
+    pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
+        self.inner.draw_poll_delay(mean_interval)
+    }
+
     /// Ends `follow` and closes all connections. The next async call reconnects.
     pub fn suspend(&self) {
         self.suspension.notify_waiters();

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use gullwing_protocol::time::Epoch;
+use rand::RngExt as _;
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::inbox::BACKUP_TABLES;
@@ -39,7 +40,8 @@ const OLDEST_EPOCH: Table<(), Epoch> = Table::new("oldest_epoch");
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum PollMode {
     /// As few as reveal a saved message, in one cell per address. The poll widens by itself when it finds a
-    /// fragment, after a long gap, and a few times per epoch.
+    /// fragment, after a long gap, and a few times per epoch. After several epochs offline, it may leave part of
+    /// the past epochs to the next polls.
     Routine,
     /// Every relay that may hold a fragment, after updating the clock and the directory.
     Full,
@@ -72,6 +74,13 @@ impl Client {
         let mut report = report?;
         report.delivered.sort_by_key(|delivery| delivery.message.timestamp);
         Ok(report)
+    }
+
+    /// Returns the time until the next background poll, exponentially distributed with mean `mean_interval`. With a
+    /// fixed period, a relay could recognize the client across days by the phase of its polls.
+    pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
+        let factor = -(1.0 - self.router().fork_rng().random::<f64>()).ln();
+        Duration::try_from_secs_f64(mean_interval.as_secs_f64() * factor).unwrap_or(Duration::MAX)
     }
 
     /// Returns how many envelopes were deleted unread because they did not decrypt or authenticate.

@@ -23,6 +23,9 @@ const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The first delay before an address is visited again after a failure.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// The longest delay of an address after a connection or reconnection.
+const MAX_START_DELAY: Duration = Duration::from_secs(20);
+
 /// The longest visit to one address. The next visit continues a larger backlog.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -44,19 +47,11 @@ impl Client {
     async fn follow_addresses(&self) -> Result<Infallible, StoreError> {
         let mut followed = BTreeSet::new();
         let mut followers = FuturesUnordered::new();
-        let mut rng = self.router().fork_rng();
         loop {
             self.erase_expired_state()?;
             for address in list_addresses(self, Purpose::Follow)? {
                 if followed.insert(address) {
-                    // The subscription to a future epoch starts at a random time, unrelated to the others.
-                    let epoch_start = self.parameters().calendar.get_start(address.epoch);
-                    let delay =
-                        epoch_start.saturating_duration_since(self.router().now()).min(LEASE).mul_f64(rng.random());
-                    followers.push(async move {
-                        sleep(delay).await;
-                        self.follow_address(address).await.map(|()| address)
-                    });
+                    followers.push(async move { self.follow_address(address).await.map(|()| address) });
                 }
             }
             tokio::select! {
@@ -69,11 +64,24 @@ impl Client {
         }
     }
 
+    /// Only the current address of the oldest mailbox starts at once. The others start at unrelated times.
+    fn draw_start_delay(&self, address: AddressId) -> Result<Duration, StoreError> {
+        let current_epoch = self.router().get_current_epoch();
+        if list_addresses(self, Purpose::Follow)?.into_iter().find(|other| other.epoch == current_epoch)
+            == Some(address)
+        {
+            return Ok(Duration::ZERO);
+        }
+        let max_delay = MAX_START_DELAY.min(self.parameters().calendar.epoch_duration() / 4);
+        Ok(max_delay.mul_f64(self.router().fork_rng().random()))
+    }
+
     /// Visits `address` on its own random schedule until it expires. Each visit renews the lease, and repairs a
     /// subscription that a relay on the path has lost.
     async fn follow_address(&self, address: AddressId) -> Result<(), StoreError> {
         let mut rng = self.router().fork_rng();
         let mut backoff = Backoff::new(MIN_RETRY_DELAY, LEASE);
+        sleep(self.draw_start_delay(address)?).await;
         while list_addresses(self, Purpose::Follow)?.contains(&address) {
             let interval = LEASE.min(self.parameters().calendar.epoch_duration()).mul_f64(rng.random_range(0.5..0.85));
             let Some(plan) = Plan::load(self, address, Purpose::Follow)? else {
@@ -94,7 +102,7 @@ impl Client {
             let next_visit = if needs_retry { retry_time } else { start + interval };
             if session.plan().is_subscription {
                 session.receive_pushes(next_visit).await?;
-                sleep_until(retry_time).await;
+                sleep_until(retry_time.max(next_visit.min(Instant::now() + self.draw_start_delay(address)?))).await;
             } else {
                 drop(session);
                 sleep_until(next_visit).await;

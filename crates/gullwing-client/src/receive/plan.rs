@@ -67,6 +67,10 @@ pub struct Plan {
     /// Whether the pending envelopes are searched for again, at relays with a final answer too.
     pub is_retrying_pending: bool,
     pub is_subscription: bool,
+    /// Whether the caller requested a full poll.
+    pub is_explicit: bool,
+    /// Whether overlapping relays may be left to a later poll, which spreads a catch-up over several polls.
+    pub can_defer_overlaps: bool,
 }
 
 impl Plan {
@@ -78,7 +82,11 @@ impl Plan {
             client.store().read(|transaction| Self::read_state(transaction, address, directory, now, is_explicit))?;
         let Some(mut plan) = plan else { return Ok(None) };
         plan.is_subscription = purpose == Purpose::Follow && !plan.mailbox.is_published && !plan.is_past_cutoff();
-        plan.scope = plan.select_scope(is_explicit, client.router().fork_rng().random_range(FULL_POLL_INTERVAL));
+        plan.can_defer_overlaps = purpose == Purpose::Poll(PollMode::Routine)
+            && plan.is_past_cutoff()
+            && !plan.is_near_expiry()
+            && !plan.is_retrying_pending;
+        plan.scope = plan.select_scope(client.router().fork_rng().random_range(FULL_POLL_INTERVAL));
         if plan.scope == Scope::Top(0) && plan.acknowledgements.is_empty() {
             // A newer directory may be all that closing the epoch was waiting for.
             plan.save_progress(client, plan.progress.clone())?;
@@ -112,6 +120,8 @@ impl Plan {
             placement: directory.get_placement(address.epoch, group),
             is_retrying_pending: !progress.pending.is_empty() && (is_explicit || progress.pending_retry.is_due(now)),
             is_subscription: false,
+            is_explicit,
+            can_defer_overlaps: false,
             scope: Scope::Top(0),
             address,
             mailbox,
@@ -125,18 +135,18 @@ impl Plan {
         }))
     }
 
-    fn select_scope(&self, is_explicit: bool, full_poll_interval: f64) -> Scope {
+    fn select_scope(&self, full_poll_interval: f64) -> Scope {
         let Coding { required_count, fragment_count } = self.coding();
         if self.progress.is_closed {
             Scope::Top(0)
         } else if self.is_past_cutoff() {
-            let is_open = is_explicit || !self.progress.is_exhausted(&self.placement, self.coding());
+            let is_open = self.is_explicit || !self.progress.is_exhausted(&self.placement, self.coding());
             if is_open && self.list_relays().iter().any(|relay| self.is_candidate(*relay)) {
                 Scope::All
             } else {
                 Scope::Top(0)
             }
-        } else if is_explicit || self.is_retrying_pending || self.is_full_poll_due(full_poll_interval) {
+        } else if self.is_explicit || self.is_retrying_pending || self.is_full_poll_due(full_poll_interval) {
             Scope::All
         } else if self.is_subscription {
             Scope::Top(fragment_count.into())
@@ -163,6 +173,12 @@ impl Plan {
 
     pub fn is_past_cutoff(&self) -> bool {
         self.now >= self.get_put_cutoff()
+    }
+
+    /// Returns whether the epoch expires within one more.
+    fn is_near_expiry(&self) -> bool {
+        let calendar = self.directory.parameters().calendar;
+        self.now + calendar.epoch_duration() >= calendar.get_expiry(self.address.epoch)
     }
 
     /// Returns whether `relay` belongs to [`Scope::All`].

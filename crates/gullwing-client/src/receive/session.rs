@@ -1,5 +1,7 @@
 //! One visit to one address, on that address's circuit.
 
+mod selection;
+
 use std::mem;
 use std::time::Duration;
 
@@ -193,18 +195,7 @@ impl<'a> Session<'a> {
     }
 
     fn submit_requests(&mut self, now: Instant) {
-        match self.plan.scope {
-            Scope::All => self.ask_sources(usize::MAX, |source| source.is_candidate),
-            Scope::Top(relay_count) => {
-                let asked_count = self.count_sources(|source| {
-                    source.is_responsive() || source.is_finished() || source.state == SourceState::Overloaded
-                });
-                self.ask_sources(relay_count.saturating_sub(asked_count), |source| source.is_candidate);
-            }
-        }
-        self.ask_sources(self.count_missing_holders(now, |assembly| !assembly.is_opened()), |_| true);
-        self.ask_sources(self.count_missing_holders(now, Assembly::is_opened), |source| source.is_likely_holder);
-
+        self.select_sources(now);
         let fragment_count = usize::from(self.plan.coding().fragment_count);
         self.acknowledgements.extend(self.assembler.take_acknowledgements(|assembly| {
             let is_expected = self.sources.iter().any(|source| source.is_responsive() && source.may_serve(assembly));
@@ -213,24 +204,6 @@ impl<'a> Session<'a> {
         }));
         self.acknowledgements.submit_requests(&mut self.exchange, &self.plan);
         self.request_next_pages();
-    }
-
-    /// Starts fetching from the first `count` unasked sources that satisfy `predicate`.
-    fn ask_sources(&mut self, count: usize, predicate: impl Fn(&Source) -> bool) {
-        let unasked =
-            self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked && predicate(source));
-        unasked.take(count).for_each(|source| source.request_page(&mut self.exchange, &self.plan));
-    }
-
-    /// Returns how many more relays must be asked for each envelope that satisfies `predicate` to reach n indexes.
-    fn count_missing_holders(&self, now: Instant, predicate: impl Fn(&Assembly) -> bool) -> usize {
-        let count_missing = |assembly: &Assembly| {
-            let expected_count =
-                self.count_sources(|source| source.is_responsive() && !source.is_delayed && source.may_serve(assembly));
-            usize::from(self.plan.coding().fragment_count).saturating_sub(assembly.count_indexes() + expected_count)
-        };
-        let searched = self.assembler.iter().filter(|assembly| assembly.search_start.is_some_and(|start| start <= now));
-        searched.filter(|assembly| predicate(assembly)).map(count_missing).max().unwrap_or(0)
     }
 
     fn request_next_pages(&mut self) {

@@ -60,8 +60,8 @@ pub struct Source {
     pub state: SourceState,
     /// Whether a full poll asks it.
     pub is_candidate: bool,
-    /// Whether its requests are delayed, because its operator has just met the client for another address.
-    pub is_delayed: bool,
+    /// Whether its operator has just met the client for another address.
+    pub is_overlapping: bool,
     /// Whether it is worth asking only to give it a receipt and a tombstone.
     pub is_likely_holder: bool,
     /// Whether it has sent a page or a refusal.
@@ -80,20 +80,17 @@ pub struct Source {
 pub fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
     let relays = plan.list_relays();
     let likely_holders = &relays[..relays.len().min(usize::from(plan.coding().fragment_count) + HEDGE_DEPTH)];
-    let build_source = |relay| {
-        let is_delayed = exchange.has_overlap(relay);
-        Source {
-            relay,
-            state: SourceState::Unasked,
-            is_candidate: plan.is_candidate(relay),
-            is_delayed,
-            is_likely_holder: likely_holders.contains(&relay) && !is_delayed && !exchange.is_silent(relay),
-            has_answered: false,
-            cursor: TokenId([0; 32]),
-            lowest_token_id: None,
-            invalid_page_count: 0,
-            is_final: true,
-        }
+    let build_source = |relay| Source {
+        relay,
+        state: SourceState::Unasked,
+        is_candidate: plan.is_candidate(relay),
+        is_overlapping: false,
+        is_likely_holder: likely_holders.contains(&relay) && !exchange.is_silent(relay),
+        has_answered: false,
+        cursor: TokenId([0; 32]),
+        lowest_token_id: None,
+        invalid_page_count: 0,
+        is_final: true,
     };
     exchange.rank_relays(&relays).into_iter().map(build_source).collect()
 }
@@ -145,6 +142,11 @@ impl Source {
     /// Returns whether more of its answer is expected soon.
     pub fn is_responsive(&self) -> bool {
         matches!(self.state, SourceState::Fetching(_) | SourceState::Paused)
+    }
+
+    /// Returns whether it has answered in full or is expected to.
+    pub fn is_usable(&self) -> bool {
+        self.is_responsive() || self.is_finished()
     }
 
     pub fn is_late(&self) -> bool {

@@ -137,7 +137,7 @@ async fn does_not_accept_a_corrupt_answer_as_final() {
 
 #[tokio::test(start_paused = true)]
 async fn receives_seven_epochs_and_then_asks_only_for_the_current_one() {
-    for has_validators in [true, false] {
+    for (has_validators, mode) in [(true, Routine), (false, Routine), (true, Full)] {
         let (network, alice, bob) = create_conversation();
         let texts: Vec<_> = (0..7).map(|day| format!("day {day}")).collect();
         for text in &texts {
@@ -148,8 +148,22 @@ async fn receives_seven_epochs_and_then_asks_only_for_the_current_one() {
         if has_validators {
             network.publish_directory(&[]);
         }
-        assert_eq!(bob.receive_texts(Routine).await, texts);
-        assert_acknowledged(&network, 7);
+        for poll_count in 1.. {
+            let is_complete = bob.run_poll(mode).await.is_complete;
+            assert_eq!(bob.list_received_texts()[0], texts[0], "the epoch that expires next must not be deferred");
+            bob.suspend();
+            sleep(TIMEOUT).await;
+            if is_complete {
+                break;
+            }
+            // A poll defers only after a new final answer, and an epoch needs eight.
+            assert!(mode == Routine && poll_count < 8, "{mode:?}: poll_count={poll_count}");
+        }
+        assert_eq!(bob.list_received_texts(), texts);
+        // Each holder was either paid or skipped for an overlap.
+        let skipped_count = network.lock().nodes.count_fragments();
+        assert!(skipped_count <= if mode == Full { 0 } else { 2 * texts.len() });
+        assert_eq!(network.lock().nodes.storage.receipts.len() + skipped_count, 5 * texts.len());
         assert_eq!(count_routine_fetches(&network, &bob).await, 3);
     }
 }

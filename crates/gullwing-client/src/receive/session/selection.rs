@@ -1,0 +1,72 @@
+//! Which relays a session asks next.
+//!
+//! An *overlapping* relay has just met the client for another address, and could link the two by timing. A short
+//! delay does not hide that among polls that are minutes apart, so such a relay is asked only if delivery needs it,
+//! or if an explicit full poll has found a message and not yet all of its n holders.
+
+use tokio::time::Instant;
+
+use super::Session;
+use crate::receive::assembler::Assembly;
+use crate::receive::plan::Scope;
+use crate::receive::sources::{Source, SourceState};
+
+impl Session<'_> {
+    pub(super) fn select_sources(&mut self, now: Instant) {
+        for source in self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked) {
+            source.is_overlapping |= self.exchange.has_overlap(source.relay);
+        }
+        match self.plan.scope {
+            Scope::All => self.ask_all_candidates(),
+            Scope::Top(relay_count) => {
+                let asked_count =
+                    self.count_sources(|source| source.is_usable() || source.state == SourceState::Overloaded);
+                self.ask_sources(relay_count.saturating_sub(asked_count), |source| source.is_candidate);
+            }
+        }
+        self.search_for_holders(now);
+    }
+
+    /// Leaves out up to k-1 overlapping candidates, since the others then include an honest holder of each envelope.
+    fn ask_all_candidates(&mut self) {
+        self.ask_sources(usize::MAX, |source| source.is_candidate && !source.is_overlapping);
+        let has_progress = self
+            .sources
+            .iter()
+            .any(|source| !source.is_overlapping && (source.is_responsive() || source.has_final_answer()));
+        if !(self.plan.can_defer_overlaps && has_progress) {
+            let unanswered_count = self.count_sources(|source| source.is_candidate && !source.is_usable());
+            let excess_count = (unanswered_count + 1).saturating_sub(self.plan.coding().required_count.into());
+            self.ask_sources(excess_count, |source| source.is_candidate);
+        }
+    }
+
+    fn search_for_holders(&mut self, now: Instant) {
+        let (coding, is_explicit) = (self.plan.coding(), self.plan.is_explicit);
+        let is_unopened = |assembly: &Assembly| !assembly.is_opened();
+        self.ask_sources(self.count_missing_holders(now, coding.fragment_count, is_unopened), |source| {
+            !source.is_overlapping
+        });
+        self.ask_sources(self.count_missing_holders(now, coding.required_count, is_unopened), |_| true);
+        self.ask_sources(self.count_missing_holders(now, coding.fragment_count, Assembly::is_opened), |source| {
+            if is_explicit { source.is_candidate } else { source.is_likely_holder && !source.is_overlapping }
+        });
+    }
+
+    /// Starts fetching from the first `count` unasked sources that satisfy `predicate`.
+    fn ask_sources(&mut self, count: usize, predicate: impl Fn(&Source) -> bool) {
+        let unasked =
+            self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked && predicate(source));
+        unasked.take(count).for_each(|source| source.request_page(&mut self.exchange, &self.plan));
+    }
+
+    /// Returns how many more relays must be asked for each envelope that satisfies `predicate` to reach `index_count`.
+    fn count_missing_holders(&self, now: Instant, index_count: u8, predicate: impl Fn(&Assembly) -> bool) -> usize {
+        let count_missing = |assembly: &Assembly| {
+            let expected_count = self.count_sources(|source| source.is_responsive() && source.may_serve(assembly));
+            usize::from(index_count).saturating_sub(assembly.count_indexes() + expected_count)
+        };
+        let searched = self.assembler.iter().filter(|assembly| assembly.search_start.is_some_and(|start| start <= now));
+        searched.filter(|assembly| predicate(assembly)).map(count_missing).max().unwrap_or(0)
+    }
+}
