@@ -28,8 +28,11 @@ A plain silence timeout has a dangerous failure: validators that were all suspen
 other, would deactivate every relay. So a validator withdraws votes only after a whole timeout in which it ran and heard from some relay. The price is
 that the last running relay of a network is never deactivated.
 
-## A mistake
+## Mistakes
 
 The first API server polled a link's requests inside that link's task. A request could be granted the ledger's read lock while the task was
 blocked on a caller that had stopped reading, and block execution would have waited for it. No test showed it; rereading the lock order did.
 Each request is now a task.
+
+A relay's cached directory had no checksum, on the guess that its certificate was enough. Simulator seed 408 damaged the format version,
+which the certificate does not cover, and the relay refused to start as if a newer release had written the file. The cache now ends with a hash.

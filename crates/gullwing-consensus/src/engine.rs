@@ -7,6 +7,7 @@ use std::io;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use commonware_consensus::simplex::types::Certificate;
 use commonware_cryptography::Signer as _;
 use commonware_p2p::{Receiver as _, Recipients};
 use commonware_runtime::tokio::{Config as RuntimeConfig, Context as Runtime, Runner};
-use commonware_runtime::{Handle, Runner as _, Supervisor as _};
+use commonware_runtime::{Handle, Runner as _, Spawner as _, Supervisor as _};
 use commonware_utils::ordered::Map;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
@@ -36,6 +37,7 @@ use crate::threshold::ThresholdSigner;
 use crate::{Application, Committee, SnapshotStore, Status, ThresholdSignature, ValidatorKey};
 
 const WORKER_THREAD_COUNT: usize = 4;
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The inputs of an [`Engine`].
 pub struct Config {
@@ -142,7 +144,11 @@ impl Engine {
         let (sender, receiver) = oneshot::channel();
         std::thread::Builder::new().name("consensus".to_owned()).spawn(move || {
             let result = Runner::new(runtime_config).start(|runtime| async move {
-                shutdown.run_until_cancelled(self.run_tasks(runtime, network_config, application)).await
+                let mut tasks = std::pin::pin!(self.run_tasks(runtime.child("engine"), network_config, application));
+                let result = shutdown.run_until_cancelled(&mut tasks).await;
+                // An actor that outlives an aborted one logs an error, so all are asked to stop first.
+                let _ = runtime.stop(0, Some(STOP_TIMEOUT)).await;
+                result
             });
             let _ = sender.send(result.unwrap_or(Ok(())));
         })?;

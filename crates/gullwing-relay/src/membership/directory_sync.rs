@@ -7,10 +7,12 @@ use std::time::Duration;
 use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_protocol::directory::{DirectoryError, DirectoryView};
 use gullwing_protocol::genesis::Genesis;
+use gullwing_protocol::hash::compute_hash;
 use gullwing_runtime::disk::Disk;
 use gullwing_transport::ledger_client::LedgerClient;
 use tokio::sync::watch;
 
+const CHECKSUM_LABEL: &str = "gullwing/v1/directory-cache";
 const FILE_NAME: &str = "directory";
 const TEMPORARY_FILE_NAME: &str = "directory.new";
 /// The file has about 500 kB at 3,000 relays, so a version without a changed entry is written only this often.
@@ -24,13 +26,27 @@ pub fn load_directory(genesis: &Genesis, disk: &dyn Disk) -> io::Result<Arc<Dire
     let file = disk.open_file(FILE_NAME)?;
     let mut bytes = vec![0; file.get_length()?.try_into().map_err(io::Error::other)?];
     file.read_exact_at(&mut bytes, 0)?;
-    DirectoryView::decode_file(genesis, &bytes).or_else(|error| match error {
+    let content = verify_checksum(&bytes).map_err(DirectoryError::from);
+    content.and_then(|content| DirectoryView::decode_file(genesis, content)).or_else(|error| match error {
         DirectoryError::UnsupportedFormat(_) => Err(io::Error::other(error)),
         _ => {
             tracing::warn!(%error, "ignoring the cached directory");
             Ok(DirectoryView::from_genesis(genesis))
         }
     })
+}
+
+/// The certificate does not cover the format version, so only a checksum tells damage to it from a newer format.
+fn append_checksum(mut content: Vec<u8>) -> Vec<u8> {
+    content.extend(compute_hash(CHECKSUM_LABEL, &content));
+    content
+}
+
+fn verify_checksum(bytes: &[u8]) -> io::Result<&[u8]> {
+    match bytes.split_last_chunk() {
+        Some((content, checksum)) if compute_hash(CHECKSUM_LABEL, content) == *checksum => Ok(content),
+        _ => Err(io::Error::other("the file does not match its checksum")),
+    }
 }
 
 pub(super) async fn follow_directory(ledger: &LedgerClient, directory: &watch::Sender<Arc<DirectoryView>>) {
@@ -69,8 +85,56 @@ fn is_cache_outdated(cached: &DirectoryView, current: &DirectoryView) -> bool {
 async fn save_directory(disk: &dyn Disk, view: &DirectoryView) -> io::Result<()> {
     let file = disk.open_file(TEMPORARY_FILE_NAME)?;
     file.set_length(0)?;
-    file.write_all_at(&view.encode_file(), 0)?;
+    file.write_all_at(&append_checksum(view.encode_file()), 0)?;
     file.sync_data().await?;
     disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
     disk.sync_directory().await
+}
+
+#[cfg(test)]
+mod tests {
+    use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
+    use gullwing_protocol::genesis::{FoundingRelay, GenesisPlan, GroupKey, Parameters, build_genesis};
+    use gullwing_protocol::signature::{AccountId, NodeId};
+    use gullwing_protocol::time::{Calendar, Timestamp};
+    use gullwing_runtime::memory_disk::MemoryDisk;
+
+    use super::*;
+
+    const VERSION_OFFSET: usize = 8;
+
+    fn build_test_genesis() -> Genesis {
+        let relays = (0..24).map(|index| FoundingRelay {
+            node: NodeDescriptor {
+                id: NodeId([index; 32]),
+                onion_key: OnionKey([index; 32]),
+                address: "relay.invalid:1".to_owned(),
+            },
+            operator: AccountId([index; 32]),
+        });
+        let plan = GenesisPlan {
+            parameters: Parameters::new(Calendar::new(Timestamp(0), 60_000)),
+            timestamp: Timestamp(0),
+            group_key: GroupKey([0; 96]),
+            validators: Vec::new(),
+            relays: relays.collect(),
+            issuers: Vec::new(),
+            treasury: 0,
+        };
+        build_genesis(plan).unwrap()
+    }
+
+    #[test]
+    fn ignores_a_damaged_version_field_but_refuses_a_newer_format() {
+        let (genesis, disk) = (build_test_genesis(), MemoryDisk::default());
+        let file = disk.open_file(FILE_NAME).unwrap();
+        let mut content = DirectoryView::from_genesis(&genesis).encode_file();
+        file.write_all_at(&append_checksum(content.clone()), 0).unwrap();
+        file.write_all_at(&[254], VERSION_OFFSET as u64).unwrap();
+        assert_eq!(load_directory(&genesis, &disk).unwrap().version(), 0);
+
+        content[VERSION_OFFSET] = 2;
+        file.write_all_at(&append_checksum(content), 0).unwrap();
+        assert!(load_directory(&genesis, &disk).unwrap_err().to_string().contains("format version 2"));
+    }
 }

@@ -106,10 +106,21 @@ impl Deployment {
             format!("network assemble --plan plan.toml --output copy.toml {}", list_descriptions(names().rev()));
         assert_eq!(deployment.run_command(".", &assemble), deployment.run_command(".", &reversed));
         names().for_each(|name| deployment.start_node(name));
-        wait_until("the ledger answers", || {
-            deployment.build_command(".", "ledger status --network network.toml").output().unwrap().status.success()
-        });
+        deployment.wait_for_ledger();
         deployment
+    }
+
+    fn wait_for_ledger(&self) {
+        wait_until("the ledger answers", || {
+            self.build_command(".", "ledger status --network network.toml").output().unwrap().status.success()
+        });
+    }
+
+    fn wait_until_relay_sees_its_address(&self, address: &str) {
+        wait_until("the new relay's directory lists its address", || {
+            String::from_utf8_lossy(&self.build_command(NEW_RELAY, "relay status").output().unwrap().stdout)
+                .contains(address)
+        });
     }
 
     fn read_ledger(&self, arguments: &[&str]) -> Vec<Value> {
@@ -198,6 +209,14 @@ fn a_relay_joins_a_founded_network_goes_silent_moves_and_retires() {
 
     deployment.reconfigure_relay(&old_address, &new_address);
     assert_eq!(deployment.wait_for_relay(&new_address, "active")["index"], 24);
+
+    // Only its cached directory lists the relay when it restarts without validators.
+    deployment.wait_until_relay_sees_its_address(&new_address);
+    deployment.processes.retain(|name, _| name != NEW_RELAY && get_role(name) != "validator");
+    deployment.start_node(NEW_RELAY);
+    deployment.wait_until_relay_sees_its_address(&new_address);
+    VALIDATORS.iter().for_each(|name| deployment.start_node(name));
+    deployment.wait_for_ledger();
     deployment.run_command(NEW_RELAY, "relay retire");
     deployment.wait_for_relay(&new_address, "retired");
 }
