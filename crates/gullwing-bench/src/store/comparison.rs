@@ -24,6 +24,7 @@ use super::synthetic::{acknowledge_fragment, generate_fragment};
 use crate::histogram::Histogram;
 use crate::report::Percentiles;
 
+const FILTER_LENGTH: usize = 1 << 20;
 const MAILBOX_COUNT: f64 = 100_000.0;
 /// The share of deletions that concern a uniformly drawn fragment. The others concern the newest one.
 const OLD_DELETION_SHARE: f64 = 0.2;
@@ -43,9 +44,12 @@ pub struct ComparisonOptions {
     /// The number of alternating runs of each store at each batch length.
     #[arg(long, default_value_t = 3)]
     pub repeat_count: usize,
+    /// The implementations to run.
+    #[arg(long, value_delimiter = ',', default_values = ["slot-file", "sqlite", "sqlite-with-log-truncation"])]
+    stores: Vec<StoreKind>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 enum StoreKind {
     SlotFile,
@@ -182,9 +186,16 @@ fn get_marker(fragment: &Fragment) -> Marker {
 
 /// Returns how many of `markers` occur in the files of `directory`.
 fn count_markers(directory: &Path, markers: Vec<Marker>) -> anyhow::Result<usize> {
+    // Hashing every window would take far longer than the measurement.
+    let get_bucket = |marker: &Marker| u64::from_le_bytes(*marker) as usize % FILTER_LENGTH;
+    let mut filter = vec![false; FILTER_LENGTH];
+    markers.iter().for_each(|marker| filter[get_bucket(marker)] = true);
     let (mut markers, mut found_count) = (HashSet::<_>::from_iter(markers), 0);
     for entry in std::fs::read_dir(directory)? {
-        found_count += std::fs::read(entry?.path())?.array_windows().filter(|&window| markers.remove(window)).count();
+        found_count += std::fs::read(entry?.path())?
+            .array_windows()
+            .filter(|&window| filter[get_bucket(window)] && markers.remove(window))
+            .count();
     }
     Ok(found_count)
 }
@@ -192,7 +203,7 @@ fn count_markers(directory: &Path, markers: Vec<Marker>) -> anyhow::Result<usize
 /// Runs the stores alternately.
 pub async fn compare_stores(options: &ComparisonOptions) -> anyhow::Result<Vec<Measurement>> {
     let mut subjects = Vec::new();
-    for kind in [StoreKind::SlotFile, StoreKind::Sqlite, StoreKind::SqliteWithLogTruncation] {
+    for &kind in &options.stores {
         subjects.push(Subject::create(kind, options.fragment_count).await?);
     }
     let mut measurements = Vec::new();
@@ -212,7 +223,9 @@ mod tests {
 
     #[tokio::test]
     async fn finds_deleted_fragments_only_in_an_untruncated_write_ahead_log() {
-        let options = ComparisonOptions { fragment_count: 10, batch_lengths: vec![4], batch_count: 3, repeat_count: 1 };
+        let stores = <StoreKind as clap::ValueEnum>::value_variants().to_vec();
+        let options =
+            ComparisonOptions { stores, fragment_count: 10, batch_lengths: vec![4], batch_count: 3, repeat_count: 1 };
         for measurement in compare_stores(&options).await.unwrap() {
             assert_eq!(measurement.unerased_count > 0, measurement.store == StoreKind::Sqlite, "{measurement:?}");
         }

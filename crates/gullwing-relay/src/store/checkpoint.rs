@@ -66,6 +66,6 @@ pub(super) async fn write_checkpoint(store: &SlotStore) -> Result<(), StoreError
         state.lock().get_tombstone_table(epoch)?.finish_checkpoint(log);
     }
     let State { journal_slots, slots, .. } = &mut *state.lock();
-    journal_slots.drain(..slot_count).for_each(|slot_number| slots.erase_slot(slot_number));
+    slots.replace_stale_slots(journal_slots.drain(..slot_count).collect());
     Ok(())
 }

@@ -13,6 +13,9 @@ const MAGIC: [u8; 8] = *b"gullwing";
 const FORMAT_VERSION: u32 = 1;
 pub(super) const CHECKSUM_LENGTH: usize = 4;
 pub(super) const HEADER_LENGTH: usize = 64;
+/// Linux sizes a page cache folio by the write that creates it, and each later write and writeback visits all blocks of
+/// its folio. So preallocating in long writes would make every slot write slower.
+const ZERO_CHUNK_LENGTH: usize = 32 << 10;
 /// The number of records that a scan reads at a time.
 const SCAN_RECORD_COUNT: u64 = 256;
 
@@ -95,6 +98,14 @@ impl RecordFile {
 
     pub fn write_records(&self, records: &[u8], position: u64) -> io::Result<()> {
         self.file.write_all_at(records, self.get_offset(position))
+    }
+
+    /// Writes zeros over the records at `positions`.
+    pub fn write_zeros(&self, positions: Range<u64>) -> io::Result<()> {
+        let end = self.get_offset(positions.end);
+        (self.get_offset(positions.start)..end).step_by(ZERO_CHUNK_LENGTH).try_for_each(|offset| {
+            self.file.write_all_at(&[0; ZERO_CHUNK_LENGTH][..ZERO_CHUNK_LENGTH.min((end - offset) as usize)], offset)
+        })
     }
 
     /// Calls `visit_record` with the position and the bytes of each record at `positions`.

@@ -94,6 +94,8 @@ pub(super) struct SlotFile {
     slot_count: u32,
     /// Allocated lowest first, which keeps a batch's writes close together and lets the file shrink.
     free_slots: BTreeSet<u32>,
+    /// The free slots that still hold a journal record of the last checkpoint.
+    stale_slots: BTreeSet<u32>,
     /// The writes since the last commit started.
     pending_writes: SlotWrites,
     /// The writes of a commit that is in progress, or that failed or was cancelled.
@@ -106,6 +108,7 @@ impl SlotFile {
             file,
             slot_count,
             free_slots: BTreeSet::new(),
+            stale_slots: BTreeSet::new(),
             pending_writes: SlotWrites::new(),
             unsynced_writes: SlotWrites::new(),
         }
@@ -121,6 +124,7 @@ impl SlotFile {
     }
 
     pub fn write_slot(&mut self, number: u32, slot: Slot) {
+        self.stale_slots.remove(&number);
         self.pending_writes.insert(number, Some(slot));
     }
 
@@ -135,6 +139,14 @@ impl SlotFile {
         if number >= METADATA_SLOT_COUNT {
             self.free_slots.insert(number);
         }
+    }
+
+    /// Releases checkpointed journal slots without a write, since a busy relay soon reuses them. Their records hold
+    /// nothing that the logs do not, and can be applied twice. Those of the previous call that remain are erased.
+    pub fn replace_stale_slots(&mut self, numbers: BTreeSet<u32>) {
+        self.free_slots.extend(&numbers);
+        let unused_slots = std::mem::replace(&mut self.stale_slots, numbers);
+        self.pending_writes.extend(unused_slots.into_iter().map(|number| (number, None)));
     }
 
     pub fn allocate_slot(&mut self) -> io::Result<u32> {
@@ -153,9 +165,7 @@ impl SlotFile {
     fn grow_file(&mut self) -> io::Result<()> {
         let added_count = (self.slot_count / 4).clamp(MIN_GROWTH, MAX_GROWTH);
         let slot_count = self.slot_count.checked_add(added_count).ok_or(io::ErrorKind::FileTooLarge)?;
-        if let Err(error) =
-            self.file.write_records(&vec![0; added_count as usize * SLOT_LENGTH], self.slot_count.into())
-        {
+        if let Err(error) = self.file.write_zeros(self.slot_count.into()..slot_count.into()) {
             self.file.truncate(self.slot_count.into())?;
             return Err(error);
         }

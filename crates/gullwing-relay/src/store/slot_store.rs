@@ -1,5 +1,6 @@
 //! The [`Store`] on a slot file and logs: locking, group commit and maintenance.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -87,6 +88,8 @@ impl SlotStore {
         let expired_epochs: Vec<_> =
             self.state.lock().tombstones.range(..oldest_epoch).map(|(epoch, _)| *epoch).collect();
         for epoch in expired_epochs {
+            self.state.lock().slots.replace_stale_slots(BTreeSet::new());
+            self.commit().await?;
             remove_log(self.disk.as_ref(), LogName::Tombstones(epoch)).await?;
             self.state.lock().tombstones.remove(&epoch);
         }
