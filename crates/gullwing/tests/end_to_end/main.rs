@@ -1,6 +1,7 @@
 //! Tests of the `gullwing` binary on local networks, with each node its own process.
 
 mod bad_input;
+mod blocked_networks;
 mod committee_faults;
 mod daemon;
 mod founding;

@@ -4,8 +4,6 @@ use std::process::Output;
 
 use gullwing::provision::Role;
 use gullwing_protocol::signature::NodeId;
-use gullwing_relay::read_config;
-use gullwing_runtime::files::CONFIG_FILE_NAME;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -38,16 +36,10 @@ fn serves_its_fragments_at_a_new_address() {
     assert_error(&run_relay_command(&network, holders[0], "status"), "does not answer");
     // With two more holders gone no repair is possible, so delivery needs the moved relay.
     network.kill_nodes(&holders[1..3]);
-    let data_directory = &network.get_node(holders[0]).node.data_directory;
-    let mut config = read_config(data_directory).unwrap();
-    config.listen_address = format!("{}:7400", config.listen_address.rsplit_once(':').unwrap().0);
-    config.advertised_address = config.listen_address.clone();
-    std::fs::write(data_directory.join(CONFIG_FILE_NAME), config.to_commented_toml()).unwrap();
+    let address = network.change_relay_port(holders[0], 7400);
     network.restart_nodes(&holders[..1]);
 
-    wait_until("the directory lists the address", || {
-        get_status(&network, holders[0])["address"] == config.advertised_address
-    });
+    wait_until("the directory lists the address", || get_status(&network, holders[0])["address"] == address);
     wait_until("the message arrives", || bob.receive_texts() == ["text"]);
     assert_eq!(get_status(&network, holders[0])["storage"]["receipt_count"], 1);
 }

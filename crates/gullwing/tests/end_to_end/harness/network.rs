@@ -14,7 +14,7 @@ use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 use gullwing_runtime::clock::{Clock as _, SystemClock};
-use gullwing_runtime::files::{NETWORK_FILE_NAME, read_genesis};
+use gullwing_runtime::files::{CONFIG_FILE_NAME, NETWORK_FILE_NAME, read_genesis};
 use rustix::process::{Pid, Signal, test_kill_process};
 use tempfile::TempDir;
 
@@ -155,6 +155,16 @@ impl TestNetwork {
             None => wait_until("the node exits", || test_kill_process(pid).is_err()),
         }
         self.killed.insert(id);
+    }
+
+    /// Edits the configuration of a stopped relay, and returns its new address.
+    pub fn change_relay_port(&self, id: NodeId, port: u16) -> String {
+        let data_directory = &self.get_node(id).node.data_directory;
+        let mut config = gullwing_relay::read_config(data_directory).unwrap();
+        config.listen_address = format!("{}:{port}", config.listen_address.rsplit_once(':').unwrap().0);
+        config.advertised_address = config.listen_address.clone();
+        std::fs::write(data_directory.join(CONFIG_FILE_NAME), config.to_commented_toml()).unwrap();
+        config.advertised_address
     }
 
     /// Runs the `argv` of killed nodes.

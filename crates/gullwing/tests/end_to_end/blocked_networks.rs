@@ -1,0 +1,59 @@
+//! Clients that cannot reach the relays in their network file directly.
+
+use std::net::{Ipv4Addr, TcpStream};
+use std::process::{Command, Stdio};
+
+use gullwing::ports::PortAllocator;
+use gullwing::provision::Role;
+use gullwing_protocol::directory::DirectoryView;
+
+use crate::harness::{BackgroundProcess, TestNetwork, assert_error, wait_until};
+
+#[test]
+#[ignore = "needs the microsocks program; .ci/run installs it and runs this test"]
+fn uses_the_socks5_proxy_of_init_and_never_connects_directly() {
+    let network = TestNetwork::start(&[]);
+    let address = PortAllocator::new(Ipv4Addr::LOCALHOST.into()).allocate_address().unwrap();
+    let (host, port) = address.split_once(':').unwrap();
+    let proxy =
+        BackgroundProcess::spawn(Command::new("microsocks").args(["-i", host, "-p", port]).stderr(Stdio::null()));
+    wait_until("the proxy listens", || TcpStream::connect(&address).is_ok());
+    let alice =
+        network.create_client_with_options("alice", &["--voucher", &network.read_voucher(), "--socks5", &address]);
+    let bob = network.create_client("bob");
+    alice.add_contact(&bob);
+    alice.send_text("bob", "through the proxy");
+    assert_eq!(bob.receive_texts(), ["through the proxy"]);
+
+    drop(proxy);
+    assert_error(&alice.get_output(&["receive", "--timeout", "5"]), "no relay answered");
+}
+
+#[test]
+fn starts_from_a_directory_file_when_every_bootstrap_address_is_gone() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let relays = network.list_ids(Role::Relay);
+    network.kill_nodes(&relays);
+    let addresses: Vec<_> = relays.iter().zip(7400..).map(|(&id, port)| network.change_relay_port(id, port)).collect();
+    network.spawn_nodes(&relays);
+    let [alice, bob] = ["alice", "bob"].map(|name| network.create_client_with_options(name, &[]));
+    let [network_file, ledger_file, exported_file] =
+        ["network.toml", "from-ledger", "from-alice"].map(|name| network.path().join(name).display().to_string());
+    wait_until("the directory lists every new address", || {
+        let _not_found = std::fs::remove_file(&ledger_file);
+        alice.run_command(&["ledger", "directory", "--network", &network_file, "--output", &ledger_file]);
+        let view = DirectoryView::decode_file(&network.genesis, &std::fs::read(&ledger_file).unwrap()).unwrap();
+        view.directory().relays.iter().all(|relay| relay.is_active() && addresses.contains(&relay.node.address))
+    });
+    wait_until("the relays are healthy", || network.nodes.iter().all(|node| node.check_health().is_ok()));
+    assert_error(&bob.get_output(&["receive", "--timeout", "5"]), "no relay answered");
+
+    assert_error(&alice.get_output(&["directory", "import", &network_file]), "rejected");
+    alice.run_command(&["directory", "import", &ledger_file]);
+    alice.run_command(&["directory", "export", &exported_file]);
+    bob.run_command(&["directory", "import", &exported_file]);
+    alice.run_command(&["voucher", "add", &network.read_voucher()]);
+    alice.add_contact(&bob);
+    alice.send_text("bob", "hello");
+    assert_eq!(bob.receive_texts(), ["hello"]);
+}
