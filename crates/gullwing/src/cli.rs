@@ -18,6 +18,7 @@ mod relay;
 mod send;
 mod validator;
 
+use std::io::{self, Write as _};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -120,7 +121,9 @@ pub fn run_command_line() -> ExitCode {
     crate::process::init_logging("error,gullwing=info,gullwing_client=warn");
     let context = Context::new(arguments.data_directory, arguments.socks5_proxy, Output { is_json: arguments.json });
     run_command(&context, arguments.command).unwrap_or_else(|error| {
-        eprintln!("error: {}", escape_text(&format!("{error:#}")));
+        if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
+            eprintln!("error: {}", escape_text(&format!("{error:#}")));
+        }
         ExitCode::FAILURE
     })
 }
@@ -152,8 +155,8 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
-fn print_completions(shell: clap_complete::Shell) -> std::io::Result<()> {
+fn print_completions(shell: clap_complete::Shell) -> io::Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Arguments::command(), "gullwing", &mut script);
-    std::io::Write::write_all(&mut std::io::stdout(), &script)
+    io::stdout().write_all(&script)
 }
