@@ -11,6 +11,7 @@ mod devices;
 mod emulation;
 pub mod histogram;
 pub mod history;
+pub mod linkability;
 mod machine;
 mod node;
 mod plan;

@@ -8,6 +8,7 @@ use clap::Parser;
 use gullwing::process::{init_logging, raise_file_limit};
 use gullwing_bench::agent::{DEFAULT_PORT, serve_agent};
 use gullwing_bench::capacity::{CapacityOptions, measure_capacity};
+use gullwing_bench::linkability::{LinkabilityOptions, measure_linkability};
 use gullwing_bench::process::{ChildKind, run_child, run_until_signal};
 use gullwing_bench::run::{RunOptions, run_workload};
 use gullwing_bench::schedule::summarize_schedule;
@@ -30,6 +31,8 @@ enum Command {
     Simulate(SimulateOptions),
     /// Simulate a week of permanent departures, with and without repair, and count the surviving messages.
     Durability(DurabilityOptions),
+    /// Measure what one operator can link, with each privacy rule in place and removed.
+    Linkability(LinkabilityOptions),
     /// Execute a workload on real node processes, and check what the devices sent and received.
     Run(RunOptions),
     /// Saturate a local network, and measure the server CPU per delivered message and per empty poll.
@@ -74,6 +77,10 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Durability(options) => {
             let report = measure_durability(options)?;
             print_report(&report, report.count_violations())
+        }
+        Command::Linkability(options) => {
+            let report = measure_linkability(options)?;
+            print_report(&report, report.violation_count)
         }
         Command::Run(options) => {
             let report = run_until_signal(run_workload(&options))?;

@@ -38,7 +38,7 @@ pub fn derive_rng(seed: u64, stream: Stream, index: u32) -> ScheduleRng {
 }
 
 /// Draws an exponential duration. An infinite `mean_s` gives [`Duration::MAX`].
-pub fn draw_exponential(rng: &mut ScheduleRng, mean_s: f64) -> Duration {
+pub fn draw_exponential(rng: &mut impl rand::Rng, mean_s: f64) -> Duration {
     Duration::try_from_secs_f64(-(1.0 - rng.random::<f64>()).ln() * mean_s).unwrap_or(Duration::MAX)
 }
 

@@ -1,0 +1,169 @@
+//! Measures what one operator can link. `docs/threat-model.md` explains the method and has the results.
+//!
+//! Production clients follow a [`population`]'s habits in the simulator. The [`observer`] writes each operator's
+//! record, each [`attempt`] guesses from one record at a time, and a [`tally`] compares its success with chance.
+
+mod attempt;
+mod observer;
+mod population;
+mod tally;
+
+use std::collections::BTreeMap;
+
+use rayon::iter::{IntoParallelIterator as _, ParallelIterator as _};
+use serde::Serialize;
+
+use self::attempt::{Goal, Method, Tallies, run_attempts};
+use self::observer::{Record, merge_records};
+use self::population::{Population, record_population};
+use self::tally::Outcome;
+use crate::simulate::world::run_simulation;
+
+/// The number of operators among which [`Rule::OneClassPerOperator`]'s removal divides the relays.
+const UNRESTRICTED_OPERATOR_COUNT: usize = 2;
+
+/// The size of the measurement.
+#[derive(Debug, Clone, clap::Args, Serialize)]
+pub struct LinkabilityOptions {
+    /// The first seed.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The number of independent networks per experiment.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=1000))]
+    pub seed_count: u64,
+    /// The number of relays, each its own operator.
+    #[arg(long, default_value_t = 60)]
+    pub relay_count: u32,
+    /// The number of pairs of clients that converse.
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(2..=100_000))]
+    pub pair_count: u32,
+    /// The length of each run.
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(7..=40))]
+    pub epoch_count: u32,
+    /// Run only these populations [default: all].
+    #[arg(long = "population")]
+    pub populations: Vec<Population>,
+}
+
+/// A protection that a control experiment removes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rule {
+    /// Removed by giving one operator the records of relays in all four classes.
+    OneClassPerOperator,
+    /// Removed by adding an identifier of the client to each of its requests.
+    NothingSharedBetweenCircuits,
+    /// Removed by the clients' routing options.
+    AvoidOverlaps,
+}
+
+impl Rule {
+    /// Returns whether the removal of this rule must let `method` reach `goal`.
+    fn prevents(self, goal: Goal, method: Method) -> bool {
+        match self {
+            Self::OneClassPerOperator => method != Method::FirstAndLast,
+            Self::NothingSharedBetweenCircuits => (goal, method) == (Goal::AddressToAddress, Method::EqualBytes),
+            Self::AvoidOverlaps => {
+                matches!(goal, Goal::AddressToAddress | Goal::AddressToRecipient) && method != Method::EqualBytes
+            }
+        }
+    }
+}
+
+/// The conditions under which records are made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Experiment {
+    /// The protection that is removed, if this is a control.
+    pub removed_rule: Option<Rule>,
+    /// The clients' habits.
+    pub population: Population,
+    /// Whether the operators delay and drop cells.
+    pub is_active: bool,
+}
+
+/// The result of one attempt in one experiment.
+#[derive(Debug, Clone, Serialize)]
+pub struct Finding {
+    #[serde(flatten)]
+    experiment: Experiment,
+    goal: Goal,
+    method: Method,
+    #[serde(flatten)]
+    outcome: Outcome,
+    is_violation: bool,
+}
+
+impl Finding {
+    fn new(experiment: Experiment, goal: Goal, method: Method, outcome: Outcome) -> Self {
+        let is_violation = match experiment.removed_rule {
+            Some(rule) => rule.prevents(goal, method) && !outcome.is_above_chance,
+            None if method == Method::EqualBytes => outcome.trial_count > 0,
+            // No rule hides a conversation's rhythm from a shared guard, or the days on which someone is offline.
+            None if goal == Goal::SenderToRecipient || experiment.population == Population::Intermittent => false,
+            None => outcome.is_above_chance,
+        };
+        Self { experiment, goal, method, outcome, is_violation }
+    }
+}
+
+/// The result of `gullwing-bench linkability`.
+#[derive(Debug, Clone, Serialize)]
+pub struct LinkabilityReport {
+    options: LinkabilityOptions,
+    findings: Vec<Finding>,
+    /// The number of attempts that succeeded under the default rules, or failed in their control.
+    pub violation_count: u64,
+}
+
+/// Runs every experiment, in parallel.
+pub fn measure_linkability(options: LinkabilityOptions) -> anyhow::Result<LinkabilityReport> {
+    let findings = run_experiments(&options, &list_experiments(&options))?;
+    let violation_count = findings.iter().filter(|finding| finding.is_violation).count() as u64;
+    Ok(LinkabilityReport { options, findings, violation_count })
+}
+
+fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {
+    let experiments = [
+        (None, Population::Polling, false),
+        (None, Population::Polling, true),
+        (None, Population::Following, false),
+        (None, Population::Following, true),
+        (None, Population::Intermittent, false),
+        (Some(Rule::OneClassPerOperator), Population::Polling, false),
+        (Some(Rule::OneClassPerOperator), Population::Polling, true),
+        (Some(Rule::NothingSharedBetweenCircuits), Population::Polling, false),
+        (Some(Rule::AvoidOverlaps), Population::Polling, false),
+        (Some(Rule::AvoidOverlaps), Population::Polling, true),
+    ];
+    experiments
+        .map(|(removed_rule, population, is_active)| Experiment { removed_rule, population, is_active })
+        .into_iter()
+        .filter(|experiment| options.populations.is_empty() || options.populations.contains(&experiment.population))
+        .collect()
+}
+
+fn run_experiments(options: &LinkabilityOptions, experiments: &[Experiment]) -> anyhow::Result<Vec<Finding>> {
+    let seeds = (0..options.seed_count).map(|offset| options.seed.wrapping_add(offset));
+    let runs: Vec<_> = seeds.flat_map(|seed| experiments.iter().map(move |&experiment| (experiment, seed))).collect();
+    let results: Vec<_> = runs
+        .into_par_iter()
+        .map(|(experiment, seed)| Ok((experiment, run_experiment(options, experiment, seed)?)))
+        .collect::<anyhow::Result<_>>()?;
+    let mut totals = BTreeMap::<_, tally::Tally>::new();
+    for (experiment, tallies) in results {
+        tallies.into_iter().for_each(|(attempt, tally)| totals.entry((experiment, attempt)).or_default().append(tally));
+    }
+    let findings = totals.into_iter();
+    Ok(findings
+        .map(|((experiment, (goal, method)), tally)| Finding::new(experiment, goal, method, tally.summarize()))
+        .collect())
+}
+
+fn run_experiment(options: &LinkabilityOptions, experiment: Experiment, seed: u64) -> anyhow::Result<Tallies> {
+    let mut records: Vec<Record> = run_simulation(seed, record_population(options, experiment, seed))?;
+    if experiment.removed_rule == Some(Rule::OneClassPerOperator) {
+        records = records.chunks(records.len().div_ceil(UNRESTRICTED_OPERATOR_COUNT)).map(merge_records).collect();
+    }
+    tracing::info!(?experiment, seed, "recorded");
+    Ok(run_attempts(&records, seed))
+}
