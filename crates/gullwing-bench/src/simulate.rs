@@ -15,6 +15,7 @@ pub mod network;
 mod recorder;
 mod scenario;
 mod settlement;
+mod storage_checks;
 pub mod world;
 
 use std::collections::BTreeMap;
@@ -103,8 +104,9 @@ pub fn run_seeds(options: &SimulateOptions) -> SimulationReport {
 /// Runs `seed` on a thread that is named after it, so that the message of a panic includes the seed.
 fn supervise_seed(seed: u64) -> SeedOutcome {
     let (sender, receiver) = mpsc::channel();
-    let thread =
-        thread::Builder::new().name(format!("seed {seed}")).spawn(move || drop(sender.send(run_seed(seed, None))));
+    let thread = thread::Builder::new()
+        .name(format!("seed {seed}"))
+        .spawn(move || drop(sender.send(run_seed(seed, None, |_| {}))));
     let violation = match thread.map(|_| receiver.recv_timeout(SEED_TIMEOUT)) {
         Ok(Ok(Ok(outcome))) => return outcome,
         Ok(Ok(Err(error))) => format!("error: {error:#}"),

@@ -12,7 +12,7 @@ use super::fault::Fault;
 use super::network::Machine;
 use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, Scenario};
 use super::settlement::settle_credit;
-use super::world::run_simulation;
+use super::world::{World, run_simulation};
 use crate::checker::{Conditions, Forwarder, Rules, Verdict, check_history};
 use crate::history::{Digest, Inventory};
 use crate::plan::Defect;
@@ -64,15 +64,16 @@ pub struct SeedOutcome {
     pub violations: Vec<String>,
 }
 
-/// Runs the scenario of `seed`. Each relay's store has `defect`, if one is given.
-pub fn run_seed(seed: u64, defect: Option<Defect>) -> anyhow::Result<SeedOutcome> {
+/// Runs the scenario of `seed`. `defect` and `alter_world` add bugs that the checks are not told about.
+pub fn run_seed(seed: u64, defect: Option<Defect>, alter_world: fn(&mut World)) -> anyhow::Result<SeedOutcome> {
     run_simulation(seed, async {
         let scenario = Scenario::draw(seed);
         tracing::debug!("{:?}", scenario.plan);
-        let mut execution = Execution::start(&scenario, defect)?;
+        let mut execution = Execution::start(&scenario, defect, alter_world)?;
         execution.run_steps(&scenario).await?;
         let Verdict { counts, descriptions: mut violations, .. } = check_messages(&scenario, &execution)?;
         violations.extend(list_unsaved_messages(&execution));
+        violations.append(&mut execution.recorder.lock().violations);
         let tally = settle_credit(&mut execution, &mut violations).await?;
         violations
             .extend(execution.world.list_node_failures().iter().map(|failure| format!("node_failure: {failure}")));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash as _, Hasher as _};
 use std::sync::Arc;
 
-use gullwing_client::Client;
+use gullwing_client::{Client, Event};
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
@@ -17,8 +17,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::fault::{DiskState, FaultKind, FaultSchedule, FaultTap, RelayFaults};
 use super::network::{Machine, Packet, Route, Transit};
 use super::recorder::Recorder;
-use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, Scenario};
-use super::world::{World, create_disk};
+use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, REPAIR_DEADLINE_S, Scenario};
+use super::storage_checks::{check_acknowledgements, check_repairs};
+use super::world::{SYNC_LATENCY, World, create_disk};
 use crate::history::{Digest, SentMessage};
 use crate::node::dishonest_store::DishonestStore;
 use crate::plan::Defect;
@@ -33,6 +34,7 @@ enum Step {
     TakeBackups { fault_index: usize },
     StartFault { fault_index: usize },
     EndFault { fault_index: usize },
+    CheckRepairs,
 }
 
 /// A world under a scenario's faults, with everything that has been observed of it.
@@ -49,7 +51,11 @@ pub(super) struct Execution {
 
 impl Execution {
     /// Starts every machine, and makes the devices each other's contacts.
-    pub(super) fn start(scenario: &Scenario, defect: Option<Defect>) -> anyhow::Result<Self> {
+    pub(super) fn start(
+        scenario: &Scenario,
+        defect: Option<Defect>,
+        alter_world: fn(&mut World),
+    ) -> anyhow::Result<Self> {
         let mut world = World::new(&scenario.plan)?;
         let mut execution = Self {
             rng: world.fork_rng(),
@@ -63,6 +69,7 @@ impl Execution {
         execution.install_hooks(defect);
         (0..scenario.plan.relay_count).for_each(|index| execution.record_relay(index));
         let (world, devices) = (&mut execution.world, 0..scenario.plan.client_count);
+        alter_world(world);
         world.start_all_machines();
         for (device, client) in
             devices.clone().filter_map(|device| Some((device, world.get_client(device)?))).collect::<Vec<_>>()
@@ -90,8 +97,14 @@ impl Execution {
             }
         });
         let (schedule, recorder) = (Arc::clone(&self.schedule), Arc::clone(&self.recorder));
-        self.world.event_hook =
-            Arc::new(move |device, event| recorder.lock().record_event(schedule.now(), device, event));
+        let disks = Arc::clone(&self.world.disks);
+        self.world.event_hook = Arc::new(move |device, event| {
+            let (recorder, is_save) = (&mut *recorder.lock(), matches!(event, Event::Saved(_)));
+            recorder.record_event(schedule.now(), device, event);
+            if is_save {
+                recorder.violations.extend(check_acknowledgements(&recorder.history, &schedule, &disks));
+            }
+        });
 
         let fault_tap = FaultTap { schedule: Arc::clone(&self.schedule), rng: self.world.fork_rng() };
         self.world.network.add_tap(fault_tap);
@@ -124,6 +137,10 @@ impl Execution {
             self.wait_until(time).await;
             match step {
                 Step::Operate { device, operation } => self.start_operation(device, operation)?,
+                Step::CheckRepairs => {
+                    let (recorder, coding) = (&mut *self.recorder.lock(), scenario.plan.parameters.coding);
+                    recorder.violations.extend(check_repairs(&recorder.history, coding, &self.world.disks)?);
+                }
                 Step::TakeBackups { fault_index } => self.take_backups(fault_index),
                 Step::StartFault { fault_index } | Step::EndFault { fault_index } => {
                     let fault = &scenario.faults[fault_index];
@@ -154,17 +171,19 @@ impl Execution {
 
     /// Gives `machine` the combined effect of the faults that apply at `time`.
     fn update_machine(&mut self, machine: Machine, time: Time) {
-        let (mut is_off, mut is_full, mut total_skew_ms) = (false, false, 0);
+        let (mut is_off, mut is_full, mut total_skew_ms, mut sync_latency) = (false, false, 0, SYNC_LATENCY);
         for fault in self.schedule.list_faults(machine, time) {
             match fault.kind {
                 FaultKind::PowerLoss(_) => is_off = true,
                 FaultKind::FullDisk => is_full = true,
+                FaultKind::SlowDisk { latency } => sync_latency = sync_latency.max(latency),
                 FaultKind::ClockSkew { skew_ms } => total_skew_ms += skew_ms,
                 _ => {}
             }
         }
         self.world.get_clock(machine).set_skew(total_skew_ms);
         self.world.get_disk(machine).set_capacity(is_full.then_some(0));
+        self.world.get_disk(machine).set_sync_latency(sync_latency);
         if is_off && self.stopped_machines.insert(machine) {
             self.world.crash_machine(machine);
         } else if !is_off && self.stopped_machines.remove(&machine) {
@@ -241,6 +260,7 @@ fn list_steps(scenario: &Scenario) -> Vec<(Time, Step)> {
             steps.push((Time(fault.interval.start.0 / 2), Step::TakeBackups { fault_index }));
         }
     }
+    steps.push((Time::from_seconds(LOAD_S + REPAIR_DEADLINE_S), Step::CheckRepairs));
     steps.sort_by_key(|(time, _)| *time);
     steps
 }

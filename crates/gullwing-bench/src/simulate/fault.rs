@@ -52,6 +52,10 @@ pub(super) enum FaultKind {
     ClockSkew {
         skew_ms: i64,
     },
+    /// Each synchronization takes `latency`.
+    SlowDisk {
+        latency: Duration,
+    },
     /// No file can grow.
     FullDisk,
     /// The next synchronization fails and discards its writes.
@@ -97,7 +101,10 @@ impl Fault {
             FaultKind::Pause => EventKind::Pause,
             FaultKind::Partition { .. } => EventKind::Partition,
             FaultKind::ClockSkew { .. } => EventKind::ClockSkew,
-            FaultKind::UnreliableLinks { .. } | FaultKind::FullDisk | FaultKind::SyncFailure => EventKind::Delay,
+            FaultKind::UnreliableLinks { .. }
+            | FaultKind::SlowDisk { .. }
+            | FaultKind::FullDisk
+            | FaultKind::SyncFailure => EventKind::Delay,
             FaultKind::Dishonesty(kind) => kind,
         };
         Event {

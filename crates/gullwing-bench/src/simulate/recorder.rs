@@ -16,6 +16,8 @@ pub(super) struct Recorder {
     pub(super) relays: BTreeMap<NodeId, RelayInstance>,
     /// Why each message was last left pending.
     pub(super) pending_reasons: BTreeMap<usize, String>,
+    /// The violations that were found during the run.
+    pub(super) violations: Vec<String>,
     message_indexes: BTreeMap<MessageId, usize>,
 }
 

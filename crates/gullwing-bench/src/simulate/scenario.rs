@@ -28,6 +28,8 @@ pub(super) const DRAIN_S: f64 = 3.0 * EPOCH_S;
 /// The timeout of each send and poll.
 pub(super) const OPERATION_TIMEOUT: Duration = Duration::from_secs(25);
 const DRAIN_POLL_OFFSETS_S: [f64; 4] = [10.0, 50.0, 95.0, 145.0];
+/// The time after the load at which each unread envelope must have n fragments again.
+pub(super) const REPAIR_DEADLINE_S: f64 = 90.0;
 const CLIENT_COUNT: u32 = 3;
 
 /// What a device does.
@@ -108,6 +110,7 @@ impl Scenario {
             FaultKind::PowerLoss(_) | FaultKind::Dishonesty(_) => (3, true),
             FaultKind::FullDisk | FaultKind::SyncFailure | FaultKind::Pause => (8, true),
             FaultKind::ClockSkew { .. } => (3, false),
+            FaultKind::SlowDisk { .. } => (relay_count, true),
             FaultKind::Partition { .. } | FaultKind::UnreliableLinks { .. } => (relay_count, false),
         };
         let relays = draw_range(relay_count, max_relay_count, rng);
@@ -141,6 +144,7 @@ fn draw_fault_kind(rng: &mut ScheduleRng) -> FaultKind {
         FaultKind::Partition { drops_inbound: false, drops_outbound: true },
         FaultKind::UnreliableLinks { probability: rng.random_range(0.01..0.2) },
         FaultKind::ClockSkew { skew_ms: (skew_s * 1e3) as i64 },
+        FaultKind::SlowDisk { latency: draw_uniform(rng, 1.5) },
         FaultKind::FullDisk,
         FaultKind::SyncFailure,
         FaultKind::Dishonesty(EventKind::DiscardWrites),
@@ -172,6 +176,13 @@ fn draw_operations(rng: &mut ScheduleRng) -> Vec<(Time, u32, Operation)> {
                 Operation::Poll(PollMode::Full),
             ));
         }
+    }
+    // In half of the runs, one device's messages must survive every fault, and be repaired.
+    if rng.random() {
+        let return_time = Time::from_seconds(LOAD_S + REPAIR_DEADLINE_S);
+        operations.retain(|(time, device, operation)| {
+            *device > 0 || *time > return_time || matches!(operation, Operation::Send { .. })
+        });
     }
     operations.sort_by_key(|(time, ..)| *time);
     operations

@@ -23,7 +23,7 @@ const MAX_QUERY_COUNT: usize = 60;
 
 type Receipts = BTreeMap<IssuerKeyId, Vec<HeldReceipts>>;
 
-/// Stops the devices, skips the calendar to the claim windows, and cuts a relay's power before each query.
+/// Stops the devices, skips the calendar to the claim windows, and cuts a server's power before each query.
 pub(super) async fn settle_credit(
     execution: &mut Execution,
     violations: &mut Vec<String>,
@@ -73,12 +73,13 @@ fn collect_receipts(world: &World) -> anyhow::Result<Receipts> {
 async fn wait_for_settlements(world: &mut World, receipts: &Receipts) -> anyhow::Result<bool> {
     let mut rng = world.fork_rng();
     for _ in 0..MAX_QUERY_COUNT {
-        let machine = Machine::Relay(rng.random_range(0..world.keys.relays.len() as u32));
+        let relay = Machine::Relay(rng.random_range(0..world.keys.relays.len() as u32));
+        let machine = if rng.random_bool(0.03) { Machine::Validator } else { relay };
         world.crash_machine(machine);
         sleep(QUERY_INTERVAL).await;
         world.start_machine(machine);
-        let open_keys = world.ledger.query_state(Query::Summary).await?.summary.settlements;
-        if open_keys.iter().all(|key| !receipts.contains_key(&key.key_id)) {
+        let Ok(answer) = world.ledger.query_state(Query::Summary).await else { continue };
+        if answer.summary.settlements.iter().all(|key| !receipts.contains_key(&key.key_id)) {
             return Ok(true);
         }
     }

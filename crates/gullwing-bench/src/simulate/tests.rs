@@ -1,10 +1,14 @@
+use std::sync::Arc;
+
 use gullwing_client::SendStatus;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::Calendar;
+use gullwing_relay::store::{Store, StoreDecorator, StoreError};
+use gullwing_transport::cell::Cell;
 use tokio::time::sleep;
 
 use super::durability::{DurabilityOptions, measure_durability};
-use super::network::Machine;
+use super::network::{Machine, Packet, Route, Transit};
 use super::world::{World, WorldPlan, run_simulation};
 use super::*;
 use crate::plan::Defect;
@@ -24,12 +28,57 @@ fn a_seed_determines_every_packet() {
     assert_ne!(first.trace_hash, other.trace_hash);
 }
 
+fn assert_detects(kind: &str, defect: Option<Defect>, alter_world: fn(&mut World)) {
+    let mut violations = (0..64).flat_map(|seed| run_seed(seed, defect, alter_world).unwrap().violations);
+    assert!(violations.any(|violation| violation.starts_with(kind)), "no seed reports {kind}");
+}
+
+fn drop_frames(world: &mut World, is_dropped: fn(Route, &[u8]) -> bool) {
+    world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+        if matches!(packet, Packet::Frame(frame) if is_dropped(route, frame)) {
+            transit.copy_count = 0;
+        }
+    });
+}
+
 #[test]
 fn detects_relays_that_drop_fragments_or_ignore_tombstones() {
-    for (defect, kind) in [(Defect::DropFragments, "lost:"), (Defect::IgnoreTombstones, "late_deletion:")] {
-        let violations = run_seed(0, Some(defect)).unwrap().violations;
-        assert!(violations.iter().any(|violation| violation.starts_with(kind)), "{defect:?}: {violations:?}");
+    assert_detects("lost", Some(Defect::DropFragments), |_| {});
+    assert_detects("late_deletion", Some(Defect::IgnoreTombstones), |_| {});
+}
+
+#[test]
+fn detects_an_acknowledgement_without_synchronization() {
+    struct UnsynchronizedStore(Arc<dyn Store>);
+
+    #[async_trait::async_trait]
+    impl StoreDecorator for UnsynchronizedStore {
+        fn inner(&self) -> &dyn Store {
+            &*self.0
+        }
+
+        async fn commit(&self) -> Result<(), StoreError> {
+            Ok(())
+        }
     }
+    assert_detects("unsynchronized_save", None, |world| {
+        world.store_hook = Arc::new(|_, store| Arc::new(UnsynchronizedStore(store)))
+    });
+}
+
+#[test]
+fn detects_missing_repairs() {
+    assert_detects("unrepaired", None, |world| {
+        drop_frames(world, |_, frame| matches!(Cell::decode(frame), Ok(Cell::Peer(_))))
+    });
+}
+
+#[test]
+fn detects_unsaved_messages_and_unpaid_claims() {
+    assert_detects("unsaved", None, |world| drop_frames(world, |route, _| route.destination == Machine::Issuer));
+    assert_detects("unpaid_claim", None, |world| {
+        drop_frames(world, |route, frame| route.destination == Machine::Validator && frame.len() > 900)
+    });
 }
 
 #[test]

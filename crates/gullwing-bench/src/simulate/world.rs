@@ -34,7 +34,7 @@ use super::credentials::MemoryCredentials;
 use super::keys::{RelayKeys, WorldKeys};
 use super::network::{Machine, Packet, Route, SimulatedNetwork, Transit};
 
-const SYNC_LATENCY: Duration = Duration::from_millis(5);
+pub(super) const SYNC_LATENCY: Duration = Duration::from_millis(5);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 const GRANT_RETRY_DELAY: Duration = Duration::from_secs(5);
 

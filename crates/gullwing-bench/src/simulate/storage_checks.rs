@@ -1,0 +1,69 @@
+//! Checks of the relays' disks that a client's history cannot make.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gullwing_protocol::genesis::Coding;
+use gullwing_relay::store::{StoreError, list_stored_tokens};
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+
+use super::fault::{DiskState, FaultKind, FaultSchedule};
+use super::network::Machine;
+use super::world::Disks;
+use crate::history::{Digest, History, Save, SavedEnvelope};
+use crate::workload::EventKind;
+
+fn is_delivered(history: &History, save: &Save) -> bool {
+    history.deliveries.iter().any(|delivery| delivery.id == save.id)
+}
+
+/// Returns the envelopes that no recipient can have deleted. Those of longer messages are deleted one by one.
+fn list_unread_envelopes(history: &History) -> impl Iterator<Item = (&Save, &SavedEnvelope)> {
+    let saves = history.messages.iter().filter_map(|message| message.save.as_ref());
+    saves
+        .filter(|save| save.envelopes.len() == 1 && !is_delivered(history, save))
+        .map(|save| (save, &save.envelopes[0]))
+}
+
+/// Describes each honest relay that acknowledged a message saved just now, but could lose it to a power loss.
+pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule, disks: &Disks) -> Vec<String> {
+    let (now, mut descriptions) = (schedule.now(), Vec::new());
+    let is_excused = |machine| {
+        let mut faults =
+            schedule.faults.iter().filter(|fault| fault.interval.start <= now && fault.targets.contains(machine));
+        faults.any(|fault| match fault.kind {
+            FaultKind::PowerLoss(state) => state != DiskState::Intact,
+            kind => kind == FaultKind::Dishonesty(EventKind::DiscardWrites),
+        })
+    };
+    for (_, envelope) in list_unread_envelopes(history).filter(|(save, _)| save.time == now) {
+        for machine in
+            envelope.relays.iter().map(|relay| Machine::Relay(relay.index)).filter(|&machine| !is_excused(machine))
+        {
+            let disk = disks.lock()[&machine].copy_after_power_loss(&mut StdRng::seed_from_u64(envelope.token.0));
+            if !list_stored_tokens(&disk)
+                .is_ok_and(|tokens| tokens.iter().any(|(id, _)| Digest::new(id) == envelope.token))
+            {
+                descriptions.push(format!("unsynchronized_save: {machine} at {} s: {envelope:?}", now.as_seconds()));
+            }
+        }
+    }
+    descriptions
+}
+
+/// Describes each unread envelope that could be repaired, but does not have all n indexes.
+pub(super) fn check_repairs(history: &History, coding: Coding, disks: &Disks) -> Result<Vec<String>, StoreError> {
+    let mut holders_by_token: BTreeMap<Digest, Vec<(Machine, u8)>> = BTreeMap::new();
+    for (machine, disk) in &*disks.lock() {
+        for (token_id, index) in list_stored_tokens(disk)? {
+            holders_by_token.entry(Digest::new(&token_id)).or_default().push((*machine, index));
+        }
+    }
+    let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
+        let holders = holders_by_token.get(&envelope.token)?;
+        let index_count = holders.iter().map(|(_, index)| index).collect::<BTreeSet<_>>().len();
+        let is_unrepaired = (coding.required_count.into()..coding.fragment_count.into()).contains(&index_count);
+        is_unrepaired.then(|| format!("unrepaired: {envelope:?} is held by {holders:?}"))
+    };
+    Ok(list_unread_envelopes(history).filter_map(describe_envelope).collect())
+}
