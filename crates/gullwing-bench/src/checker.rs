@@ -141,6 +141,7 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
     let mut histograms = Histograms::default();
     let deliveries = match_deliveries(history, &mut verdict);
     let qualifier = Qualifier::new(conditions);
+    let mut delivered_envelopes = HashMap::new();
     let mut messages: Vec<_> = history.messages.iter().zip(deliveries).collect();
     messages.sort_by_key(|(message, _)| message.recipient);
     for mailbox in messages.chunk_by(|first, second| first.0.recipient == second.0.recipient) {
@@ -148,6 +149,9 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
         for &(message, delivery) in mailbox {
             let poll = qualifier.find_first_qualifying_poll(message, &polls);
             check_message(conditions.rules, message, poll, delivery.is_some(), &mut verdict);
+            if let Some(delivery) = delivery {
+                delivered_envelopes.extend(list_delivered_envelopes(message, poll, delivery));
+            }
             if !conditions.timeline.is_online(message.sender, &(message.time..message.time + ELIGIBILITY_WINDOW)) {
                 verdict.ineligible_count += 1;
             } else if message.time >= conditions.rules.warmup_end {
@@ -155,7 +159,7 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
             }
         }
     }
-    check_deletion(history, &messages, conditions, &mut verdict);
+    check_deletion(history, &delivered_envelopes, conditions, &mut verdict);
     Verdict { latencies: histograms.to_latencies(), ..verdict }
 }
 
@@ -184,28 +188,42 @@ fn check_message(rules: &Rules, message: &SentMessage, poll: Option<Time>, is_de
     }
 }
 
+/// Returns the tokens of a delivered message, each with the time from which its recipient could delete it.
+///
+/// A pending message can be delivered and then sealed again in a new epoch. The recipient need not meet that
+/// second envelope before the first qualifying `poll`.
+fn list_delivered_envelopes(
+    message: &SentMessage,
+    poll: Option<Time>,
+    delivery: &Delivery,
+) -> impl Iterator<Item = (Digest, Time)> {
+    let saved_tokens = message.save.iter().flat_map(|save| &save.envelopes).map(|envelope| envelope.token);
+    let discovery_time = poll.unwrap_or(Time::MAX).max(delivery.time);
+    let other_tokens = saved_tokens.filter(|token| !delivery.tokens.contains(token));
+    delivery
+        .tokens
+        .iter()
+        .map(|token| (*token, delivery.time))
+        .chain(other_tokens.map(move |token| (token, discovery_time)))
+}
+
 fn check_deletion(
     history: &History,
-    messages: &[(&SentMessage, Option<&Delivery>)],
+    delivered_envelopes: &HashMap<Digest, Time>,
     conditions: &Conditions<'_>,
     verdict: &mut Verdict,
 ) {
-    let mut deliveries_by_token: HashMap<Digest, &Delivery> = HashMap::new();
-    for (message, delivery) in messages.iter().filter_map(|(message, delivery)| Some((message, (*delivery)?))) {
-        let saved_tokens = message.save.iter().flat_map(|save| &save.envelopes).map(|envelope| &envelope.token);
-        deliveries_by_token.extend(saved_tokens.chain(&delivery.tokens).map(|token| (*token, delivery)));
-    }
     let rules = conditions.rules;
     for inventory in &history.inventories {
         let events = conditions.timeline.list_events(Endpoint::Relay(inventory.relay));
         let past_events = events.filter(|event| event.interval.start < rules.drain_end);
         let last_fault_end = past_events.map(|event| event.interval.end).max().unwrap_or_default();
-        for delivery in inventory.tokens.iter().filter_map(|token| deliveries_by_token.get(token)) {
+        for (token, &time) in inventory.tokens.iter().filter_map(|token| delivered_envelopes.get_key_value(token)) {
             verdict.counts.undeleted_fragments += 1;
-            if delivery.time.max(last_fault_end) + rules.deletion_deadline < rules.drain_end {
+            if time.max(last_fault_end) + rules.deletion_deadline < rules.drain_end {
                 verdict.add_violation(
                     |violations| &mut violations.late_deletion,
-                    || format!("late_deletion: relay {} holds a fragment of {delivery:?}", inventory.relay),
+                    || format!("late_deletion: relay {} holds {token:?}, delivered at {time:?}", inventory.relay),
                 );
             }
         }

@@ -22,7 +22,7 @@ use crate::schedule::{Ranking, ScheduledMessage, build_payload};
 use crate::time::Time;
 
 const RECIPIENT_ZIPF_EXPONENT: f64 = 1.0;
-const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// When the next message is sent.
 #[derive(Debug, Clone, Copy)]
@@ -48,9 +48,13 @@ pub struct TrafficResult {
     pub server_cores: f64,
     /// The mean number of cores that the devices used.
     pub device_cores: f64,
-    /// Delivered messages per second.
+    /// The time from the last delivery until the last fragment is erased.
+    pub deletion_tail_s: f64,
+    /// The server CPU seconds in that time.
+    pub deletion_tail_cpu_s: f64,
+    /// Delivered messages per second, up to the last delivery.
     pub messages_per_s: f64,
-    /// Delivered messages per second of server CPU.
+    /// Delivered messages per second of server CPU, including the deletion tail.
     pub messages_per_core_second: f64,
 }
 
@@ -76,9 +80,13 @@ impl Population {
         let schedule = self.send_messages(indexes, pacing).await?;
         // After a timeout, the result counts what is left.
         timeout(OPERATION_TIMEOUT, self.wait_for_deliveries(schedule.len())).await.ok();
-        timeout(OPERATION_TIMEOUT, self.wait_for_deletions()).await.unwrap_or(Ok(()))?;
         let end = read_meters();
         let [elapsed_s, server_cpu_s, device_cpu_s] = std::array::from_fn(|index| end[index] - start[index]);
+
+        let deletion_deadline = self.machine.emulator().plan.workload.get_deletion_deadline();
+        timeout(deletion_deadline, self.wait_for_deletions()).await.unwrap_or(Ok(()))?;
+        let (deletion_tail_s, deletion_tail_cpu_s) =
+            (clock.now().as_seconds() - end[0], self.read_server_cpu_s() - end[1]);
 
         let Verdict { counts, latencies, violations, .. } = self.check_messages(schedule);
         Ok(TrafficResult {
@@ -87,7 +95,9 @@ impl Population {
             server_cores: server_cpu_s / elapsed_s,
             device_cores: device_cpu_s / elapsed_s,
             messages_per_s: (counts.delivered as f64 / elapsed_s).round(),
-            messages_per_core_second: (counts.delivered as f64 / server_cpu_s).round(),
+            messages_per_core_second: (counts.delivered as f64 / (server_cpu_s + deletion_tail_cpu_s)).round(),
+            deletion_tail_s,
+            deletion_tail_cpu_s,
             counts,
             violations,
         })

@@ -135,3 +135,14 @@ fn starts_the_deletion_deadline_after_the_delivery_and_the_last_fault() {
         assert_eq!((verdict.counts.undeleted_fragments, verdict.violations.late_deletion), (1, late_count));
     }
 }
+
+#[test]
+fn starts_the_deletion_deadline_of_a_second_seal_at_the_first_qualifying_poll() {
+    for (poll_s, late_count) in [(5.0, 0), (104.0, 1), (106.0, 0)] {
+        let mut history = build_history(&[10.5]);
+        history.deliveries[0].tokens = [Digest(7)].into();
+        history.inventories.push(Inventory { relay: 0, tokens: vec![Digest(3)] });
+        let verdict = compute_verdict(&history, "day_length_s = 60", poll_s);
+        assert_eq!((verdict.counts.undeleted_fragments, verdict.violations.late_deletion), (1, late_count));
+    }
+}
