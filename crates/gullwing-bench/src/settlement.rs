@@ -11,7 +11,6 @@ mod worker_tests;
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
-use std::time::Instant;
 
 use anyhow::Context as _;
 use gullwing::ports::PortAllocator;
@@ -21,11 +20,12 @@ use gullwing_ledger::report::ClaimState;
 use gullwing_ledger::transaction::{Action, Transaction};
 use gullwing_ledger::trie::ProofNode;
 use gullwing_protocol::certificate::Statement;
-use gullwing_protocol::directory::DirectoryView;
-use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::genesis::{FoundingRelay, GenesisPlan, Parameters, build_genesis};
+use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch};
 use gullwing_runtime::clock::{Clock as _, SystemClock};
-use gullwing_runtime::files::{IDENTITY_FILE_NAME, read_key_file};
+use gullwing_runtime::files::{NETWORK_FILE_NAME, replace_file};
 use serde::Serialize;
 
 use self::claim_build::{ClaimBuildReport, measure_claim_build};
@@ -36,6 +36,7 @@ use self::receipts::DeliveryFactory;
 use self::stages::{LedgerOutcome, measure_lasting_state, settle_claims};
 
 const EPOCH_MS: u64 = 86_400_000;
+const PROVISIONED_RELAY_COUNT: usize = 24;
 const EXTRAPOLATIONS: [&str; 4] = [
     "Only opened leaves exist: the benchmark holds the validators' shares, computes the beacon in advance, and \
      replaces each unopened subtree by a random hash with its leaf count.",
@@ -83,7 +84,8 @@ pub async fn run_settlement(options: &SettlementOptions) -> anyhow::Result<Settl
     // No relay runs. The listener reserves the address that they advertise.
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     let plan = plan_network(options, listener.local_addr()?.to_string())?;
-    let network = provision_network(run_directory.path(), &plan, &SystemClock).await?;
+    let mut network = provision_network(run_directory.path(), &plan, &SystemClock).await?;
+    let relay_keys = replace_relays(&mut network, options.relay_count)?;
     let view = DirectoryView::from_genesis(&network.genesis);
     let signer = gullwing_issuer::load_token_signer(&list_directories(&network, Role::Issuer)[0], Epoch(0))?;
     let factory = DeliveryFactory::new(&signer, plan.parameters.coding);
@@ -101,7 +103,8 @@ pub async fn run_settlement(options: &SettlementOptions) -> anyhow::Result<Settl
         bucket_bit_count: compute_bucket_bit_count(receipt_count, options.audit_budget),
         token_count: plan.escrowed_token_count,
     };
-    let claims = prepare_claims(&network, &ClaimGenerator { view: &view, factory: &factory, challenge })?;
+    let claims = ClaimGenerator { view: &view, factory: &factory, challenge }.generate_claims(&relay_keys)?;
+    tracing::info!("signed the opened leaves");
     let ledger = settle_claims(Committee::start(&network.genesis, &validator_directories).await?, &claims).await?;
 
     let responses = claims.iter().flat_map(|claim| &claim.responses);
@@ -132,7 +135,7 @@ fn plan_network(options: &SettlementOptions, relay_address: String) -> anyhow::R
     let mut ports = PortAllocator::new(Ipv4Addr::LOCALHOST.into());
     let plan_relay = |operator_index| RelayPlan { addresses: addresses.clone(), operator_index, is_founder: true };
     Ok(NetworkPlan {
-        relays: (0..options.relay_count).map(plan_relay).collect(),
+        relays: (0..PROVISIONED_RELAY_COUNT).map(plan_relay).collect(),
         validators: (0..4).map(|_| ports.allocate_validator_addresses()).collect::<Result<_, _>>()?,
         issuer: addresses,
         escrowed_token_count: u64::from(options.receipt_count) / u64::from(parameters.coding.fragment_count),
@@ -144,14 +147,30 @@ fn list_directories(network: &ProvisionedNetwork, role: Role) -> Vec<PathBuf> {
     network.nodes.iter().filter(|node| node.role == role).map(|node| node.data_directory.clone()).collect()
 }
 
-fn prepare_claims(network: &ProvisionedNetwork, generator: &ClaimGenerator) -> anyhow::Result<Vec<PreparedClaim>> {
-    let started_at = Instant::now();
-    let key_files =
-        list_directories(network, Role::Relay).into_iter().map(|directory| directory.join(IDENTITY_FILE_NAME));
-    let relay_keys: Vec<_> = key_files.map(|path| read_key_file(&path)).collect::<Result<_, _>>()?;
-    let claims = generator.generate_claims(&relay_keys)?;
-    tracing::info!(elapsed = ?started_at.elapsed(), "signed the opened leaves");
-    Ok(claims)
+/// Replaces the founding relays by `relay_count` relays that exist only as the returned keys. Provisioning thousands
+/// of data directories would take longer than the audit.
+fn replace_relays(network: &mut ProvisionedNetwork, relay_count: usize) -> anyhow::Result<Vec<SigningKey>> {
+    let keys: Vec<_> = (0..relay_count).map(|_| SigningKey::generate(&mut rand::rng())).collect();
+    let genesis = &mut network.genesis;
+    let build_relay = |key: &SigningKey| FoundingRelay {
+        node: NodeDescriptor { id: NodeId(key.public_key()), ..genesis.directory.relays[0].node.clone() },
+        operator: AccountId(key.public_key()),
+    };
+    let plan = GenesisPlan {
+        parameters: genesis.parameters.clone(),
+        timestamp: genesis.directory.timestamp,
+        group_key: genesis.group_key,
+        relays: keys.iter().map(build_relay).collect(),
+        validators: Vec::new(),
+        issuers: Vec::new(),
+        treasury: 0,
+    };
+    genesis.directory.relays = build_genesis(plan)?.directory.relays;
+    let text = genesis.to_toml();
+    for directory in list_directories(network, Role::Validator) {
+        replace_file(&directory.join(NETWORK_FILE_NAME), text.as_bytes())?;
+    }
+    Ok(keys)
 }
 
 fn count_opened_leaves(transaction: &Transaction) -> usize {

@@ -110,30 +110,25 @@ struct Leaf<V> {
     value: V,
 }
 
-struct Branch {
-    children: [Node; 2],
-    commitment: Commitment,
-}
-
 /// A complete trie. For each leaf it keeps a value of type `V`, from which the leaf can be loaded again.
 /// It takes about 140 bytes per leaf.
 pub struct Trie<V> {
     root: Node,
     leaves: Vec<Leaf<V>>,
-    /// A branch precedes its children.
-    branches: Vec<Branch>,
+    /// Each branch's children. A branch precedes them.
+    branches: Vec<[Node; 2]>,
+    /// One per branch, in reverse order. Kept apart, so that insertion walks a third as much memory.
+    commitments: Vec<Commitment>,
 }
 
 /// Builds a [`Trie`] in short steps, so that an async caller can yield between them.
 pub struct TrieBuilder<V> {
     trie: Trie<V>,
-    /// The branches from this index on have their commitments.
-    unhashed_count: usize,
 }
 
 impl<V> Default for TrieBuilder<V> {
     fn default() -> Self {
-        Self { trie: Trie { root: Node::Empty, leaves: Vec::new(), branches: Vec::new() }, unhashed_count: 0 }
+        Self { trie: Trie { root: Node::Empty, leaves: Vec::new(), branches: Vec::new(), commitments: Vec::new() } }
     }
 }
 
@@ -145,11 +140,11 @@ impl<V> TrieBuilder<V> {
 
     /// Like [`Self::insert_leaf`], for a leaf or subtree of which only the commitment is known.
     pub fn insert_commitment(&mut self, key: Key, commitment: Commitment, value: V) {
-        let Trie { root, leaves, branches } = &mut self.trie;
+        let Trie { root, leaves, branches, commitments } = &mut self.trie;
         let mut parent: Option<(u32, usize)> = None;
         for depth in 0..=KEY_BIT_COUNT {
             let branch_count = branches.len() as u32;
-            let slot = parent.map_or(&mut *root, |(index, bit)| &mut branches[index as usize].children[bit]);
+            let slot = parent.map_or(&mut *root, |(index, bit)| &mut branches[index as usize][bit]);
             let branch_index = match *slot {
                 Node::Branch(index) => index,
                 Node::Leaf(index) if leaves[index as usize].key == key => return,
@@ -157,7 +152,7 @@ impl<V> TrieBuilder<V> {
                     *slot = Node::Branch(branch_count);
                     let mut children = [Node::Empty; 2];
                     children[get_key_bit(&leaves[index as usize].key, depth)] = Node::Leaf(index);
-                    branches.push(Branch { children, commitment: Commitment::EMPTY });
+                    branches.push(children);
                     branch_count
                 }
                 Node::Empty => {
@@ -168,19 +163,17 @@ impl<V> TrieBuilder<V> {
             parent = Some((branch_index, get_key_bit(&key, depth)));
         }
         leaves.push(Leaf { key, commitment, value });
-        self.unhashed_count = branches.len();
+        commitments.clear();
     }
 
     /// Hashes up to `branch_count` branches, and returns whether any remain. An insertion discards this work.
     pub fn hash_branches(&mut self, branch_count: usize) -> bool {
-        let start = self.unhashed_count.saturating_sub(branch_count);
-        for index in (start..self.unhashed_count).rev() {
-            let [left, right] = self.trie.branches[index].children.map(|child| self.trie.get_commitment(child));
-            self.trie.branches[index].commitment =
-                Commitment::from_children(left, right).expect("a trie in memory has fewer than 2^32 leaves");
+        let trie = &mut self.trie;
+        for children in trie.branches.iter().rev().skip(trie.commitments.len()).take(branch_count) {
+            let [left, right] = children.map(|child| trie.get_commitment(child));
+            trie.commitments.push(Commitment::from_children(left, right).expect("a trie has fewer than 2^32 leaves"));
         }
-        self.unhashed_count = start;
-        start > 0
+        trie.commitments.len() < trie.branches.len()
     }
 
     /// Hashes the remaining branches and returns the trie.
@@ -200,7 +193,7 @@ impl<V> Trie<V> {
         match node {
             Node::Empty => Commitment::EMPTY,
             Node::Leaf(index) => self.leaves[index as usize].commitment,
-            Node::Branch(index) => self.branches[index as usize].commitment,
+            Node::Branch(index) => self.commitments[self.branches.len() - 1 - index as usize],
         }
     }
 
@@ -210,7 +203,7 @@ impl<V> Trie<V> {
         let (mut node, mut start) = (self.root, 0);
         for depth in 0..prefix.bit_count {
             let Node::Branch(index) = node else { break };
-            let children = self.branches[index as usize].children;
+            let children = self.branches[index as usize];
             let bit = get_key_bit(&prefix.key, depth);
             if bit == 1 {
                 start += self.get_commitment(children[0]).leaf_count;
@@ -238,7 +231,7 @@ impl<V> Trie<V> {
                     nodes.push(ProofNode::Leaf(Box::new(load_leaf(&self.leaves[index as usize].value)?)));
                 }
                 Node::Branch(index) if has_opened_leaf || is_above(&path, prefix) => {
-                    let [left, right] = self.branches[index as usize].children;
+                    let [left, right] = self.branches[index as usize];
                     let extend_path = |bit| path.append_bit(bit).expect("distinct keys differ within 256 bits");
                     nodes.push(ProofNode::Branch);
                     stack.push((right, extend_path(1), start + self.get_commitment(left).leaf_count));

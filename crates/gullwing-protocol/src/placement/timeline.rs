@@ -35,6 +35,11 @@ impl<'a> Timeline<'a> {
     /// Gives `relay` a slot whenever one is free, it is active, and no better-ranked relay of its operator is.
     /// Returns the first such time.
     pub(super) fn offer_relay(&mut self, relay: &'a RelayEntry) -> Option<Timestamp> {
+        // After heavy churn most relays are inactive in every vacancy. They must not cost an allocation.
+        let span = self.vacancies.first()?.period.start..self.vacancies.last()?.period.end;
+        if get_activity(relay, &span) == (false, span.end) {
+            return None;
+        }
         let siblings: Vec<_> = self.listed_relays.iter().filter(|other| other.operator == relay.operator).collect();
         let mut first_listed_at = None;
         let mut remaining = Vec::with_capacity(self.vacancies.len() + relay.activity_changes.len());
