@@ -33,7 +33,7 @@ pub struct DurabilityOptions {
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// The number of relays. A new one joins whenever one leaves.
-    #[arg(long, default_value_t = 36)]
+    #[arg(long, default_value_t = 30)]
     pub relay_count: u32,
     /// The number of offline recipients.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=100_000))]
@@ -91,11 +91,9 @@ pub fn measure_durability(options: DurabilityOptions) -> anyhow::Result<Durabili
 async fn run_week(options: DurabilityOptions, has_repair: bool) -> anyhow::Result<DurabilityOutcome> {
     let hour = Duration::from_hours(1) / options.compression;
     let calendar = Calendar::new(ORIGIN, 24 * hour.as_millis() as u64);
-    let parameters = Parameters {
-        group_count: options.relay_count.saturating_mul(3),
-        directory_interval_ms: 60_000,
-        ..Parameters::new(calendar)
-    };
+    // More groups would be empty, and computing their placements would take most of the run.
+    let parameters =
+        Parameters { group_count: options.recipient_count, directory_interval_ms: 60_000, ..Parameters::new(calendar) };
     let mut world =
         World::new(&WorldPlan::new(options.seed, parameters, options.relay_count, options.recipient_count + 1))?;
     world.start_all_machines();

@@ -33,8 +33,8 @@ pub struct Totals {
     pub saved: u64,
     /// The number that were delivered.
     pub delivered: u64,
-    /// The number that were saved, and lost more than n-k of their holders before a poll.
-    pub beyond_tolerance: u64,
+    /// The number that were saved, and that no later poll was obliged to deliver.
+    pub pending: u64,
     /// The number of fragments that were paid.
     pub credited_fragments: u64,
     /// The number of claims that failed their audit.
@@ -47,7 +47,7 @@ impl std::ops::AddAssign for Totals {
         self.sent += other.sent;
         self.saved += other.saved;
         self.delivered += other.delivered;
-        self.beyond_tolerance += other.beyond_tolerance;
+        self.pending += other.pending;
         self.credited_fragments += other.credited_fragments;
         self.failed_claims += other.failed_claims;
     }
@@ -82,7 +82,7 @@ pub fn run_seed(seed: u64, defect: Option<Defect>, alter_world: fn(&mut World)) 
             sent: counts.scheduled,
             saved: counts.saved,
             delivered: counts.delivered,
-            beyond_tolerance: counts.pending,
+            pending: counts.pending,
             credited_fragments: tally.credited_count,
             failed_claims: tally.failed_claim_count,
         };

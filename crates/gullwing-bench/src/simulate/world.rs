@@ -27,11 +27,11 @@ use rand::{RngExt as _, SeedableRng as _};
 use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
-use tracing::Instrument as _;
 
 use super::clock::{MachineClock, WorldClock};
 use super::credentials::MemoryCredentials;
 use super::keys::{RelayKeys, WorldKeys};
+use super::logging;
 use super::network::{Machine, Packet, Route, SimulatedNetwork, Transit};
 
 pub(super) const SYNC_LATENCY: Duration = Duration::from_millis(5);
@@ -40,7 +40,7 @@ const GRANT_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Runs `future` on paused time with a seeded scheduler. A panic in any task propagates to the caller.
 pub fn run_simulation<T>(seed: u64, future: impl Future<Output = T>) -> T {
-    Builder::new_current_thread()
+    logging::track_machines(&mut Builder::new_current_thread())
         .enable_time()
         .start_paused(true)
         .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
@@ -48,7 +48,7 @@ pub fn run_simulation<T>(seed: u64, future: impl Future<Output = T>) -> T {
         .build()
         .expect("a runtime without I/O needs no resources")
         .block_on(async {
-            let _subscriber = super::logging::install_subscriber();
+            let _subscriber = logging::install_subscriber();
             future.await
         })
 }
@@ -220,7 +220,7 @@ impl World {
     pub fn spawn_task(&mut self, machine: Machine, task: impl Future<Output = ()> + Send + 'static) {
         let tasks = &mut self.get_host(machine).tasks;
         while tasks.try_join_next().is_some() {}
-        tasks.spawn(task.instrument(tracing::info_span!("machine", %machine)));
+        logging::attribute_tasks(machine, || drop(tasks.spawn(task)));
     }
 
     /// Cuts the power of `machine`. A server loses a random part of its unsynchronized writes.
