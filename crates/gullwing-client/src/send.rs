@@ -106,19 +106,26 @@ impl Sender {
     /// Makes one attempt, which continues the earlier ones. It succeeds once n distinct relays have acknowledged the n
     /// fragments of every envelope. The caller then calls [`delete_progress`]. Cancel-safe.
     pub async fn send(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
+        let directory_version = self.router.get_directory().version();
+        let result = self.upload_message(message).await;
+        if let Err(SendError::Unacknowledged { cause, .. }) = &result
+            && !matches!(cause, PutError::Routing(RoutingError::NoGuard))
+            && Box::pin(self.router.synchronize_through(Direction::Send)).await.is_ok()
+            && self.router.get_directory().version() > directory_version
+        {
+            // The failure may be due to a directory that was made during a partition.
+            return self.upload_message(message).await;
+        }
+        result
+    }
+
+    async fn upload_message(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
         let stored_progress = self.store.read(|transaction| PROGRESS.get(transaction, &message.id))?;
         let progress = match stored_progress.filter(|progress| self.is_accepting_puts(progress.epoch)) {
             Some(progress) => progress,
             None => self.seal_message(message).await?,
         };
-        let result = Upload::new(&self.router, &*self.store, message.id, progress).run().await;
-        if let Err(SendError::Unacknowledged { cause, .. }) = &result
-            && !matches!(cause, PutError::Routing(RoutingError::NoGuard))
-            && let Err(error) = Box::pin(self.router.synchronize_through(Direction::Send)).await
-        {
-            tracing::debug!(%error, "the clock and the directory were not updated for the next attempt");
-        }
-        result
+        Upload::new(&self.router, &*self.store, message.id, progress).run().await
     }
 
     /// Returns whether relays accept puts for `epoch`, with half of the grace as a margin for their clocks.

@@ -25,7 +25,7 @@ use super::sample::{Growth, Samples};
 /// The most circuits kept without an exchange, at about 1 KB each. An evicted circuit costs new key encapsulations.
 const MAX_IDLE_CIRCUIT_COUNT: usize = 32;
 /// The assumed round-trip time from the guard to a destination before one was measured.
-const INITIAL_RELAY_ROUND_TRIP_TIME: Duration = Duration::from_millis(120);
+const INITIAL_RELAY_ROUND_TRIP_TIME: Duration = Duration::from_millis(200);
 
 /// What a circuit serves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
@@ -110,7 +110,7 @@ impl SilentHops {
 }
 
 pub(super) struct Circuit {
-    key: CircuitKey,
+    pub key: CircuitKey,
     exchange_count: usize,
     paths: Vec<Path>,
     middles: Vec<RelayIndex>,
@@ -133,6 +133,10 @@ impl Circuit {
             self.middles_version = Some(directory.version());
         }
         &self.middles
+    }
+
+    pub fn has_reply_since(&self, time: Instant) -> bool {
+        self.paths.iter().any(|path| path.last_reply_at > Some(time))
     }
 
     pub fn get_path(&mut self, id: PathId) -> Option<&mut Path> {

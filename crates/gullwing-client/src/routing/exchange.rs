@@ -165,9 +165,9 @@ impl Exchange {
         relays
     }
 
-    /// Returns the first n-k of `relays` that the guard reports as silent, if the circuit carries puts. With that
-    /// limit, a false report cannot move every fragment out of the relays that a routine poll asks. Fetches ignore
-    /// reports, because a guard could steer them to relays that hold nothing.
+    /// Returns those of `relays` that the guard reports as silent, if the circuit carries puts. At most n-k of the top
+    /// n-k+1 count, and n-k of the rest, so a false report cannot move every fragment out of the relays that a routine
+    /// poll asks. Fetches ignore reports, because a guard could steer them to relays that hold nothing.
     fn list_reported_relays(&self, relays: &[RelayIndex]) -> Vec<RelayIndex> {
         let state = &mut *self.router.core().state.lock();
         let guards = state.samples.get_guards(&state.directory, self.key.get_class());
@@ -177,8 +177,13 @@ impl Exchange {
             return Vec::new();
         };
         let coding = state.directory.parameters().coding;
-        let reported_relays = relays.iter().copied().filter(|relay| link.silent_relays.contains(relay));
-        reported_relays.take((coding.fragment_count - coding.required_count).into()).collect()
+        let limit = usize::from(coding.fragment_count - coding.required_count);
+        let parts = <[_; 2]>::from(relays.split_at(relays.len().min(limit + 1)));
+        parts
+            .iter()
+            .flat_map(|part| part.iter().filter(|relay| link.silent_relays.contains(relay)).take(limit))
+            .copied()
+            .collect()
     }
 
     /// Returns the next event, or `None` if no request is outstanding. Cancel-safe.

@@ -21,8 +21,8 @@ use super::round_trip::RoundTripEstimator;
 pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The assumed round-trip time to a guard before one was measured: that of a mobile network.
 const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
-/// A guard that answers waits for its own dial time divided by this for a preferred guard to answer too. Otherwise
-/// the order of the sample would not decide between two that were dialed together.
+/// A connection waits for its own duration divided by this for that of a preferred guard. Otherwise the order of the
+/// sample would not decide between two guards that were dialed together.
 const PREFERENCE_DELAY_DIVISOR: u32 = 16;
 /// A link that closes sooner after opening counts as a failure of its guard.
 const MIN_LINK_LIFETIME: Duration = Duration::from_secs(1);

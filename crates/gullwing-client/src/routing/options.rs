@@ -11,12 +11,15 @@ pub enum Hedging {
     /// Nothing. The second guard then sees the client only when the first fails, but a dead guard costs a timeout.
     /// Use it where a dial is expensive, as through Tor.
     Timer,
-    /// Two guards are dialed at once, and only the first that answers gets a handshake.
-    #[default]
+    /// Two guards are dialed at once, and only the first that answers gets a handshake. That saves a send about 600
+    /// bytes, but costs a timeout when a guard's host answers and its process does not. Use it where bytes matter most.
     ImmediateDial,
-    /// As `ImmediateDial`, and the puts go through two middles unless one has just answered. That hides a dead middle
-    /// that the guard has not detected yet. It is off because it doubles a send's bytes for a gain beyond the 99th
-    /// percentile. Use it on an unmetered link.
+    /// Two guards get a handshake at once, and the preferred one of those that complete it is kept.
+    #[default]
+    ImmediateHandshake,
+    /// As `ImmediateHandshake`, and the puts go through two middles unless one has just answered. That hides a dead
+    /// middle that the guard has not detected yet. It is off because it doubles a send's bytes for a gain beyond the
+    /// 99th percentile. Use it on an unmetered link.
     ImmediatePut,
 }
 
@@ -40,6 +43,11 @@ impl RoutingOptions {
     /// Returns the number of guards that are dialed without waiting for a timer.
     pub(super) fn get_dial_count(&self, direction: Direction) -> usize {
         if direction == Direction::Send && self.hedging != Hedging::Timer { 2 } else { 1 }
+    }
+
+    /// Returns the number of dialed guards that get a handshake.
+    pub(super) fn get_handshake_count(&self, direction: Direction) -> usize {
+        if self.hedging == Hedging::ImmediateDial { 1 } else { self.get_dial_count(direction) }
     }
 
     /// Returns the number of middles that get a request without waiting for a timer.

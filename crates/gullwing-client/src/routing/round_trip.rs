@@ -19,7 +19,7 @@ pub(super) struct RoundTripEstimator {
 impl RoundTripEstimator {
     /// Creates an estimator that assumes `initial_estimate` until the first sample.
     pub fn new(initial_estimate: Duration) -> Self {
-        Self { smoothed: initial_estimate, deviation: initial_estimate / 16, has_sample: false }
+        Self { smoothed: initial_estimate, deviation: initial_estimate / 8, has_sample: false }
     }
 
     pub fn add_sample(&mut self, sample: Duration) {

@@ -22,7 +22,7 @@ async fn saves_with_five_cells_and_one_round_trip_after_the_handshake() {
     assert_eq!(device.save_message(0).await, Duration::from_millis(550));
     assert_eq!(device.save_message(1).await, Duration::from_millis(250));
     assert_eq!(network.lock().nodes.observations.len(), 10);
-    assert_eq!(network.lock().handshake_count, 1);
+    assert_eq!(network.lock().handshake_count, 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -31,25 +31,26 @@ async fn a_silent_guard_and_reported_relays_cost_no_round_trip() {
     let relays = vec![route.guard, route.middle, route.preference_list[0], route.preference_list[5]];
     network.lock().faults.silent_relays.extend(&relays);
     network.lock().faults.reported_relays = relays;
-    assert_eq!(Device::new(&network, 1).save_message(0).await, Duration::from_millis(560));
+    assert_eq!(Device::new(&network, 1).save_message(0).await, Duration::from_millis(569));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_false_report_moves_at_most_two_fragments() {
+async fn a_false_report_leaves_a_fragment_where_a_routine_poll_asks() {
     let (route, network) = (find_route().await, TestNetwork::new());
     network.lock().faults.reported_relays = route.preference_list[..5].to_vec();
     Device::new(&network, 1).save_message(0).await;
     let holders: BTreeSet<_> = network.lock().nodes.fragments.keys().copied().collect();
-    assert_eq!(holders, route.preference_list[2..7].iter().copied().collect());
+    assert_eq!(holders, [2, 5, 6, 7, 8].map(|rank| route.preference_list[rank]).into());
 }
 
 #[tokio::test(start_paused = true)]
 async fn saves_despite_every_combination_of_a_silent_guard_middle_and_storage_relays() {
     let route = find_route().await;
     let hops = [&[route.guard][..], &[route.middle], &route.preference_list[..2]];
-    for (hedging, is_silence_detected) in [Hedging::Timer, Hedging::ImmediateDial, Hedging::ImmediatePut]
-        .into_iter()
-        .flat_map(|hedging| [(hedging, false), (hedging, true)])
+    for (hedging, is_silence_detected) in
+        [Hedging::Timer, Hedging::ImmediateDial, Hedging::ImmediateHandshake, Hedging::ImmediatePut]
+            .into_iter()
+            .flat_map(|hedging| [(hedging, false), (hedging, true)])
     {
         for mask in 1..8 {
             let network = TestNetwork::new();
@@ -183,4 +184,16 @@ async fn suspending_or_dropping_a_router_closes_its_links_and_ends_its_tasks() {
     device.save_message(1).await;
     drop(device);
     assert_idle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn overloaded_relays_get_few_retries_and_their_late_acknowledgements_count() {
+    for delay_s in [1, 3, 12] {
+        let network = TestNetwork::new();
+        network.lock().faults.queueing_delay = Duration::from_secs(delay_s);
+        let duration = Device::new(&network, 1).save_message(0).await;
+        let cell_count = network.lock().nodes.observations.len();
+        assert_eq!(duration, Duration::from_millis(delay_s * 1000 + 550));
+        assert!(cell_count <= 15, "delay_s={delay_s}: cell_count={cell_count}");
+    }
 }

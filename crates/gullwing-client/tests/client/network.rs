@@ -47,6 +47,8 @@ pub struct Faults {
     /// Guards that answer probes and forward nothing.
     pub dropping_guards: BTreeSet<RelayIndex>,
     pub is_device_offline: bool,
+    /// Added to every response that a guard forwards.
+    pub queueing_delay: Duration,
     /// The probability that a cell to the device is lost, and also that it is repeated later.
     pub loss_probability: f64,
     pub clock_advances: BTreeMap<RelayIndex, Duration>,

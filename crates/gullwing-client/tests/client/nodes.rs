@@ -109,7 +109,11 @@ impl Nodes {
                 self.observations.push(Observation { guard, middle, destinations, channel_ids });
                 let seal_reply = |reply| Ok(channel.seal_response(&vec![reply], &mut rand::rng()).unwrap());
                 let replies = forwards.into_iter().flat_map(|forward| self.forward_request(forward, faults, time));
-                replies.map(|(delay, reply)| (delay, Cell::FromGuard { tag, layer: seal_reply(reply) })).collect()
+                replies
+                    .map(|(delay, reply)| {
+                        (delay + faults.queueing_delay, Cell::FromGuard { tag, layer: seal_reply(reply) })
+                    })
+                    .collect()
             }
             other => panic!("a client sent {other:?}"),
         }

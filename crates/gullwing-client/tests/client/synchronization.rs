@@ -71,3 +71,16 @@ async fn imports_only_a_certified_directory_file() {
     device.save_message(0).await;
     assert!(!network.lock().connections.contains(&route.guard));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_send_recovers_from_a_directory_in_which_most_relays_are_inactive() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let device = Device::new(&network, 1);
+    let relays = network.genesis.directory.relays.iter().map(|relay| relay.index);
+    let other_relays: Vec<_> = relays.filter(|&relay| relay != route.guard).collect();
+    sleep(HOUR).await;
+    device.router.import_directory(&network.publish_directory(&other_relays).encode_file()).unwrap();
+    sleep(HOUR).await;
+    network.publish_directory(&other_relays);
+    device.save_message(0).await;
+}

@@ -34,8 +34,9 @@ impl Exchange {
             _ if attempt.state != AttemptState::Sent => {}
             Outcome::PathFailure(ForwardFailure::Overloaded) => attempt.state = AttemptState::Shed,
             Outcome::PathFailure(failure) => {
+                attempt.state = AttemptState::PathRefused;
                 record_path_failure(request, attempt_index, circuit, now);
-                if request.count_attempts(|attempt| attempt.state == AttemptState::PathFailed) >= MAX_ATTEMPT_COUNT {
+                if request.count_attempts(|attempt| attempt.state.is_path_failure()) >= MAX_ATTEMPT_COUNT {
                     self.fail_request(circuit, request_id, failure.into());
                 }
             }
@@ -66,7 +67,7 @@ impl Exchange {
         if let Some(kind) = fragment_event {
             self.events.push_back(request.build_event(kind));
             if !is_push {
-                request.extend_deadline(link_round_trip_time, now);
+                request.extend_deadline(circuit, link_round_trip_time, now);
             }
         }
         if let Some(response) = final_response {
@@ -106,6 +107,7 @@ impl Exchange {
         let first_destination = destinations.next();
         let has_one_destination = destinations.all(|destination| Some(destination) == first_destination);
         for request in self.requests.values_mut() {
+            request.resume_slow_attempt(circuit);
             if request.get_hedge_time(circuit, &state.links).is_none_or(|time| now < time) {
                 continue;
             }
@@ -123,9 +125,10 @@ impl Exchange {
                 self.events.extend(request.mark_late());
                 continue;
             }
+            request.attempts[attempt_index].state = AttemptState::PathTimedOut;
             record_path_failure(request, attempt_index, circuit, now);
-            // Silence from the only destination, or on a second path, may as well be the destination's.
-            if has_one_destination || attempt_index > 0 {
+            // Silence from the only destination may as well be the destination's.
+            if has_one_destination {
                 self.events.extend(request.mark_late());
             }
         }
@@ -134,17 +137,15 @@ impl Exchange {
 
 /// Marks the middle of an attempt as silent, and its guard too if several middles have failed behind it.
 fn record_path_failure(request: &mut PendingRequest, attempt_index: usize, circuit: &mut Circuit, now: Instant) {
-    let attempt = &mut request.attempts[attempt_index];
-    attempt.state = AttemptState::PathFailed;
+    let attempt = &request.attempts[attempt_index];
     let (path_id, sent_at) = (attempt.id.path_id, attempt.sent_at);
     circuit.silent_hops.insert(Hop::Middle(path_id.middle), now);
-    let failure_count = request.count_attempts(|attempt| {
-        attempt.state == AttemptState::PathFailed && attempt.id.path_id.guard == path_id.guard
-    });
+    let failure_count =
+        request.count_attempts(|attempt| attempt.state.is_path_failure() && attempt.id.path_id.guard == path_id.guard);
     if failure_count >= MAX_PATH_FAILURE_COUNT {
         circuit.silent_hops.insert(Hop::Guard(path_id.guard), now);
     }
-    if request.count_attempts(|attempt| attempt.sent_at >= sent_at && attempt.state != AttemptState::PathFailed) == 0 {
+    if request.count_attempts(|attempt| attempt.sent_at >= sent_at && !attempt.state.is_path_failure()) == 0 {
         request.transmit_time = Some(now);
     }
 }

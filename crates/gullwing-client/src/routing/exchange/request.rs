@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use gullwing_protocol::directory::Direction;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::request::{ChannelBinding, Request, Response};
 use gullwing_transport::cell::Destination;
@@ -17,8 +18,10 @@ use crate::routing::round_trip::MIN_MARGIN;
 pub const MAX_ATTEMPT_COUNT: usize = 8;
 /// The most fragments accepted for one attempt, which bounds what a dishonest relay can make the client hold.
 const MAX_PAGE_LENGTH: usize = 1024;
-/// The time without progress after which a request fails, on a link with a short round-trip time.
-const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The times without progress after which a request fails, on a path with a short round-trip time. A put waits
+/// longer, because a new exchange would repeat it and ignore the acknowledgement that is on its way.
+const MIN_SEND_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_RECEIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 type RequestBuilder = Box<dyn Fn(ChannelBinding) -> Request + Send + Sync>;
 
@@ -32,8 +35,16 @@ pub enum AttemptState {
     Shed,
     /// The middle reported that the destination did not take the request.
     DestinationFailed,
-    /// The middle is unreachable or silent.
-    PathFailed,
+    /// The guard reported that it cannot reach the middle.
+    PathRefused,
+    /// Nothing came back on the path in time.
+    PathTimedOut,
+}
+
+impl AttemptState {
+    pub fn is_path_failure(self) -> bool {
+        matches!(self, Self::PathRefused | Self::PathTimedOut)
+    }
 }
 
 /// One transmission of a request.
@@ -116,8 +127,27 @@ impl PendingRequest {
         (!std::mem::replace(&mut self.is_late, true)).then(|| self.build_event(EventKind::Late))
     }
 
-    pub fn extend_deadline(&mut self, link_round_trip_time: Duration, now: Instant) {
-        self.deadline = Some(now + MIN_REQUEST_TIMEOUT.max(link_round_trip_time * 8));
+    pub fn extend_deadline(&mut self, circuit: &Circuit, link_round_trip_time: Duration, now: Instant) {
+        let min_timeout =
+            if circuit.key.direction() == Direction::Send { MIN_SEND_TIMEOUT } else { MIN_RECEIVE_TIMEOUT };
+        let relay_timeout = circuit.relay_round_trip.get_timeout().min(min_timeout);
+        self.deadline = Some(now + min_timeout.max(link_round_trip_time * 8 + relay_timeout * 2));
+    }
+
+    /// Returns whether several paths have timed out, and nothing has arrived on the circuit since the first attempt.
+    pub fn is_stalled(&self, circuit: &Circuit) -> bool {
+        self.count_attempts(|attempt| attempt.state == AttemptState::PathTimedOut) > 1
+            && !circuit.has_reply_since(self.attempts[0].sent_at)
+    }
+
+    /// Cancels a retry that is still waiting, if the path that timed out has answered since.
+    pub fn resume_slow_attempt(&mut self, circuit: &mut Circuit) {
+        if let Some(attempt) = self.attempts.last_mut()
+            && attempt.state == AttemptState::PathTimedOut
+            && circuit.get_path(attempt.id.path_id).is_some_and(|path| path.last_reply_at > Some(attempt.sent_at))
+        {
+            (attempt.state, self.transmit_time) = (AttemptState::Sent, None);
+        }
     }
 
     /// Returns whether an attempt is due, by the timer or because the last attempt's guard stopped responding.

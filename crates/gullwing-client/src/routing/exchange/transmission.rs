@@ -9,7 +9,7 @@ use gullwing_transport::cell::Forward;
 use rand::RngExt as _;
 use tokio::time::Instant;
 
-use super::request::{Attempt, AttemptState, Page, PendingRequest};
+use super::request::{Attempt, AttemptState, MAX_ATTEMPT_COUNT, Page, PendingRequest};
 use super::{Exchange, RequestId};
 use crate::routing::circuit::{Hop, PathId, ReplyRoute};
 use crate::routing::guard_link::{GuardLink, LINK_TIMEOUT, LinkId};
@@ -50,10 +50,18 @@ impl Exchange {
         None
     }
 
-    fn list_due_requests(&self, state: &State, now: Instant) -> Vec<RequestId> {
+    /// Stalled requests are retried one at a time until a reply arrives, so that overloaded relays, which look
+    /// like silent ones, do not get every request many times.
+    fn list_due_requests(&self, state: &mut State, now: Instant) -> Vec<RequestId> {
+        let circuit = &*state.circuits.get_circuit(self.key);
+        let stalled_requests = self.requests.values().filter(|request| request.is_stalled(circuit));
+        let probe = stalled_requests.min_by_key(|request| (request.transmit_time.is_some(), request.attempts.len()));
+        let probe_id = probe.map(|request| request.id);
         let is_in_flight = |request: &&PendingRequest| !request.attempts.is_empty() && !request.is_late;
         let free_count = WINDOW_LENGTH.saturating_sub(self.requests.values().filter(is_in_flight).count());
-        let due_requests = self.requests.values().filter(|request| request.is_due(&state.links, now));
+        let due_requests = self.requests.values().filter(|request| {
+            request.is_due(&state.links, now) && (Some(request.id) == probe_id || !request.is_stalled(circuit))
+        });
         let retries = due_requests.clone().filter(|request| !request.attempts.is_empty());
         let first_attempts = due_requests.filter(|request| request.attempts.is_empty()).take(free_count);
         retries.chain(first_attempts).map(|request| request.id).collect()
@@ -127,6 +135,20 @@ impl Exchange {
         middles.into_iter().map(|middle| PathId { guard, middle }).collect()
     }
 
+    /// The first retry is a failover, and keeps the timeout. Later ones back off with jitter, and stalled requests
+    /// back off together.
+    fn draw_timeout_factor(&self, state: &mut State, request_id: RequestId, now: Instant) -> f64 {
+        let circuit = state.circuits.get_circuit(self.key);
+        let count_backoffs =
+            |request: &PendingRequest| request.count_attempts(|attempt| attempt.sent_at < now).checked_sub(2);
+        if count_backoffs(&self.requests[&request_id]).is_none() {
+            return 1.0;
+        }
+        let requests = self.requests.values().filter(|request| request.id == request_id || request.is_stalled(circuit));
+        let backoff_count = requests.filter_map(count_backoffs).sum::<usize>().min(MAX_ATTEMPT_COUNT);
+        f64::from(1u32 << backoff_count) * state.rng.random_range(1.0..1.5)
+    }
+
     /// Adds an attempt on the first of `paths` that the request has used least.
     fn seal_attempt(
         &mut self,
@@ -136,6 +158,7 @@ impl Exchange {
         link_id: LinkId,
         now: Instant,
     ) -> Result<(PathId, Forward), RoutingError> {
+        let timeout_factor = self.draw_timeout_factor(state, request_id, now);
         let request = self.requests.get_mut(&request_id).expect("only outstanding requests are due");
         let count_uses = |path_id: &&PathId| request.count_attempts(|attempt| attempt.id.path_id == **path_id);
         let path_id = *paths.iter().min_by_key(count_uses).ok_or(RoutingError::NoMiddle)?;
@@ -149,13 +172,8 @@ impl Exchange {
         let route = ReplyRoute { request_id, inbox: self.inbox_sender.clone() };
         let (id, forward) =
             path.seal_request(request.destination, build_request, route, &state.directory, &mut state.rng)?;
-        // The first retry is a failover, and keeps the timeout. Later ones back off, with jitter.
-        let timeout_factor = match request.count_attempts(|attempt| attempt.sent_at < now) {
-            0 | 1 => 1.0,
-            earlier_count => 1.5f64.powi(earlier_count as i32 - 2) * state.rng.random_range(1.0..1.5),
-        };
         if let (None, Some(link)) = (request.deadline, state.links.get_link(link_id)) {
-            request.extend_deadline(link.round_trip.smoothed(), now);
+            request.extend_deadline(circuit, link.round_trip.smoothed(), now);
         }
         request.transmit_time = None;
         let page = Page::default();

@@ -41,7 +41,8 @@ impl LinkTask {
         let Link { sink, mut stream, .. } = timeout(LINK_TIMEOUT, self.open_link(node)).await??;
         let read_cells = async {
             loop {
-                self.read_cell(&mut stream).await?;
+                let cell = read_cell(&mut stream).await?;
+                self.handle_cell(&mut self.core.state.lock(), cell, ClockReading::new(&*self.core.clock));
             }
         };
         tokio::select! {
@@ -55,12 +56,18 @@ impl LinkTask {
     async fn open_link(&self, node: &NodeDescriptor) -> io::Result<Link> {
         let started_at = Instant::now();
         let handshake = self.core.network.dial(node.id, &node.address, LinkProtocol::Cells).await?;
-        if self.has_preferred_dial(&mut self.core.state.lock()) {
-            sleep(started_at.elapsed() / PREFERENCE_DELAY_DIVISOR).await;
+        let keeps_other_dials = self.core.options.get_handshake_count(self.class.direction) > 1;
+        if !keeps_other_dials {
+            self.wait_for_preferred_guard(started_at).await;
         }
-        self.handle_answer(&mut self.core.state.lock());
+        self.handle_answer(&mut self.core.state.lock(), keeps_other_dials);
         let mut link = handshake.await?;
-        self.read_cell(&mut link.stream).await?;
+        let greeting = read_cell(&mut link.stream).await?;
+        let received_at = ClockReading::new(&*self.core.clock);
+        if keeps_other_dials {
+            self.wait_for_preferred_guard(started_at).await;
+        }
+        self.handle_cell(&mut self.core.state.lock(), greeting, received_at);
         self.handle_open(&mut self.core.state.lock());
         Ok(link)
     }
@@ -71,17 +78,21 @@ impl LinkTask {
         (guards.by_ref().take_while(|&guard| guard != self.guard).collect(), guards.collect())
     }
 
-    fn has_preferred_dial(&self, state: &mut State) -> bool {
-        let (preferred, _) = self.split_sample(state);
-        preferred
-            .iter()
-            .filter_map(|&guard| state.links.find_link(guard))
-            .any(|link| link.handshake_started_at.is_none())
+    /// Gives a preferred guard that is still connecting slightly more time than this one took.
+    async fn wait_for_preferred_guard(&self, started_at: Instant) {
+        let has_preferred_link = {
+            let state = &mut *self.core.state.lock();
+            let (preferred, _) = self.split_sample(state);
+            preferred.iter().filter_map(|&guard| state.links.find_link(guard)).any(|link| link.opened_at.is_none())
+        };
+        if has_preferred_link {
+            sleep(started_at.elapsed() / PREFERENCE_DELAY_DIVISOR).await;
+        }
     }
 
-    fn handle_answer(&self, state: &mut State) {
+    fn handle_answer(&self, state: &mut State, keeps_other_dials: bool) {
         let (_, less_preferred) = self.split_sample(state);
-        state.links.handle_answer(self.id, &less_preferred);
+        state.links.handle_answer(self.id, if keeps_other_dials { &[] } else { &less_preferred });
     }
 
     fn handle_open(&self, state: &mut State) {
@@ -93,15 +104,9 @@ impl LinkTask {
         self.core.link_changes.send_replace(());
     }
 
-    async fn read_cell(&self, stream: &mut FrameStream) -> io::Result<()> {
-        let frame = stream.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
-        self.handle_cell(&mut self.core.state.lock(), Cell::decode(&frame)?);
-        Ok(())
-    }
-
-    fn handle_cell(&self, state: &mut State, cell: Cell) {
+    fn handle_cell(&self, state: &mut State, cell: Cell, received_at: ClockReading) {
         let Some(link) = state.links.get_link_mut(self.id) else { return };
-        let now = Instant::now();
+        let now = received_at.instant;
         if !link.is_responsive(now) {
             self.core.link_changes.send_replace(());
         }
@@ -109,7 +114,7 @@ impl LinkTask {
         match cell {
             Cell::FromGuard { tag, layer } => state.circuits.handle_response(self.id, tag, layer, now),
             Cell::Status { .. } => {
-                if let Some(status) = link.record_status(cell, ClockReading::new(&*self.core.clock)) {
+                if let Some(status) = link.record_status(cell, received_at) {
                     self.core.handle_status(state, status);
                     self.core.link_changes.send_replace(());
                 }
@@ -118,4 +123,8 @@ impl LinkTask {
             _ => {}
         }
     }
+}
+
+async fn read_cell(stream: &mut FrameStream) -> io::Result<Cell> {
+    Cell::decode(&stream.next().await.ok_or(io::ErrorKind::UnexpectedEof)??)
 }
