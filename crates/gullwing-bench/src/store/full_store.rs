@@ -131,7 +131,7 @@ async fn fill_store(state_directory: &Path, genesis: &Genesis, options: &FullSto
         }
         if number.is_multiple_of(COMMIT_LENGTH) {
             store.commit().await?;
-            store.run_maintenance(SystemClock.now()).await?;
+            store.run_maintenance(parameters.calendar.get_expiry(Epoch(0))).await?;
         }
     }
     Ok(store.commit().await?)
@@ -183,6 +183,8 @@ pub async fn measure_full_store(options: &FullStoreOptions) -> anyhow::Result<Ve
     let state_directory = data_directory.join(STATE_DIRECTORY_NAME);
     let genesis = create_network(directory.path(), &metrics_address, &silent_peer)?;
     let mut restarts = vec![measure_restart("empty", &data_directory, &metrics_address, options).await?];
+    // The first run has closed the past epochs.
+    std::fs::remove_dir_all(&state_directory)?;
     fill_store(&state_directory, &genesis, options).await?;
     for _ in 0..3 {
         evict_page_cache(&state_directory)?;

@@ -18,7 +18,7 @@ use crate::store::{Grant, GroupId, HeldFragment, MAX_GRANT_COUNT, TokenPrefix};
 const MAX_CACHED_KEY_COUNT: usize = 8192;
 /// For how long after a new grant its index is refused to other requesters. Until the first requester has stored the
 /// fragment, probes still show the index as missing, and a duplicate would use up a candidate.
-const EXCLUSIVE_GRANT_DURATION: Duration = Duration::from_secs(1);
+const EXCLUSIVE_GRANT_DURATION: Duration = Duration::from_secs(2);
 
 pub(super) struct HelperState {
     identity: SigningKey,

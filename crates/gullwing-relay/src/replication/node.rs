@@ -32,8 +32,11 @@ const MAX_CONCURRENT_LARGE_CENSUSES: usize = 24;
 pub(super) struct Timers {
     /// Between the rounds of a group with fragments: 60 s.
     pub round_interval: Duration,
-    /// Before an unfinished round is repeated, and before the next candidate takes over a repair: 15 s.
+    /// Before an unfinished round is repeated: 15 s.
     pub retry_interval: Duration,
+    /// Before the next candidate takes over a repair: 15 s. It exceeds one request's timeout, because a candidate that
+    /// starts needlessly is bound to that index.
+    pub takeover_timeout: Duration,
     /// After which a silent member counts as departed, although the directory lists it as active: 24 s.
     pub departure_timeout: Duration,
     /// The age below which a token may lack indexes because its sender is still putting them: 10 s.
@@ -46,7 +49,8 @@ impl Timers {
         Self {
             round_interval: interval.max(Duration::from_secs(4)),
             retry_interval: (interval / 4).max(Duration::from_secs(1)),
-            departure_timeout: (interval * 2 / 5).max(Duration::from_secs(2)),
+            takeover_timeout: (interval / 4).max(Duration::from_secs(3)),
+            departure_timeout: (interval * 2 / 5).max(Duration::from_secs(4)),
             min_repair_age_s: (interval / 6).as_secs().max(3) as u8,
         }
     }

@@ -12,7 +12,7 @@ use itertools::Itertools as _;
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::census::Defect;
 use super::node::Node;
@@ -21,8 +21,10 @@ use super::roster::Roster;
 use super::wire::{Request, Response, TermRequest};
 use crate::store::{Grant, GroupId, PutOutcome, StoreError, TokenPrefix};
 
-/// The least time between the starts of two repairs: 1,000 fragments per second.
+/// The mean time between the starts of two repairs: 1,000 fragments per second.
 const REPAIR_SPACING: Duration = Duration::from_millis(1);
+/// How early a repair may start. Repairs that start together share their packets.
+const REPAIR_BURST: Duration = Duration::from_millis(128);
 const MAX_CONCURRENT_REPAIRS: usize = 128;
 /// The most sets of helpers that are tried for one token in one round.
 const MAX_ATTEMPT_COUNT: usize = 10;
@@ -47,7 +49,7 @@ impl RepairLimiter {
             *next_start = (*next_start + REPAIR_SPACING).max(Instant::now());
             *next_start
         };
-        sleep_until(start).await;
+        sleep(start.duration_since(Instant::now() + REPAIR_BURST)).await;
         permit
     }
 }
@@ -89,7 +91,7 @@ pub(super) async fn request_shard(
 pub(super) type DefectTimes = BTreeMap<TokenPrefix, Instant>;
 
 /// Rebuilds the `defects` for which it is this relay's turn. With m indexes missing, the first m candidates start at
-/// once, and each further m one retry interval later.
+/// once, and each further m one takeover timeout later.
 pub(super) async fn repair_defects(roster: &Roster<'_>, defects: &[Defect], first_seen_times: &mut DefectTimes) {
     let previous_times = std::mem::take(first_seen_times);
     let mut due_prefixes = Vec::new();
@@ -100,7 +102,7 @@ pub(super) async fn repair_defects(roster: &Roster<'_>, defects: &[Defect], firs
         if turn > 0 {
             first_seen_times.insert(defect.prefix, first_seen_at);
         }
-        if first_seen_at.elapsed() >= roster.node.timers.retry_interval * turn {
+        if first_seen_at.elapsed() >= roster.node.timers.takeover_timeout * turn {
             due_prefixes.push(defect.prefix);
         }
     }

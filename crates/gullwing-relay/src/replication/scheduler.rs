@@ -98,6 +98,11 @@ impl<'a> Scheduler<'a> {
         self.hand_over_groups.iter_mut().for_each(|groups| groups.retain(is_live));
         self.node.suspicions.lock().remove_epochs_before(Epoch(*epochs.start()));
         let directory = self.node.get_directory();
+        if self.catch_up.is_complete() {
+            // Finding all of a relay's groups takes 10 ms per epoch. If a group has anything for a relay that stores
+            // nothing of it, the holders ask for a round.
+            return self.list_stored_groups().into_iter().for_each(|group| self.update_group(&directory, group));
+        }
         let Some(entry) = directory.find_relay(&self.node.id) else { return };
         let (calendar, genesis_time) = (self.node.parameters.calendar, self.genesis_time);
         for epoch in epochs.map(Epoch).filter(|&epoch| calendar.get_put_cutoff(epoch) > genesis_time) {
@@ -116,7 +121,6 @@ impl<'a> Scheduler<'a> {
         }
         let is_new = std::mem::replace(&mut schedule.active_members, members).is_empty();
         if is_new && self.catch_up.is_complete() {
-            // If the group has anything for a new member, its holders ask for a round.
             return;
         }
         if is_new {

@@ -83,6 +83,8 @@ fn delivers_after_every_original_holder_has_left_and_erases_their_copies_when_th
     let (alice, bob) = network.create_contacts();
     let holders = alice.send_text("bob", "hello");
     for departed_count in 1..=holders.len() {
+        let fragments = network.list_ids(Role::Relay).into_iter().flat_map(|id| list_fragments(&network, id));
+        println!("indexes before departure {departed_count}: {:?}", Vec::from_iter(fragments.map(|(_, index)| index)));
         network.kill_nodes(&holders[departed_count - 1..departed_count]);
         wait_until("the fragment is repaired", || count_distinct_fragments(&network, &holders[..departed_count]) == 5);
     }
