@@ -35,11 +35,13 @@ pub(super) async fn settle_credit(
         .filter(|machine| matches!(machine, Machine::Client(_)))
         .for_each(|machine| world.crash_machine(machine));
     sleep(QUERY_INTERVAL).await;
-    let receipts = collect_receipts(world)?;
+    let mut receipts = Receipts::new();
+    world.keys.list_machines().try_for_each(|machine| collect_receipts(world, machine, &mut receipts))?;
+    let claimable_receipts = receipts.clone();
     let parameters = &world.genesis.parameters;
     let epoch_count = parameters.token_lifetime_epochs + parameters.calendar.retention_epochs + 1;
     world.clock.advance_calendar(parameters.calendar.epoch_duration() * epoch_count);
-    if !wait_for_settlements(world, &receipts).await? {
+    if !wait_for_settlements(world, &mut receipts).await? {
         violations.push(format!("unsettled: a key is open after {MAX_QUERY_COUNT} queries"));
     }
 
@@ -52,30 +54,35 @@ pub(super) async fn settle_credit(
     if tally.invalid_count > 0 {
         violations.push(format!("invalid_credit: {} fragments", tally.invalid_count));
     }
-    violations.extend(list_wrong_verdicts(execution, &receipts, &relays));
+    violations.extend(list_wrong_verdicts(execution, &claimable_receipts, &relays));
     Ok(tally)
 }
 
-fn collect_receipts(world: &World) -> anyhow::Result<Receipts> {
-    let mut receipts = Receipts::new();
-    for (index, keys) in (0..).zip(&world.keys.relays) {
-        let (relay, disk) = (NodeId(keys.identity.public_key()), world.get_disk(Machine::Relay(index)));
-        let key_ids: BTreeSet<_> =
-            list_stored_receipts(&disk)?.iter().map(|record| record.manifest.token.issuer_key_id).collect();
-        for key_id in key_ids {
-            receipts.entry(key_id).or_default().push(HeldReceipts::read(&disk, relay, key_id)?);
-        }
+/// Adds the valid receipts that are readable on the disk of `machine` now.
+fn collect_receipts(world: &World, machine: Machine, receipts: &mut Receipts) -> anyhow::Result<()> {
+    let (Some(relay), disk) = (world.keys.get_node_id(machine), world.get_disk(machine)) else { return Ok(()) };
+    let key_ids: BTreeSet<_> =
+        list_stored_receipts(&disk)?.iter().map(|record| record.manifest.token.issuer_key_id).collect();
+    for key_id in key_ids {
+        let (mut held, holders) = (HeldReceipts::read(&disk, relay, key_id)?, receipts.entry(key_id).or_default());
+        held.nullifiers
+            .extend(holders.extract_if(.., |earlier| earlier.relay == relay).flat_map(|earlier| earlier.nullifiers));
+        held.nullifiers.sort_unstable();
+        held.nullifiers.dedup();
+        holders.push(held);
     }
-    Ok(receipts)
+    Ok(())
 }
 
 /// Returns whether every key of `receipts` has settled.
-async fn wait_for_settlements(world: &mut World, receipts: &Receipts) -> anyhow::Result<bool> {
+async fn wait_for_settlements(world: &mut World, receipts: &mut Receipts) -> anyhow::Result<bool> {
     let mut rng = world.fork_rng();
     for _ in 0..MAX_QUERY_COUNT {
         let relay = Machine::Relay(rng.random_range(0..world.keys.relays.len() as u32));
         let machine = if rng.random_bool(0.03) { Machine::Validator } else { relay };
         world.crash_machine(machine);
+        // A power loss can undo transient damage.
+        collect_receipts(world, machine, receipts)?;
         sleep(QUERY_INTERVAL).await;
         world.start_machine(machine);
         let Ok(answer) = world.ledger.query_state(Query::Summary).await else { continue };
