@@ -1,9 +1,10 @@
 //! The sealing and retrying of the messages in the outbox.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::envelope::{SealError, SealInput, seal_envelope};
@@ -13,8 +14,9 @@ use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::SpendableToken;
 use parking_lot::Mutex;
+use rand::RngExt as _;
 use rand::rngs::StdRng;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{OUTBOX, SendReport, SendStatus, UNCLAIMED_REPORTS, delete_outbox_entry};
 use crate::client::compute_deadline;
@@ -125,16 +127,36 @@ impl Client {
         Ok(self.retry_messages(self.list_outbox_ids()?, compute_deadline(timeout)).await?)
     }
 
+    /// Retries each pending message on its own backoff, so that one that keeps failing does not delay the others.
     pub(crate) async fn follow_outbox(&self) -> Result<Infallible, StoreError> {
-        let initial_backoff = Backoff::new(FOLLOW_RETRY_DELAY, MAX_RETRY_DELAY);
-        let mut backoff = initial_backoff.clone();
+        // The time is that of the next retry, or `None` during one.
+        let mut schedules = BTreeMap::<MessageId, (Option<Instant>, Backoff)>::new();
+        let (mut retries, mut rng) = (FuturesUnordered::new(), self.router().fork_rng());
+        let mut scan_time = Instant::now();
         loop {
-            let ids = self.list_outbox_ids()?;
-            if ids.is_empty() {
-                backoff = initial_backoff.clone();
+            if scan_time <= Instant::now() {
+                let mut take_schedule = |id| {
+                    schedules.remove(&id).unwrap_or_else(|| {
+                        (Some(Instant::now() + FOLLOW_RETRY_DELAY), Backoff::new(FOLLOW_RETRY_DELAY, MAX_RETRY_DELAY))
+                    })
+                };
+                schedules = self.list_outbox_ids()?.into_iter().map(|id| (id, take_schedule(id))).collect();
+                scan_time = Instant::now() + FOLLOW_RETRY_DELAY.mul_f64(rng.random_range(1.0..1.25));
             }
-            sleep(backoff.next_delay(&mut self.router().fork_rng())).await;
-            self.retry_messages(ids, compute_deadline(Duration::MAX)).await?;
+            for (&id, (retry_time, _)) in &mut schedules {
+                if retries.len() < MAX_CONCURRENT_RETRIES
+                    && retry_time.take_if(|time| *time <= Instant::now()).is_some()
+                {
+                    retries.push(self.retry_message(id, compute_deadline(Duration::MAX)));
+                }
+            }
+            tokio::select! {
+                biased;
+                () = sleep_until(scan_time) => {}
+                Some(report) = retries.next() => if let Some((retry_time, backoff)) = schedules.get_mut(&report?.id) {
+                    *retry_time = Some(Instant::now() + backoff.next_delay(&mut rng));
+                },
+            }
         }
     }
 

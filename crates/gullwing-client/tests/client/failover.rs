@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::device::{Device, find_route};
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
+use crate::user::create_conversation;
 
 #[tokio::test(start_paused = true)]
 async fn saves_with_five_cells_and_one_round_trip_after_the_handshake() {
@@ -195,5 +196,22 @@ async fn overloaded_relays_get_few_retries_and_their_late_acknowledgements_count
         let cell_count = network.lock().nodes.observations.len();
         assert_eq!(duration, Duration::from_millis(delay_s * 1000 + 550));
         assert!(cell_count <= 15, "delay_s={delay_s}: cell_count={cell_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn following_retries_each_message_soon_although_the_outbox_is_never_empty() {
+    let (_network, alice, _bob) = create_conversation();
+    alice.mint_tokens(60);
+    let enqueue_messages = async {
+        for _ in 0..60 {
+            alice.enqueue_message("bob", b"text").unwrap();
+            sleep(Duration::from_secs(1)).await;
+            assert!(alice.list_outbox().unwrap().len() <= 6);
+        }
+    };
+    tokio::select! {
+        result = alice.follow() => panic!("follow returned {result:?}"),
+        () = enqueue_messages => {}
     }
 }
