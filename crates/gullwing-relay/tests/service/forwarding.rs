@@ -137,3 +137,27 @@ async fn limits_the_cell_rate_of_each_client_separately() {
     }
     assert!(!is_overloaded(&mut connect_relay(&target.network, guard).await).await);
 }
+
+#[tokio::test]
+async fn reports_a_silent_next_hop_in_its_status_until_it_returns() {
+    let mut network = TestNetwork::start().await;
+    let mailbox = network.target.create_mailbox();
+    let mut circuit = network.target.open_circuit(Direction::Send, &mailbox.storage).await;
+    let mut link = connect_relay(&network.target.network, &circuit.middle).await;
+    let mut wait_for_report = async |is_expected| {
+        wait_until(async || match exchange_cell(&mut link, Cell::StatusRequest).await? {
+            Cell::Status { silent_relays, .. } => {
+                (silent_relays.contains(&mailbox.storage.index) == is_expected).then_some(())
+            }
+            _ => None,
+        })
+        .await;
+    };
+    network.stop_relay(&mailbox.storage).await;
+    let _unread_streams = network.sockets.listen(&mailbox.storage.node.address).await.unwrap();
+    let put = Request::Put(Box::new(network.target.seal_envelope(&mailbox).fragments.remove(0)));
+    retry_until(&mut circuit, &put, Err(ForwardFailure::Unreachable)).await;
+    wait_for_report(true).await;
+    network.restart_relay(&mailbox.storage, |_| {}).await;
+    wait_for_report(false).await;
+}
