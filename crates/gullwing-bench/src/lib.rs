@@ -4,6 +4,7 @@
 //! them yields a [`history`], from which the [`checker`] computes the [`report`].
 
 pub mod agent;
+pub mod bandwidth;
 pub mod capacity;
 mod channel;
 pub mod checker;

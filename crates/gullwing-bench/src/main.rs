@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use gullwing::process::{init_logging, raise_file_limit};
 use gullwing_bench::agent::{DEFAULT_PORT, serve_agent};
+use gullwing_bench::bandwidth::{BandwidthOptions, measure_bandwidth};
 use gullwing_bench::capacity::{CapacityOptions, measure_capacity};
 use gullwing_bench::linkability::{LinkabilityOptions, measure_linkability};
 use gullwing_bench::process::{ChildKind, run_child, run_until_signal};
@@ -33,6 +34,8 @@ enum Command {
     Durability(DurabilityOptions),
     /// Measure what one operator can link, with each privacy rule in place and removed.
     Linkability(LinkabilityOptions),
+    /// Measure the bytes that one phone transfers in a day, with TLS and directory updates.
+    Bandwidth(BandwidthOptions),
     /// Execute a workload on real node processes, and check what the devices sent and received.
     Run(RunOptions),
     /// Saturate a local network, and measure the server CPU per delivered message and per empty poll.
@@ -74,6 +77,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             let report = run_seeds(&options);
             print_report(&report, report.violations.values().sum())
         }
+        Command::Bandwidth(options) => print_report(&measure_bandwidth(&options)?, 0),
         Command::Durability(options) => {
             let report = measure_durability(options)?;
             print_report(&report, report.count_violations())

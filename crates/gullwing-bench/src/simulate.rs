@@ -14,6 +14,7 @@ mod logging;
 pub mod network;
 mod recorder;
 mod scenario;
+pub(crate) mod server;
 mod settlement;
 mod storage_checks;
 pub mod world;

@@ -8,7 +8,9 @@ use gullwing_issuer::{Credentials, IssuerError, VoucherId};
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_protocol::voucher::Voucher;
 use parking_lot::Mutex;
+use rand::rngs::StdRng;
 
 /// Returns the issuer's key of `epoch`. All epochs and worlds share one modulus, because generating an RSA key
 /// is slow and cannot be seeded. The key ids still differ by epoch.
@@ -20,18 +22,24 @@ pub fn get_signer(epoch: Epoch) -> Arc<TokenSigner> {
 }
 
 /// Credentials that survive a simulated crash.
-pub(super) struct MemoryCredentials {
-    pub(super) quotas: Mutex<BTreeMap<VoucherId, u64>>,
+pub(crate) struct MemoryCredentials {
+    quotas: Mutex<BTreeMap<VoucherId, u64>>,
     signers: Mutex<BTreeMap<Epoch, Arc<TokenSigner>>>,
 }
 
 impl MemoryCredentials {
-    pub(super) fn new(genesis: &Genesis) -> Self {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
         let keys = genesis.directory.issuers.iter().flat_map(|issuer| &issuer.keys);
         Self {
             quotas: Mutex::default(),
             signers: Mutex::new(keys.map(|key| (key.epoch, get_signer(key.epoch))).collect()),
         }
+    }
+
+    pub(crate) fn create_voucher(&self, genesis: &Genesis, token_count: u64, rng: &mut StdRng) -> Voucher {
+        let voucher = Voucher::generate(&genesis.directory.issuers[0].node.id, rng);
+        self.quotas.lock().insert((&voucher.secret).into(), token_count);
+        voucher
     }
 }
 

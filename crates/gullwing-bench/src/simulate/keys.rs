@@ -27,7 +27,7 @@ pub struct RelayKeys {
 }
 
 impl RelayKeys {
-    pub(super) fn generate(rng: &mut StdRng) -> Self {
+    pub(crate) fn generate(rng: &mut StdRng) -> Self {
         Self { identity: SigningKey::generate(rng), operator: SigningKey::generate(rng) }
     }
 }
@@ -47,7 +47,7 @@ pub struct WorldKeys {
     pub group_key: SoloKey,
 }
 
-fn build_descriptor(machine: Machine, identity: &SigningKey) -> NodeDescriptor {
+pub(crate) fn build_descriptor(machine: Machine, identity: &SigningKey) -> NodeDescriptor {
     NodeDescriptor {
         id: NodeId(identity.public_key()),
         onion_key: OnionSecret::derive(identity).public_key(),
@@ -56,7 +56,7 @@ fn build_descriptor(machine: Machine, identity: &SigningKey) -> NodeDescriptor {
 }
 
 impl WorldKeys {
-    pub(super) fn generate(relay_count: u32, client_count: u32, rng: &mut StdRng) -> Self {
+    pub(crate) fn generate(relay_count: u32, client_count: u32, rng: &mut StdRng) -> Self {
         Self {
             relays: (0..relay_count).map(|_| RelayKeys::generate(rng)).collect(),
             mailboxes: (0..client_count).map(|_| MailboxSecret::generate(rng)).collect(),
@@ -85,7 +85,7 @@ impl WorldKeys {
         Some(NodeId(identity.public_key()))
     }
 
-    pub(super) fn build_genesis(&self, parameters: Parameters) -> Result<Genesis, GenesisError> {
+    pub(crate) fn build_genesis(&self, parameters: Parameters) -> Result<Genesis, GenesisError> {
         let build_relay = |(index, keys): (u32, &RelayKeys)| FoundingRelay {
             node: build_descriptor(Machine::Relay(index), &keys.identity),
             operator: AccountId(keys.operator.public_key()),

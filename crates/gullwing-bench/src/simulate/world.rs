@@ -8,15 +8,13 @@ use std::time::Duration;
 
 use gullwing_client::store::MemoryStore;
 use gullwing_client::{Client, ContactLink, DirectoryCache, Environment, Event, RoutingOptions};
-use gullwing_issuer::{InitOptions, IssuerConfig, IssuerInputs};
 use gullwing_ledger::executor::SerialExecutor;
 use gullwing_ledger::transaction::{Action, Decision, Proposal, Transaction};
 use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::voucher::Voucher;
-use gullwing_relay::config::RelayConfig;
+use gullwing_relay::RelayError;
 use gullwing_relay::store::{Store, StoreError};
-use gullwing_relay::{RelayError, RelayInputs};
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::Network;
@@ -33,6 +31,7 @@ use super::credentials::MemoryCredentials;
 use super::keys::{RelayKeys, WorldKeys};
 use super::logging;
 use super::network::{Machine, Packet, Route, SimulatedNetwork, Transit};
+use super::server::ServerEnvironment;
 
 pub(super) const SYNC_LATENCY: Duration = Duration::from_millis(5);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
@@ -210,10 +209,7 @@ impl World {
 
     /// Creates a voucher for `token_count` tokens.
     pub fn create_voucher(&mut self, token_count: u64) -> Voucher {
-        let issuer_id = self.genesis.directory.issuers[0].node.id;
-        let voucher = Voucher::generate(&issuer_id, &mut self.rng);
-        self.credentials.quotas.lock().insert((&voucher.secret).into(), token_count);
-        voucher
+        self.credentials.create_voucher(&self.genesis, token_count, &mut self.rng)
     }
 
     /// Runs `task` until it ends or `machine` crashes.
@@ -280,26 +276,18 @@ impl World {
         });
     }
 
+    fn create_environment(&mut self, machine: Machine, network: Arc<dyn Network>) -> ServerEnvironment {
+        let (genesis, clock, disk) = (Arc::clone(&self.genesis), self.get_clock(machine), self.get_disk(machine));
+        ServerEnvironment { machine, genesis, clock, network, disk, rng: self.fork_rng() }
+    }
+
     fn start_relay(&mut self, index: u32, network: Arc<dyn Network>) {
         let (machine, store_hook) = (Machine::Relay(index), Arc::clone(&self.store_hook));
-        let (keys, genesis) = (self.keys.relays[index as usize].clone(), Arc::clone(&self.genesis));
-        let (clock, disk, mut rng) = (self.get_clock(machine), Arc::new(self.get_disk(machine)), self.fork_rng());
+        let (keys, mut environment) =
+            (self.keys.relays[index as usize].clone(), self.create_environment(machine, network));
         let mut run_relay = move || {
-            let store_hook = Arc::clone(&store_hook);
-            let inputs = RelayInputs {
-                genesis: Arc::clone(&genesis),
-                identity: keys.identity.clone(),
-                operator_key: keys.operator.clone(),
-                config: RelayConfig::new(machine.get_address(), machine.get_address(), machine.get_address()),
-                clock: clock.clone(),
-                network: Arc::clone(&network),
-                disk: disk.clone(),
-                wrap_store: Box::new(move |store| store_hook(index, store)),
-                rng: StdRng::from_rng(&mut rng),
-                retirement: CancellationToken::new(),
-                monitoring_listener: None,
-                lock: None,
-            };
+            let (mut inputs, store_hook) = (environment.build_relay_inputs(keys.clone()), Arc::clone(&store_hook));
+            inputs.wrap_store = Box::new(move |store| store_hook(index, store));
             gullwing_relay::run_node(inputs, CancellationToken::new())
         };
         let is_new = self.get_disk(machine).read_files().values().all(Vec::is_empty);
@@ -332,18 +320,9 @@ impl World {
     }
 
     fn start_issuer(&mut self, network: Arc<dyn Network>) {
-        let [listen_address, advertised_address, metrics_address] = [Machine::Issuer; 3].map(Machine::get_address);
-        let inputs = IssuerInputs {
-            genesis: Arc::clone(&self.genesis),
-            identity: self.keys.issuer.clone(),
-            config: IssuerConfig::new(&InitOptions { listen_address, advertised_address, metrics_address }),
-            clock: self.get_clock(Machine::Issuer),
-            network,
-            disk: Arc::new(self.get_disk(Machine::Issuer)),
-            credentials: self.credentials.clone(),
-            rng: self.fork_rng(),
-            monitoring_listener: None,
-        };
+        let inputs = self
+            .create_environment(Machine::Issuer, network)
+            .build_issuer_inputs(self.keys.issuer.clone(), Arc::clone(&self.credentials));
         self.spawn_server(Machine::Issuer, gullwing_issuer::run_node(inputs, CancellationToken::new()));
     }
 

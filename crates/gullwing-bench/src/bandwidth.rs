@@ -1,0 +1,165 @@
+//! The bytes that one phone transfers in a day.
+//!
+//! A production client talks TLS to production relays and an issuer, on simulated time. The directory lists a whole
+//! fleet under churn, of which only the relays that a client needs are started. The phone closes its connections
+//! after every poll and every send, which is the worst case.
+
+mod directory;
+mod fleet;
+mod sockets;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::ensure;
+use gullwing_client::{Client, PollMode, SendStatus};
+use gullwing_protocol::time::Epoch;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+use serde::Serialize;
+
+use self::fleet::Fleet;
+use crate::simulate::credentials::get_signer;
+use crate::simulate::world::run_simulation;
+
+const DAY: Duration = Duration::from_secs(86_400);
+const CONTACT_COUNT: u32 = 15;
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time for which the phone stays connected after an operation, so that a token refill can finish.
+const BACKGROUND_TIME: Duration = Duration::from_secs(5);
+
+/// The phone's day.
+#[derive(Debug, Clone, clap::Args)]
+pub struct BandwidthOptions {
+    /// The number of relays in the directory.
+    #[arg(long, default_value_t = 3000)]
+    pub relay_count: u32,
+    /// The time between polls.
+    #[arg(long, default_value_t = 900, value_parser = clap::value_parser!(u64).range(60..=3600))]
+    pub poll_interval_s: u64,
+    /// The number of messages that the active phone sends, and that it receives.
+    #[arg(long, default_value_t = 62)]
+    pub message_count: usize,
+    /// The length of each message in bytes.
+    #[arg(long, default_value_t = 256)]
+    pub message_length: usize,
+    /// Seeds the keys, the churn and the schedule.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+/// TCP payload bytes in both directions, from noon to noon.
+#[derive(Debug, Default, Serialize)]
+pub struct DailyBytes {
+    /// The sum of the next two.
+    pub total_bytes: u64,
+    /// During polls, with the messages and directory updates that they fetched.
+    pub poll_bytes: u64,
+    /// During sends, with the tokens and directory updates that they fetched.
+    pub send_bytes: u64,
+    /// The messages that the phone received.
+    pub delivered_count: usize,
+}
+
+/// The result of `gullwing-bench bandwidth`.
+#[derive(Debug, Serialize)]
+pub struct BandwidthReport {
+    /// A phone that only polls.
+    pub idle: DailyBytes,
+    /// A phone that also sends and receives.
+    pub active: DailyBytes,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Action {
+    Send { contact_index: u32 },
+    ContactSends,
+    Poll,
+}
+
+/// Simulates the day of an idle and of an active phone.
+pub fn measure_bandwidth(options: &BandwidthOptions) -> anyhow::Result<BandwidthReport> {
+    let measure_day = |message_count| run_simulation(options.seed, simulate_day(options, message_count));
+    std::thread::scope(|scope| {
+        let idle = scope.spawn(|| measure_day(0));
+        let active = measure_day(options.message_count)?;
+        Ok(BandwidthReport { idle: idle.join().expect("the simulation does not panic")?, active })
+    })
+}
+
+/// Returns the actions of one day, by their time since its start. The last one is a poll.
+fn build_schedule(options: &BandwidthOptions, message_count: usize) -> Vec<(Duration, Action)> {
+    let mut rng = StdRng::seed_from_u64(options.seed);
+    let poll_times_s = (1..=DAY.as_secs()).rev().step_by(options.poll_interval_s as usize);
+    let mut schedule: Vec<_> = poll_times_s.map(|time_s| (Duration::from_secs(time_s), Action::Poll)).collect();
+    for _ in 0..message_count {
+        let send = Action::Send { contact_index: rng.random_range(0..CONTACT_COUNT) };
+        schedule.extend([send, Action::ContactSends].map(|action| (rng.random_range(Duration::ZERO..DAY), action)));
+    }
+    schedule.sort_unstable();
+    schedule
+}
+
+/// Returns the phone, and one client whose mailboxes are all its contacts.
+fn create_clients(
+    fleet: &Arc<Fleet>,
+    byte_count: &Arc<AtomicU64>,
+    message_count: usize,
+) -> anyhow::Result<(Client, Client)> {
+    let (phone, peer) = (fleet.create_client(Arc::clone(byte_count))?, fleet.create_client(Arc::default())?);
+    for name in (0..CONTACT_COUNT).map(format_contact_name) {
+        phone.add_contact(&name, &peer.create_mailbox(&name)?)?;
+    }
+    peer.add_contact("phone", &phone.get_link(None)?)?;
+    let mut rng = fleet.fork_rng();
+    peer.import_tokens((0..message_count).map(|_| get_signer(Epoch(0)).mint_token(&mut rng)).collect())?;
+    phone.add_voucher(&fleet.create_voucher())?;
+    Ok((phone, peer))
+}
+
+fn format_contact_name(contact_index: u32) -> String {
+    format!("contact-{contact_index}")
+}
+
+async fn send_message(fleet: &Fleet, sender: &Client, contact_name: &str, body: &[u8]) -> anyhow::Result<()> {
+    for contact in sender.list_contacts()?.iter().filter(|contact| contact.name == contact_name) {
+        fleet.start_storage(&contact.link.keys).await;
+    }
+    let report = sender.send(contact_name, body, OPERATION_TIMEOUT).await?;
+    ensure!(report.status == SendStatus::Saved, "a message was not saved: {:?}", report.pending_reason);
+    Ok(())
+}
+
+async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyhow::Result<DailyBytes> {
+    let fleet = Fleet::start(options.relay_count, options.seed).await?;
+    fleet.advance_calendar(DAY / 2).await?;
+    let byte_count = Arc::default();
+    let (phone, peer) = create_clients(&fleet, &byte_count, message_count)?;
+    phone.import_directory(&fleet.get_directory().encode_file())?;
+    let (mut result, body) = (DailyBytes::default(), vec![0; options.message_length]);
+    for (time, action) in build_schedule(options, message_count) {
+        fleet.advance_calendar(DAY / 2 + time).await?;
+        match action {
+            Action::Send { contact_index } => {
+                send_message(&fleet, &phone, &format_contact_name(contact_index), &body).await?
+            }
+            Action::ContactSends => send_message(&fleet, &peer, "phone", &body).await?,
+            Action::Poll => {
+                fleet.start_storage(&phone.get_link(None)?.keys).await;
+                result.delivered_count += phone.poll(PollMode::Routine, OPERATION_TIMEOUT).await?.delivered.len();
+            }
+        }
+        tokio::time::sleep(BACKGROUND_TIME).await;
+        [&phone, &peer].into_iter().for_each(Client::suspend);
+        fleet.stop_other_relays(&phone.get_link(None)?.keys);
+        let total = if action == Action::Poll { &mut result.poll_bytes } else { &mut result.send_bytes };
+        *total += byte_count.swap(0, Ordering::Relaxed);
+    }
+    ensure!(
+        result.delivered_count == message_count,
+        "delivered_count={}, expected {message_count}",
+        result.delivered_count
+    );
+    Ok(DailyBytes { total_bytes: result.poll_bytes + result.send_bytes, ..result })
+}

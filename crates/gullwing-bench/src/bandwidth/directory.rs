@@ -1,0 +1,114 @@
+//! A stand-in for the validators that certifies the directory of a fleet under churn.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt as _, TryStreamExt as _};
+use gullwing_consensus::Committee as _;
+use gullwing_ledger::api::{Frame, MAX_CONCURRENT_REQUESTS, Request, Response, get_directory_poll_timeout};
+use gullwing_protocol::directory::{CertifiedDirectory, Directory, DirectoryView, RelayEntry, RelayIndex, RelaySalt};
+use gullwing_protocol::genesis::GroupSignature;
+use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::time::Timestamp;
+use gullwing_transport::link::Link;
+use gullwing_validator::SoloKey;
+use rand::RngExt as _;
+use rand::rngs::StdRng;
+use tokio::sync::watch;
+
+use crate::simulate::keys::{RelayKeys, WorldKeys, build_descriptor};
+use crate::simulate::network::Machine;
+
+/// The churn of `workloads/fleet.toml`.
+const DEPARTURES_PER_HOUR: f64 = 0.05;
+const RETURNS_PER_HOUR: f64 = 1.0;
+const REPLACEMENT_PROBABILITY: f64 = 0.04;
+
+/// The keys of every relay that has ever been listed, by relay index.
+pub struct Population {
+    pub keys: WorldKeys,
+    pub replaced_relays: BTreeSet<RelayIndex>,
+    pub rng: StdRng,
+}
+
+impl Population {
+    /// Returns the newest version that follows `current` by `time`, if there is one.
+    pub fn build_successor(&mut self, current: &DirectoryView, time: Timestamp) -> Option<Directory> {
+        let interval = Duration::from_millis(current.parameters().directory_interval_ms);
+        let mut directory = current.directory().clone();
+        while directory.timestamp + interval <= time {
+            directory.version += 1;
+            directory.timestamp = directory.timestamp + interval;
+            self.apply_churn(&mut directory, interval.as_secs_f64() / 3600.0);
+        }
+        (directory.version > current.version()).then_some(directory)
+    }
+
+    fn apply_churn(&mut self, directory: &mut Directory, hours: f64) {
+        let mut replacements = Vec::new();
+        for relay in &mut directory.relays {
+            let rate = if relay.is_active() { DEPARTURES_PER_HOUR } else { RETURNS_PER_HOUR };
+            if !self.rng.random_bool(rate * hours) || self.replaced_relays.contains(&relay.index) {
+                continue;
+            }
+            if !relay.is_active() && self.rng.random_bool(REPLACEMENT_PROBABILITY) {
+                replacements.push(self.replace_relay(relay, directory.timestamp));
+            } else {
+                relay.activity_changes.push(directory.timestamp);
+            }
+        }
+        directory.relays.extend(replacements);
+    }
+
+    fn replace_relay(&mut self, relay: &RelayEntry, time: Timestamp) -> RelayEntry {
+        self.replaced_relays.insert(relay.index);
+        let (index, keys) = (self.keys.relays.len() as u32, RelayKeys::generate(&mut self.rng));
+        self.keys.relays.push(keys.clone());
+        RelayEntry {
+            index: RelayIndex(index),
+            node: build_descriptor(Machine::Relay(index), &keys.identity),
+            operator: AccountId(keys.operator.public_key()),
+            class: relay.class,
+            salt: RelaySalt(self.rng.random()),
+            updated_at: time,
+            activity_changes: vec![time],
+        }
+    }
+}
+
+pub async fn certify_directory(
+    current: &DirectoryView,
+    directory: Directory,
+    key: &SoloKey,
+) -> anyhow::Result<Arc<DirectoryView>> {
+    let message = directory.compute_statement().compute_message(current.network_id());
+    let signature = GroupSignature(key.sign_message(message).await);
+    Ok(current.verify_successor(CertifiedDirectory { directory, signature })?)
+}
+
+/// Answers the heartbeats and directory requests of one node.
+pub async fn serve_link(link: Link, directory: watch::Receiver<Arc<DirectoryView>>) -> io::Result<()> {
+    let answer_frame = |frame: bytes::Bytes| {
+        let directory = directory.clone();
+        async move {
+            let Frame { request_id, body } = borsh::from_slice(&frame)?;
+            Ok(encode_value(&Frame { request_id, body: answer_request(body, directory).await }).into())
+        }
+    };
+    link.stream.map_ok(answer_frame).try_buffer_unordered(MAX_CONCURRENT_REQUESTS).forward(link.sink).await
+}
+
+async fn answer_request(request: Request, mut directory: watch::Receiver<Arc<DirectoryView>>) -> Response {
+    match request {
+        Request::GetDirectory { since } => {
+            let timeout = get_directory_poll_timeout(directory.borrow().parameters());
+            let newer = tokio::time::timeout(timeout, directory.wait_for(|view| view.timestamp() > since)).await;
+            Response::Directory(newer.ok().and_then(|view| view.ok()?.encode_update(since)))
+        }
+        Request::Heartbeat | Request::Ping => Response::Acknowledged,
+        _ => Response::CatchingUp,
+    }
+}

@@ -1,0 +1,246 @@
+//! A network whose relays start when a client first needs them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{SinkExt as _, StreamExt as _};
+use gullwing_client::store::MemoryStore;
+use gullwing_client::{Client, DirectoryCache, Environment, RoutingOptions};
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::genesis::{Genesis, Parameters};
+use gullwing_protocol::mailbox::MailboxKeys;
+use gullwing_protocol::placement::compute_placement_group;
+use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_protocol::time::{Calendar, Timestamp};
+use gullwing_protocol::voucher::Voucher;
+use gullwing_relay::RelayError;
+use gullwing_runtime::clock::Clock as _;
+use gullwing_transport::cell::Cell;
+use gullwing_transport::link::{Greeting, Handshake, Link, LinkProtocol, Network};
+use gullwing_transport::tls::TlsNetwork;
+use parking_lot::Mutex;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::DAY;
+use super::directory::{Population, certify_directory, serve_link};
+use super::sockets::{Listeners, MemorySockets};
+use crate::simulate::clock::{MachineClock, WorldClock};
+use crate::simulate::credentials::MemoryCredentials;
+use crate::simulate::keys::WorldKeys;
+use crate::simulate::network::Machine;
+use crate::simulate::server::ServerEnvironment;
+
+/// One-way delays. Those between relays differ, so that a middle's replies do not all share a cell. They are short,
+/// because a relay that has just started spends two more round trips on opening each link.
+const DEVICE_DELAYS: Range<Duration> = Duration::from_millis(65)..Duration::from_millis(85);
+const RELAY_DELAYS: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(25);
+/// The time in which a running relay fetches a new directory version.
+const PROPAGATION_TIME: Duration = Duration::from_millis(200);
+/// The time in which a new relay finishes its catch-up.
+const CATCH_UP_TIME: Duration = Duration::from_secs(10);
+
+pub struct Fleet {
+    genesis: Arc<Genesis>,
+    clock: Arc<WorldClock>,
+    directory: watch::Sender<Arc<DirectoryView>>,
+    population: Mutex<Population>,
+    started_relays: Mutex<BTreeMap<RelayIndex, AbortOnDropHandle<Result<(), RelayError>>>>,
+    credentials: Arc<MemoryCredentials>,
+    listeners: Listeners,
+    rng: Mutex<StdRng>,
+}
+
+impl Fleet {
+    /// Starts the directory server and the issuer. They stop with the runtime.
+    pub async fn start(relay_count: u32, seed: u64) -> anyhow::Result<Arc<Self>> {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let keys = WorldKeys::generate(relay_count, 0, &mut rng);
+        let (issuer, validator) = (keys.issuer.clone(), keys.validator.clone());
+        let defaults = Parameters::new(Calendar::new(Timestamp(0) + DAY, DAY.as_millis() as u64));
+        let group_count = defaults.group_count.min(relay_count.saturating_mul(3));
+        let genesis = Arc::new(keys.build_genesis(Parameters { group_count, ..defaults })?);
+        let fleet = Arc::new(Self {
+            clock: Arc::new(WorldClock::new(genesis.directory.timestamp)),
+            directory: watch::Sender::new(DirectoryView::from_genesis(&genesis)),
+            population: Mutex::new(Population {
+                keys,
+                replaced_relays: BTreeSet::new(),
+                rng: StdRng::from_rng(&mut rng),
+            }),
+            started_relays: Mutex::default(),
+            credentials: Arc::new(MemoryCredentials::new(&genesis)),
+            listeners: Listeners::default(),
+            rng: Mutex::new(rng),
+            genesis,
+        });
+        let (network, directory) = (fleet.create_node_network(&validator), fleet.directory.subscribe());
+        let mut links = network.listen(&Machine::Validator.get_address(), LinkProtocol::Ledger, None).await?;
+        tokio::spawn(async move {
+            while let Some(link) = links.next().await {
+                tokio::spawn(serve_link(link, directory.clone()));
+            }
+        });
+        let mut environment = fleet.create_environment(Machine::Issuer, &issuer);
+        let inputs = environment.build_issuer_inputs(issuer, Arc::clone(&fleet.credentials));
+        tokio::spawn(gullwing_issuer::run_node(inputs, CancellationToken::new()));
+        Ok(fleet)
+    }
+
+    pub fn fork_rng(&self) -> StdRng {
+        StdRng::from_rng(&mut *self.rng.lock())
+    }
+
+    pub fn get_directory(&self) -> Arc<DirectoryView> {
+        Arc::clone(&self.directory.borrow())
+    }
+
+    pub fn create_voucher(&self) -> Voucher {
+        self.credentials.create_voucher(&self.genesis, 10_000, &mut self.fork_rng())
+    }
+
+    /// Creates a client whose traffic is added to `byte_count`.
+    pub fn create_client(self: &Arc<Self>, byte_count: Arc<AtomicU64>) -> anyhow::Result<Client> {
+        let network = TlsNetwork::for_client(self.create_sockets(DEVICE_DELAYS, byte_count));
+        Ok(Client::new(Environment {
+            clock: self.clock.clone(),
+            network: Arc::new(DeviceNetwork { fleet: Arc::clone(self), network }),
+            store: Arc::new(MemoryStore::default()),
+            rng: self.fork_rng(),
+            directory_cache: DirectoryCache::new(Arc::clone(&self.genesis)),
+            routing_options: RoutingOptions::default(),
+        })?)
+    }
+
+    /// Sets the calendar to `time` after its origin, unless it is later, and publishes the directory of that time.
+    pub async fn advance_calendar(&self, time: Duration) -> anyhow::Result<()> {
+        let time = self.genesis.parameters.calendar.origin + time;
+        self.clock.advance_calendar(time.saturating_duration_since(self.clock.now()));
+        let (current, key) = (self.get_directory(), self.population.lock().keys.group_key.clone());
+        let successor = self.population.lock().build_successor(&current, self.clock.now());
+        if let Some(directory) = successor {
+            self.directory.send_replace(certify_directory(&current, directory, &key).await?);
+            sleep(PROPAGATION_TIME).await;
+        }
+        Ok(())
+    }
+
+    /// Returns the relays of the addresses of `mailbox` that are open, or have just closed.
+    fn list_storage(&self, mailbox: &MailboxKeys) -> Vec<RelayIndex> {
+        let (directory, now) = (self.get_directory(), self.clock.now());
+        let Parameters { calendar, group_count, .. } = *directory.parameters();
+        let list_members = |time| {
+            let epoch = calendar.get_epoch(time);
+            let group =
+                compute_placement_group(epoch, &mailbox.derive_address(directory.network_id(), epoch), group_count);
+            directory.get_placement(epoch, group).members.clone()
+        };
+        [now - 2 * calendar.grace(), now].map(list_members).concat()
+    }
+
+    /// Stops every relay but the storage of `mailbox`. Following the directory is most of a run's CPU time.
+    pub fn stop_other_relays(&self, mailbox: &MailboxKeys) {
+        let storage = self.list_storage(mailbox);
+        self.started_relays.lock().retain(|relay, _| storage.contains(relay));
+    }
+
+    /// Starts the storage of `mailbox`, and waits until it has caught up.
+    pub async fn start_storage(&self, mailbox: &MailboxKeys) {
+        let started_count = self.started_relays.lock().len();
+        for relay in self.list_storage(mailbox) {
+            self.start_relay(relay).await;
+        }
+        if self.started_relays.lock().len() > started_count {
+            sleep(CATCH_UP_TIME).await;
+        }
+    }
+
+    /// Starts relay `index` unless it is running.
+    async fn start_relay(&self, index: RelayIndex) {
+        let directory = self.get_directory();
+        let Some(entry) = directory.get_relay(index).filter(|_| !self.started_relays.lock().contains_key(&index))
+        else {
+            return;
+        };
+        let keys = self.population.lock().keys.relays[index.0 as usize].clone();
+        let mut environment = self.create_environment(Machine::Relay(index.0), &keys.identity);
+        // The relay starts at the time of its registration. With a later empty disk it would refuse final answers.
+        let clock = Arc::clone(&environment.clock);
+        clock.set_skew(entry.updated_at.0 as i64 - self.clock.now().0 as i64);
+        let task =
+            tokio::spawn(gullwing_relay::run_node(environment.build_relay_inputs(keys), CancellationToken::new()));
+        self.started_relays.lock().insert(index, AbortOnDropHandle::new(task));
+        sleep(Duration::from_millis(1)).await;
+        clock.set_skew(0);
+    }
+
+    fn create_sockets(&self, delays: Range<Duration>, byte_count: Arc<AtomicU64>) -> Arc<MemorySockets> {
+        Arc::new(MemorySockets {
+            listeners: Arc::clone(&self.listeners),
+            delays,
+            byte_count,
+            rng: Mutex::new(self.fork_rng()),
+        })
+    }
+
+    fn create_node_network(&self, identity: &SigningKey) -> Arc<dyn Network> {
+        Arc::new(TlsNetwork::for_node(self.create_sockets(RELAY_DELAYS, Arc::default()), identity))
+    }
+
+    fn create_environment(&self, machine: Machine, identity: &SigningKey) -> ServerEnvironment {
+        ServerEnvironment {
+            machine,
+            genesis: Arc::clone(&self.genesis),
+            clock: Arc::new(MachineClock::new(Arc::clone(&self.clock))),
+            network: self.create_node_network(identity),
+            disk: Default::default(),
+            rng: self.fork_rng(),
+        }
+    }
+}
+
+/// Starts each guard that a client dials, and each middle that its cells name.
+struct DeviceNetwork {
+    fleet: Arc<Fleet>,
+    network: TlsNetwork,
+}
+
+async fn start_middle(fleet: Arc<Fleet>, frame: Bytes) -> io::Result<Bytes> {
+    if let Cell::ToGuard { middle, .. } = Cell::decode(&frame)? {
+        fleet.start_relay(middle).await;
+    }
+    Ok(frame)
+}
+
+#[async_trait]
+impl Network for DeviceNetwork {
+    async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
+        let guard = self.fleet.get_directory().find_relay(&peer).ok_or(io::ErrorKind::HostUnreachable)?.index;
+        self.fleet.start_relay(guard).await;
+        let (handshake, fleet) = (self.network.dial(peer, address, protocol).await?, Arc::clone(&self.fleet));
+        Ok(Box::pin(async move {
+            let link = handshake.await?;
+            Ok(Link { sink: Box::pin(link.sink.with(move |frame| start_middle(Arc::clone(&fleet), frame))), ..link })
+        }))
+    }
+
+    async fn listen(
+        &self,
+        address: &str,
+        protocol: LinkProtocol,
+        greeting: Option<Greeting>,
+    ) -> io::Result<BoxStream<'static, Link>> {
+        self.network.listen(address, protocol, greeting).await
+    }
+}
