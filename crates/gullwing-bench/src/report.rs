@@ -27,6 +27,8 @@ pub struct Details {
     pub machine_count: usize,
     /// The agents that ended or stayed unreachable. Their devices count as offline from their last record.
     pub lost_machine_count: u64,
+    /// The machines whose own `schedule_lag_p99_ms` is above 50.
+    pub overloaded_machine_count: u64,
     /// The messages excluded from the latencies because the machine of their sender had failed.
     pub ineligible_message_count: u64,
     /// The CPU seconds of the simulated devices.

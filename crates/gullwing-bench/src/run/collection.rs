@@ -18,6 +18,7 @@ const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
 const FINAL_COLLECTION_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after the drain a machine may take to deliver its last records.
 const FINAL_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_LAG_P99_MS: f64 = 50.0;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Everything that the machines observed.
@@ -29,6 +30,8 @@ pub(super) struct Collection {
     pub(super) events: Vec<Event>,
     /// The number of agents that ended or stayed unreachable, whose devices' histories are cut short.
     pub(super) lost_machine_count: u64,
+    /// The number of machines whose own schedule lag is above [`MAX_LAG_P99_MS`].
+    pub(super) overloaded_machine_count: u64,
 }
 
 impl Collection {
@@ -60,7 +63,7 @@ async fn collect_machine(
     collection: &Mutex<Collection>,
 ) {
     let (clock, drain_end) = (&emulator.clock, emulator.plan.workload.get_drain_end());
-    let (mut last_contact, mut is_lost) = (Time::ZERO, false);
+    let (mut last_contact, mut is_lost, mut lag) = (Time::ZERO, false, Histogram::default());
     while clock.now() < drain_end + FINAL_TIMEOUT {
         clock
             .wait_until(drain_end.clamp(clock.now() + FINAL_COLLECTION_INTERVAL, clock.now() + COLLECTION_INTERVAL))
@@ -72,12 +75,14 @@ async fn collect_machine(
             break;
         };
         let mut collection = collection.lock();
+        lag.add_buckets(&progress.records.lag_buckets);
         collection.lag.add_buckets(&std::mem::take(&mut progress.records.lag_buckets));
         collection.records.merge(progress.records);
         if progress.is_resumed && !std::mem::replace(&mut is_lost, true) {
             collection.add_lost_machine(share, last_contact, clock.now());
         }
         if progress.is_finished {
+            collection.overloaded_machine_count += u64::from(lag.compute_percentiles().p99 > Some(MAX_LAG_P99_MS));
             return;
         }
         last_contact = request_time;

@@ -78,8 +78,8 @@ impl Coordinator<'_> {
         directory: &DirectoryView,
         credit: &CreditTally,
     ) -> Report {
-        let (workload, Collection { mut records, lag, events, lost_machine_count }) =
-            (&self.emulator.plan.workload, collection);
+        let workload = &self.emulator.plan.workload;
+        let Collection { mut records, lag, events, lost_machine_count, overloaded_machine_count } = collection;
         let history = records.take_history(workload.seed, messages);
         let verdict = self.compute_verdict(&history, events, directory);
         if let Some(Err(error)) = self.options.series.as_ref().map(|path| write_series(path, &history.messages)) {
@@ -104,6 +104,7 @@ impl Coordinator<'_> {
             details: Details {
                 machine_count: self.agents.len(),
                 lost_machine_count,
+                overloaded_machine_count,
                 ineligible_message_count: verdict.ineligible_count,
                 device_cpu_s: round_hundredths(records.device_usage.cpu_s),
                 relay_peak_resident_mib: round_hundredths(records.relay_usage.peak_resident_mib),

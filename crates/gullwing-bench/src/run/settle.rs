@@ -41,13 +41,16 @@ impl Ledger {
         let fetch = async {
             let summary = self.client.query_state(Query::Summary).await.ok()?.summary;
             if summary.directory_version == 0 {
-                None
+                Some(Arc::clone(&self.genesis_directory))
             } else {
                 self.client.fetch_directory(&self.genesis_directory).await.ok()?
             }
         };
         let directory = tokio::time::timeout(DIRECTORY_TIMEOUT, fetch).await.ok().flatten();
-        directory.unwrap_or_else(|| Arc::clone(&self.genesis_directory))
+        directory.unwrap_or_else(|| {
+            tracing::warn!("the validators are unreachable, so the report uses the genesis directory");
+            Arc::clone(&self.genesis_directory)
+        })
     }
 
     async fn list_relays(&self) -> Result<Vec<RelayReport>, LedgerError> {

@@ -16,7 +16,8 @@ fn parses_every_workload() {
 
 #[test]
 fn exits_with_status_2_for_an_invalid_workload() {
-    let output = build_command("run").arg(&write_file("unknown_key = 1")).output().unwrap();
+    let workload = write_file("unknown_key = 1");
+    let output = build_command("run").arg(&workload).output().unwrap();
     assert_eq!((output.status.code(), output.stdout.len()), (Some(2), 0));
     assert!(String::from_utf8_lossy(&output.stderr).contains("unknown_key"));
 }
