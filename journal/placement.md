@@ -50,6 +50,10 @@ Release build, 3,000 relays, 8,192 groups, a loaded machine, one run for each of
 Stopping at ten better relays that were always active does not work, because at fleet churn almost none is active for eight
 days. The filter cuts the window into 64 parts and counts better relays per part with bit operations.
 
+A profile of the durability simulation showed the history pass allocating for each relay that had left for good. Skipping a
+relay that is inactive in every vacancy took a placement from 42–47 µs to 22–24 µs with 91% of the relays gone. The two
+versions ran one after the other on a loaded machine.
+
 ## Flapping
 
 Every activity change is in every phone's directory. One bonded relay that flaps each minute would add 35,000 changes, or
