@@ -1,0 +1,51 @@
+# The relay's store
+
+## Problem
+
+A relay must acknowledge only durable fragments, erase deleted ones from its files, and hold 3 million fragments, as
+many tombstones and 7.6 million receipts in 256 MB of memory. An earlier scan of library stores had found deleted
+values in the files of fjall, redb and SQLite's write-ahead log. Only SQLite could be made to erase both keys and values.
+
+## A library against a slot file
+
+Both were built behind `Store`; the SQLite side is `crates/gullwing-bench/src/store/sqlite.rs`. It has only the message
+path and a 128 MiB cache, which favours it. The traffic has Zipf mailboxes and 100,000 stored fragments, and a fifth of
+the deletions concern an old fragment. Three alternating runs, at a load average of 70 on 32 cores:
+
+| Store | CPU µs per cycle, 1 per commit | 16 | 256 | Commit p50 at 16, ms | Deleted fragments found in the files |
+| --- | --- | --- | --- | --- | --- |
+| Slot file | 518–632 | 98–134 | 72–79 | 0.6–2.1 | none |
+| SQLite, WAL, `secure_delete` | 840–895 | 326–367 | 181–195 | 3.2–3.4 | 98 to 9,289 |
+| The same, truncating the log after deletions | 1,672–2,387 | 472–499 | 204–213 | 6.9–8.1 | none |
+
+At equal erasure the slot file takes about a third of the CPU. It costs our own recovery code, which a test checks with
+600 simulated power losses.
+
+## One fsync per commit
+
+A deletion changes three things: the slot, the tombstone log and the receipt log. Appending to the logs directly takes
+three fsyncs, two of them with a length change, and fails on a full disk. The tombstone and the receipt fit in the slot
+that the deletion must overwrite anyway, so that slot became the journal. A separate write-ahead log was rejected,
+because it would hold a second copy of each fragment to erase.
+
+## Memory
+
+Ordered maps with full keys would need over 100 bytes per fragment. The index instead has a 16-byte entry per slot, and
+three structures of 4-byte slot numbers: a hash table by token and two sorted vectors per group. Keys are truncated, and
+the slot decides a match. Receipts have no index, only a flag in the tombstone record. The whole process takes 197 MB.
+
+## Misses and wrong guesses
+
+- **CPU.** The goal was 10 µs per batched cycle, from a bare slot file's 6.6 to 18 µs. The result is 36 to 45 µs beside
+  4,096 fragments and 72 to 79 µs beside 100,000, on the overloaded machine; it was not measured on an idle one. The
+  kernel takes 40 to 55%. The rest is flat, led by binary searches through the slot numbers (13 to 16%).
+- The profile showed 17% in ext4 walking the blocks of large folios. Preallocating in 32 KiB writes, and not zeroing a
+  checkpointed slot that is about to be reused, were applied together. They gained nothing beside 4,096 fragments (36–41
+  against 36–40 µs), and no more than the noise beside 100,000 (69–89 against 65–79 µs).
+- **Restart.** The goal was 10 s. It takes 10 to 14 s under that load, with 2.1 s of waiting for silent peers, and longer
+  from a cold disk, because every slot is read. An index snapshot would avoid that, but is one more file to erase from.
+- "Synchronize again after a failed fsync" is wrong on Linux, and that was handled from the start within one process. A
+  test showed the same fault across a restart: the new process found the journal record in the page cache and
+  acknowledged the retry. Recovery now rewrites journal slots.
+- A single "closed up to epoch e" marker would let one boot with a clock a year ahead refuse puts for a year. The marker
+  is a list of ranges.

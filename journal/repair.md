@@ -1,0 +1,63 @@
+# Repair and anti-entropy
+
+## Problem
+
+At 5% permanent departures an hour, 3-of-5 without repair loses 85% of day-old messages (model). Sending k fragments to
+the new holder would give a relay a whole envelope, so repair is masked. What remained open was how to find the missing
+fragments among 12,000 per group cheaply, with members that may lie.
+
+## Finding what is missing
+
+Only the last option was built; the other figures are arithmetic.
+
+| Option | Result |
+| --- | --- |
+| Exchange inventories | 600 KB per group, relay and round |
+| Pairwise range digests | Members rightly differ: five of ten hold nothing, and each hedged put is a permanent difference |
+| Remember each token's holders, and exchange changes | 24 MB more memory, and 240 MB of traffic after a restart |
+| One coordinator per group | A fifth of the traffic, but one liar stops all repair |
+| Weights that sum to zero over a token's n indexes | Under 3 KB per minute for a whole group with 2,500 envelopes, 300 duplicates and 500 tombstones |
+
+A liar can choose its digest so that the sum is zero. So a large change in any member's count forces a full listing.
+
+## One index per operator
+
+| Option | Why not |
+| --- | --- |
+| Fix the index as `H(token, operator) mod n` | Stateless, but none of five candidates qualifies a third of the time |
+| Helpers remember in memory | A restart forgets, and so do the helpers' successors |
+| Inherit every reported grant | One liar bars all honest candidates |
+
+Grants are stored beside the fragment and inherited when two operators report them. The same threshold decides which
+tombstones are forwarded: with a quota alone, one liar's forgeries would fill the quotas of the honest relays that carry
+them. The price is that a needless attempt binds a candidate to that index.
+
+A relay that only claims a fragment cannot be challenged against the manifest, which has just a hash. Random linear
+projections of the shards would expose it, but also leak the shards. A holder that repairs its own index learns nothing,
+and needs no new message.
+
+## Measured changes
+
+Five departures from a group of 12,000 envelopes, on simulated time:
+
+| Version | Repair time | Anti-entropy, MB | Repair, MB | Cells |
+| --- | --- | --- | --- | --- |
+| First | 92–102 s | 29–36 | 42–47 | 226,000–238,000 |
+| No tombstone lookups after a departure, no extra rounds on request while busy, 24 s instead of 30 s of silence (together) | 71–87 s | 13–14 | 42–46 | 200,000–204,000 |
+| Repairs start in bursts instead of 1 ms apart | 70–87 s | 11–14 | 42–46 | 60,000–66,000 |
+
+Even pacing looked like the gentle choice, but it defeated the batching per peer.
+
+## Faults that the tests found
+
+- A rolling restart caused repairs. The bound on waiting for a silent member ran on from one restarting relay to the
+  next. Each undecided member now explains one missing index. One of 24 timer seeds still made a spare copy afterwards.
+- Five holders that retired together could leave early. Each was inactive, so none asked the others, and the tokens
+  looked unrecoverable. A retiring relay now asks inactive members too.
+- Several candidates rebuilt the same index, because one request started all their rounds. Helpers now reserve an index
+  for 2 s, and retries have jitter.
+- A test on real processes once timed out waiting for a repair, on 12 storage relays under heavy load. Four more runs
+  did not reproduce it. The likely cause is that timer floors below one request timeout used up the spare candidates,
+  so the floors were raised. That cause is not confirmed.
+- Listing all of a relay's groups at each directory change would stall it for about 40 ms at 3,000 relays. After the
+  catch-up it now follows only the groups of which it stores something.
