@@ -1,0 +1,122 @@
+"""Faults for the processes of a local network."""
+
+import asyncio
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from .client import Client
+from .network import Network
+from .record import Json, Recorder
+from .schedule import Schedule, sleep_until
+
+LOAD_EPOCH_COUNT = 11
+
+
+class Node:
+    """The process of an entry of nodes.json."""
+
+    def __init__(self, entry: Json) -> None:
+        self.id: str = entry["id"]
+        self.role: str = entry["role"]
+        self.pid: int | None = entry["pid"]
+        self.argv: list[str] = entry["argv"]
+        self.data_directory = Path(entry["data_dir"])
+        self.restarted_process: subprocess.Popen[bytes] | None = None
+
+    def send_signal(self, signal_number: int) -> None:
+        if self.pid is not None:
+            os.kill(self.pid, signal_number)
+
+    def kill_process(self) -> None:
+        self.send_signal(signal.SIGKILL)
+        self.pid = None
+        if self.restarted_process:
+            self.restarted_process.wait()
+
+    def restart_process(self) -> None:
+        with (self.data_directory / "node.log").open("ab") as log:
+            self.restarted_process = subprocess.Popen(self.argv, stdout=log, stderr=log)
+        self.pid = self.restarted_process.pid
+
+    def stop_restarted_process(self) -> None:
+        """Kills the process unless `localnet` started it, and so will stop it."""
+        if self.restarted_process:
+            self.kill_process()
+
+
+@dataclass(frozen=True)
+class Fault:
+    """`start` and `end` are in epochs since the start of the load."""
+
+    kind: Literal["kill", "pause", "wipe", "old_disk"]
+    node: Node
+    start: float
+    end: float
+
+
+def plan_faults(nodes: list[Node], network: Network) -> Iterator[Fault]:
+    """Yields faults of random nodes. Two relays of each parity lose data, which is the n - k that P1 allows."""
+    nodes = random.sample(nodes, len(nodes))
+    for parity in set(network.relay_parities.values()):
+        relays = (node for node in nodes if network.relay_parities.get(node.id) == parity)
+        yield Fault("kill", next(relays), 0.5, 2)
+        yield Fault("kill", next(relays), 1, 1.3)
+        yield Fault("pause", next(relays), 1.5, 3.5)
+        yield Fault("kill", next(relays), 3, 6)
+        yield Fault("wipe", next(relays), 6, 6.5)
+        yield Fault("old_disk", next(relays), 6.5, 7)
+        yield Fault("pause", next(relays), 8.2, LOAD_EPOCH_COUNT)
+        yield Fault("kill", next(relays), 8.2, LOAD_EPOCH_COUNT)
+    validators = [node for node in nodes if node.role == "validator"]
+    yield Fault("wipe", validators[0], 0.5, 1)
+    yield Fault("old_disk", validators[1], 4, 4.5)
+    yield from (Fault("kill", node, 7, 8) for node in nodes if node.role != "relay")
+    yield Fault("pause", validators[2], 9, LOAD_EPOCH_COUNT)
+
+
+async def inject_fault(fault: Fault, schedule: Schedule, recorder: Recorder) -> None:
+    node = fault.node
+    start, end = (schedule.load_start + offset * schedule.epoch_s for offset in (fault.start, fault.end))
+    state_directory, backup_directory = node.data_directory / "state", node.data_directory / "state-backup"
+    try:
+        if fault.kind == "old_disk":
+            await sleep_until(start - 2 * schedule.epoch_s)
+            node.send_signal(signal.SIGSTOP)
+            await asyncio.to_thread(shutil.copytree, state_directory, backup_directory)
+            node.send_signal(signal.SIGCONT)
+        await sleep_until(start)
+        if fault.kind == "pause":
+            node.send_signal(signal.SIGSTOP)
+        else:
+            node.kill_process()
+        recorder.write_event("fault", kind=fault.kind, node=node.id, end=end)
+        await sleep_until(end)
+    finally:
+        node.send_signal(signal.SIGCONT)
+    if fault.kind in ("wipe", "old_disk"):
+        shutil.rmtree(state_directory)
+    if fault.kind == "old_disk":
+        backup_directory.rename(state_directory)
+    if fault.kind != "pause":
+        node.restart_process()
+
+
+async def kill_daemons(clients: list[Client], schedule: Schedule, recorder: Recorder) -> None:
+    """Kills the daemon of each always-online client once, at a random time of the load."""
+    for client in clients:
+        if not schedule.is_intermittent(client.name):
+            await asyncio.sleep(random.random() * (schedule.load_end - max(time.time(), schedule.load_start)) / 3)
+            await sleep_until(schedule.load_start + schedule.epoch_s)
+            assert client.daemon is not None
+            with suppress(ProcessLookupError):
+                client.daemon.kill()
+                recorder.write_event("fault", kind="kill_client", node=client.name)

@@ -1,0 +1,53 @@
+"""Records a complete run on `gullwing localnet`."""
+
+import asyncio
+import json
+import time
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+from .client import Client, create_client
+from .command_line import start_server
+from .faults import LOAD_EPOCH_COUNT, Node, inject_fault, kill_daemons, plan_faults
+from .monitors import monitor_ledger, monitor_relay
+from .network import read_network
+from .record import Recorder, read_json_lines
+from .run import Run
+from .schedule import Schedule, write_schedule
+
+CLIENT_COUNT = 8
+DAEMON_STARTUP_S = 5
+
+
+async def record_local_run(binary: Path, output_directory: Path, epoch_s: int, messages_per_second: float) -> Run:
+    output_directory.mkdir(parents=True)
+    network_directory, record_directory = output_directory / "network", output_directory / "record"
+    network_path = network_directory / "network.toml"
+    argv = [str(binary), "localnet", "start", f"--dir={network_directory}", f"--epoch-seconds={epoch_s}"]
+    async with start_server(argv, output_directory / "localnet.log"), AsyncExitStack() as cleanup:
+        network = read_network(network_path)
+        nodes = [Node(entry) for entry in json.loads((network_directory / "nodes.json").read_text())]
+        for node in nodes:
+            cleanup.callback(node.stop_restarted_process)
+        voucher = (network_directory / "voucher").read_text().strip()
+        paths = [output_directory / f"client-{index}" for index in range(CLIENT_COUNT)]
+        links = {path.name: await create_client(binary, path, network_path, voucher) for path in paths}
+        schedule = Schedule(time.time() + DAEMON_STARTUP_S, LOAD_EPOCH_COUNT, epoch_s, messages_per_second, links)
+        write_schedule(output_directory / "schedule.json", schedule)
+        clients = [Client(binary, path, schedule, record_directory) for path in paths]
+        recorder = Recorder(record_directory / "faults.jsonl")
+        async with asyncio.TaskGroup() as tasks:
+            for client in clients:
+                tasks.create_task(client.run_schedule())
+            for fault in plan_faults(nodes, network):
+                tasks.create_task(inject_fault(fault, schedule, recorder))
+            tasks.create_task(kill_daemons(clients, schedule, recorder))
+            monitors = [
+                tasks.create_task(monitor_relay(binary, node.data_directory, epoch_s, record_directory))
+                for node in nodes
+                if node.role == "relay"
+            ]
+            await monitor_ledger(binary, network_path, schedule, record_directory)
+            for monitor in monitors:
+                monitor.cancel()
+    return Run(network, schedule, read_json_lines(record_directory.glob("*.jsonl")))

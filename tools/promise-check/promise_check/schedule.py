@@ -1,0 +1,83 @@
+"""The timeline that all recorders of a run share.
+
+Most clients are always online. An *intermittent* client is offline while a backlog accumulates, fetches it during the
+last fault, and is offline again until after `erasure_deadline`. So only the relays can erase the stale copies of that
+backlog, and the deadline precedes the expiry of the newest ones.
+"""
+
+import asyncio
+import json
+import time
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+INTERMITTENT_CLIENT_FRACTION = 0.25
+MAX_ERASURE_TIMEOUT_S = 120
+
+
+@dataclass(frozen=True)
+class Schedule:
+    """All times are Unix times. Every fault must have ended by `load_end`."""
+
+    load_start: float
+    load_epoch_count: int
+    epoch_s: float
+    messages_per_second: float
+    links: dict[str, str]
+
+    @property
+    def load_end(self) -> float:
+        return self.load_start + self.load_epoch_count * self.epoch_s
+
+    @property
+    def backlog_end(self) -> float:
+        """The time at which sends to intermittent clients stop, and the last fault should start."""
+        return self.load_end - 3 * self.epoch_s
+
+    @property
+    def erasure_deadline(self) -> float:
+        return self.load_end + min(3 * self.epoch_s, MAX_ERASURE_TIMEOUT_S)
+
+    @property
+    def history_time(self) -> float:
+        """The time at which each client records its final history."""
+        return self.erasure_deadline + self.epoch_s
+
+    @property
+    def last_token_time(self) -> float:
+        """The run lasts until the issuer key of this time's epoch has settled."""
+        return self.load_end + self.epoch_s
+
+    @property
+    def settlement_deadline(self) -> float:
+        return self.load_end + 40 * self.epoch_s
+
+    def is_intermittent(self, name: str) -> bool:
+        return sorted(self.links).index(name) < INTERMITTENT_CLIENT_FRACTION * len(self.links)
+
+    def list_recipients(self, sender: str, now: float) -> list[str]:
+        names = [name for name in self.links if name != sender]
+        return [name for name in names if now < self.backlog_end or not self.is_intermittent(name)]
+
+    def list_online_periods(self, name: str) -> list[tuple[float, float]]:
+        """Returns each (start, end) during which the client's daemon runs. A full poll follows each end."""
+        if not self.is_intermittent(name):
+            return [(0, self.history_time)]
+        fetch_time = self.backlog_end + self.epoch_s
+        return [
+            (0, self.backlog_end - 3 * self.epoch_s),
+            (fetch_time, fetch_time + self.epoch_s / 2),
+            (self.history_time, self.history_time + self.epoch_s / 2),
+        ]
+
+
+def write_schedule(path: Path, schedule: Schedule) -> None:
+    path.write_text(json.dumps(asdict(schedule)))
+
+
+def read_schedule(path: Path) -> Schedule:
+    return Schedule(**json.loads(path.read_text()))
+
+
+async def sleep_until(unix_time: float) -> None:
+    await asyncio.sleep(max(0, unix_time - time.time()))
