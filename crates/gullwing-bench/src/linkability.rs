@@ -43,6 +43,9 @@ pub struct LinkabilityOptions {
     /// Run only these populations [default: all].
     #[arg(long = "population")]
     pub populations: Vec<Population>,
+    /// Omit the experiments that remove a rule.
+    #[arg(long)]
+    pub skip_controls: bool,
 }
 
 /// A protection that a control experiment removes.
@@ -138,6 +141,7 @@ fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {
     experiments
         .map(|(removed_rule, population, is_active)| Experiment { removed_rule, population, is_active })
         .into_iter()
+        .filter(|experiment| !options.skip_controls || experiment.removed_rule.is_none())
         .filter(|experiment| options.populations.is_empty() || options.populations.contains(&experiment.population))
         .collect()
 }

@@ -4,6 +4,8 @@ use serde::Serialize;
 
 /// The normal quantile of a two-sided 99.99% interval. A report has about a hundred findings.
 const CONFIDENCE_QUANTILE: f64 = 3.89;
+/// With fewer guesses the normal approximation says nothing.
+const MIN_TRIAL_COUNT: u64 = 20;
 
 #[derive(Debug, Clone, Copy, Default)]
 struct Cluster {
@@ -58,7 +60,13 @@ impl Tally {
         // With few successes the estimate is too low, so the variance of independent guesses is its floor.
         let variance = cluster_variance.max(total * chance_rate * (1.0 - chance_rate));
         let margin = CONFIDENCE_QUANTILE * variance.sqrt() / total;
-        Outcome { trial_count, success_rate, chance_rate, margin, is_above_chance: advantage > margin }
+        Outcome {
+            trial_count,
+            success_rate,
+            chance_rate,
+            margin,
+            is_above_chance: trial_count >= MIN_TRIAL_COUNT && advantage > margin,
+        }
     }
 }
 
