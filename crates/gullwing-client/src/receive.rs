@@ -23,7 +23,7 @@ use rand::RngExt as _;
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::inbox::BACKUP_TABLES;
-use self::plan::{Plan, Purpose, list_addresses};
+use self::plan::{Plan, Purpose, list_addresses, prioritize_unfinished_epoch};
 pub(crate) use self::poll_gate::PollGate;
 use self::session::Session;
 use crate::client::compute_deadline;
@@ -129,11 +129,13 @@ impl Client {
     ) -> Result<bool, StoreError> {
         let purpose = Purpose::Poll(mode);
         let (addresses, directory) = (list_addresses(self, purpose)?, self.router().get_directory());
-        // Every session is opened before the first one runs, so that each knows the relays that the others meet.
-        let mut sessions = Vec::new();
+        let mut plans = Vec::new();
         for address in &addresses {
-            sessions.extend(Plan::load(self, *address, purpose)?.map(|plan| Session::open(self, plan)));
+            plans.extend(Plan::load(self, *address, purpose)?);
         }
+        prioritize_unfinished_epoch(&mut plans);
+        // Every session is opened before the first one runs, so that each knows the relays that the others meet.
+        let mut sessions: Vec<_> = plans.into_iter().map(|plan| Session::open(self, plan)).collect();
         let deliveries = try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline))).await?;
         report.delivered.extend(deliveries.into_iter().flatten());
         report.answer_count += sessions.iter().map(Session::count_answers).sum::<usize>();

@@ -35,6 +35,26 @@ pub enum Scope {
     All,
 }
 
+/// When overlapping relays are left to a later poll, which spreads a catch-up over several polls.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Deferral {
+    Never,
+    /// While this poll has other relays to ask.
+    WhileOthersRemain,
+    /// Because another past epoch has priority in this poll.
+    Always,
+}
+
+/// Moves the oldest past epoch that an earlier poll left unfinished to the front of `plans`, where it chooses its
+/// relays first. Otherwise the current epoch would take the same ones in every poll, until they had to overlap.
+pub fn prioritize_unfinished_epoch(plans: &mut [Plan]) {
+    let is_deferrable = |plan: &Plan| plan.deferral != Deferral::Never && plan.scope == Scope::All;
+    if let Some(index) = plans.iter().rposition(|plan| is_deferrable(plan) && !plan.progress.final_relays.is_empty()) {
+        plans[..=index].rotate_right(1);
+        plans[1..].iter_mut().filter(|plan| is_deferrable(plan)).for_each(|plan| plan.deferral = Deferral::Always);
+    }
+}
+
 /// Returns the addresses that can hold a message now, newest first for each mailbox.
 pub fn list_addresses(client: &Client, purpose: Purpose) -> Result<Vec<AddressId>, StoreError> {
     let (calendar, now) = (client.parameters().calendar, client.router().now());
@@ -69,8 +89,7 @@ pub struct Plan {
     pub is_subscription: bool,
     /// Whether the caller requested a full poll.
     pub is_explicit: bool,
-    /// Whether overlapping relays may be left to a later poll, which spreads a catch-up over several polls.
-    pub can_defer_overlaps: bool,
+    pub deferral: Deferral,
 }
 
 impl Plan {
@@ -82,10 +101,13 @@ impl Plan {
             client.store().read(|transaction| Self::read_state(transaction, address, directory, now, is_explicit))?;
         let Some(mut plan) = plan else { return Ok(None) };
         plan.is_subscription = purpose == Purpose::Follow && !plan.mailbox.is_published && !plan.is_past_cutoff();
-        plan.can_defer_overlaps = purpose == Purpose::Poll(PollMode::Routine)
+        if purpose == Purpose::Poll(PollMode::Routine)
             && plan.is_past_cutoff()
             && !plan.is_near_expiry()
-            && !plan.is_retrying_pending;
+            && !plan.is_retrying_pending
+        {
+            plan.deferral = Deferral::WhileOthersRemain;
+        }
         plan.scope = plan.select_scope(client.router().fork_rng().random_range(FULL_POLL_INTERVAL));
         if plan.scope == Scope::Top(0) && plan.acknowledgements.is_empty() {
             // A newer directory may be all that closing the epoch was waiting for.
@@ -121,7 +143,7 @@ impl Plan {
             is_retrying_pending: !progress.pending.is_empty() && (is_explicit || progress.pending_retry.is_due(now)),
             is_subscription: false,
             is_explicit,
-            can_defer_overlaps: false,
+            deferral: Deferral::Never,
             scope: Scope::Top(0),
             address,
             mailbox,

@@ -137,16 +137,18 @@ impl Exchange {
         }
     }
 
-    /// Returns whether the operator of `relay` has just met this client on a circuit that it must not link to this one.
+    /// Returns whether the operator of `relay` knows this client in a role that it must not link to this circuit.
     pub fn has_overlap(&self, relay: RelayIndex) -> bool {
         self.get_overlap(relay).is_some()
     }
 
-    /// Returns the most harmful role in which the operator of `relay` has just met this client.
+    /// Returns the most harmful role in which the operator of `relay` knows this client.
     pub fn get_overlap(&self, relay: RelayIndex) -> Option<Overlap> {
         let core = self.router.core();
-        let state = core.state.lock();
-        state.contacts.get_overlap(&state.directory, self.key, relay).filter(|_| core.options.avoids_overlaps)
+        let State { contacts, samples, directory, .. } = &mut *core.state.lock();
+        let entry = directory.get_relay(relay).filter(|_| core.options.avoids_overlaps)?;
+        let is_idle_guard = samples.is_primary_guard(directory, &core.options, entry);
+        contacts.get_overlap(directory, self.key, relay).max(is_idle_guard.then_some(Overlap::IdleGuard))
     }
 
     /// Returns whether `relay` was recently late or unreachable on this circuit.
@@ -158,11 +160,19 @@ impl Exchange {
     /// Returns `relays` in their order, except that overlapping relays and then silent relays come last.
     pub fn rank_relays(&self, relays: &[RelayIndex]) -> Vec<RelayIndex> {
         let reported_relays = self.list_reported_relays(relays);
-        let mut relays = relays.to_vec();
-        relays.sort_by_cached_key(|&relay| {
-            (self.is_silent(relay), self.get_overlap(relay), reported_relays.contains(&relay))
-        });
-        relays
+        let get_penalty = |relay| (self.is_silent(relay), self.get_overlap(relay), reported_relays.contains(&relay));
+        let mut ranking: Vec<_> = relays.iter().map(|&relay| (get_penalty(relay), relay)).collect();
+        // A routine poll asks the top n-k+1, so one of those keeps its rank unless it failed or would be delayed.
+        let coding = self.router.genesis().parameters.coding;
+        let polled = ranking.iter_mut().take(usize::from(coding.fragment_count - coding.required_count) + 1);
+        if self.key.direction() == Direction::Send
+            && let Some(penalty) = polled.map(|(penalty, _)| penalty).min()
+            && matches!(penalty, (false, None | Some(Overlap::IdleGuard), _))
+        {
+            *penalty = (false, None, false);
+        }
+        ranking.sort_by_key(|&(penalty, _)| penalty);
+        ranking.into_iter().map(|(_, relay)| relay).collect()
     }
 
     /// Returns those of `relays` that the guard reports as silent, if the circuit carries puts. At most n-k of the top

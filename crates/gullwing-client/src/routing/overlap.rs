@@ -13,11 +13,14 @@ use super::CircuitKey;
 /// For how long after a contact a second one counts as simultaneous.
 const OVERLAP_WINDOW: Duration = Duration::from_secs(4);
 
-/// The role in which an operator has just met this client, in ascending order of what a request would reveal to it.
+/// The role in which an operator knows this client, in ascending order of what a request would reveal to it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Overlap {
     /// It could link the address to the guard and the storage relays of another.
     Middle,
+    /// It is a primary guard that is not in use now. It could link the address to a connection minutes earlier or
+    /// later, such as that of a reply, or to the hours at which the client is online.
+    IdleGuard,
     /// It could link two addresses.
     Storage,
     /// It could link the address to the client's IP address.

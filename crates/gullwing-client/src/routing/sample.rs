@@ -14,7 +14,7 @@ use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 
-use super::CircuitKey;
+use super::{CircuitKey, RoutingOptions};
 use crate::store::{Store, StoreError, Table};
 
 pub(super) const SAMPLES: Table<(), Samples> = Table::new("relay_samples");
@@ -115,6 +115,18 @@ impl Samples {
             self.is_modified |= guards.len() > member_count;
         }
         guards.into_iter().chain(inactive_members).take(length).map(|relay| relay.index).collect()
+    }
+
+    /// Returns whether the operator of `relay` runs a guard that the client contacts when nothing fails.
+    pub fn is_primary_guard(
+        &mut self,
+        directory: &DirectoryView,
+        options: &RoutingOptions,
+        relay: &RelayEntry,
+    ) -> bool {
+        let guards = self.get_guards(directory, relay.class);
+        let mut primary_guards = get_entries(directory, &guards).take(options.get_dial_count(relay.class.direction));
+        primary_guards.any(|guard| guard.operator == relay.operator)
     }
 
     /// Adds a guard to the sample of `class` if the rate limit allows, and returns whether it did.

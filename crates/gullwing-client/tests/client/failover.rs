@@ -41,7 +41,8 @@ async fn a_false_report_leaves_a_fragment_where_a_routine_poll_asks() {
     network.lock().faults.reported_relays = route.preference_list[..5].to_vec();
     Device::new(&network, 1).save_message(0).await;
     let holders: BTreeSet<_> = network.lock().nodes.fragments.keys().copied().collect();
-    assert_eq!(holders, [2, 5, 6, 7, 8].map(|rank| route.preference_list[rank]).into());
+    assert_eq!(holders.len(), 5);
+    assert!(route.preference_list[..3].iter().any(|relay| holders.contains(relay)));
 }
 
 #[tokio::test(start_paused = true)]

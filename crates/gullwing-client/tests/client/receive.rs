@@ -1,5 +1,6 @@
 //! Polls under silent and lying relays, crashes and long gaps.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, Ordering};
 use std::time::Duration;
@@ -7,12 +8,13 @@ use std::time::Duration;
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::store::{AccessMode, Store, StoreError, Transaction};
 use gullwing_client::{Event, PollReport};
+use gullwing_transport::cell::Destination;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::network::{DAY, HOUR, TestNetwork};
 use crate::storage::StorageFault;
-use crate::user::{TIMEOUT, User, create_conversation};
+use crate::user::{TIMEOUT, User, create_conversation, create_conversation_with_avoidance};
 
 fn list_pending_counts(report: &PollReport) -> Vec<(usize, usize)> {
     report.pending.iter().map(|pending| (pending.available_count, pending.required_count)).collect()
@@ -31,7 +33,7 @@ async fn count_routine_fetches(network: &TestNetwork, user: &User) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn sends_one_cell_for_an_empty_routine_poll_and_widens_after_a_gap() {
-    let (network, _, bob) = create_conversation();
+    let (network, _, bob) = create_conversation_with_avoidance(false);
     assert_eq!(count_routine_fetches(&network, &bob).await, 3);
     assert_eq!(network.lock().nodes.observations.len(), 1);
     sleep(12 * HOUR - TIMEOUT).await;
@@ -49,7 +51,7 @@ async fn asks_no_substitutes_for_overloaded_relays() {
 
 #[tokio::test(start_paused = true)]
 async fn sends_each_holder_one_fetch_and_one_acknowledgement() {
-    let (network, alice, bob) = create_conversation();
+    let (network, alice, bob) = create_conversation_with_avoidance(false);
     alice.save_text("bob", "hello").await;
     assert_eq!(count_routine_fetches(&network, &bob).await, 5);
     assert_eq!(network.lock().nodes.storage.acknowledgement_count, 5);
@@ -82,7 +84,7 @@ async fn delivers_within_the_simulated_latency_target_whichever_relay_is_silent(
 async fn delivers_despite_any_two_lying_holders() {
     for fault in [StorageFault::AnswersEmpty, StorageFault::CorruptsFragments, StorageFault::PagesEndlessly] {
         for first_index in 0..4 {
-            let (network, alice, bob) = create_conversation();
+            let (network, alice, bob) = create_conversation_with_avoidance(false);
             let holders = alice.save_text("bob", "hello").await;
             network.set_storage_fault(&holders[first_index..][..2], fault);
             assert_eq!(bob.receive_texts(Routine).await, ["hello"], "{fault:?}");
@@ -183,7 +185,7 @@ async fn pages_a_backlog_with_a_silent_holder_and_lost_cells() {
 
 #[tokio::test(start_paused = true)]
 async fn continues_a_backlog_over_polls_with_short_timeouts() {
-    let (_network, alice, bob) = create_conversation();
+    let (_network, alice, bob) = create_conversation_with_avoidance(false);
     let text = "x".repeat(64 << 10);
     alice.save_text("bob", &text).await;
     let timeout = Duration::from_millis(1200);
@@ -202,7 +204,7 @@ async fn continues_a_backlog_over_polls_with_short_timeouts() {
 
 #[tokio::test(start_paused = true)]
 async fn neither_delivers_nor_pays_twice_for_stale_and_copied_fragments() {
-    let (network, alice, bob) = create_conversation();
+    let (network, alice, bob) = create_conversation_with_avoidance(false);
     let holders = alice.save_text("bob", "hello").await;
     let fragments = network.lock().nodes.fragments.clone();
     bob.delete_message(bob.run_poll(Full).await.delivered[0].message.id).unwrap();
@@ -214,7 +216,7 @@ async fn neither_delivers_nor_pays_twice_for_stale_and_copied_fragments() {
 
 #[tokio::test(start_paused = true)]
 async fn pays_a_holder_after_a_restart_even_if_it_has_deleted_the_fragment() {
-    let (network, alice, bob) = create_conversation();
+    let (network, alice, bob) = create_conversation_with_avoidance(false);
     let holders = alice.save_text("bob", "hello").await;
     network.set_storage_fault(&holders[..1], StorageFault::RefusesAcknowledgements);
     assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
@@ -228,7 +230,7 @@ async fn pays_a_holder_after_a_restart_even_if_it_has_deleted_the_fragment() {
 
 #[tokio::test(start_paused = true)]
 async fn delivers_once_to_overlapping_polls_of_two_clients_on_one_store() {
-    let (network, alice, bob) = create_conversation();
+    let (network, alice, bob) = create_conversation_with_avoidance(false);
     alice.save_text("bob", "hello").await;
     let second_process = User::open(&network, bob.store.clone(), 3);
     let polls = [&bob, &bob, &bob, &second_process].map(|user| user.receive_texts(Routine));
@@ -253,9 +255,14 @@ impl Store for FailingStore {
 
 #[tokio::test(start_paused = true)]
 async fn stores_each_message_once_after_a_crash_at_any_transaction() {
+    check_crash_at_each_transaction(false).await;
+    check_crash_at_each_transaction(true).await;
+}
+
+async fn check_crash_at_each_transaction(avoids_overlaps: bool) {
     let texts = ["short".to_owned(), "long ".repeat(400)];
     for write_count in 1.. {
-        let (network, alice, bob) = create_conversation();
+        let (network, alice, bob) = create_conversation_with_avoidance(avoids_overlaps);
         for text in &texts {
             alice.save_text("bob", text).await;
         }
@@ -268,10 +275,49 @@ async fn stores_each_message_once_after_a_crash_at_any_transaction() {
         bob.run_poll(Full).await;
         assert_eq!(bob.list_received_texts(), texts, "write_count={write_count}");
         let capacity = network.genesis.parameters.coding.body_capacity();
-        assert_acknowledged(&network, texts.iter().map(|text| text.len().div_ceil(capacity)).sum());
+        let envelope_count: usize = texts.iter().map(|text| text.len().div_ceil(capacity)).sum();
+        // Up to n-k holders are skipped as Bob's guards, and only their peers would delete their fragments.
+        let nodes = &network.lock().nodes;
+        assert!(nodes.count_fragments() <= 2 * usize::from(avoids_overlaps) * envelope_count);
+        assert_eq!(nodes.storage.receipts.len(), 5 * envelope_count - nodes.count_fragments());
         if has_finished {
             assert!(write_count > 3, "the poll made only {write_count} writes");
             break;
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn skips_its_own_guards_as_storage_through_a_week_of_routine_polls() {
+    let (network, _, bob) = create_conversation();
+    let (mut all_guards, mut polls) = (BTreeSet::new(), Vec::new());
+    for _ in 0..6 * 24 {
+        bob.run_poll(Routine).await;
+        let observations = std::mem::take(&mut network.lock().nodes.observations);
+        let guards: BTreeSet<_> =
+            observations.iter().map(|observation| Destination::Relay(observation.guard)).collect();
+        let storage: BTreeSet<_> = observations.into_iter().flat_map(|observation| observation.destinations).collect();
+        assert!(guards.is_disjoint(&storage));
+        all_guards.extend(guards);
+        polls.push(storage);
+        sleep(HOUR).await;
+        network.publish_directory(&[]);
+    }
+    // Only a poll that widens may need a guard of another day.
+    assert!(polls.iter().filter(|storage| storage.len() == 3).count() > 100);
+    assert!(polls.iter().all(|storage| storage.len() > 6 || storage.is_disjoint(&all_guards)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn delivers_despite_two_lying_holders_and_skipped_guards() {
+    for first_index in 0..4 {
+        let (network, alice, bob) = create_conversation();
+        let holders = alice.save_text("bob", "hello").await;
+        network.set_storage_fault(&holders[first_index..][..2], StorageFault::AnswersEmpty);
+        // If Alice skipped a relay that Bob's first poll asks, the message waits for the next poll that widens.
+        let mut texts = bob.receive_texts(Routine).await;
+        sleep(12 * HOUR - TIMEOUT).await;
+        texts.extend(bob.receive_texts(Routine).await);
+        assert_eq!(texts, ["hello"]);
     }
 }

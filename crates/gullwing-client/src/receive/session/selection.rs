@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::Session;
 use crate::receive::assembler::Assembly;
-use crate::receive::plan::Scope;
+use crate::receive::plan::{Deferral, Scope};
 use crate::receive::sources::{Source, SourceState};
 
 impl Session<'_> {
@@ -30,11 +30,15 @@ impl Session<'_> {
     /// Leaves out up to k-1 overlapping candidates, since the others then include an honest holder of each envelope.
     fn ask_all_candidates(&mut self) {
         self.ask_sources(usize::MAX, |source| source.is_candidate && !source.is_overlapping);
-        let has_progress = self
-            .sources
-            .iter()
-            .any(|source| !source.is_overlapping && (source.is_responsive() || source.has_final_answer()));
-        if !(self.plan.can_defer_overlaps && has_progress) {
+        let is_deferred = match self.plan.deferral {
+            Deferral::Never => false,
+            // A late relay counts, or it could force a request to the client's own guard by not answering.
+            Deferral::WhileOthersRemain => self.sources.iter().any(|source| {
+                !source.is_overlapping && (source.is_responsive() || source.is_late() || source.has_final_answer())
+            }),
+            Deferral::Always => true,
+        };
+        if !is_deferred {
             let unanswered_count = self.count_sources(|source| source.is_candidate && !source.is_usable());
             let excess_count = (unanswered_count + 1).saturating_sub(self.plan.coding().required_count.into());
             self.ask_sources(excess_count, |source| source.is_candidate);
