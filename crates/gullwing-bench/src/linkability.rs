@@ -168,6 +168,9 @@ fn run_experiment(options: &LinkabilityOptions, experiment: Experiment, seed: u6
     if experiment.removed_rule == Some(Rule::OneClassPerOperator) {
         records = records.chunks(records.len().div_ceil(UNRESTRICTED_OPERATOR_COUNT)).map(merge_records).collect();
     }
-    tracing::info!(?experiment, seed, "recorded");
+    tracing::debug!(?experiment, seed, "recorded");
     Ok(run_attempts(&records, seed))
 }
+
+#[cfg(test)]
+mod tests;

@@ -48,7 +48,7 @@ pub(super) enum Method {
 pub(super) type Tallies = BTreeMap<(Goal, Method), Tally>;
 
 impl Goal {
-    const ALL: [Self; 4] =
+    pub(super) const ALL: [Self; 4] =
         [Self::AddressToAddress, Self::AddressToRecipient, Self::AddressToSender, Self::SenderToRecipient];
 
     fn is_candidate(self, query: &Subject, candidate: &Subject) -> bool {

@@ -1,0 +1,47 @@
+use super::*;
+
+fn run_small_experiments(population: Population, relay_count: u32, removed_rules: &[Option<Rule>]) -> Vec<Finding> {
+    let options = LinkabilityOptions {
+        seed: 1,
+        seed_count: 1,
+        relay_count,
+        pair_count: 20,
+        epoch_count: 7,
+        populations: Vec::new(),
+        skip_controls: false,
+    };
+    let experiments =
+        removed_rules.iter().map(|&removed_rule| Experiment { removed_rule, population, is_active: false });
+    run_experiments(&options, &experiments.collect::<Vec<_>>()).unwrap()
+}
+
+fn find_outcome(findings: &[Finding], rule: Option<Rule>, goal: Goal, method: Method) -> Outcome {
+    let is_match =
+        |finding: &&Finding| (finding.experiment.removed_rule, finding.goal, finding.method) == (rule, goal, method);
+    findings.iter().find(is_match).unwrap().outcome
+}
+
+#[test]
+fn equal_bytes_link_nothing_until_a_rule_is_removed() {
+    let rules @ [_, one_class, nothing_shared] =
+        [None, Some(Rule::OneClassPerOperator), Some(Rule::NothingSharedBetweenCircuits)];
+    let findings = run_small_experiments(Population::Following, 24, &rules);
+    for goal in Goal::ALL {
+        assert_eq!(find_outcome(&findings, None, goal, Method::EqualBytes).trial_count, 0, "{goal:?}");
+        assert!(find_outcome(&findings, one_class, goal, Method::EqualBytes).is_above_chance, "{goal:?}");
+    }
+    assert!(find_outcome(&findings, nothing_shared, Goal::AddressToAddress, Method::EqualBytes).is_above_chance);
+}
+
+#[test]
+fn skipping_overlaps_removes_most_of_the_timing_advantage() {
+    let rules = [None, Some(Rule::AvoidOverlaps)];
+    let findings = run_small_experiments(Population::Polling, 60, &rules);
+    for goal in [Goal::AddressToAddress, Goal::AddressToRecipient] {
+        let [default, control] = rules.map(|rule| find_outcome(&findings, rule, goal, Method::Coincidence));
+        assert!(control.is_above_chance, "{goal:?}: {control:?}");
+        let [default_advantage, control_advantage] =
+            [default, control].map(|outcome| outcome.success_rate - outcome.chance_rate);
+        assert!(default_advantage < control_advantage / 2.0, "{goal:?}: {default:?}, {control:?}");
+    }
+}
