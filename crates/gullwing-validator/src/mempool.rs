@@ -18,6 +18,10 @@ const SMALL_RESERVE: usize = 16 << 20;
 const MAX_SIGNER_COST: usize = 8 << 20;
 const ENTRY_OVERHEAD: usize = 2 << 10;
 
+/// The most small transactions of one signer that are proposed first. Without a limit, one relay or validator could
+/// fill every block until the audit window closes, and so fail the honest claims.
+const MAX_SIGNER_PRIORITY_COUNT: usize = 8;
+
 /// The hash of an encoded transaction.
 pub(crate) type EntryId = [u8; 32];
 
@@ -105,12 +109,19 @@ impl Mempool {
         Some(outcome)
     }
 
-    /// Returns the encoded transactions that are not `excluded`: the small ones first, and otherwise oldest first.
+    /// Returns the encoded transactions that are not `excluded`: each signer's oldest small ones, then the rest, both
+    /// oldest first.
     pub(crate) fn list_by_priority(&self, excluded: &BTreeSet<EntryId>) -> Vec<Bytes> {
         let mut entries: Vec<_> =
             self.entries.values().filter(|entry| !excluded.contains(&entry.candidate.id)).collect();
-        entries.sort_unstable_by_key(|entry| (!entry.candidate.is_small(), entry.arrival_index));
-        entries.into_iter().map(|entry| entry.candidate.bytes.clone()).collect()
+        entries.sort_unstable_by_key(|entry| entry.arrival_index);
+        let mut small_counts = BTreeMap::<_, usize>::new();
+        let (priority_entries, other_entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| {
+            let small_count = small_counts.entry(entry.candidate.transaction.signer).or_default();
+            *small_count += usize::from(entry.candidate.is_small());
+            entry.candidate.is_small() && *small_count <= MAX_SIGNER_PRIORITY_COUNT
+        });
+        priority_entries.into_iter().chain(other_entries).map(|entry| entry.candidate.bytes.clone()).collect()
     }
 
     /// Removes the entries that the block at `height` decided with `results`, and those that now fail `recheck`.
@@ -162,6 +173,19 @@ mod tests {
 
         mempool.resolve_entries(1, BTreeMap::new(), |_| Err(Rejection::WrongPhase));
         assert_eq!(fill_mempool(&mut mempool, 0), 8);
+    }
+
+    #[test]
+    fn small_transactions_of_one_signer_cannot_keep_a_large_one_out_of_a_block() {
+        let mut mempool = Mempool::default();
+        let large_candidate = build_candidate(0, 0, LARGE_CHANGE_COUNT);
+        let large_bytes = large_candidate.bytes.clone();
+        mempool.insert_candidate(large_candidate).unwrap();
+        for sequence in 0..3000 {
+            mempool.insert_candidate(build_candidate(1, sequence, 1)).unwrap();
+        }
+        let index = mempool.list_by_priority(&BTreeSet::new()).iter().position(|bytes| *bytes == large_bytes).unwrap();
+        assert!(index * MAX_SMALL_LENGTH < gullwing_consensus::MAX_PAYLOAD_LENGTH / 16, "index={index}");
     }
 
     #[test]
