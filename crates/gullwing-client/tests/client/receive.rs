@@ -230,12 +230,14 @@ async fn pays_a_holder_after_a_restart_even_if_it_has_deleted_the_fragment() {
 
 #[tokio::test(start_paused = true)]
 async fn delivers_once_to_overlapping_polls_of_two_clients_on_one_store() {
-    let (network, alice, bob) = create_conversation_with_avoidance(false);
-    alice.save_text("bob", "hello").await;
-    let second_process = User::open(&network, bob.store.clone(), 3);
-    let polls = [&bob, &bob, &bob, &second_process].map(|user| user.receive_texts(Routine));
-    assert_eq!(futures::future::join_all(polls).await.concat(), ["hello"]);
-    assert_acknowledged(&network, 1);
+    for (avoids_overlaps, mode) in [(false, Routine), (true, Full)] {
+        let (network, alice, bob) = create_conversation_with_avoidance(avoids_overlaps);
+        alice.save_text("bob", "hello").await;
+        let second_process = User::open(&network, bob.store.clone(), 3);
+        let polls = [&bob, &bob, &bob, &second_process].map(|user| user.receive_texts(mode));
+        assert_eq!(futures::future::join_all(polls).await.concat(), ["hello"]);
+        assert_acknowledged(&network, 1);
+    }
 }
 
 /// Fails every write transaction after the first `remaining_count`, as if the process had been killed.
@@ -319,5 +321,19 @@ async fn delivers_despite_two_lying_holders_and_skipped_guards() {
         sleep(12 * HOUR - TIMEOUT).await;
         texts.extend(bob.receive_texts(Routine).await);
         assert_eq!(texts, ["hello"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_full_poll_delivers_despite_any_two_lying_holders_and_skipped_guards() {
+    for fault in [StorageFault::AnswersEmpty, StorageFault::CorruptsFragments, StorageFault::PagesEndlessly] {
+        for indexes in (0..5).flat_map(|second| (0..second).map(move |first| [first, second])) {
+            let (network, alice, bob) = create_conversation();
+            let holders = alice.save_text("bob", "hello").await;
+            network.set_storage_fault(&indexes.map(|index| holders[index]), fault);
+            assert_eq!(bob.receive_texts(Full).await, ["hello"], "{fault:?}, indexes={indexes:?}");
+            let expected_count = if fault == StorageFault::PagesEndlessly { 5 } else { 3 };
+            assert_eq!(network.lock().nodes.storage.receipts.len(), expected_count, "{fault:?}, indexes={indexes:?}");
+        }
     }
 }
