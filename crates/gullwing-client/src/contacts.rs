@@ -12,7 +12,7 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 
 use crate::error::validate_name;
 use crate::history::delete_contact_history;
-use crate::mailboxes::{MAILBOXES, MailboxId, MailboxRecord, find_mailbox_in_use};
+use crate::mailboxes::{MAILBOXES, MailboxId, find_mailbox_in_use};
 use crate::outbox::delete_contact_outbox;
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError};
@@ -135,12 +135,26 @@ impl ContactRecord {
         }
     }
 
-    fn update_local_mailbox(&mut self, receiving_mailbox: &MailboxRecord) {
-        if receiving_mailbox.id == self.local_mailbox {
-            self.previous_local_mailbox = None;
-        } else if !self.is_local_mailbox_fixed {
-            self.local_mailbox = receiving_mailbox.id;
+    /// Applies the header of `envelope`. `is_delivered` is whether it completes a message that the user sees.
+    ///
+    /// A header that arrives in a mailbox outside the conversation is ignored. Otherwise the next message to the
+    /// contact would show that the two mailboxes have one owner.
+    pub fn apply_envelope(
+        &mut self,
+        envelope: &OpenedEnvelope,
+        epoch: Epoch,
+        receiving_mailbox: MailboxId,
+        is_delivered: bool,
+    ) {
+        if is_delivered && !self.is_local_mailbox_fixed {
+            self.local_mailbox = receiving_mailbox;
         }
+        if receiving_mailbox == self.local_mailbox {
+            self.previous_local_mailbox = None;
+        } else if self.previous_local_mailbox != Some(receiving_mailbox) {
+            return;
+        }
+        self.update_keys(envelope, epoch);
     }
 }
 
@@ -169,27 +183,19 @@ fn find_sender(
     find_contact_by_keys(transaction, &envelope.sender)
 }
 
-/// Updates and returns the contact that sent `envelope`. Content from an unknown sender creates one.
-pub(crate) fn record_sender(
+/// Returns the contact that sent `envelope`, for the caller to save. Content from an unknown sender creates one.
+pub(crate) fn identify_sender(
     transaction: &mut dyn Transaction,
     envelope: &OpenedEnvelope,
-    epoch: Epoch,
-    receiving_mailbox: &MailboxRecord,
+    receiving_mailbox: MailboxId,
 ) -> Result<Option<ContactRecord>, StoreError> {
-    let mut contact = match find_sender(transaction, envelope)? {
-        Some(contact) => contact,
-        None if envelope.part.kind == MessageKind::Control => return Ok(None),
-        None => {
-            let link = ContactLink { keys: envelope.sender, voucher: None };
-            let mut stranger = ContactRecord::new(link, receiving_mailbox.id);
-            stranger.assign_stranger_name(transaction)?;
-            stranger
-        }
-    };
-    contact.update_keys(envelope, epoch);
-    contact.update_local_mailbox(receiving_mailbox);
-    contact.save(transaction)?;
-    Ok(Some(contact))
+    let contact = find_sender(transaction, envelope)?;
+    if contact.is_some() || envelope.part.kind == MessageKind::Control {
+        return Ok(contact);
+    }
+    let mut stranger = ContactRecord::new(ContactLink { keys: envelope.sender, voucher: None }, receiving_mailbox);
+    stranger.assign_stranger_name(transaction)?;
+    Ok(Some(stranger))
 }
 
 impl Client {

@@ -13,17 +13,19 @@ use gullwing_protocol::token::TokenId;
 use super::acknowledgements::{ACKNOWLEDGEMENTS, Acknowledgement};
 use super::assembler::{Assembly, EnvelopeId};
 use super::plan::Plan;
+use super::progress::AddressId;
 use super::retry_schedule::RetrySchedule;
-use crate::contacts::{ContactId, record_sender};
+use crate::contacts::{ContactId, identify_sender};
 use crate::event::{Delivery, PendingMessage};
 use crate::history::{HISTORY, HistoryRecord, MessageDirection};
+use crate::mailboxes::{MAILBOXES, MailboxId};
 use crate::store::{StoreError, Table, Transaction};
 
 /// Never deleted, because a sender may seal a pending message again in any later epoch. Only the two parties know
 /// an id, so nobody else can suppress a message by using its id first.
 const DELIVERED_IDS: Table<MessageId, ()> = Table::new("delivered_ids");
 const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::new("envelopes");
-const PARTIAL_MESSAGES: Table<(ContactId, MessageId, u16), PartialMessage> = Table::new("partial_messages");
+const PARTIAL_MESSAGES: Table<(ContactId, MailboxId, MessageId, u16), PartialMessage> = Table::new("partial_messages");
 const DISCARDED_COUNT: Table<(), u64> = Table::new("discarded_count");
 
 /// The tables that a backup needs in order to deliver and pay for nothing twice.
@@ -49,7 +51,8 @@ impl EnvelopeRecord {
     }
 }
 
-/// The parts received so far, keyed by sender, message id and part count.
+/// The parts received so far, keyed by sender, receiving mailbox, message id and part count. Combining the parts of two
+/// mailboxes would show their sender that both have one owner.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct PartialMessage {
     newest_epoch: Epoch,
@@ -122,22 +125,28 @@ fn accept_envelope(
     if DELIVERED_IDS.contains(transaction, &id)? {
         return Ok(None);
     }
-    let Some(contact) = record_sender(transaction, envelope, plan.address.epoch, &plan.mailbox)? else {
-        return Ok(None);
-    };
+    let AddressId { mailbox_id, epoch } = plan.address;
+    let Some(mut contact) = identify_sender(transaction, envelope, mailbox_id)? else { return Ok(None) };
     if kind == MessageKind::Control {
-        return Ok(None);
+        contact.apply_envelope(envelope, epoch, mailbox_id, false);
+        return contact.save(transaction).map(|()| None);
     }
 
-    let partial_key = (contact.id, id, part_count);
+    let partial_key = (contact.id, mailbox_id, id, part_count);
     let mut partial = PARTIAL_MESSAGES.get(transaction, &partial_key)?.unwrap_or_default();
-    partial.newest_epoch = partial.newest_epoch.max(plan.address.epoch);
+    partial.newest_epoch = partial.newest_epoch.max(epoch);
     partial.parts.insert(part_index, (token_id, body.clone()));
-    if partial.parts.len() < part_count.into() {
+    let is_complete = partial.parts.len() == usize::from(part_count);
+    contact.apply_envelope(envelope, epoch, mailbox_id, is_complete);
+    contact.save(transaction)?;
+    if !is_complete {
         PARTIAL_MESSAGES.put(transaction, &partial_key, &partial)?;
         return Ok(None);
     }
-    PARTIAL_MESSAGES.delete(transaction, &partial_key)?;
+    // A sender that learns of a move seals its pending message again, for the new mailbox.
+    for (mailbox_id, _) in MAILBOXES.list(transaction)? {
+        PARTIAL_MESSAGES.delete(transaction, &(contact.id, mailbox_id, id, part_count))?;
+    }
 
     let (token_ids, bodies): (Vec<_>, Vec<_>) = partial.parts.into_values().unzip();
     let record = HistoryRecord {
@@ -158,7 +167,7 @@ pub fn count_discarded_envelopes(transaction: &mut dyn Transaction) -> Result<u6
 
 pub fn list_partial_messages(transaction: &mut dyn Transaction) -> Result<Vec<PendingMessage>, StoreError> {
     let reports =
-        PARTIAL_MESSAGES.list(transaction)?.into_iter().map(|((_, id, part_count), partial)| PendingMessage {
+        PARTIAL_MESSAGES.list(transaction)?.into_iter().map(|((.., id, part_count), partial)| PendingMessage {
             id: Some(id),
             epoch: partial.newest_epoch,
             available_count: partial.parts.len(),

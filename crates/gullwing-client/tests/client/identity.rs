@@ -5,13 +5,15 @@ use std::time::Duration;
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::store::StoreError;
 use gullwing_client::{ClientError, Message, Retirement, SendStatus};
-use gullwing_protocol::envelope::open_envelope;
+use gullwing_protocol::envelope::{SealInput, open_envelope, seal_envelope};
 use gullwing_protocol::fragment::{VerifiedFragment, verify_fragment};
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::MailboxSecret;
+use gullwing_protocol::message::{MessageId, MessageKind, MessagePart, split_message};
+use gullwing_protocol::placement::compute_placement_group;
 use tokio::time::sleep;
 
-use crate::network::{DAY, TestNetwork};
+use crate::network::{DAY, FIRST_EPOCH, TOKEN_SIGNER, TestNetwork};
 use crate::user::{TIMEOUT, User, create_conversation};
 
 async fn receive_message(user: &User) -> Message {
@@ -35,6 +37,68 @@ async fn replies_to_a_stranger_from_the_mailbox_that_it_wrote_to() {
     assert_eq!(bob.list_contacts().unwrap()[0].mailbox, "tips");
     bob.remove_contact("alice").unwrap();
     assert!(bob.list_history(None).unwrap().is_empty() && bob.list_contacts().unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_notice_to_another_mailbox_does_not_change_a_conversation() {
+    let (_network, alice, bob) = create_conversation();
+    alice.add_contact("pseudonym", &bob.create_mailbox("pseudonym").unwrap()).unwrap();
+    alice.save_text("bob", "question").await;
+    let question = receive_message(&bob).await;
+
+    alice.create_mailbox("probe").unwrap();
+    alice.move_contact("pseudonym", "probe").unwrap();
+    alice.mint_tokens(1);
+    assert_eq!(alice.retry_outbox(TIMEOUT).await.unwrap()[0].status, SendStatus::Saved);
+    assert!(bob.receive_texts(Full).await.is_empty());
+
+    bob.save_text(&question.contact, "answer").await;
+    let answer = receive_message(&alice).await;
+    assert_eq!([answer.contact, answer.mailbox], ["bob", "default"]);
+}
+
+/// Stores one part of a message on the relays of the `mailbox` of `recipient`.
+fn store_part(network: &TestNetwork, sender: &User, recipient: &User, mailbox: &str, part: &MessagePart) {
+    let (network_id, parameters, epoch) = (&sender.network_id(), &network.genesis.parameters, FIRST_EPOCH);
+    let recipient = &recipient.get_link(Some(mailbox)).unwrap().keys;
+    let group = compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
+    let input = SealInput {
+        network_id,
+        coding: parameters.coding,
+        epoch,
+        group,
+        sender: &read_stored_keys(sender)[0].0,
+        previous_sender: None,
+        advertised_key: None,
+        recipient,
+        recipient_key: None,
+        part,
+    };
+    let fragments = seal_envelope(&input, &TOKEN_SIGNER.mint_token(&mut rand::rng()), &mut rand::rng()).unwrap();
+    let nodes = &mut network.lock().nodes;
+    for (relay, fragment) in nodes.directory.get_placement(epoch, group).preference_list.iter().zip(fragments) {
+        nodes.fragments.entry(*relay).or_default().push(fragment);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_in_two_mailboxes_neither_form_a_message_nor_change_a_conversation() {
+    let (network, alice, bob) = create_conversation();
+    bob.create_mailbox("pseudonym").unwrap();
+    let coding = network.genesis.parameters.coding;
+    let body = vec![b'x'; coding.body_capacity() + 1];
+    let parts = split_message(MessageId([1; 16]), MessageKind::Content, network.get_time(), &body, coding).unwrap();
+    for (mailbox, part) in std::iter::zip(["default", "pseudonym"], &parts) {
+        store_part(&network, &alice, &bob, mailbox, part);
+        assert!(bob.receive_texts(Full).await.is_empty());
+    }
+    assert_eq!(bob.run_poll(Full).await.pending.len(), 2);
+    assert_eq!(bob.list_contacts().unwrap()[0].mailbox, "default");
+
+    store_part(&network, &alice, &bob, "pseudonym", &parts[0]);
+    assert_eq!(receive_message(&bob).await.body, body);
+    assert!(bob.run_poll(Full).await.pending.is_empty());
+    assert_eq!(bob.list_contacts().unwrap()[0].mailbox, "pseudonym");
 }
 
 #[tokio::test(start_paused = true)]

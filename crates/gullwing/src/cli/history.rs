@@ -60,6 +60,8 @@ pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()>
         Ok(text) => text.lines().flat_map(|line| [BODY_PREFIX, line]).collect(),
         Err(_) => format!("\n  {} bytes that are not text: `gullwing --json history` has them", message.body.len()),
     };
-    let text = format!("{preposition} {}, {time}, id {}{body}", message.contact, message.id);
+    // A reply comes from this mailbox, so the user must see it when a contact writes to another one.
+    let text =
+        format!("{preposition} {}, mailbox {}, {time}, id {}{body}", message.contact, message.mailbox, message.id);
     output.print_record(&build_message_record(message), text)
 }
