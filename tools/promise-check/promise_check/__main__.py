@@ -3,7 +3,6 @@
 import asyncio
 import json
 import sys
-import time
 from argparse import ArgumentParser, Namespace
 from pathlib import Path
 
@@ -14,7 +13,7 @@ from .network import read_network
 from .record import Json, read_json_lines
 from .report import build_report
 from .run import Run
-from .schedule import Schedule, read_schedule, write_schedule
+from .schedule import Schedule, choose_load_start, read_schedule, write_schedule
 
 OPTIONS: dict[str, Json] = {
     "binary": {"type": Path, "help": "the gullwing executable"},
@@ -28,7 +27,7 @@ OPTIONS: dict[str, Json] = {
     "epoch-seconds": {"type": int, "default": 6, "help": "the length of an epoch"},
     "rate": {"type": float, "default": 16, "help": "messages per second, of all clients together"},
     "load-epochs": {"type": int, "default": 15, "help": "the duration of the load"},
-    "delay-seconds": {"type": float, "default": 15, "help": "the time until the load starts"},
+    "delay-seconds": {"type": float, "default": 15, "help": "the minimum time until the load starts"},
 }
 
 
@@ -52,8 +51,9 @@ def run_create_client(options: Namespace) -> None:
 def run_create_schedule(options: Namespace) -> None:
     """Write the schedule of a run."""
     links = {client["name"]: client["link"] for client in read_json_lines([options.links])}
-    load_start, epoch_s = time.time() + options.delay_seconds, read_network(options.network).epoch_s
-    write_schedule(options.schedule, Schedule(load_start, options.load_epochs, epoch_s, options.rate, links))
+    network = read_network(options.network)
+    load_start = choose_load_start(network, options.delay_seconds)
+    write_schedule(options.schedule, Schedule(load_start, options.load_epochs, network.epoch_s, options.rate, links))
 
 
 def run_record_client(options: Namespace) -> None:

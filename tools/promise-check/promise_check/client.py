@@ -74,15 +74,14 @@ class Client:
             marker_path.touch()
 
     async def _send_messages(self, connection: DaemonConnection, end: float) -> None:
-        """Sends at exponential intervals without waiting for results. Recipients follow Zipf's law."""
-        await sleep_until(self.schedule.load_start)
+        """Sends at random times until `end`, without waiting for earlier results."""
+        send_times = [send_time for send_time in self.schedule.draw_send_times() if time.time() < send_time < end]
         async with asyncio.TaskGroup() as tasks:
-            while (now := time.time()) < end:
-                names = self.schedule.list_recipients(self.name, now)
-                [recipient] = random.choices(names, [1 / rank for rank in range(len(names), 0, -1)])
+            for send_time in send_times:
+                await sleep_until(send_time)
+                recipient = self.schedule.draw_recipient(self.name, time.time())
                 [length] = random.choices(list(TEXT_LENGTH_WEIGHTS), list(TEXT_LENGTH_WEIGHTS.values()))
                 text = secrets.token_hex(length // 2)
                 self.recorder.write_event("send", to=recipient, text=text)
                 parameters = {"name": recipient, "text": text, "timeout": self.schedule.epoch_s}
                 tasks.create_task(connection.call_method("send", parameters, "send_result", text=text))
-                await asyncio.sleep(random.expovariate(self.schedule.messages_per_second / len(self.schedule.links)))

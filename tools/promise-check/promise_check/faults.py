@@ -15,10 +15,11 @@ from typing import Literal
 
 from .client import Client
 from .network import Network
-from .record import Json, Recorder
+from .record import Json, Recorder, read_json_lines
 from .schedule import Schedule, sleep_until
 
 LOAD_EPOCH_COUNT = 11
+LAST_FAULT_START = 8.4
 
 
 class Node:
@@ -74,8 +75,6 @@ def plan_faults(nodes: list[Node], network: Network) -> Iterator[Fault]:
         yield Fault("kill", next(relays), 3, 6)
         yield Fault("wipe", next(relays), 6, 6.5)
         yield Fault("old_disk", next(relays), 6.5, 7)
-        yield Fault("pause", next(relays), 8.2, LOAD_EPOCH_COUNT)
-        yield Fault("kill", next(relays), 8.2, LOAD_EPOCH_COUNT)
     validators = [node for node in nodes if node.role == "validator"]
     yield Fault("wipe", validators[0], 0.5, 1)
     yield Fault("old_disk", validators[1], 4, 4.5)
@@ -108,6 +107,20 @@ async def inject_fault(fault: Fault, schedule: Schedule, recorder: Recorder) -> 
         backup_directory.rename(state_directory)
     if fault.kind != "pause":
         node.restart_process()
+
+
+async def inject_last_faults(nodes: list[Node], network: Network, schedule: Schedule, recorder: Recorder) -> None:
+    """Until the end of the load, stops the two relays of each parity that store the most fragments."""
+    await sleep_until(schedule.load_start + LAST_FAULT_START * schedule.epoch_s)
+    statuses = read_json_lines(recorder.path.parent.glob("status-*.jsonl"))
+    counts = {status["relay"]: status["fragment_count"] for status in statuses if status["event"] == "relay_status"}
+    nodes = sorted(nodes, key=lambda node: counts.get(node.id, 0), reverse=True)
+    async with asyncio.TaskGroup() as tasks:
+        for parity in set(network.relay_parities.values()):
+            relays = (node for node in nodes if network.relay_parities.get(node.id) == parity)
+            for kind in ("pause", "kill"):
+                fault = Fault(kind, next(relays), LAST_FAULT_START, LOAD_EPOCH_COUNT)
+                tasks.create_task(inject_fault(fault, schedule, recorder))
 
 
 async def kill_daemons(clients: list[Client], schedule: Schedule, recorder: Recorder) -> None:

@@ -2,18 +2,17 @@
 
 import asyncio
 import json
-import time
 from contextlib import AsyncExitStack
 from pathlib import Path
 
 from .client import Client, create_client
 from .command_line import start_server
-from .faults import LOAD_EPOCH_COUNT, Node, inject_fault, kill_daemons, plan_faults
+from .faults import LOAD_EPOCH_COUNT, Node, inject_fault, inject_last_faults, kill_daemons, plan_faults
 from .monitors import monitor_ledger, monitor_relay
 from .network import read_network
 from .record import Recorder, read_json_lines
 from .run import Run
-from .schedule import Schedule, write_schedule
+from .schedule import Schedule, choose_load_start, write_schedule
 
 CLIENT_COUNT = 8
 DAEMON_STARTUP_S = 5
@@ -32,7 +31,8 @@ async def record_local_run(binary: Path, output_directory: Path, epoch_s: int, m
         voucher = (network_directory / "voucher").read_text().strip()
         paths = [output_directory / f"client-{index}" for index in range(CLIENT_COUNT)]
         links = {path.name: await create_client(binary, path, network_path, voucher) for path in paths}
-        schedule = Schedule(time.time() + DAEMON_STARTUP_S, LOAD_EPOCH_COUNT, epoch_s, messages_per_second, links)
+        load_start = choose_load_start(network, DAEMON_STARTUP_S)
+        schedule = Schedule(load_start, LOAD_EPOCH_COUNT, epoch_s, messages_per_second, links)
         write_schedule(output_directory / "schedule.json", schedule)
         clients = [Client(binary, path, schedule, record_directory) for path in paths]
         recorder = Recorder(record_directory / "faults.jsonl")
@@ -41,6 +41,7 @@ async def record_local_run(binary: Path, output_directory: Path, epoch_s: int, m
                 tasks.create_task(client.run_schedule())
             for fault in plan_faults(nodes, network):
                 tasks.create_task(inject_fault(fault, schedule, recorder))
+            tasks.create_task(inject_last_faults(nodes, network, schedule, recorder))
             tasks.create_task(kill_daemons(clients, schedule, recorder))
             monitors = [
                 tasks.create_task(monitor_relay(binary, node.data_directory, epoch_s, record_directory))
