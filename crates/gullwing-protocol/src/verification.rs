@@ -152,7 +152,7 @@ pub struct SignatureBatch<'a> {
 }
 
 impl<'a> SignatureBatch<'a> {
-    /// The most signatures in one equation. Larger equations gain under 5%, and one invalid signature sends
+    /// The most signatures in one equation. Larger equations gain little, and one invalid signature sends
     /// its whole equation to single verification.
     const MAX_EQUATION_SIZE: usize = 32;
 

@@ -1,6 +1,7 @@
 //! Measures how many messages survive a recipient's week offline while relays leave for good.
 //!
-//! Nothing is compressed by default: epochs last 24 hours, and every timer has its production value.
+//! The calendar and the departure rate can be compressed. Every timer of detection and repair keeps its production
+//! value, so compression only lowers the survival.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::network::{Machine, Packet, Route, Transit};
 use super::scenario::ORIGIN;
+use super::storage_checks::count_recoverable_envelopes;
 use super::world::{World, WorldPlan, run_simulation};
 use crate::random::{Stream, derive_rng, draw_exponential};
 
@@ -45,7 +47,7 @@ pub struct DurabilityOptions {
     #[arg(long, default_value_t = 168, value_parser = clap::value_parser!(u32).range(1..=168))]
     pub offline_hours: u32,
     /// Shortens epochs and the time between departures by this factor, but no timer of detection or repair.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=60))]
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..=60))]
     pub compression: u32,
 }
 
@@ -56,7 +58,9 @@ pub struct DurabilityOutcome {
     pub departures: u32,
     /// The number of saved messages.
     pub saved: u32,
-    /// The number of those that were delivered intact.
+    /// The number of those that still had k fragments at the end.
+    pub recoverable: usize,
+    /// The number that were delivered intact.
     pub delivered: u32,
     /// The bytes of anti-entropy and repair cells that a relay sent per epoch.
     pub replication_bytes_per_relay_day: u64,
@@ -115,6 +119,7 @@ async fn run_week(options: DurabilityOptions, has_repair: bool) -> anyhow::Resul
         departures,
         replication_bytes_per_relay_day: replication_bytes.load(Ordering::Relaxed) * 24 / relay_hours,
         saved: options.recipient_count * options.messages_per_recipient,
+        recoverable: count_recoverable_envelopes(world.genesis.parameters.coding, &world.disks)?,
         delivered: receive_messages(&mut world, &options).await?,
     })
 }
@@ -154,7 +159,7 @@ async fn replace_relays(world: &mut World, options: &DurabilityOptions, hour: Du
         world.replace_relay(index);
         world.start_machine(Machine::Relay(index));
         departure_count += 1;
-        tracing::debug!(departure_count, index, "a relay left");
+        tracing::debug!(index, recoverable = ?count_recoverable_envelopes(world.genesis.parameters.coding, &world.disks), "a relay left");
     }
 }
 

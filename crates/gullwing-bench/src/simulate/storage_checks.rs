@@ -53,17 +53,32 @@ pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule
 
 /// Describes each unread envelope that could be repaired, but does not have all n indexes.
 pub(super) fn check_repairs(history: &History, coding: Coding, disks: &Disks) -> Result<Vec<String>, StoreError> {
+    let holders_by_token = list_holders(disks)?;
+    let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
+        let holders = holders_by_token.get(&envelope.token)?;
+        let index_count = count_indexes(holders);
+        let is_unrepaired = (coding.required_count.into()..coding.fragment_count.into()).contains(&index_count);
+        is_unrepaired.then(|| format!("unrepaired: {envelope:?} is held by {holders:?}"))
+    };
+    Ok(list_unread_envelopes(history).filter_map(describe_envelope).collect())
+}
+
+/// Returns the machine and the index of each stored fragment, by token.
+fn list_holders(disks: &Disks) -> Result<BTreeMap<Digest, Vec<(Machine, u8)>>, StoreError> {
     let mut holders_by_token: BTreeMap<Digest, Vec<(Machine, u8)>> = BTreeMap::new();
     for (machine, disk) in &*disks.lock() {
         for (token_id, index) in list_stored_tokens(disk)? {
             holders_by_token.entry(Digest::new(&token_id)).or_default().push((*machine, index));
         }
     }
-    let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
-        let holders = holders_by_token.get(&envelope.token)?;
-        let index_count = holders.iter().map(|(_, index)| index).collect::<BTreeSet<_>>().len();
-        let is_unrepaired = (coding.required_count.into()..coding.fragment_count.into()).contains(&index_count);
-        is_unrepaired.then(|| format!("unrepaired: {envelope:?} is held by {holders:?}"))
-    };
-    Ok(list_unread_envelopes(history).filter_map(describe_envelope).collect())
+    Ok(holders_by_token)
+}
+
+fn count_indexes(holders: &[(Machine, u8)]) -> usize {
+    holders.iter().map(|(_, index)| index).collect::<BTreeSet<_>>().len()
+}
+
+/// Returns the number of envelopes of which the disks hold at least k indexes.
+pub(super) fn count_recoverable_envelopes(coding: Coding, disks: &Disks) -> Result<usize, StoreError> {
+    Ok(list_holders(disks)?.values().filter(|holders| count_indexes(holders) >= coding.required_count.into()).count())
 }

@@ -1,0 +1,62 @@
+# The deterministic simulator
+
+## Problem
+
+Process tests reach few combinations of faults, and cannot replay a failure. The roles take their clock, randomness,
+network and disk as inputs, so they can run in one thread on tokio's paused time with a seeded scheduler.
+
+## Choices
+
+- **Frames, not sockets.** Simulating below TLS would add a handshake per link, and AWS-LC's randomness cannot be seeded.
+- **One sequencer, not consensus.** The consensus engine brings its own runtime and sockets.
+- **One embedded RSA key for all epochs.** Key generation cannot be seeded, and key ids decide the order of token ids.
+- **A few fault kinds per seed, each used many times,** with half of the faults starting within 2 s of an operation.
+- **The trace hash** covers the time, ends and bytes of every packet. It was equal across processes at the first attempt.
+
+## Cost of a seed
+
+| Version | Core-seconds |
+| --- | --- |
+| First version: about 70% was relays verifying the same BLS certificates | 4.4 |
+| A cache of the last 16 verified certificates per thread | 1.6 |
+| Workspace crates at opt-level 3, with the later scenario and code | 1.3 |
+
+The goal was 1.0. The guess that RSA would dominate was wrong: after the cache it is 5%, and BLS is still 29%.
+
+## What it found
+
+A seed's trace changes with the code, so these numbers replay only on the commits of their time.
+
+| Seed | Finding | Fix |
+| --- | --- | --- |
+| 289, and 20 more of the first 2,229 | A receipt that was unreadable when the claim was built, and readable at the audit, changed the root. The honest relay earned nothing. | The claim's copy marks its gaps. |
+| 408 | One damaged byte in the cached directory's version field stopped the relay from ever starting. | The cache has a checksum. |
+| 118 | A client whose directory dated from a partition left its outbox for the next poll, although the same poll fetched a good directory. | One retry after a directory update. |
+
+The first was an accident: the harness did not synchronize its damage, so a later power loss undid it. That is now kept as
+a model of transient read errors.
+
+## Faults of the harness
+
+- Seed 124: a relay with an empty disk and no free space refuses to start. That is correct, so the harness now restarts it,
+  as a service manager would, and likewise after a failed fsync at start. An existing store must still open on a full disk.
+- Seeds 118 and 1146: the checker dated a message's second seal from the delivery of its first, and reported a late
+  deletion of an envelope that the recipient could not have seen.
+- Seed 1998: receipts were listed once, while two of them were under transient damage, so their payment looked invalid.
+
+The last two fixes were confirmed on the failing runs themselves. After all fixes, 10,000 seeds had no violation.
+
+The first version judged only the clients' history, and just 2 of 4,623 messages were undelivered: a missing fsync or
+repair would have needed several coinciding faults to show. So the simulator also inspects the disks at each save and
+after the faults end, and in half of the seeds one device reads nothing until then. Tests remove the fsync, repair,
+deletion, issuance and audit responses in turn, and each trips its check.
+
+## A week of churn
+
+`docs/simulation.md` has the figures. With 36 relays and 108 groups the run had not finished after 30 minutes, because
+placements are recomputed at each directory change, and hundreds of departed relays stay listed. That led to a shortcut for
+departed relays in the draw. The scenario now has 30 relays and one group per recipient.
+
+Compression is not neutral. A loss needs three departures within one repair time, so its probability per week grows with
+the square of the factor: 144 times at 12. One of four compressed runs lost 100 messages to three departures within 46 s,
+which uncompressed would have spanned 9 minutes. Only seed 1 was run uncompressed.
