@@ -1,0 +1,74 @@
+# The independent promise check
+
+`tools/promise-check` was written from the design and the manual, apart from the product and its load generator.
+[docs/promises.md](../docs/promises.md) lists the promises and the checks.
+
+## Every run
+
+All runs use the development profile, 24 relays, 4 validators and an issuer. Local runs have 8 clients, 6 s epochs and
+66 s of load, on 32 shared vCPUs at a load average of 20 to 120. *Stale* fragments were delivered while their relay was
+unreachable and had not expired by the erasure deadline. *Remaining* is what all relays stored then.
+
+| Run | Binary | Sent | Saved | Delivered once | Send to saved, p50 / p99 | Stale | Remaining / limit | Claims paid | Receipts paid / limit | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Local 1 | 632b74a | 360 | | | | | | | | Aborted |
+| Local 2 | 632b74a | 875 | 875 | 875 | 1.0 / 18.9 s | 23, with expired ones | 8 / 42 | 273 | 4,193 / 5,705 | Failed coverage |
+| Local 3 | 632b74a | 940 | 939 | 939 | 0.13 / 13.1 s | 19 | 1 / 0 | 252 | 4,437 / 5,705 | Failed erasure |
+| 33 machines | 1ee832a | 6,078 | 6,077 | 6,077 | 1.3 / 42.7 s | 30 | 23 / 52 | 355 of 359 | 31,033 / 46,640 | Failed claims, receipts, coverage |
+| Local 4 | 3740deb | 921 | 921 | 921 | 1.6 / 12.5 s | 7 | 39 / 76 | 242 | 4,826 / 6,660 | Failed coverage |
+| Local 5 | 3740deb | 919 | 919 | 919 | 1.5 / 11.1 s | 160 | 0 / 0 | 225 | 4,130 / 5,660 | Passed |
+| Local 6 | 84dc3e5 | 925 | 924 | 924 | 1.6 / 13.0 s | 94 | 1 / 4 | 238 | 4,505 / 5,860 | Passed |
+
+No completed run lost, repeated, altered or misdelivered a message, and the balances always summed to the supply. Each
+unsaved send had returned no result, as is expected when its daemon is killed.
+
+## The run on 33 machines
+
+One AMD EPYC core each: a node per machine, and 16 clients on 4 machines, at a nominal 40 messages a second for 180 s,
+with 10 s epochs. It took 9 minutes and 4.9 core-hours. The network was founded with the commands of
+`docs/deployment.md`, plus a `sync` after copying `network.toml`, after one rehearsal on loopback. The guide needed no
+correction. Key generation between four machines took 0.2 s, and five machines assembled the same network id.
+
+| Seconds into the load | Fault |
+| --- | --- |
+| 11, 110 | Power loss on 3 client machines |
+| 19, 21, 102, 104 | Three relays and a validator destroyed |
+| 29, 275 | Power loss on all validators, the second time with a bare quorum |
+| 35 | Power loss on the issuer |
+| 46 to 70 | A partition into halves across two rollovers, with 2 validators on each side |
+| 80 to 94 | Two relays, a validator and a client machine paused |
+| 131, 250 | Power loss on all relays |
+| 153 to 180 | Two relays of each parity partitioned |
+
+Only 7 saved messages were undelivered at the relays' first power loss, so it is a small sample of their `fdatasync`.
+
+## What failed, and why
+
+1. **Local 1.** The shell that started the run exited, and the paused relays of the orphaned process group got SIGHUP.
+2. **Local 2, a product bug.** Sends stayed pending for 19 to 42 s, 18 s of it on a healthy network, and were saved
+   within 0.1 s of an explicit `receive`. The daemon reset its retry backoff only when the outbox was empty, which a
+   busy one never is. Fixed by "Give each pending message its own retry backoff", from local 4 on. The longest send
+   since then took 33 s, during faults.
+3. **Local 2, coverage.** Four messages had no notification because their recipient was killed, so they counted as
+   undelivered and raised the limit by 40. The recorder now reads the history after connecting, as the manual says. The
+   deadline went from 4 epochs to 3, and expired fragments no longer count as stale. All three tighten the check.
+4. **Local 3, erasure.** One fragment stayed until its epoch expired. A send to a client had spanned that epoch's end, and
+   the client had reported one fragment of that epoch as pending. Nobody can open or delete such an envelope. The check
+   allowed for this, but took the number from the last poll, which omits closed epochs. It now takes all pending
+   reports, and also requires a send that outlasted the epoch. The same record passes with a limit of 1. This changed a
+   check after it failed, and a second reader has yet to confirm it. The manual now states the limit.
+5. **33 machines, claims.** The four relays of the last partition each failed one audit with `missing_response` and
+   missed one claim: 592 receipts. The 27 s partition covered a whole 20 s window (158 to 178 s), which
+   `docs/credit.md` names as a loss; with default epochs that is two days. They resumed within 5 s of the heal, and all
+   their other claims were paid. The schedule was outside the promise. The check is unchanged, and the instructions now
+   ask for 5-epoch windows. **The run has not been repeated on separate machines.**
+6. **33 machines and local 4, coverage.** Abandoned envelopes outnumbered the stale fragments, so the total proved
+   nothing. By relay, the four partitioned ones went from 201 fragments to 4 within 9 s of the heal. The workload now
+   builds a larger backlog and avoids rollovers in its last five epochs, and the local mode stops the fullest relays.
+   The checks and the binary are the same in local 4 and 5.
+
+## Open
+
+The median send takes 20 to 40 ms in the first epoch. After enough failovers it takes 1.1 to 1.9 s and stays there, also
+on idle machines. The 90th percentile is often 2.0 s, which suggests the random delay for overlapping operators: with 12
+relays of a parity and short epochs, most of them overlap. That cause is not confirmed.
