@@ -10,13 +10,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::{compute_hash, encode_value};
-use gullwing_runtime::disk::{Disk, File};
+use gullwing_runtime::disk::{Disk, File, read_file, replace_file};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::accounts::{Accounts, Change};
 
 const FILE_NAME: &str = "accounts";
-const TEMPORARY_FILE_NAME: &str = "accounts.new";
 const MAGIC: [u8; 8] = *b"GWISSUER";
 const FORMAT_VERSION: u32 = 1;
 const CHECKSUM_LABEL: &str = "gullwing/v1/issuer-journal";
@@ -67,9 +66,7 @@ pub(crate) struct Journal {
 
 impl Journal {
     pub(crate) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let file = disk.open_file(FILE_NAME)?;
-        let mut bytes = vec![0; usize::try_from(file.get_length()?).map_err(io::Error::other)?];
-        file.read_exact_at(&mut bytes, 0)?;
+        let bytes = read_file(&*disk, FILE_NAME)?;
         let accounts = if bytes.is_empty() { Accounts::default() } else { decode_file(&bytes)? };
         Ok(Self {
             disk,
@@ -100,21 +97,16 @@ impl Journal {
         };
         writer.open_file = Some(match open_file {
             Some(open_file) => append_bytes(open_file, &frame).await?,
-            None => self.replace_file(&frame).await?,
+            None => self.write_snapshot(&frame).await?,
         });
         writer.durable_change_count = change_count;
         Ok(())
     }
 
-    async fn replace_file(&self, snapshot_frame: &[u8]) -> io::Result<OpenFile> {
-        let file = self.disk.open_file(TEMPORARY_FILE_NAME)?;
-        file.set_length(0)?;
+    async fn write_snapshot(&self, snapshot_frame: &[u8]) -> io::Result<OpenFile> {
         let bytes = [&encode_value(&(MAGIC, FORMAT_VERSION)), snapshot_frame].concat();
-        let compaction_length = 2 * bytes.len() as u64 + COMPACTION_SLACK;
-        let open_file = append_bytes(OpenFile { file, length: 0, compaction_length }, &bytes).await?;
-        self.disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
-        self.disk.sync_directory().await?;
-        Ok(open_file)
+        let (file, length) = (replace_file(&*self.disk, FILE_NAME, &bytes).await?, bytes.len() as u64);
+        Ok(OpenFile { file, length, compaction_length: 2 * length + COMPACTION_SLACK })
     }
 }
 

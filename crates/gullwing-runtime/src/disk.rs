@@ -40,6 +40,26 @@ pub trait File: Send + Sync + 'static {
     async fn sync_data(&self) -> io::Result<()>;
 }
 
+/// Returns the content of the file `name`, creating it empty if it does not exist.
+pub fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+    let file = disk.open_file(name)?;
+    let mut content = vec![0; file.get_length()?.try_into().map_err(io::Error::other)?];
+    file.read_exact_at(&mut content, 0)?;
+    Ok(content)
+}
+
+/// Atomically and durably creates or replaces the file `name`, by renaming `name.new`. Returns the new file.
+pub async fn replace_file(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<Arc<dyn File>> {
+    let temporary_name = format!("{name}.new");
+    let file = disk.open_file(&temporary_name)?;
+    file.set_length(0)?;
+    file.write_all_at(content, 0)?;
+    file.sync_data().await?;
+    disk.rename_file(&temporary_name, name)?;
+    disk.sync_directory().await?;
+    Ok(file)
+}
+
 /// A directory of the operating system, readable by its owner only.
 #[derive(Debug)]
 pub struct SystemDisk {

@@ -8,13 +8,12 @@ use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_protocol::directory::{DirectoryError, DirectoryView};
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::hash::compute_hash;
-use gullwing_runtime::disk::Disk;
+use gullwing_runtime::disk::{Disk, read_file, replace_file};
 use gullwing_transport::ledger_client::LedgerClient;
 use tokio::sync::watch;
 
 const CHECKSUM_LABEL: &str = "gullwing/v1/directory-cache";
 const FILE_NAME: &str = "directory";
-const TEMPORARY_FILE_NAME: &str = "directory.new";
 /// The file has about 500 kB at 3,000 relays, so a version without a changed entry is written only this often.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(600);
 
@@ -23,9 +22,7 @@ pub fn load_directory(genesis: &Genesis, disk: &dyn Disk) -> io::Result<Arc<Dire
     if !disk.list_files()?.iter().any(|name| name == FILE_NAME) {
         return Ok(DirectoryView::from_genesis(genesis));
     }
-    let file = disk.open_file(FILE_NAME)?;
-    let mut bytes = vec![0; file.get_length()?.try_into().map_err(io::Error::other)?];
-    file.read_exact_at(&mut bytes, 0)?;
+    let bytes = read_file(disk, FILE_NAME)?;
     let content = verify_checksum(&bytes).map_err(DirectoryError::from);
     content.and_then(|content| DirectoryView::decode_file(genesis, content)).or_else(|error| match error {
         DirectoryError::UnsupportedFormat(_) => Err(io::Error::other(error)),
@@ -68,8 +65,8 @@ pub(super) async fn cache_directory(disk: &dyn Disk, mut directory: watch::Recei
     while directory.changed().await.is_ok() {
         let current = Arc::clone(&directory.borrow_and_update());
         if is_cache_outdated(&cached, &current) {
-            match save_directory(disk, &current).await {
-                Ok(()) => cached = current,
+            match replace_file(disk, FILE_NAME, &append_checksum(current.encode_file())).await {
+                Ok(_) => cached = current,
                 Err(error) => tracing::warn!(%error, version = current.version(), "cannot cache the directory"),
             }
         }
@@ -80,15 +77,6 @@ fn is_cache_outdated(cached: &DirectoryView, current: &DirectoryView) -> bool {
     current.timestamp() >= cached.timestamp() + MAX_CACHE_AGE
         || current.directory().relays != cached.directory().relays
         || current.directory().issuers.iter().any(|issuer| issuer.updated_at > cached.timestamp())
-}
-
-async fn save_directory(disk: &dyn Disk, view: &DirectoryView) -> io::Result<()> {
-    let file = disk.open_file(TEMPORARY_FILE_NAME)?;
-    file.set_length(0)?;
-    file.write_all_at(&append_checksum(view.encode_file()), 0)?;
-    file.sync_data().await?;
-    disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
-    disk.sync_directory().await
 }
 
 #[cfg(test)]
