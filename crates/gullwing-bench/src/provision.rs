@@ -5,8 +5,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::Context as _;
-use gullwing::provision::{NetworkPlan, NodeAddresses, RelayPlan, provision_network};
+use gullwing::provision::{NetworkPlan, RelayPlan, provision_network};
 use gullwing_protocol::time::Epoch;
+use gullwing_runtime::config::NodeAddresses;
 
 use crate::devices::NetworkAccess;
 use crate::emulation::Emulator;
@@ -29,12 +30,10 @@ fn build_network_plan(emulator: &Emulator, listen_ips: &[IpAddr], escrowed_token
                 operator_index: emulator.layout.get_operator_index(node_index),
                 is_founder: instance.generation == 0,
             }),
-            NodeRole::Validator(_) => validators.push(gullwing_validator::InitOptions {
-                listen_address: addresses.listen,
-                advertised_address: addresses.advertised,
-                consensus_listen_address: SocketAddr::new(listen_ip, node.port + 1).to_string(),
-                consensus_advertised_address: host.format_address(node.port + 1),
-                metrics_address: addresses.metrics,
+            NodeRole::Validator(_) => validators.push(gullwing_validator::ValidatorAddresses {
+                node: addresses,
+                consensus_listen: SocketAddr::new(listen_ip, node.port + 1).to_string(),
+                consensus_advertised: host.format_address(node.port + 1),
             }),
             NodeRole::Issuer => issuer = Some(addresses),
         }

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 
 use anyhow::Context as _;
 use gullwing::ports::PortAllocator;
-use gullwing::provision::{NetworkPlan, NodeAddresses, ProvisionedNetwork, RelayPlan, Role, provision_network};
+use gullwing::provision::{NetworkPlan, ProvisionedNetwork, RelayPlan, Role, provision_network};
 use gullwing_ledger::audit::{Challenge, compute_bucket_bit_count};
 use gullwing_ledger::report::ClaimState;
 use gullwing_ledger::transaction::{Action, Transaction};
@@ -25,6 +25,7 @@ use gullwing_protocol::genesis::{FoundingRelay, GenesisPlan, Parameters, build_g
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch};
 use gullwing_runtime::clock::{Clock as _, SystemClock};
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::{NETWORK_FILE_NAME, replace_file};
 use serde::Serialize;
 
@@ -130,8 +131,7 @@ pub async fn run_settlement(options: &SettlementOptions) -> anyhow::Result<Settl
 fn plan_network(options: &SettlementOptions, relay_address: String) -> anyhow::Result<NetworkPlan> {
     let mut parameters = Parameters::new(Calendar::new(SystemClock.now(), EPOCH_MS));
     parameters.audit_budget = options.audit_budget;
-    let addresses =
-        NodeAddresses { listen: relay_address.clone(), advertised: relay_address.clone(), metrics: relay_address };
+    let addresses = NodeAddresses::from_address(&relay_address);
     let mut ports = PortAllocator::new(Ipv4Addr::LOCALHOST.into());
     let plan_relay = |operator_index| RelayPlan { addresses: addresses.clone(), operator_index, is_founder: true };
     Ok(NetworkPlan {

@@ -1,38 +1,29 @@
 //! The sponsor's settings.
 
+use gullwing_runtime::config::NodeAddresses;
 use serde::Deserialize;
 
 const DEFAULT_RESERVE_TOKEN_COUNT: u64 = 20_000;
-
-/// The addresses of a new issuer.
-#[derive(Debug, Clone)]
-pub struct InitOptions {
-    /// The `host:port` on which it accepts links.
-    pub listen_address: String,
-    /// The `host:port` at which relays reach it.
-    pub advertised_address: String,
-    /// The `host:port` of `/health`, `/metrics` and `/status`.
-    pub metrics_address: String,
-}
 
 /// The content of `config.toml`.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct IssuerConfig {
-    /// See [`InitOptions::listen_address`].
+    /// See [`NodeAddresses::listen`].
     pub listen_address: String,
-    /// See [`InitOptions::advertised_address`].
+    /// See [`NodeAddresses::advertised`].
     pub advertised_address: String,
-    /// See [`InitOptions::metrics_address`].
+    /// See [`NodeAddresses::metrics`].
     pub metrics_address: String,
     /// For how many unsigned tokens each key is escrowed in advance.
     pub reserve_token_count: u64,
 }
 
 impl IssuerConfig {
-    /// Returns the default settings with the addresses of `options`.
-    pub fn new(options: &InitOptions) -> Self {
-        let InitOptions { listen_address, advertised_address, metrics_address } = options.clone();
+    /// Returns the default settings with `addresses`.
+    pub fn new(addresses: NodeAddresses) -> Self {
+        let NodeAddresses { listen: listen_address, advertised: advertised_address, metrics: metrics_address } =
+            addresses;
         Self { listen_address, advertised_address, metrics_address, reserve_token_count: DEFAULT_RESERVE_TOKEN_COUNT }
     }
 

@@ -6,16 +6,16 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use gullwing_protocol::directory::NodeDescriptor;
-use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::IssuerKey;
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_protocol::voucher::Voucher;
-use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, IDENTITY_FILE_NAME, WithPath as _};
-use gullwing_transport::onion::OnionSecret;
+use gullwing_runtime::config::{NodeAddresses, check_node_addresses};
+use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, WithPath as _};
+use gullwing_transport::onion::build_descriptor;
 use serde::{Deserialize, Serialize};
 
-use crate::{Credentials, InitOptions, IssuerConfig, IssuerError, VoucherId};
+use crate::{Credentials, IssuerConfig, IssuerError, VoucherId};
 
 const KEY_DIRECTORY_NAME: &str = "token-keys";
 const VOUCHER_DIRECTORY_NAME: &str = "vouchers";
@@ -43,32 +43,20 @@ fn ignore_error<T>(result: Result<T, FileError>, kind: ErrorKind) -> Result<Opti
     }
 }
 
-pub(crate) fn build_descriptor(identity: &SigningKey, config: &IssuerConfig) -> NodeDescriptor {
-    NodeDescriptor {
-        id: NodeId(identity.public_key()),
-        onion_key: OnionSecret::derive(identity).public_key(),
-        address: config.advertised_address.clone(),
-    }
-}
-
 /// Creates an issuer's identity and configuration in `data_directory`. Never overwrites an identity.
-pub fn init_issuer(data_directory: &Path, options: &InitOptions) -> Result<NodeDescriptor, IssuerError> {
-    files::create_private_directory(data_directory)?;
-    files::create_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+pub fn init_issuer(data_directory: &Path, addresses: &NodeAddresses) -> Result<NodeDescriptor, IssuerError> {
+    check_node_addresses(&addresses.listen, &addresses.advertised, &addresses.metrics)?;
+    files::create_node_directory(data_directory, &IssuerConfig::new(addresses.clone()).to_commented_toml())?;
     for name in [KEY_DIRECTORY_NAME, VOUCHER_DIRECTORY_NAME] {
         files::create_private_directory(&data_directory.join(name))?;
     }
-    files::create_file(
-        &data_directory.join(CONFIG_FILE_NAME),
-        IssuerConfig::new(options).to_commented_toml().as_bytes(),
-    )?;
     describe_issuer(data_directory)
 }
 
 /// Returns what the validators need to admit the issuer in `data_directory`.
 pub fn describe_issuer(data_directory: &Path) -> Result<NodeDescriptor, IssuerError> {
-    let identity = files::read_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
-    Ok(build_descriptor(&identity, &files::read_toml(&data_directory.join(CONFIG_FILE_NAME))?))
+    let config: IssuerConfig = files::read_toml(&data_directory.join(CONFIG_FILE_NAME))?;
+    Ok(build_descriptor(&files::read_identity(data_directory)?, &config.advertised_address))
 }
 
 /// Reads the token key of `epoch`.
@@ -104,10 +92,7 @@ pub fn create_voucher(data_directory: &Path, token_count: u64) -> Result<Voucher
 /// Makes `voucher` unknown to the issuer. Tokens that were already issued stay valid.
 pub fn revoke_voucher(data_directory: &Path, voucher: &Voucher) -> Result<(), IssuerError> {
     let path = get_voucher_path(data_directory, &(&voucher.secret).into());
-    std::fs::remove_file(&path).with_path(&path)?;
-    Ok(std::fs::File::open(data_directory.join(VOUCHER_DIRECTORY_NAME))
-        .and_then(|parent| parent.sync_all())
-        .with_path(&path)?)
+    ignore_error(files::remove_file(&path), ErrorKind::NotFound)?.ok_or(IssuerError::UnknownVoucher)
 }
 
 /// The production [`Credentials`].

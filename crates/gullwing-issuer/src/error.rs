@@ -2,6 +2,7 @@
 
 use std::io;
 
+use gullwing_runtime::config::ConfigError;
 use gullwing_runtime::files::FileError;
 
 /// A failure to initialize or run an issuer.
@@ -14,13 +15,14 @@ pub enum IssuerError {
     #[error("cannot access the issuer's journal: {0}")]
     Journal(io::Error),
     /// A listening socket cannot be opened.
-    #[error("cannot listen on {address}: {cause}")]
-    Listen {
-        /// The configured address.
-        address: String,
-        /// What failed.
-        cause: io::Error,
-    },
+    #[error(transparent)]
+    Listen(io::Error),
+    /// A setting is invalid.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The voucher to revoke does not exist.
+    #[error("the voucher is already revoked, or belongs to another issuer")]
+    UnknownVoucher,
     /// A voucher was requested for no tokens.
     #[error("token_count=0, expected at least 1")]
     EmptyVoucher,

@@ -15,7 +15,7 @@ mod monitor;
 mod node;
 mod service;
 
-pub use self::config::{InitOptions, IssuerConfig};
+pub use self::config::IssuerConfig;
 pub use self::credentials::{Credentials, VoucherId};
 pub use self::data_directory::{
     create_token_key, create_voucher, describe_issuer, init_issuer, load_token_signer, revoke_voucher,

@@ -12,14 +12,15 @@ use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::{LinkProtocol, Network};
+use gullwing_transport::onion::build_descriptor;
+use gullwing_transport::socket::bind_listener;
 use gullwing_transport::tls::TlsNetwork;
-use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::data_directory::{CredentialFiles, build_descriptor};
+use crate::data_directory::CredentialFiles;
 use crate::escrow::EscrowWorker;
 use crate::links::serve_links;
 use crate::service::Service;
@@ -50,11 +51,10 @@ pub struct IssuerInputs {
 /// Runs the issuer in `data_directory` until `shutdown` is cancelled.
 pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: CancellationToken) -> Result<(), IssuerError> {
     let _lock = files::lock_directory(data_directory)?;
-    let identity = files::read_key_file(&data_directory.join(files::IDENTITY_FILE_NAME))?;
+    let identity = files::read_identity(data_directory)?;
     let config: IssuerConfig = files::read_toml(&data_directory.join(files::CONFIG_FILE_NAME))?;
     let genesis = files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?;
-    let address = config.metrics_address.clone();
-    let listener = TcpListener::bind(&address).await.map_err(|cause| IssuerError::Listen { address, cause })?;
+    let listener = bind_listener(&config.metrics_address).await.map_err(IssuerError::Listen)?;
     let inputs = IssuerInputs {
         genesis: Arc::new(genesis),
         network: Arc::new(TlsNetwork::for_node(host.sockets, &identity)),
@@ -63,7 +63,7 @@ pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: Cancellatio
         clock: host.clock,
         disk: Arc::new(SystemDisk::open(&data_directory.join(files::STATE_DIRECTORY_NAME))?),
         credentials: Arc::new(CredentialFiles { data_directory: data_directory.to_owned() }),
-        rng: StdRng::from_rng(&mut rand::rng()),
+        rng: rand::make_rng(),
         monitoring_listener: Some(listener),
     };
     run_node(inputs, shutdown).await
@@ -72,29 +72,21 @@ pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: Cancellatio
 /// Runs an issuer until `shutdown` is cancelled. Dropping the future stops all its tasks.
 pub async fn run_node(mut inputs: IssuerInputs, shutdown: CancellationToken) -> Result<(), IssuerError> {
     let service = Arc::new(Service::open(&inputs)?);
-    let address = inputs.config.listen_address.clone();
-    let links = inputs
-        .network
-        .listen(&address, LinkProtocol::Cells, None)
-        .await
-        .map_err(|cause| IssuerError::Listen { address, cause })?;
-    tracing::info!(address = inputs.config.listen_address, "the issuer is listening");
+    let address = &inputs.config.listen_address;
+    let links = inputs.network.listen(address, LinkProtocol::Cells, None).await.map_err(IssuerError::Listen)?;
+    tracing::info!(address, "the issuer is listening");
 
     let escrow_worker = EscrowWorker {
         service: Arc::clone(&service),
         ledger: LedgerClient::new(inputs.genesis, inputs.network, &mut inputs.rng),
-        node: build_descriptor(&inputs.identity, &inputs.config),
+        node: build_descriptor(&inputs.identity, &inputs.config.advertised_address),
         reserve_token_count: inputs.config.reserve_token_count,
     };
     let mut tasks = JoinSet::new();
     tasks.spawn(escrow_worker.run());
     tasks.spawn(serve_links(Arc::clone(&service), links, inputs.rng));
     if let Some(listener) = inputs.monitoring_listener {
-        tasks.spawn(async move {
-            if let Err(error) = serve_monitoring(listener, service).await {
-                tracing::warn!(%error, "the monitoring endpoint stopped");
-            }
-        });
+        tasks.spawn(serve_monitoring(listener, service));
     }
     shutdown.cancelled().await;
     tasks.shutdown().await;

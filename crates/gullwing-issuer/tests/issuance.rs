@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{SinkExt as _, StreamExt as _};
-use gullwing_issuer::{
-    InitOptions, IssuerError, create_token_key, create_voucher, init_issuer, revoke_voucher, run_issuer,
-};
+use gullwing_issuer::{IssuerError, create_token_key, create_voucher, init_issuer, revoke_voucher, run_issuer};
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::genesis::{
     FoundingIssuer, FoundingRelay, GenesisPlan, GroupKey, Parameters, ValidatorEntry, build_genesis,
@@ -16,6 +14,7 @@ use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch};
 use gullwing_protocol::token::{BlindedToken, IssuerKeyId, PendingToken, TokenVerifier};
 use gullwing_protocol::voucher::Voucher;
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::NETWORK_FILE_NAME;
 use gullwing_transport::cell::{Cell, CircuitTag};
 use gullwing_transport::host::Host;
@@ -41,13 +40,10 @@ struct TestIssuer {
 impl TestIssuer {
     fn new() -> Self {
         let directory = Arc::new(tempfile::tempdir().unwrap());
-        let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-        let options = InitOptions {
-            listen_address: address.clone(),
-            advertised_address: address.clone(),
-            metrics_address: "127.0.0.1:0".into(),
-        };
-        let node = init_issuer(directory.path(), &options).unwrap();
+        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let [address, metrics] = listeners.map(|listener| listener.local_addr().unwrap().to_string());
+        let addresses = NodeAddresses { metrics, ..NodeAddresses::from_address(&address) };
+        let node = init_issuer(directory.path(), &addresses).unwrap();
         let keys = [Epoch(0), CURRENT_EPOCH].map(|epoch| create_token_key(directory.path(), epoch).unwrap());
         // Every node has the issuer's own address, at which a ledger link fails its handshake.
         let build_relay = |byte| FoundingRelay {
@@ -187,6 +183,7 @@ async fn refuses_invalid_requests_without_a_debit() {
     }
     assert_eq!(issuer.redeem_voucher(voucher, &[]).await, Ok(9));
     revoke_voucher(issuer.directory.path(), &voucher).unwrap();
+    assert!(matches!(revoke_voucher(issuer.directory.path(), &voucher), Err(IssuerError::UnknownVoucher)));
     assert_eq!(issuer.redeem_voucher(voucher, &[]).await, Err(Refusal::UnknownVoucher));
     assert!(matches!(create_voucher(issuer.directory.path(), 0), Err(IssuerError::EmptyVoucher)));
 }

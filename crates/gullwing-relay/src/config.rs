@@ -1,9 +1,7 @@
 //! The operator's settings, stored as `config.toml`.
 
-use std::net::SocketAddr;
-
 use bytesize::ByteSize;
-use gullwing_protocol::directory::validate_address;
+use gullwing_runtime::config::{ConfigError, NodeAddresses, check_node_addresses};
 use serde::Deserialize;
 
 /// The default limit on a relay's files: about four times the share of one of 3,000 relays in a network that
@@ -14,15 +12,6 @@ const DEFAULT_CONNECTION_LIMIT: usize = 16_000;
 const MIN_DISK_LIMIT: ByteSize = ByteSize::mib(1);
 const MIN_BANDWIDTH_LIMIT: ByteSize = ByteSize::kib(64);
 const MIN_CONNECTION_LIMIT: usize = 64;
-
-/// A setting that the relay cannot run with.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("invalid {name} \"{value}\": expected {expected}")]
-pub struct ConfigError {
-    name: &'static str,
-    value: String,
-    expected: String,
-}
 
 /// A relay's settings.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
@@ -47,11 +36,11 @@ pub struct RelayConfig {
 
 impl RelayConfig {
     /// Returns a configuration with the default limits.
-    pub fn new(listen_address: String, advertised_address: String, metrics_address: String) -> Self {
+    pub fn new(addresses: NodeAddresses) -> Self {
         Self {
-            listen_address,
-            advertised_address,
-            metrics_address,
+            listen_address: addresses.listen,
+            advertised_address: addresses.advertised,
+            metrics_address: addresses.metrics,
             disk_limit: DEFAULT_DISK_LIMIT,
             bandwidth_limit_per_second: DEFAULT_BANDWIDTH_LIMIT,
             connection_limit: DEFAULT_CONNECTION_LIMIT,
@@ -61,13 +50,7 @@ impl RelayConfig {
 
     /// Returns the first invalid setting.
     pub fn validate(&self) -> Result<(), ConfigError> {
-        check_address("listen_address", &self.listen_address)?;
-        check_address("metrics_address", &self.metrics_address)?;
-        check_address("advertised_address", &self.advertised_address)?;
-        if self.advertised_address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
-            let (value, expected) = (self.advertised_address.clone(), "an address that other hosts can reach".into());
-            return Err(ConfigError { name: "advertised_address", value, expected });
-        }
+        check_node_addresses(&self.listen_address, &self.advertised_address, &self.metrics_address)?;
         check_minimum("disk_limit", self.disk_limit, MIN_DISK_LIMIT)?;
         check_minimum("bandwidth_limit_per_second", self.bandwidth_limit_per_second, MIN_BANDWIDTH_LIMIT)?;
         check_minimum("connection_limit", self.connection_limit, MIN_CONNECTION_LIMIT)
@@ -86,14 +69,6 @@ impl RelayConfig {
             datagram_links = self.datagram_links,
         )
     }
-}
-
-fn check_address(name: &'static str, address: &str) -> Result<(), ConfigError> {
-    validate_address(address).map_err(|_| ConfigError {
-        name,
-        value: address.into(),
-        expected: "host:port with a nonzero port".into(),
-    })
 }
 
 fn check_minimum<T: Ord + std::fmt::Display>(name: &'static str, value: T, minimum: T) -> Result<(), ConfigError> {

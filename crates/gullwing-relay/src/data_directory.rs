@@ -1,20 +1,21 @@
 //! A relay's files on the operating system.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::AccountId;
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{
-    CONFIG_FILE_NAME, FileError, IDENTITY_FILE_NAME, NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, create_file,
-    create_key_file, create_private_directory, lock_directory, read_genesis, read_key_file, read_secret_file,
-    read_toml, replace_file,
+    CONFIG_FILE_NAME, FileError, NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, check_files_absent, create_file,
+    create_key_file, create_node_directory, lock_directory, read_genesis, read_identity, read_key_file,
+    read_secret_file, read_toml, replace_file,
 };
 use gullwing_transport::datagram::DatagramEndpoint;
 use gullwing_transport::host::Host;
+use gullwing_transport::onion::build_descriptor;
 use gullwing_transport::socket::bind_listener;
 use gullwing_transport::tls::TlsNetwork;
 use serde::Serialize;
@@ -23,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::RelayConfig;
 use crate::error::RelayError;
-use crate::node::{RelayInputs, build_descriptor, run_node};
+use crate::node::{RelayInputs, run_node};
 
 /// The key of the account that pays the relay's bond and receives its credit.
 const OPERATOR_KEY_FILE_NAME: &str = "operator.key";
@@ -31,19 +32,6 @@ const OPERATOR_KEY_FILE_NAME: &str = "operator.key";
 /// order survives a restart.
 const RETIREMENT_FILE_NAME: &str = "retire";
 const RETIREMENT_POLL_INTERVAL: Duration = Duration::from_secs(2);
-
-/// The settings of a new relay.
-#[derive(Debug, Clone)]
-pub struct InitOptions {
-    /// The `host:port` on which the relay accepts links.
-    pub listen_address: String,
-    /// The `host:port` that the directory lists.
-    pub advertised_address: String,
-    /// The `host:port` of the monitoring endpoint.
-    pub metrics_address: String,
-    /// The `operator.key` of another relay of the same operator. Without it, a new operator is created.
-    pub operator_key_file: Option<PathBuf>,
-}
 
 /// What the ledger or a genesis file needs to know about a relay.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -55,33 +43,32 @@ pub struct RelayIdentity {
 }
 
 /// Creates the keys and `config.toml` of a relay. Never overwrites a file.
-pub fn init_relay(data_directory: &Path, options: &InitOptions) -> Result<RelayIdentity, RelayError> {
-    let InitOptions { listen_address, advertised_address, metrics_address, operator_key_file } = options.clone();
-    let config = RelayConfig::new(listen_address, advertised_address, metrics_address);
+///
+/// `operator_key_file` is the `operator.key` of another relay of the same operator. `None` creates an operator.
+pub fn init_relay(
+    data_directory: &Path,
+    addresses: &NodeAddresses,
+    operator_key_file: Option<&Path>,
+) -> Result<RelayIdentity, RelayError> {
+    let config = RelayConfig::new(addresses.clone());
     config.validate()?;
     // Every check precedes the first write, so a refused call leaves nothing that blocks the next.
-    operator_key_file.as_deref().map(read_key_file).transpose()?;
-    let paths = [IDENTITY_FILE_NAME, OPERATOR_KEY_FILE_NAME, CONFIG_FILE_NAME].map(|name| data_directory.join(name));
-    if let Some(path) = paths.iter().find(|path| path.exists()) {
-        let cause = io::Error::new(io::ErrorKind::AlreadyExists, "the data directory already holds a node");
-        return Err(FileError { path: path.clone(), cause }.into());
-    }
-    let [identity_path, operator_key_path, config_path] = paths;
-    create_private_directory(data_directory)?;
-    create_key_file(&identity_path)?;
+    operator_key_file.map(read_key_file).transpose()?;
+    check_files_absent(data_directory, &[OPERATOR_KEY_FILE_NAME])?;
+    create_node_directory(data_directory, &config.to_commented_toml())?;
+    let operator_key_path = data_directory.join(OPERATOR_KEY_FILE_NAME);
     match operator_key_file {
-        Some(path) => create_file(&operator_key_path, &read_secret_file(&path)?)?,
+        Some(path) => create_file(&operator_key_path, &read_secret_file(path)?)?,
         None => _ = create_key_file(&operator_key_path)?,
     }
-    create_file(&config_path, config.to_commented_toml().as_bytes())?;
     describe_relay(data_directory)
 }
 
 /// Returns the public identity of the relay of `data_directory`.
 pub fn describe_relay(data_directory: &Path) -> Result<RelayIdentity, RelayError> {
-    let identity = read_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    let identity = read_identity(data_directory)?;
     let operator_key = read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?;
-    let node = build_descriptor(&identity, &read_config(data_directory)?);
+    let node = build_descriptor(&identity, &read_config(data_directory)?.advertised_address);
     Ok(RelayIdentity { node, operator: AccountId(operator_key.public_key()) })
 }
 
@@ -97,7 +84,7 @@ pub fn read_config(data_directory: &Path) -> Result<RelayConfig, FileError> {
 pub async fn open_relay(data_directory: &Path, host: Host) -> Result<RelayInputs, RelayError> {
     let config = read_config(data_directory)?;
     let lock = lock_directory(data_directory)?;
-    let identity = read_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    let identity = read_identity(data_directory)?;
     let mut network = TlsNetwork::for_node(host.sockets, &identity);
     if config.datagram_links {
         network = network.with_datagrams(DatagramEndpoint::bind(&config.listen_address).await?);

@@ -2,9 +2,9 @@
 
 use std::io;
 
+use gullwing_runtime::config::ConfigError;
 use gullwing_runtime::files::FileError;
 
-use crate::config::ConfigError;
 use crate::store::StoreError;
 
 /// The reason that a relay cannot be created or run.

@@ -30,7 +30,7 @@ pub mod status;
 pub mod store;
 
 pub use self::data_directory::{
-    InitOptions, RelayIdentity, describe_relay, init_relay, open_relay, read_config, request_retirement, run_relay,
+    RelayIdentity, describe_relay, init_relay, open_relay, read_config, request_retirement, run_relay,
 };
 pub use self::error::RelayError;
 pub use self::node::{RelayInputs, StoreWrapper, claim_receipts, run_node};

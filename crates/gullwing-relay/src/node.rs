@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, RelayIndex};
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_runtime::clock::Clock;
@@ -12,7 +12,7 @@ use gullwing_runtime::files::DirectoryLock;
 use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::{LinkProtocol, Network};
-use gullwing_transport::onion::OnionSecret;
+use gullwing_transport::onion::{OnionSecret, build_descriptor};
 use prometheus_client::registry::Registry;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
@@ -92,15 +92,6 @@ pub async fn claim_receipts(inputs: RelayInputs, status: watch::Sender<ClaimsSta
     let mut node = Node { claims_status: status, ..Node::open(inputs).await? };
     finish_claims(node.build_claims_context()).await;
     Ok(())
-}
-
-/// Returns the directory entry of the relay with `identity` and `config`.
-pub(crate) fn build_descriptor(identity: &SigningKey, config: &RelayConfig) -> NodeDescriptor {
-    NodeDescriptor {
-        id: NodeId(identity.public_key()),
-        onion_key: OnionSecret::derive(identity).public_key(),
-        address: config.advertised_address.clone(),
-    }
 }
 
 /// What the tasks of a running relay share.
@@ -221,7 +212,7 @@ impl Node {
         self.tasks.spawn(run_membership(MembershipContext {
             identity: self.inputs.identity.clone(),
             operator_key: self.inputs.operator_key.clone(),
-            node: build_descriptor(&self.inputs.identity, &self.inputs.config),
+            node: build_descriptor(&self.inputs.identity, &self.inputs.config.advertised_address),
             ledger: self.ledger.clone(),
             disk: Arc::clone(&self.inputs.disk),
             directory: self.directory.clone(),
@@ -244,10 +235,6 @@ impl Node {
             catch_up: self.catch_up.clone(),
             retirement: self.inputs.retirement.clone(),
         };
-        self.tasks.spawn(async move {
-            if let Err(error) = serve_monitoring(listener, Arc::new(monitor)).await {
-                tracing::warn!(%error, "the monitoring endpoint has stopped");
-            }
-        });
+        self.tasks.spawn(serve_monitoring(listener, Arc::new(monitor)));
     }
 }

@@ -88,6 +88,12 @@ pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     sync_parent(path)
 }
 
+/// Durably removes the file at `path`.
+pub fn remove_file(path: &Path) -> Result<(), FileError> {
+    fs::remove_file(path).with_path(path)?;
+    sync_parent(path)
+}
+
 /// Reads and parses a TOML file.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     toml::from_str(&fs::read_to_string(path).with_path(path)?).map_err(|error| FileError::invalid(path, error))
@@ -110,6 +116,28 @@ pub fn create_key_file(path: &Path) -> Result<SigningKey, FileError> {
     let digits = Zeroizing::new(hex::encode(key.to_seed()));
     create_file(path, Zeroizing::new([KEY_PREFIX, &digits, "\n"].concat()).as_bytes())?;
     Ok(key)
+}
+
+/// Creates `data_directory` with a new identity key and with `config` as its settings. Never overwrites a file.
+pub fn create_node_directory(data_directory: &Path, config: &str) -> Result<(), FileError> {
+    check_files_absent(data_directory, &[IDENTITY_FILE_NAME, CONFIG_FILE_NAME])?;
+    create_private_directory(data_directory)?;
+    create_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    create_file(&data_directory.join(CONFIG_FILE_NAME), config.as_bytes())
+}
+
+/// Fails if the `data_directory` of a new node has any of the files `names`.
+pub fn check_files_absent(data_directory: &Path, names: &[&str]) -> Result<(), FileError> {
+    let Some(path) = names.iter().map(|name| data_directory.join(name)).find(|path| path.exists()) else {
+        return Ok(());
+    };
+    let cause = io::Error::new(io::ErrorKind::AlreadyExists, "the data directory already holds a node");
+    Err(FileError { path, cause })
+}
+
+/// Reads the identity key of the node in `data_directory`.
+pub fn read_identity(data_directory: &Path) -> Result<SigningKey, FileError> {
+    read_key_file(&data_directory.join(IDENTITY_FILE_NAME))
 }
 
 /// Reads a file that holds a secret. Fails if other users can access it.

@@ -1,6 +1,5 @@
 //! The HTTP endpoint with `/health`, `/metrics` and `/status`.
 
-use std::io;
 use std::sync::Arc;
 
 use axum::Router;
@@ -23,13 +22,15 @@ pub trait Monitor: Send + Sync + 'static {
 
 type MonitorState = State<Arc<dyn Monitor>>;
 
-/// Serves `monitor` on `listener` until the future is dropped.
-pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) -> io::Result<()> {
+/// Serves `monitor` on `listener` until the future is dropped. A failure is logged, and does not stop the node.
+pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) {
     let router = Router::new()
         .route("/health", get(get_health))
         .route("/metrics", get(get_metrics))
         .route("/status", get(get_status));
-    axum::serve(listener, router.with_state(monitor)).await
+    if let Err(error) = axum::serve(listener, router.with_state(monitor)).await {
+        tracing::warn!(%error, "the monitoring endpoint stopped");
+    }
 }
 
 async fn get_health(State(monitor): MonitorState) -> impl IntoResponse {

@@ -19,11 +19,11 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gullwing_protocol::define_bytes_type;
-use gullwing_protocol::directory::OnionKey;
+use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::kem::X25519Kem as Kem;
 use gullwing_protocol::request::{ChannelBinding, MAX_PAYLOAD_LENGTH, Request, Response};
-use gullwing_protocol::signature::SigningKey;
+use gullwing_protocol::signature::{NodeId, SigningKey};
 use hpke::aead::ExportOnlyAead;
 use hpke::kdf::HkdfSha256;
 use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable as _};
@@ -148,6 +148,12 @@ impl OnionSecret {
     pub fn public_key(&self) -> OnionKey {
         OnionKey(Kem::sk_to_pk(&self.0).to_bytes().into())
     }
+}
+
+/// Returns the directory's description of the node that has `identity` and advertises `address`.
+pub fn build_descriptor(identity: &SigningKey, address: &str) -> NodeDescriptor {
+    let onion_key = OnionSecret::derive(identity).public_key();
+    NodeDescriptor { id: NodeId(identity.public_key()), onion_key, address: address.to_owned() }
 }
 
 /// The request key, response key and binding. AES key schedules are not kept: at 96 bytes instead of about

@@ -15,12 +15,13 @@ use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, OnionKey};
 use gullwing_protocol::genesis::{FoundingRelay, Genesis, GenesisPlan, Parameters, build_genesis};
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Timestamp};
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::{NETWORK_FILE_NAME, write_toml};
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::{LinkProtocol, Network as _};
 use gullwing_transport::tls::TlsNetwork;
-use gullwing_validator::{InitOptions, init_validator, run_key_generation, run_validator};
+use gullwing_validator::{ValidatorAddresses, init_validator, run_key_generation, run_validator};
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -65,15 +66,11 @@ async fn main() -> anyhow::Result<()> {
 async fn found_network(data_directories: &[PathBuf], relay_keys: &[SigningKey]) -> anyhow::Result<Genesis> {
     let mut validators = Vec::new();
     for (index, directory) in data_directories.iter().enumerate() {
-        let [api, consensus, metrics_address] = [9000, 9100, 9200].map(|port| format!("{HOST}:{}", port + index));
-        let options = InitOptions {
-            listen_address: api.clone(),
-            advertised_address: api,
-            consensus_listen_address: consensus.clone(),
-            consensus_advertised_address: consensus,
-            metrics_address,
-        };
-        validators.push(init_validator(directory, &options)?);
+        let [api, consensus, metrics] = [9000, 9100, 9200].map(|port| format!("{HOST}:{}", port + index));
+        let node = NodeAddresses { listen: api.clone(), advertised: api, metrics };
+        let addresses =
+            ValidatorAddresses { node, consensus_listen: consensus.clone(), consensus_advertised: consensus };
+        validators.push(init_validator(directory, &addresses)?);
     }
     let started_at = Instant::now();
     let group_key =

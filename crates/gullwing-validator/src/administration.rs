@@ -11,13 +11,13 @@ use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
 
 use crate::ValidatorError;
-use crate::data_directory::{read_identity, read_key_share};
+use crate::data_directory::read_key_share;
 
 /// Records the vote of the validator in `data_directory`. The proposal takes effect once a quorum has voted.
 pub async fn cast_vote(data_directory: &Path, host: Host, proposal: Proposal) -> Result<(), ValidatorError> {
     let genesis = files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?;
     let ledger = LedgerClient::without_identity(Arc::new(genesis), host);
-    let vote = Transaction::sign(Action::Vote(proposal), &read_identity(data_directory)?, ledger.network_id());
+    let vote = Transaction::sign(Action::Vote(proposal), &files::read_identity(data_directory)?, ledger.network_id());
     Ok(ledger.submit_transaction(&vote).await?)
 }
 

@@ -3,21 +3,20 @@
 use std::collections::BTreeMap;
 
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::config::{
+    ConfigError, NodeAddresses, check_address, check_advertised_address, check_node_addresses,
+};
 use serde::Deserialize;
 
 /// The addresses of a new validator, each a `host:port`.
 #[derive(Debug, Clone)]
-pub struct InitOptions {
-    /// Where it serves the ledger API.
-    pub listen_address: String,
-    /// Where relays and issuers reach that API.
-    pub advertised_address: String,
+pub struct ValidatorAddresses {
+    /// Those of the ledger API and the monitoring endpoint.
+    pub node: NodeAddresses,
     /// Where it accepts the other validators.
-    pub consensus_listen_address: String,
-    /// Where the other validators reach it.
-    pub consensus_advertised_address: String,
-    /// Where it serves `/health`, `/metrics` and `/status`.
-    pub metrics_address: String,
+    pub consensus_listen: String,
+    /// Where the other validators reach `consensus_listen`.
+    pub consensus_advertised: String,
 }
 
 /// The content of `config.toml`.
@@ -33,29 +32,29 @@ pub(crate) struct ValidatorConfig {
     pub(crate) peer_addresses: BTreeMap<NodeId, String>,
 }
 
-impl InitOptions {
+impl ValidatorAddresses {
+    pub(crate) fn validate(&self) -> Result<(), ConfigError> {
+        check_node_addresses(&self.node.listen, &self.node.advertised, &self.node.metrics)?;
+        check_address("consensus_listen_address", &self.consensus_listen)?;
+        check_advertised_address("consensus_advertised_address", &self.consensus_advertised)
+    }
+
     pub(crate) fn to_commented_toml(&self) -> String {
-        let Self {
-            listen_address,
-            advertised_address,
-            consensus_listen_address,
-            consensus_advertised_address,
-            metrics_address,
-        } = self;
+        let Self { node: NodeAddresses { listen, advertised, metrics }, consensus_listen, consensus_advertised } = self;
         format!(
             "# The host:port on which the validator serves the ledger API to relays, issuers and `gullwing ledger`.
-listen_address = {listen_address:?}
+listen_address = {listen:?}
 
 # The host:port on which it accepts the other validators, for key generation and consensus.
-consensus_listen_address = {consensus_listen_address:?}
+consensus_listen_address = {consensus_listen:?}
 
 # The addresses that network.toml lists for the two above. They are fixed once the network is founded, so prefer
 # host names to IP addresses.
-advertised_address = {advertised_address:?}
-consensus_advertised_address = {consensus_advertised_address:?}
+advertised_address = {advertised:?}
+consensus_advertised_address = {consensus_advertised:?}
 
 # The host:port of /health, /metrics and /status, which are not authenticated.
-metrics_address = {metrics_address:?}
+metrics_address = {metrics:?}
 
 # Consensus addresses that replace those in network.toml, for a validator that moved or is on a private network.
 [peer_addresses]

@@ -4,26 +4,22 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use gullwing_consensus::{KeyShare, SnapshotStore};
-use gullwing_protocol::directory::validate_address;
 use gullwing_protocol::genesis::{GroupKey, NetworkId, ValidatorEntry};
-use gullwing_protocol::signature::{NodeId, SigningKey};
-use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, IDENTITY_FILE_NAME, WithPath as _};
+use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, WithPath as _};
 use serde::{Deserialize, Serialize};
 
 use crate::config::ValidatorConfig;
-use crate::{InitOptions, ValidatorError};
+use crate::{ValidatorAddresses, ValidatorError};
 
 pub(crate) const KEY_SHARE_FILE_NAME: &str = "key-share.key";
 /// The version of everything in `state/`, and of the block payloads.
 const STATE_FORMAT_VERSION: u32 = 1;
 
 /// Creates a validator's identity and configuration in `data_directory`. Never overwrites an identity.
-pub fn init_validator(data_directory: &Path, options: &InitOptions) -> Result<ValidatorEntry, ValidatorError> {
-    validate_address(&options.advertised_address)?;
-    validate_address(&options.consensus_advertised_address)?;
-    files::create_private_directory(data_directory)?;
-    files::create_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
-    files::create_file(&data_directory.join(CONFIG_FILE_NAME), options.to_commented_toml().as_bytes())?;
+pub fn init_validator(data_directory: &Path, addresses: &ValidatorAddresses) -> Result<ValidatorEntry, ValidatorError> {
+    addresses.validate()?;
+    files::create_node_directory(data_directory, &addresses.to_commented_toml())?;
     describe_validator(data_directory)
 }
 
@@ -31,7 +27,7 @@ pub fn init_validator(data_directory: &Path, options: &InitOptions) -> Result<Va
 pub fn describe_validator(data_directory: &Path) -> Result<ValidatorEntry, ValidatorError> {
     let config = read_config(data_directory)?;
     Ok(ValidatorEntry {
-        id: NodeId(read_identity(data_directory)?.public_key()),
+        id: NodeId(files::read_identity(data_directory)?.public_key()),
         address: config.advertised_address,
         consensus_address: config.consensus_advertised_address,
     })
@@ -45,10 +41,6 @@ pub fn read_group_key(data_directory: &Path) -> Result<(GroupKey, Vec<NodeId>), 
 
 pub(crate) fn read_config(data_directory: &Path) -> Result<ValidatorConfig, FileError> {
     files::read_toml(&data_directory.join(CONFIG_FILE_NAME))
-}
-
-pub(crate) fn read_identity(data_directory: &Path) -> Result<SigningKey, FileError> {
-    files::read_key_file(&data_directory.join(IDENTITY_FILE_NAME))
 }
 
 pub(crate) fn read_key_share(data_directory: &Path) -> Result<KeyShare, ValidatorError> {

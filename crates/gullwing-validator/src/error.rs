@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use gullwing_consensus::{EngineError, KeyGenerationError};
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::config::ConfigError;
 use gullwing_runtime::files::FileError;
 use gullwing_transport::ledger_client::LedgerError;
 
@@ -16,9 +17,9 @@ pub enum ValidatorError {
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
-    Address(#[from] gullwing_protocol::directory::AddressError),
-    #[error("cannot listen on {address}: {cause}")]
-    Listen { address: String, cause: io::Error },
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Listen(io::Error),
     #[error("validator {0} is not a member of the committee")]
     NotMember(NodeId),
     #[error("{} does not exist: run the key generation first, or restore the file from a backup", .0.display())]
@@ -37,10 +38,4 @@ pub enum ValidatorError {
     Engine(#[from] EngineError),
     #[error(transparent)]
     Ledger(#[from] LedgerError),
-}
-
-impl ValidatorError {
-    pub(crate) fn from_listen(address: &str) -> impl FnOnce(io::Error) -> Self {
-        |cause| Self::Listen { address: address.to_owned(), cause }
-    }
 }

@@ -19,7 +19,7 @@ use gullwing_transport::tls::TlsNetwork;
 use tokio::time::timeout;
 
 use crate::ValidatorError;
-use crate::data_directory::{KEY_SHARE_FILE_NAME, read_config, read_identity};
+use crate::data_directory::{KEY_SHARE_FILE_NAME, read_config};
 
 /// How long a founder waits for the others to start.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
@@ -42,7 +42,7 @@ pub async fn run_key_generation(
     if network_path.exists() && share_path.exists() {
         return Err(ValidatorError::AlreadyFounded(network_path));
     }
-    let (identity, config) = (read_identity(data_directory)?, read_config(data_directory)?);
+    let (identity, config) = (files::read_identity(data_directory)?, read_config(data_directory)?);
     let id = NodeId(identity.public_key());
     if !founders.iter().any(|founder| founder.id == id) {
         return Err(ValidatorError::NotMember(id));
@@ -51,8 +51,7 @@ pub async fn run_key_generation(
         founders.iter().filter(|founder| founder.id != id).map(|peer| (peer.id, &*peer.consensus_address)).collect();
     let network = TlsNetwork::for_node(Host::default().sockets, &identity);
     let address = listen_address.unwrap_or(&config.consensus_listen_address);
-    let listener =
-        network.listen(address, LinkProtocol::Ledger, None).await.map_err(ValidatorError::from_listen(address))?;
+    let listener = network.listen(address, LinkProtocol::Ledger, None).await.map_err(ValidatorError::Listen)?;
     let mut links = FounderLinks::establish(&network, listener, &peers).await?;
 
     let committee: Vec<_> = founders.iter().map(|founder| founder.id.0).collect();

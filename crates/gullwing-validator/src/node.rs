@@ -10,12 +10,12 @@ use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_runtime::files;
 use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_transport::host::Host;
+use gullwing_transport::socket::bind_listener;
 use gullwing_transport::tls::TlsNetwork;
-use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::ValidatorConfig;
-use crate::data_directory::{StateDirectory, read_config, read_identity, read_key_share};
+use crate::data_directory::{StateDirectory, read_config, read_key_share};
 use crate::service::Service;
 use crate::{ServiceInputs, ValidatorError};
 
@@ -27,12 +27,10 @@ pub async fn run_validator(
     shutdown: CancellationToken,
 ) -> Result<(), ValidatorError> {
     let _lock = files::lock_directory(data_directory)?;
-    let (identity, config) = (read_identity(data_directory)?, read_config(data_directory)?);
+    let (identity, config) = (files::read_identity(data_directory)?, read_config(data_directory)?);
     let genesis = Arc::new(files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?);
     let engine = create_engine(data_directory, &genesis, &identity, &config)?;
-    let listener = TcpListener::bind(&config.metrics_address)
-        .await
-        .map_err(ValidatorError::from_listen(&config.metrics_address))?;
+    let listener = bind_listener(&config.metrics_address).await.map_err(ValidatorError::Listen)?;
     let inputs = ServiceInputs {
         genesis,
         network: Arc::new(TlsNetwork::for_node(host.sockets, &identity)),
@@ -42,12 +40,7 @@ pub async fn run_validator(
         executor: Arc::new(ThreadExecutor::default()),
     };
     let (service, mut tasks) = Service::start(inputs, engine.get_committee(), MAX_PROPOSAL_DELAY).await?;
-    let monitoring = serve_monitoring(listener, service.clone());
-    tasks.spawn(async {
-        if let Err(error) = monitoring.await {
-            tracing::warn!(%error, "the monitoring endpoint stopped");
-        }
-    });
+    tasks.spawn(serve_monitoring(listener, service.clone()));
     let result = engine.run(service, shutdown).await;
     tasks.shutdown().await;
     Ok(result?)

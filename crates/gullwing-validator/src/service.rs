@@ -83,11 +83,7 @@ impl Service {
         max_block_delay: Duration,
     ) -> Result<(Arc<Self>, JoinSet<()>), ValidatorError> {
         let address = &inputs.listen_address;
-        let links = inputs
-            .network
-            .listen(address, LinkProtocol::Ledger, None)
-            .await
-            .map_err(ValidatorError::from_listen(address))?;
+        let links = inputs.network.listen(address, LinkProtocol::Ledger, None).await.map_err(ValidatorError::Listen)?;
         tracing::info!(address, "the validator is listening");
         let ledger = Ledger::new(&inputs.genesis);
         let (forwarded_transactions, mut forwarded_queue) = mpsc::channel(FORWARDED_QUEUE_LENGTH);

@@ -4,9 +4,9 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::ops::Range;
 
 use anyhow::{Context as _, bail};
+use gullwing_runtime::config::NodeAddresses;
+use gullwing_validator::ValidatorAddresses;
 use rand::seq::SliceRandom as _;
-
-use crate::provision::NodeAddresses;
 
 /// Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
 const PORT_RANGE: Range<u16> = 10_000..32_000;
@@ -46,14 +46,12 @@ impl PortAllocator {
     }
 
     /// Returns free addresses for a validator.
-    pub fn allocate_validator_addresses(&mut self) -> anyhow::Result<gullwing_validator::InitOptions> {
-        let (addresses, consensus_address) = (self.allocate_node_addresses()?, self.allocate_address()?);
-        Ok(gullwing_validator::InitOptions {
-            listen_address: addresses.listen,
-            advertised_address: addresses.advertised,
-            consensus_listen_address: consensus_address.clone(),
-            consensus_advertised_address: consensus_address,
-            metrics_address: addresses.metrics,
+    pub fn allocate_validator_addresses(&mut self) -> anyhow::Result<ValidatorAddresses> {
+        let (node, consensus_address) = (self.allocate_node_addresses()?, self.allocate_address()?);
+        Ok(ValidatorAddresses {
+            node,
+            consensus_listen: consensus_address.clone(),
+            consensus_advertised: consensus_address,
         })
     }
 }

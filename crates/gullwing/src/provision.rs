@@ -14,9 +14,11 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::voucher::Voucher;
 use gullwing_runtime::clock::Clock;
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::{
     NETWORK_FILE_NAME, WithPath as _, create_file, create_key_file, create_private_directory,
 };
+use gullwing_validator::ValidatorAddresses;
 use serde::{Deserialize, Serialize};
 
 use crate::ports::PortAllocator;
@@ -54,17 +56,6 @@ impl Role {
     }
 }
 
-/// The `host:port` addresses of a relay or issuer.
-#[derive(Debug, Clone)]
-pub struct NodeAddresses {
-    /// Where it accepts links.
-    pub listen: String,
-    /// Where the others reach `listen`.
-    pub advertised: String,
-    /// Where it serves its monitoring endpoint.
-    pub metrics: String,
-}
-
 /// One relay of a new network.
 #[derive(Debug, Clone)]
 pub struct RelayPlan {
@@ -84,7 +75,7 @@ pub struct NetworkPlan {
     /// The relays. Founders get their directory indexes in this order.
     pub relays: Vec<RelayPlan>,
     /// The committee.
-    pub validators: Vec<gullwing_validator::InitOptions>,
+    pub validators: Vec<ValidatorAddresses>,
     /// The one issuer.
     pub issuer: NodeAddresses,
     /// The number of tokens that the escrow of each genesis key covers.
@@ -164,13 +155,7 @@ fn init_relays(
             create_key_file(&operator_key_file)?;
         }
         let data_directory = Role::Relay.get_data_directory(directory, index);
-        let options = gullwing_relay::InitOptions {
-            listen_address: relay.addresses.listen.clone(),
-            advertised_address: relay.addresses.advertised.clone(),
-            metrics_address: relay.addresses.metrics.clone(),
-            operator_key_file: Some(operator_key_file),
-        };
-        let identity = gullwing_relay::init_relay(&data_directory, &options)?;
+        let identity = gullwing_relay::init_relay(&data_directory, &relay.addresses, Some(&operator_key_file))?;
         nodes.push(ProvisionedNode { role: Role::Relay, id: identity.node.id, data_directory });
         if relay.is_founder {
             founders.push(FoundingRelay { node: identity.node, operator: identity.operator });
@@ -187,9 +172,9 @@ async fn init_validators(
     nodes: &mut Vec<ProvisionedNode>,
 ) -> anyhow::Result<(Vec<ValidatorEntry>, GroupKey)> {
     let (mut validators, mut data_directories) = (Vec::new(), Vec::new());
-    for (index, options) in plan.validators.iter().enumerate() {
+    for (index, addresses) in plan.validators.iter().enumerate() {
         let data_directory = Role::Validator.get_data_directory(directory, index);
-        let validator = gullwing_validator::init_validator(&data_directory, options)?;
+        let validator = gullwing_validator::init_validator(&data_directory, addresses)?;
         nodes.push(ProvisionedNode { role: Role::Validator, id: validator.id, data_directory: data_directory.clone() });
         validators.push(validator);
         data_directories.push(data_directory);
@@ -208,12 +193,7 @@ async fn init_validators(
 }
 
 fn init_issuer(data_directory: &Path, plan: &NetworkPlan, first_epoch: Epoch) -> anyhow::Result<FoundingIssuer> {
-    let options = gullwing_issuer::InitOptions {
-        listen_address: plan.issuer.listen.clone(),
-        advertised_address: plan.issuer.advertised.clone(),
-        metrics_address: plan.issuer.metrics.clone(),
-    };
-    let node = gullwing_issuer::init_issuer(data_directory, &options)?;
+    let node = gullwing_issuer::init_issuer(data_directory, &plan.issuer)?;
     let keys = (0..GENESIS_KEY_COUNT)
         .map(|offset| gullwing_issuer::create_token_key(data_directory, first_epoch + offset))
         .collect::<Result<_, _>>()?;

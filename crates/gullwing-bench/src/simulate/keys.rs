@@ -7,7 +7,7 @@ use gullwing_protocol::genesis::{
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::Epoch;
-use gullwing_transport::onion::OnionSecret;
+use gullwing_transport::onion;
 use gullwing_validator::SoloKey;
 use rand::rngs::StdRng;
 
@@ -48,11 +48,7 @@ pub struct WorldKeys {
 }
 
 pub(crate) fn build_descriptor(machine: Machine, identity: &SigningKey) -> NodeDescriptor {
-    NodeDescriptor {
-        id: NodeId(identity.public_key()),
-        onion_key: OnionSecret::derive(identity).public_key(),
-        address: machine.get_address(),
-    }
+    onion::build_descriptor(identity, &machine.get_address())
 }
 
 impl WorldKeys {

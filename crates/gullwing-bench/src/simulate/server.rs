@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use gullwing_issuer::{InitOptions, IssuerConfig, IssuerInputs};
+use gullwing_issuer::{IssuerConfig, IssuerInputs};
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_relay::RelayInputs;
 use gullwing_relay::config::RelayConfig;
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::link::Network;
 use rand::SeedableRng as _;
@@ -46,7 +47,7 @@ impl ServerEnvironment {
             genesis,
             identity: keys.identity,
             operator_key: keys.operator,
-            config: RelayConfig::new(machine.get_address(), machine.get_address(), machine.get_address()),
+            config: RelayConfig::new(NodeAddresses::from_address(&machine.get_address())),
             clock,
             network,
             disk: Arc::new(disk),
@@ -60,8 +61,7 @@ impl ServerEnvironment {
 
     pub fn build_issuer_inputs(&mut self, identity: SigningKey, credentials: Arc<MemoryCredentials>) -> IssuerInputs {
         let Self { machine, genesis, clock, network, disk, rng } = self.fork_environment();
-        let [listen_address, advertised_address, metrics_address] = [machine; 3].map(Machine::get_address);
-        let config = IssuerConfig::new(&InitOptions { listen_address, advertised_address, metrics_address });
+        let config = IssuerConfig::new(NodeAddresses::from_address(&machine.get_address()));
         IssuerInputs {
             genesis,
             identity,

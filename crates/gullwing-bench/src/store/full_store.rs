@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use gullwing::monitoring_client::{fetch_metric, fetch_text};
+use gullwing::ports::PortAllocator;
 use gullwing_protocol::genesis::{
     FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, Parameters, build_genesis,
 };
@@ -15,9 +16,10 @@ use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token::IssuerKeyId;
 use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_relay::init_relay;
 use gullwing_relay::store::{Replica as _, SlotStore, Store as _, StoreLimits};
-use gullwing_relay::{InitOptions, init_relay};
 use gullwing_runtime::clock::{Clock as _, SystemClock};
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, write_toml};
 use rand::rngs::StdRng;
@@ -64,15 +66,11 @@ pub struct Restart {
 }
 
 /// Creates a network whose first relay is in `directory/0`. Every other node has the address of `silent_peer`.
-fn create_network(directory: &Path, metrics_address: &str, silent_peer: &TcpListener) -> anyhow::Result<Genesis> {
-    let options = InitOptions {
-        listen_address: reserve_address()?,
-        advertised_address: silent_peer.local_addr()?.to_string(),
-        metrics_address: metrics_address.to_owned(),
-        operator_key_file: None,
-    };
-    let mut identities =
-        (0..25).map(|index| init_relay(&directory.join(index.to_string()), &options)).collect::<Result<Vec<_>, _>>()?;
+fn create_network(directory: &Path, addresses: NodeAddresses, silent_peer: &TcpListener) -> anyhow::Result<Genesis> {
+    let addresses = NodeAddresses { advertised: silent_peer.local_addr()?.to_string(), ..addresses };
+    let mut identities = (0..25)
+        .map(|index| init_relay(&directory.join(index.to_string()), &addresses, None))
+        .collect::<Result<Vec<_>, _>>()?;
     let calendar = Calendar::new(Timestamp(0), 86_400_000);
     let first_epoch = calendar.get_oldest_retained_epoch(SystemClock.now());
     let keys = vec![TokenSigner::generate(first_epoch).public_key().clone()];
@@ -90,10 +88,6 @@ fn create_network(directory: &Path, metrics_address: &str, silent_peer: &TcpList
     })?;
     write_toml(&directory.join("0").join(NETWORK_FILE_NAME), &genesis)?;
     Ok(genesis)
-}
-
-fn reserve_address() -> anyhow::Result<String> {
-    Ok(TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?.to_string())
 }
 
 /// Stores receipts of expired envelopes, then delivered envelopes, then undelivered ones.
@@ -179,9 +173,10 @@ async fn measure_restart(
 /// Measures a relay process with an empty store, and with a full one that is and is not in the page cache.
 pub async fn measure_full_store(options: &FullStoreOptions) -> anyhow::Result<Vec<Restart>> {
     let (directory, silent_peer) = (tempfile::tempdir()?, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
-    let (data_directory, metrics_address) = (directory.path().join("0"), reserve_address()?);
+    let addresses = PortAllocator::new(Ipv4Addr::LOCALHOST.into()).allocate_node_addresses()?;
+    let (data_directory, metrics_address) = (directory.path().join("0"), addresses.metrics.clone());
     let state_directory = data_directory.join(STATE_DIRECTORY_NAME);
-    let genesis = create_network(directory.path(), &metrics_address, &silent_peer)?;
+    let genesis = create_network(directory.path(), addresses, &silent_peer)?;
     let mut restarts = vec![measure_restart("empty", &data_directory, &metrics_address, options).await?];
     // The first run has closed the past epochs.
     std::fs::remove_dir_all(&state_directory)?;

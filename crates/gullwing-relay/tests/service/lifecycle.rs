@@ -1,7 +1,6 @@
 //! Creation, durability, shutdown and retirement.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,8 @@ use async_trait::async_trait;
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_relay::config::RelayConfig;
-use gullwing_relay::{InitOptions, init_relay, read_config};
+use gullwing_relay::{init_relay, read_config};
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::{Disk, File};
 use tokio::sync::watch;
 
@@ -126,26 +126,21 @@ async fn refuses_puts_and_serves_fetches_while_retiring() {
     assert_eq!(owner.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
 }
 
-fn build_options(advertised_address: &str, operator_key_file: Option<PathBuf>) -> InitOptions {
-    InitOptions {
-        listen_address: "127.0.0.1:1".into(),
-        advertised_address: advertised_address.into(),
-        metrics_address: "127.0.0.1:2".into(),
-        operator_key_file,
-    }
+fn build_addresses(advertised: &str) -> NodeAddresses {
+    NodeAddresses { listen: "127.0.0.1:1".into(), advertised: advertised.into(), metrics: "127.0.0.1:2".into() }
 }
 
 #[test]
 fn writes_the_default_configuration_once_and_shares_an_operator_key() {
     let directory = tempfile::tempdir().unwrap();
     let [first, second] = ["first", "second"].map(|name| directory.path().join(name));
-    let options = build_options("relay.invalid:3", None);
-    let identity = init_relay(&first, &options).unwrap();
-    assert!(init_relay(&first, &options).unwrap_err().to_string().contains("already holds a node"));
-    let expected = RelayConfig::new(options.listen_address, options.advertised_address, options.metrics_address);
+    let addresses = build_addresses("relay.invalid:3");
+    let identity = init_relay(&first, &addresses, None).unwrap();
+    assert!(init_relay(&first, &addresses, None).unwrap_err().to_string().contains("already holds a node"));
+    let expected = RelayConfig::new(addresses);
     assert_eq!(read_config(&first).unwrap(), expected);
 
-    let other = init_relay(&second, &build_options("relay.invalid:4", Some(first.join("operator.key")))).unwrap();
+    let other = init_relay(&second, &build_addresses("relay.invalid:4"), Some(&first.join("operator.key"))).unwrap();
     assert_eq!(other.operator, identity.operator);
     assert_ne!(other.node.id, identity.node.id);
 }
@@ -154,7 +149,7 @@ fn writes_the_default_configuration_once_and_shares_an_operator_key() {
 fn creates_nothing_for_an_invalid_advertised_address() {
     let directory = tempfile::tempdir().unwrap();
     for address in ["0.0.0.0:3", "relay.invalid", "a\"b:3"] {
-        let error = init_relay(directory.path(), &build_options(address, None)).unwrap_err();
+        let error = init_relay(directory.path(), &build_addresses(address), None).unwrap_err();
         assert!(error.to_string().contains("advertised_address"), "{error}");
     }
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);

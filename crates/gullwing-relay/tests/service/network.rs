@@ -17,8 +17,9 @@ use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_relay::config::RelayConfig;
 use gullwing_relay::{RelayInputs, run_node};
 use gullwing_runtime::clock::Clock;
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::SystemDisk;
-use gullwing_transport::onion::OnionSecret;
+use gullwing_transport::onion::build_descriptor;
 use gullwing_transport::socket::{ByteStream, IncomingStreams, Sockets};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
@@ -65,10 +66,8 @@ fn derive_identity(node_index: u32) -> SigningKey {
     SigningKey::from_seed(&[node_index as u8; 32])
 }
 
-fn build_descriptor(node_index: u32) -> NodeDescriptor {
-    let identity = derive_identity(node_index);
-    let onion_key = OnionSecret::derive(&identity).public_key();
-    NodeDescriptor { id: NodeId(identity.public_key()), onion_key, address: format!("node{node_index}.invalid:1") }
+fn describe_node(node_index: u32) -> NodeDescriptor {
+    build_descriptor(&derive_identity(node_index), &format!("node{node_index}.invalid:1"))
 }
 
 pub struct TestNetwork {
@@ -86,14 +85,14 @@ impl TestNetwork {
         let calendar = Calendar::new(Timestamp(0), 86_400_000);
         let [expired_signer, signer] = [EPOCH - 7, EPOCH].map(TokenSigner::generate);
         let keys = vec![expired_signer.public_key().clone(), signer.public_key().clone()];
-        let nodes = (0..RELAY_COUNT).map(build_descriptor);
+        let nodes = (0..RELAY_COUNT).map(describe_node);
         let plan = GenesisPlan {
             parameters: Parameters { group_count: 16, ..Parameters::new(calendar) },
             timestamp: calendar.get_start(EPOCH),
             group_key: GroupKey([0; 96]),
             validators: Vec::new(),
             relays: nodes.map(|node| FoundingRelay { operator: AccountId(node.id.0), node }).collect(),
-            issuers: vec![FoundingIssuer { node: build_descriptor(RELAY_COUNT), keys, escrow: 1 << 20, balance: 0 }],
+            issuers: vec![FoundingIssuer { node: describe_node(RELAY_COUNT), keys, escrow: 1 << 20, balance: 0 }],
             treasury: 0,
         };
         let clock = Arc::new(ManualClock(Mutex::new(plan.timestamp)));
@@ -120,7 +119,7 @@ impl TestNetwork {
         let (identity, address) = (derive_identity(relay.index.0), &relay.node.address);
         let mut inputs = RelayInputs {
             genesis: Arc::clone(&self.genesis),
-            config: RelayConfig::new(address.clone(), address.clone(), address.clone()),
+            config: RelayConfig::new(NodeAddresses::from_address(address)),
             clock: self.clock.clone(),
             network: Arc::new(TlsNetwork::for_node(self.sockets.clone(), &identity)),
             disk: Arc::new(SystemDisk::open(&self.directory.path().join(address)).unwrap()),

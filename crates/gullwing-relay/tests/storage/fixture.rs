@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 
-use gullwing_protocol::directory::{NodeDescriptor, PlacementGroup};
+use gullwing_protocol::directory::PlacementGroup;
 use gullwing_protocol::envelope::{SealInput, seal_envelope};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::genesis::{
@@ -12,14 +12,14 @@ use gullwing_protocol::genesis::{
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
 use gullwing_protocol::message::{MessageId, MessageKind, split_message};
 use gullwing_protocol::receipt::{Receipt, ReceiptKey, ReceiptPreimage, ReceiptRecord};
-use gullwing_protocol::signature::{AccountId, NodeId, Signature, SigningKey};
+use gullwing_protocol::signature::{AccountId, Signature, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token::{IssuerKeyId, SpendableToken, TokenId};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_relay::store::{GroupId, Page, PutOutcome, SlotStore, Store, StoreError, StoreLimits, TombstoneSource};
 use gullwing_runtime::memory_disk::MemoryDisk;
-use gullwing_transport::onion::OnionSecret;
+use gullwing_transport::onion::build_descriptor;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
@@ -37,11 +37,7 @@ static SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| {
 pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
     let calendar = Calendar::new(Timestamp(0), 86_400_000);
     let mut nodes =
-        (0..=RELAY_COUNT).map(|number| (number, derive_identity(number))).map(|(number, identity)| NodeDescriptor {
-            id: NodeId(identity.public_key()),
-            onion_key: OnionSecret::derive(&identity).public_key(),
-            address: format!("node{number}.invalid:1"),
-        });
+        (0..=RELAY_COUNT).map(|number| build_descriptor(&derive_identity(number), &format!("node{number}.invalid:1")));
     let issuer = FoundingIssuer {
         node: nodes.next_back().unwrap(),
         keys: vec![SIGNER.public_key().clone()],

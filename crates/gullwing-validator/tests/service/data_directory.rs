@@ -10,11 +10,12 @@ use gullwing_ledger::api::{Frame, Request, Response};
 use gullwing_ledger::report::{BalanceReport, Query};
 use gullwing_protocol::genesis::{Genesis, GroupKey};
 use gullwing_protocol::hash::encode_value;
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::{CONFIG_FILE_NAME, NETWORK_FILE_NAME, create_file, read_genesis, write_toml};
 use gullwing_transport::host::Host;
 use gullwing_transport::link::{LinkProtocol, Network as _};
 use gullwing_transport::tls::TlsNetwork;
-use gullwing_validator::{InitOptions, init_validator, read_group_key, run_key_generation, run_validator};
+use gullwing_validator::{ValidatorAddresses, init_validator, read_group_key, run_key_generation, run_validator};
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 
@@ -23,14 +24,14 @@ use crate::{allocate_address, build_test_genesis};
 async fn found_single_validator() -> (TempDir, Genesis) {
     let directory = tempfile::tempdir().unwrap();
     let consensus_address = allocate_address();
-    let options = InitOptions {
-        listen_address: allocate_address(),
-        advertised_address: allocate_address(),
-        consensus_listen_address: consensus_address.clone(),
-        consensus_advertised_address: consensus_address,
-        metrics_address: allocate_address(),
+    let node =
+        NodeAddresses { listen: allocate_address(), advertised: allocate_address(), metrics: allocate_address() };
+    let addresses = ValidatorAddresses {
+        node,
+        consensus_listen: consensus_address.clone(),
+        consensus_advertised: consensus_address,
     };
-    let founders = vec![init_validator(directory.path(), &options).unwrap()];
+    let founders = vec![init_validator(directory.path(), &addresses).unwrap()];
     let genesis = build_test_genesis(run_key_generation(directory.path(), None, &founders).await.unwrap(), founders);
     write_toml(&directory.path().join(NETWORK_FILE_NAME), &genesis).unwrap();
     (directory, genesis)

@@ -1,6 +1,7 @@
 //! The `issuer` commands.
 
-use gullwing_issuer::{InitOptions, create_voucher, init_issuer, revoke_voucher, run_issuer};
+use gullwing_issuer::{create_voucher, init_issuer, revoke_voucher, run_issuer};
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_transport::host::Host;
 use serde_json::json;
 use tokio::runtime::Builder;
@@ -12,14 +13,14 @@ pub(super) enum IssuerCommand {
     /// Create an issuer's identity and config.toml
     Init {
         /// The address on which to accept links
-        #[arg(long = "listen", value_name = "HOST:PORT", default_value = "0.0.0.0:7420")]
-        listen_address: String,
+        #[arg(long, value_name = "HOST:PORT", default_value = "0.0.0.0:7420")]
+        listen: String,
         /// The address at which relays reach this issuer
         #[arg(long = "advertise", value_name = "HOST:PORT")]
-        advertised_address: String,
+        advertised: String,
         /// The address of /health, /metrics and /status
-        #[arg(long = "metrics", value_name = "HOST:PORT", default_value = "127.0.0.1:7421")]
-        metrics_address: String,
+        #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7421")]
+        metrics: String,
     },
     /// Sign tokens until SIGINT or SIGTERM
     Run,
@@ -39,9 +40,8 @@ pub(super) enum IssuerCommand {
 pub(super) fn run_issuer_command(context: &Context, command: IssuerCommand) -> anyhow::Result<()> {
     let data_directory = &context.get_data_directory("issuer")?;
     match command {
-        IssuerCommand::Init { listen_address, advertised_address, metrics_address } => {
-            let node =
-                init_issuer(data_directory, &InitOptions { listen_address, advertised_address, metrics_address })?;
+        IssuerCommand::Init { listen, advertised, metrics } => {
+            let node = init_issuer(data_directory, &NodeAddresses { listen, advertised, metrics })?;
             context
                 .output
                 .print_record(&node, format!("Created issuer {} in {}.", node.id, data_directory.display()))?;

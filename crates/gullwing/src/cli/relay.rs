@@ -6,8 +6,9 @@ use anyhow::Context as _;
 use gullwing_relay::claims::ClaimsStatus;
 use gullwing_relay::status::RelayStatus;
 use gullwing_relay::{
-    InitOptions, claim_receipts, describe_relay, init_relay, open_relay, read_config, request_retirement, run_relay,
+    claim_receipts, describe_relay, init_relay, open_relay, read_config, request_retirement, run_relay,
 };
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::NETWORK_FILE_NAME;
 use gullwing_transport::host::Host;
 use indicatif::HumanBytes;
@@ -25,14 +26,14 @@ pub(super) enum RelayCommand {
     /// Create a relay's keys and config.toml
     Init {
         /// The address on which to accept links
-        #[arg(long = "listen", value_name = "HOST:PORT", default_value = "0.0.0.0:7400")]
-        listen_address: String,
+        #[arg(long, value_name = "HOST:PORT", default_value = "0.0.0.0:7400")]
+        listen: String,
         /// The address at which clients and other relays reach this relay
         #[arg(long = "advertise", value_name = "HOST:PORT")]
-        advertised_address: String,
+        advertised: String,
         /// The address of /health, /metrics and /status
-        #[arg(long = "metrics", value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
-        metrics_address: String,
+        #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
+        metrics: String,
         /// The operator.key of your other relays. All relays of one operator must share it
         #[arg(long = "operator-key", value_name = "FILE")]
         operator_key_file: Option<PathBuf>,
@@ -50,9 +51,9 @@ pub(super) enum RelayCommand {
 pub(super) fn run_relay_command(context: &Context, command: RelayCommand) -> anyhow::Result<()> {
     let data_directory = &context.get_data_directory("relay")?;
     match command {
-        RelayCommand::Init { listen_address, advertised_address, metrics_address, operator_key_file } => {
-            let options = InitOptions { listen_address, advertised_address, metrics_address, operator_key_file };
-            let identity = init_relay(data_directory, &options)?;
+        RelayCommand::Init { listen, advertised, metrics, operator_key_file } => {
+            let addresses = NodeAddresses { listen, advertised, metrics };
+            let identity = init_relay(data_directory, &addresses, operator_key_file.as_deref())?;
             let text = format!(
                 "Created relay {} of operator {}.\nCopy the network's {NETWORK_FILE_NAME} to {}, review config.toml \
                  there, and start `gullwing relay run`.",

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{anyhow, ensure};
 use gullwing_ledger::transaction::{Decision, Proposal};
 use gullwing_protocol::signature::AccountId;
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_transport::host::Host;
-use gullwing_validator::{InitOptions, cast_vote, init_validator, run_key_generation, run_validator};
+use gullwing_validator::{ValidatorAddresses, cast_vote, init_validator, run_key_generation, run_validator};
 use serde_json::json;
 use tokio::runtime::Builder;
 
@@ -48,31 +49,26 @@ pub(super) enum ValidatorCommand {
 #[derive(Debug, clap::Args)]
 pub(super) struct InitArguments {
     /// The address on which to serve the ledger API
-    #[arg(long = "listen", value_name = "HOST:PORT", default_value = "0.0.0.0:7410")]
-    listen_address: String,
+    #[arg(long, value_name = "HOST:PORT", default_value = "0.0.0.0:7410")]
+    listen: String,
     /// The address at which relays and issuers reach the ledger API. It cannot change, so prefer a host name
     #[arg(long = "advertise", value_name = "HOST:PORT")]
-    advertised_address: String,
+    advertised: String,
     /// The address on which to accept the other validators
-    #[arg(long = "consensus-listen", value_name = "HOST:PORT", default_value = "0.0.0.0:7412")]
-    consensus_listen_address: String,
+    #[arg(long, value_name = "HOST:PORT", default_value = "0.0.0.0:7412")]
+    consensus_listen: String,
     /// The address at which the other validators reach this one
     #[arg(long = "consensus-advertise", value_name = "HOST:PORT")]
-    consensus_advertised_address: String,
+    consensus_advertised: String,
     /// The address of /health, /metrics and /status
-    #[arg(long = "metrics", value_name = "HOST:PORT", default_value = "127.0.0.1:7411")]
-    metrics_address: String,
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7411")]
+    metrics: String,
 }
 
-impl From<InitArguments> for InitOptions {
+impl From<InitArguments> for ValidatorAddresses {
     fn from(arguments: InitArguments) -> Self {
-        Self {
-            listen_address: arguments.listen_address,
-            advertised_address: arguments.advertised_address,
-            consensus_listen_address: arguments.consensus_listen_address,
-            consensus_advertised_address: arguments.consensus_advertised_address,
-            metrics_address: arguments.metrics_address,
-        }
+        let InitArguments { listen, advertised, consensus_listen, consensus_advertised, metrics } = arguments;
+        Self { node: NodeAddresses { listen, advertised, metrics }, consensus_listen, consensus_advertised }
     }
 }
 

@@ -79,7 +79,7 @@ async fn create_network(directory: &Path, options: &LocalNetworkOptions) -> anyh
     move_entries(staging.path(), directory)?;
 
     let metrics_addresses = (plan.relays.iter().map(|relay| &relay.addresses.metrics))
-        .chain(plan.validators.iter().map(|validator| &validator.metrics_address))
+        .chain(plan.validators.iter().map(|validator| &validator.node.metrics))
         .chain([&plan.issuer.metrics]);
     let nodes = network.nodes.into_iter().zip(metrics_addresses).map(|(node, address)| LocalNode {
         node,
