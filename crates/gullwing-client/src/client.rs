@@ -88,6 +88,11 @@ impl Client {
         Self::load_data_directory(data_directory, passphrase, options, create_store).await
     }
 
+    /// Returns whether `data_directory` holds an identity. Needs no passphrase.
+    pub fn exists(data_directory: &Path) -> Result<bool, ClientError> {
+        Ok(SqliteStore::exists(data_directory)?)
+    }
+
     /// Opens the identity in `data_directory`. Other processes may have it open too.
     pub async fn open(data_directory: &Path, passphrase: &str, options: ClientOptions) -> Result<Self, ClientError> {
         Self::load_data_directory(data_directory, passphrase, options, SqliteStore::open).await
@@ -173,6 +178,13 @@ impl Client {
     /// Stores a voucher, from which tokens are fetched as needed. Each envelope costs one token.
     pub fn add_voucher(&self, voucher: &Voucher) -> Result<(), ClientError> {
         Ok(self.wallet().add_voucher(*voucher)?)
+    }
+
+    /// Checks `voucher` with its issuer, stores it, and fetches tokens if few are left. An unknown or exhausted voucher
+    /// is not stored. If the issuer is unreachable, the call fails and the voucher is stored for later use.
+    pub async fn redeem_voucher(&self, voucher: &Voucher) -> Result<(), ClientError> {
+        self.wallet().check_and_add_voucher(*voucher).await?;
+        self.refill_tokens().await
     }
 
     /// Stores tokens that were obtained elsewhere.

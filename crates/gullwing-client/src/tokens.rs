@@ -118,7 +118,28 @@ impl TokenWallet {
         self.redeem_vouchers(&[(*voucher, None)], token_count, |_| token_count).await
     }
 
-    /// Restocks ahead of need if few tokens are left. Otherwise it sends nothing.
+    /// Stores `voucher` unless its issuer reports that it is unusable.
+    pub(crate) async fn check_and_add_voucher(&self, voucher: Voucher) -> Result<(), TokenError> {
+        let _redemption_guard = self.redemption_lock.lock().await;
+        let result = async {
+            self.synchronize_router().await?;
+            match self.fetch_quota(voucher).await? {
+                0 => Err(TokenError::VoucherExhausted { missing_count: 1, remaining_count: 0 }),
+                _ => Ok(()),
+            }
+        }
+        .await;
+        if result.as_ref().err().is_none_or(TokenError::is_retriable) {
+            self.add_voucher(voucher)?;
+        }
+        match result {
+            // The issuer's key changed during the request. The next redemption selects the new one.
+            Err(TokenError::Refused(Refusal::UnknownIssuerKey | Refusal::TokenExpired)) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Prefetches tokens if few are left. Otherwise it sends nothing.
     pub async fn refill(&self) -> Result<(), TokenError> {
         let get_target_count = |quota: u64| MAX_PREFETCH_COUNT.min(quota / PREFETCH_QUOTA_DIVISOR) as usize;
         let vouchers = self.store.read(|transaction| VOUCHERS.list(transaction))?;
@@ -181,15 +202,20 @@ impl TokenWallet {
         Ok(())
     }
 
+    /// Updates the clock and the directory, on which the choice of the issuer's key depends.
+    async fn synchronize_router(&self) -> Result<(), RoutingError> {
+        match self.router.synchronize_through(Direction::Send).await {
+            Err(RoutingError::NoGuard) => Err(RoutingError::NoGuard),
+            _ => Ok(()),
+        }
+    }
+
     async fn run_redemption_round(
         &self,
         vouchers: &[(Voucher, Option<u64>)],
         get_target_count: impl Fn(u64) -> usize,
     ) -> Result<(), TokenError> {
-        // The choice of the issuer's key depends on the clock and the directory.
-        if let Err(RoutingError::NoGuard) = self.router.synchronize_through(Direction::Send).await {
-            return Err(RoutingError::NoGuard.into());
-        }
+        self.synchronize_router().await?;
         let (mut quotas, mut first_error) = (Vec::new(), None);
         for &(voucher, _) in vouchers {
             match self.fetch_quota(voucher).await {

@@ -5,6 +5,7 @@ mod contacts;
 mod context;
 mod daemon;
 mod demo;
+mod directory;
 mod history;
 mod identity;
 mod issuer;
@@ -17,6 +18,7 @@ mod receive;
 mod relay;
 mod send;
 mod validator;
+mod voucher;
 
 use std::io::{self, Write as _};
 use std::path::PathBuf;
@@ -24,7 +26,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory as _, Parser, Subcommand};
 
-use self::context::{Context, block_on};
+use self::context::{Context, block_on, parse_address};
 use self::output::{Output, escape_text};
 
 /// Private messaging over untrusted relays.
@@ -43,6 +45,7 @@ struct Arguments {
     json: bool,
     /// Connect a client through this SOCKS5 proxy. Given to `init` or `restore`, it applies to all later commands
     #[arg(long = "socks5", value_name = "HOST:PORT", global = true, env = "GULLWING_SOCKS5")]
+    #[arg(value_parser = parse_address)]
     socks5_proxy: Option<String>,
     #[command(subcommand)]
     command: Command,
@@ -89,10 +92,10 @@ enum Command {
     Daemon(daemon::DaemonArguments),
     /// Pay for messages
     #[command(subcommand)]
-    Voucher(identity::VoucherCommand),
+    Voucher(voucher::VoucherCommand),
     /// Exchange the list of relays as a file
     #[command(subcommand)]
-    Directory(identity::DirectoryCommand),
+    Directory(directory::DirectoryCommand),
     /// Operate a relay
     #[command(subcommand)]
     Relay(relay::RelayCommand),
@@ -143,8 +146,8 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
         Command::Backup { file } => block_on(backup::write_backup(context, &file))?,
         Command::Restore { file } => block_on(backup::restore_backup(context, &file))?,
         Command::Daemon(arguments) => block_on(daemon::run_daemon(context, arguments))?,
-        Command::Voucher(command) => block_on(identity::run_voucher_command(context, command))?,
-        Command::Directory(command) => block_on(identity::run_directory_command(context, command))?,
+        Command::Voucher(command) => block_on(voucher::run_voucher_command(context, command))?,
+        Command::Directory(command) => block_on(directory::run_directory_command(context, command))?,
         Command::Relay(command) => relay::run_relay_command(context, command)?,
         Command::Issuer(command) => issuer::run_issuer_command(context, command)?,
         Command::Validator(command) => validator::run_validator_command(context, command)?,

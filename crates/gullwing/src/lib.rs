@@ -1,10 +1,10 @@
 //! Private messaging over untrusted relays: command line, daemon and local network.
 
 pub mod cli;
-pub mod daemon;
+mod daemon;
 pub mod localnet;
 pub mod monitoring_client;
 pub mod ports;
 pub mod process;
 pub mod provision;
-pub mod records;
+mod records;

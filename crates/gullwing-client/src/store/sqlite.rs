@@ -82,16 +82,15 @@ impl SqliteStore {
         Ok(store)
     }
 
+    /// Returns whether [`Self::create`] has completed in `data_directory`.
+    pub(crate) fn exists(data_directory: &Path) -> Result<bool, StoreError> {
+        Ok(open_existing_database(data_directory)?.is_some())
+    }
+
     /// Opens the store in `data_directory`. Blocks while it derives the keys.
     pub fn open(data_directory: &Path, passphrase: &str) -> Result<Self, StoreError> {
-        let path = data_directory.join(FILE_NAME);
-        if !path.try_exists().with_path(&path)? {
-            return Err(StoreError::NotFound(data_directory.to_owned()));
-        }
-        let connection = open_connection(&path)?;
-        if read_format_version(&connection)? == 0 {
-            return Err(StoreError::NotFound(data_directory.to_owned()));
-        }
+        let connection =
+            open_existing_database(data_directory)?.ok_or_else(|| StoreError::NotFound(data_directory.to_owned()))?;
         let encoded: Vec<u8> = connection.query_row("SELECT content FROM key_header", [], |row| row.get(0))?;
         let key_header =
             borsh::from_slice(&encoded).map_err(|error| StoreError::Corrupt(format!("key header: {error}")))?;
@@ -103,6 +102,15 @@ impl SqliteStore {
         connection.execute_batch(if mode == AccessMode::Write { "BEGIN IMMEDIATE" } else { "BEGIN" })?;
         Ok(Box::new(SqliteTransaction { connection, cipher: &self.cipher }))
     }
+}
+
+fn open_existing_database(data_directory: &Path) -> Result<Option<Connection>, StoreError> {
+    let path = data_directory.join(FILE_NAME);
+    if !path.try_exists().with_path(&path)? {
+        return Ok(None);
+    }
+    let connection = open_connection(&path)?;
+    Ok((read_format_version(&connection)? != 0).then_some(connection))
 }
 
 fn open_connection(path: &Path) -> Result<Connection, StoreError> {

@@ -1,10 +1,14 @@
 //! The global options, and the runtimes on which commands execute.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context as _;
 use directories::ProjectDirs;
+use gullwing_protocol::directory::{AddressError, validate_address};
+use gullwing_transport::host::Host;
+use gullwing_transport::socket::TcpSockets;
 use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
@@ -30,6 +34,11 @@ impl Context {
             .or_else(|| Some(ProjectDirs::from("", "", "gullwing")?.data_dir().join(role)))
             .context("the user has no home directory: pass --data-dir")
     }
+
+    /// Returns a host whose connections honour `--socks5`.
+    pub(super) fn build_host(&self) -> Host {
+        Host { sockets: Arc::new(TcpSockets { socks5_proxy: self.socks5_proxy.clone() }), ..Host::default() }
+    }
 }
 
 /// Runs `future` on a current-thread runtime.
@@ -48,5 +57,11 @@ pub(super) fn run_server<E: Into<anyhow::Error>>(
 
 /// Parses an option's value in seconds, which may have a fraction.
 pub(super) fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
-    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+    let duration = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    duration.context("expected a number of seconds, such as 30 or 0.5")
+}
+
+/// Parses an option's value that is a `host:port`.
+pub(super) fn parse_address(text: &str) -> Result<String, AddressError> {
+    validate_address(text).map(|()| text.to_owned())
 }

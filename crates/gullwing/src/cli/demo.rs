@@ -12,7 +12,6 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::files::{NETWORK_FILE_NAME, read_genesis};
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
-use gullwing_transport::tls::TlsNetwork;
 use serde_json::json;
 
 use super::output::{Output, show_progress};
@@ -121,8 +120,7 @@ impl Demo<'_> {
     }
 
     async fn show_credit(&self) -> anyhow::Result<()> {
-        let network = Arc::new(TlsNetwork::for_client(Host::default().sockets));
-        let ledger = LedgerClient::new(Arc::clone(&self.genesis), network, &mut rand::make_rng());
+        let ledger = LedgerClient::without_identity(Arc::clone(&self.genesis), Host::default());
         let query_paid_relays = async || {
             let mut relays = ledger.query_state(Query::Relays(KeyPrefix::ALL)).await?.relays;
             relays.retain(|relay| relay.claims.iter().any(|claim| matches!(claim.state, ClaimState::Paid { .. })));

@@ -57,6 +57,7 @@ pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()>
         MessageDirection::Outgoing => "To",
     };
     let body: String = match str::from_utf8(&message.body) {
+        Ok("") => "\n  (empty)".into(),
         Ok(text) => text.lines().flat_map(|line| [BODY_PREFIX, line]).collect(),
         Err(_) => format!("\n  {} bytes that are not text: `gullwing --json history` has them", message.body.len()),
     };

@@ -1,16 +1,16 @@
-//! Creates and opens the local identity, and gives it vouchers and directories.
+//! Creates and opens the local identity.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
 use gullwing_client::{Client, ClientOptions, Voucher};
-use gullwing_runtime::files::{CONFIG_FILE_NAME, WithPath as _, create_file, read_genesis, read_toml, write_toml};
+use gullwing_runtime::files::{CONFIG_FILE_NAME, WithPath as _, read_genesis, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use zeroize::Zeroizing;
 
 use super::context::Context;
-use super::output::show_progress;
+use super::voucher::redeem_voucher;
 
 /// The client's subdirectory of the platform's data directory.
 pub(super) const CLIENT_ROLE: &str = "client";
@@ -24,29 +24,6 @@ pub(super) struct InitArguments {
     /// A voucher that pays for the messages that you send
     #[arg(long, value_name = "CODE")]
     voucher: Option<String>,
-}
-
-#[derive(Debug, clap::Subcommand)]
-pub(super) enum VoucherCommand {
-    /// Store a voucher and fetch tokens with it
-    Add {
-        /// The voucher's code
-        code: String,
-    },
-}
-
-#[derive(Debug, clap::Subcommand)]
-pub(super) enum DirectoryCommand {
-    /// Write the certified list of relays to a new file
-    Export {
-        /// The file to create
-        file: PathBuf,
-    },
-    /// Verify and use an exported list, if every known relay is blocked or gone
-    Import {
-        /// The exported file
-        file: PathBuf,
-    },
 }
 
 /// The content of a client's `config.toml`.
@@ -99,7 +76,11 @@ pub(super) async fn open_client(context: &Context) -> anyhow::Result<Client> {
 /// Like [`open_client`], and also returns the passphrase.
 pub(super) async fn unlock_client(context: &Context) -> anyhow::Result<(Client, Zeroizing<String>)> {
     let data_directory = context.get_data_directory(CLIENT_ROLE)?;
-    ensure!(data_directory.exists(), "{} has no identity: run `gullwing init` first", data_directory.display());
+    ensure!(
+        Client::exists(&data_directory)?,
+        "{} has no identity: run `gullwing init` first",
+        data_directory.display()
+    );
     let options = read_client_options(context, &data_directory)?;
     let passphrase = read_passphrase()?;
     Ok((Client::open(&data_directory, &passphrase, options).await?, passphrase))
@@ -110,40 +91,19 @@ pub(super) async fn init_identity(context: &Context, arguments: InitArguments) -
     let voucher = arguments.voucher.as_deref().map(str::parse::<Voucher>).transpose()?;
     let data_directory = context.get_data_directory(CLIENT_ROLE)?;
     let options = read_client_options(context, &data_directory)?;
+    ensure!(!Client::exists(&data_directory)?, "{} already has an identity", data_directory.display());
     let client = Client::create(&data_directory, &read_new_passphrase()?, genesis, options).await?;
     save_client_config(context, &data_directory)?;
     if let Some(voucher) = voucher {
         redeem_voucher(&client, &voucher).await.context("the identity was created, but it has no tokens yet")?;
     }
     let token_count = client.count_tokens()?;
+    let voucher_hint =
+        if voucher.is_none() { "\nTo send, add a voucher with `gullwing voucher add CODE`." } else { "" };
     let text = format!(
-        "Created an identity with {token_count} tokens in {}.\nRun `gullwing invite` for your contact link.",
+        "Created an identity with {token_count} tokens in {}.\n\
+         Run `gullwing invite` for your contact link.{voucher_hint}",
         data_directory.display()
     );
     Ok(context.output.print_record(&json!({"token_count": token_count}), text)?)
-}
-
-async fn redeem_voucher(client: &Client, voucher: &Voucher) -> anyhow::Result<()> {
-    client.add_voucher(voucher)?;
-    let _progress = show_progress("Fetching tokens");
-    Ok(client.refill_tokens().await?)
-}
-
-pub(super) async fn run_voucher_command(context: &Context, command: VoucherCommand) -> anyhow::Result<()> {
-    let VoucherCommand::Add { code } = command;
-    let voucher = code.parse()?;
-    let client = open_client(context).await?;
-    redeem_voucher(&client, &voucher).await?;
-    let token_count = client.count_tokens()?;
-    Ok(context.output.print_record(&json!({"token_count": token_count}), format!("You have {token_count} tokens."))?)
-}
-
-pub(super) async fn run_directory_command(context: &Context, command: DirectoryCommand) -> anyhow::Result<()> {
-    let client = open_client(context).await?;
-    match command {
-        DirectoryCommand::Export { file } => Ok(create_file(&file, &client.export_directory())?),
-        DirectoryCommand::Import { file } => {
-            client.import_directory(&std::fs::read(&file).with_path(&file)?).with_context(|| file.display().to_string())
-        }
-    }
 }

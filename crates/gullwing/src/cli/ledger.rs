@@ -10,9 +10,7 @@ use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::files::{read_genesis, replace_file};
-use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
-use gullwing_transport::socket::TcpSockets;
 use serde_json::json;
 
 use super::context::Context;
@@ -57,15 +55,10 @@ pub(super) struct RelaySelection {
     relay: Option<NodeId>,
 }
 
-/// Returns a host whose connections honour `--socks5`.
-pub(super) fn build_host(context: &Context) -> Host {
-    Host { sockets: Arc::new(TcpSockets { socks5_proxy: context.socks5_proxy.clone() }), ..Host::default() }
-}
-
 pub(super) async fn run_ledger_command(context: &Context, command: LedgerCommand) -> anyhow::Result<()> {
     let open_reader = |network: &NetworkFile| {
         let genesis = Arc::new(read_genesis(&network.path)?);
-        let ledger = LedgerClient::without_identity(Arc::clone(&genesis), build_host(context));
+        let ledger = LedgerClient::without_identity(Arc::clone(&genesis), context.build_host());
         anyhow::Ok(LedgerReader { genesis, ledger, output: context.output })
     };
     match command {

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use gullwing_client::{Client, SendReport, SendStatus};
+use gullwing_client::{Client, ClientError, SendReport, SendStatus};
 use gullwing_protocol::message::MAX_MESSAGE_LENGTH;
 
 use super::context::{Context, parse_seconds};
@@ -22,7 +22,7 @@ const REFILL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct SendArguments {
     /// The contact
     name: String,
-    /// The message, of at most 64 KiB [default: stdin]
+    /// The message, of at most 64 KiB. Put `--` before one that starts with a dash [default: stdin]
     text: Option<OsString>,
     /// The time after which the message is left in the outbox as pending
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds)]
@@ -31,6 +31,10 @@ pub(super) struct SendArguments {
 
 pub(super) async fn send_message(context: &Context, arguments: SendArguments) -> anyhow::Result<ExitCode> {
     let client = open_client(context).await?;
+    // Checked first, so that a message typed on stdin is not lost to a mistyped name.
+    if client.list_contacts()?.iter().all(|contact| contact.name != arguments.name) {
+        return Err(ClientError::UnknownContact(arguments.name).into());
+    }
     let body = arguments.text.map_or_else(read_stdin, |text| Ok(text.into_encoded_bytes()))?;
     let progress = show_progress("Sending");
     let report = client.send(&arguments.name, &body, arguments.timeout).await?;

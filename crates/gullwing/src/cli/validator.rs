@@ -12,7 +12,6 @@ use serde_json::json;
 use tokio::runtime::Builder;
 
 use super::context::{Context, block_on, run_server};
-use super::ledger::build_host;
 use super::network::read_descriptions;
 use super::output::show_progress;
 
@@ -113,7 +112,8 @@ async fn generate_key(context: &Context, data_directory: &Path, description_path
     }
     let group_key = run_key_generation(data_directory, None, &founders).await?;
     let text = format!(
-        "Generated a share of the group key {group_key:.16}.\nBack up identity.key and key-share.key in {}: nothing else can restore them.",
+        "Generated a share of the group key {group_key:.16}.\n\
+         Back up identity.key and key-share.key in {}: nothing else can restore them.",
         data_directory.display()
     );
     Ok(context.output.print_record(&json!({"group_key": group_key}), text)?)
@@ -121,7 +121,7 @@ async fn generate_key(context: &Context, data_directory: &Path, description_path
 
 async fn submit_vote(context: &Context, data_directory: &Path, proposal: Proposal) -> anyhow::Result<()> {
     let progress = show_progress("Submitting the vote");
-    cast_vote(data_directory, build_host(context), proposal).await?;
+    cast_vote(data_directory, context.build_host(), proposal).await?;
     drop(progress);
     let text =
         "The vote is recorded. It takes effect once more than two thirds of the validators have cast the same vote.";

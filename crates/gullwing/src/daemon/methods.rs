@@ -131,8 +131,7 @@ pub(super) async fn call_method(
             client.retire_mailbox(&name, move_to.as_deref(), retirement).map(Value::from)?
         }
         Call::AddVoucher { code } => {
-            client.add_voucher(&code)?;
-            client.refill_tokens().await?;
+            client.redeem_voucher(&code).await?;
             json!({"token_count": client.count_tokens()?})
         }
         Call::Backup { passphrase } => {

@@ -1,6 +1,9 @@
 //! Errors that name their cause and spend nothing.
 
-use crate::harness::{TestClient, TestNetwork, assert_error, run_with_input};
+use gullwing_client::Voucher;
+use gullwing_protocol::signature::NodeId;
+
+use crate::harness::{TestClient, TestNetwork, assert_error, build_command, parse_records, run_with_input};
 
 fn count_tokens(client: &TestClient) -> usize {
     client.use_library(async |client| client.count_tokens().unwrap())
@@ -40,9 +43,33 @@ fn keeps_the_last_tokens_when_a_voucher_cannot_pay_for_a_message() {
     assert_error(&alice.get_output(&["send", "bob", "third"]), "exhausted");
     assert!(alice.run_command(&["outbox"]).is_empty());
 
-    alice.run_command(&["voucher", "add", &network.create_voucher(1)]);
+    let last_voucher = network.create_voucher(1);
+    alice.run_command(&["voucher", "add", &last_voucher]);
     alice.send_text("bob", "fourth");
     assert_eq!(bob.receive_texts(), ["first", "second", "fourth"]);
+
+    let mut unknown_voucher: Voucher = last_voucher.parse().unwrap();
+    unknown_voucher.secret = Voucher::generate(&NodeId([0; 32]), &mut rand::rng()).secret;
+    assert!(count_tokens(&bob) > 0);
+    assert_error(&bob.get_output(&["voucher", "add", &last_voucher]), "exhausted");
+    assert_error(&bob.get_output(&["voucher", "add", &unknown_voucher.to_string()]), "unknown to its issuer");
+}
+
+#[test]
+fn creates_nothing_with_an_invalid_address() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_command = |arguments: &str| {
+        build_command().arg("--data-dir").arg(directory.path()).args(arguments.split(' ')).output().unwrap()
+    };
+    assert_error(&run_command("issuer init --advertise issuer.invalid"), "advertised_address");
+    assert_error(&run_command("issuer init --advertise issuer.invalid:1 --listen 7420"), "listen_address");
+    assert_error(
+        &run_command("validator init --advertise validator.invalid:1 --consensus-advertise 0.0.0.0:2"),
+        "consensus_advertised_address",
+    );
+    parse_records(&run_command("--socks5 socks5://127.0.0.1:1 init --network network.toml"), 2);
+    assert_error(&run_command("receive"), "run `gullwing init` first");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
 
 #[test]
