@@ -118,8 +118,6 @@ struct Core {
     state: Mutex<State>,
     /// Signals that a guard link opened, closed or answered a probe, or that a background synchronization ended.
     link_changes: watch::Sender<()>,
-    /// Signals a new directory version or clock offset.
-    view_changes: watch::Sender<()>,
     download_lock: tokio::sync::Mutex<()>,
 }
 
@@ -169,7 +167,6 @@ impl Router {
             options,
             state: Mutex::new(state),
             link_changes: watch::Sender::new(()),
-            view_changes: watch::Sender::new(()),
             download_lock: tokio::sync::Mutex::new(()),
         })))))
     }
@@ -211,11 +208,6 @@ impl Router {
     /// Closes every connection. Circuits keep their keys, and the next request reconnects.
     pub fn suspend(&self) {
         self.core().stop_tasks();
-    }
-
-    /// Returns a receiver that is notified when the directory or the clock offset changes.
-    pub fn subscribe_changes(&self) -> watch::Receiver<()> {
-        self.core().view_changes.subscribe()
     }
 
     /// Starts an exchange on the circuit `key`. Nothing is sent before [`Exchange::next_event`].

@@ -3,9 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use gullwing_ledger::transaction::{Action, Decision, Proposal, Transaction};
+use gullwing_ledger::transaction::{Action, Proposal, Transaction};
 use gullwing_protocol::genesis::GroupSignature;
-use gullwing_protocol::signature::AccountId;
 use gullwing_runtime::files;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
@@ -19,18 +18,6 @@ pub async fn cast_vote(data_directory: &Path, host: Host, proposal: Proposal) ->
     let ledger = LedgerClient::without_identity(Arc::new(genesis), host);
     let vote = Transaction::sign(Action::Vote(proposal), &files::read_identity(data_directory)?, ledger.network_id());
     Ok(ledger.submit_transaction(&vote).await?)
-}
-
-/// Grants `amount` from the treasury to `account`, with the votes of all validators in `data_directories`.
-pub async fn grant_units(
-    data_directories: &[PathBuf],
-    host: Host,
-    account: AccountId,
-    amount: u64,
-) -> Result<(), ValidatorError> {
-    let proposal = Proposal { nonce: rand::random(), decision: Decision::Grant { account, amount } };
-    let votes = data_directories.iter().map(|directory| cast_vote(directory, host.clone(), proposal.clone()));
-    futures::future::try_join_all(votes).await.map(drop)
 }
 
 /// Signs `message` offline with the key shares in `data_directories`, which must be a quorum.

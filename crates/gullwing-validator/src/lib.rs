@@ -19,7 +19,7 @@ mod sequencer;
 mod server;
 mod service;
 
-pub use self::administration::{cast_vote, grant_units, sign_with_shares};
+pub use self::administration::{cast_vote, sign_with_shares};
 pub use self::config::ValidatorAddresses;
 pub use self::data_directory::{describe_validator, init_validator, read_group_key};
 pub use self::error::ValidatorError;

@@ -9,37 +9,29 @@ use gullwing_runtime::clock::Clock;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-struct Setting {
-    instant: Instant,
-    timestamp: Timestamp,
-    rate: u32,
-}
-
 /// The true calendar time of a world.
-pub struct WorldClock(Mutex<Setting>);
+pub struct WorldClock {
+    created_at: Instant,
+    /// The calendar time at `created_at`, plus every later advance.
+    base_time: Mutex<Timestamp>,
+}
 
 impl WorldClock {
     /// Returns a clock that reads `timestamp` now.
     pub fn new(timestamp: Timestamp) -> Self {
-        Self(Mutex::new(Setting { instant: Instant::now(), timestamp, rate: 1 }))
-    }
-
-    /// Makes the calendar run `rate` times as fast as timers do.
-    pub fn set_rate(&self, rate: u32) {
-        *self.0.lock() = Setting { instant: Instant::now(), timestamp: self.now(), rate };
+        Self { created_at: Instant::now(), base_time: Mutex::new(timestamp) }
     }
 
     /// Moves the calendar forward by `duration` without firing a timer.
     pub fn advance_calendar(&self, duration: Duration) {
-        let mut setting = self.0.lock();
-        setting.timestamp = setting.timestamp + duration;
+        let mut base_time = self.base_time.lock();
+        *base_time = *base_time + duration;
     }
 }
 
 impl Clock for WorldClock {
     fn now(&self) -> Timestamp {
-        let setting = self.0.lock();
-        setting.timestamp + setting.instant.elapsed() * setting.rate
+        *self.base_time.lock() + self.created_at.elapsed()
     }
 }
 

@@ -119,7 +119,6 @@ impl Core {
             }
             state.directory = directory.clone();
         }
-        self.view_changes.send_replace(());
         if self.options.persist_directory {
             self.store.write(|transaction| save_directory(transaction, &directory, update))?;
         }

@@ -153,7 +153,6 @@ impl Core {
             state.clock_offset = offset;
             offset
         };
-        self.view_changes.send_replace(());
         Ok(offset.save(&*self.store)?)
     }
 }
