@@ -4,6 +4,7 @@ use gullwing_protocol::request::Refusal;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::is_token_valid;
+use gullwing_runtime::define_metrics;
 use gullwing_runtime::monitoring::Monitor;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -14,28 +15,17 @@ use serde::Serialize;
 use crate::accounts::KeyUsage;
 use crate::service::Service;
 
-#[derive(Default)]
-pub(crate) struct Metrics {
-    registry: Registry,
-    requests: Family<[(&'static str, String); 1], Counter>,
-    pub(crate) issued_tokens: Counter,
-    pub(crate) escrow_shortages: Counter,
-    pub(crate) ledger_failures: Counter,
-    pub(crate) balance: Gauge,
+define_metrics! {
+    pub(crate) struct Metrics {
+        requests: Family<[(&'static str, String); 1], Counter> = "Requests by result",
+        issued_tokens: Counter = "Tokens debited from vouchers",
+        escrow_shortages: Counter = "Requests refused for lack of escrow",
+        ledger_failures: Counter = "Failed attempts to read or fund keys",
+        balance: Gauge = "Units that can still be escrowed",
+    }
 }
 
 impl Metrics {
-    pub(crate) fn new() -> Self {
-        let mut metrics = Self { registry: Registry::with_prefix("gullwing_issuer"), ..Self::default() };
-        let registry = &mut metrics.registry;
-        registry.register("requests", "Requests by result", metrics.requests.clone());
-        registry.register("issued_tokens", "Tokens debited from vouchers", metrics.issued_tokens.clone());
-        registry.register("escrow_shortages", "Requests refused for lack of escrow", metrics.escrow_shortages.clone());
-        registry.register("ledger_failures", "Failed attempts to read or fund keys", metrics.ledger_failures.clone());
-        registry.register("balance", "Units that can still be escrowed", metrics.balance.clone());
-        metrics
-    }
-
     pub(crate) fn count_request(&self, refusal: Option<&Refusal>) {
         let result = refusal.map_or_else(|| "Ok".to_owned(), |refusal| format!("{refusal:?}"));
         self.requests.get_or_create(&[("result", result)]).inc();
@@ -81,8 +71,8 @@ impl Monitor for Service {
         }
     }
 
-    fn registry(&self) -> &Registry {
-        &self.metrics.registry
+    fn collect_metrics(&self) -> &Registry {
+        &self.registry
     }
 
     fn get_status_json(&self) -> String {

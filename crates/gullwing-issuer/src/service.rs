@@ -12,6 +12,7 @@ use gullwing_protocol::token::{BlindedToken, IssuerKeyId};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_runtime::clock::Clock;
 use parking_lot::RwLock;
+use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
 
 use crate::accounts::{Change, TokenDigest};
@@ -27,6 +28,7 @@ pub(crate) struct Service {
     pub(crate) credentials: Arc<dyn Credentials>,
     pub(crate) journal: Journal,
     pub(crate) metrics: Metrics,
+    pub(crate) registry: Registry,
     signers: RwLock<BTreeMap<IssuerKeyId, Arc<TokenSigner>>>,
     /// One permit per worker thread of the runtime. Requests wait here and not in the scheduler's queue, where
     /// they would delay the links.
@@ -36,13 +38,15 @@ pub(crate) struct Service {
 impl Service {
     /// Loads the keys that are known to be escrowed, from the genesis and from earlier runs.
     pub(crate) fn open(inputs: &IssuerInputs) -> Result<Self, IssuerError> {
+        let mut registry = Registry::with_prefix("gullwing_issuer");
         let service = Self {
             genesis: Arc::clone(&inputs.genesis),
             identity: inputs.identity.clone(),
             clock: Arc::clone(&inputs.clock),
             credentials: Arc::clone(&inputs.credentials),
             journal: Journal::open(Arc::clone(&inputs.disk)).map_err(IssuerError::Journal)?,
-            metrics: Metrics::new(),
+            metrics: Metrics::register(&mut registry),
+            registry,
             signers: RwLock::default(),
             signing_permits: Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers()),
         };

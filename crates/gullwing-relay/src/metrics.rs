@@ -3,49 +3,33 @@
 use std::fmt::{self, Debug};
 use std::sync::Arc;
 
+use gullwing_runtime::define_metrics;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric as _};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::registry::Registry;
 
 use crate::store::Store;
 
-/// Defines [`Metrics`] with each field's name and description as those of its metric.
-macro_rules! define_metrics {
-    ($($name:ident: $type:ty = $description:literal,)*) => {
-        /// The metrics of the message path.
-        #[derive(Default)]
-        pub(crate) struct Metrics {
-            $(#[doc = $description] pub(crate) $name: $type,)*
-        }
-
-        impl Metrics {
-            pub(crate) fn register(registry: &mut Registry) -> Self {
-                let metrics = Self::default();
-                $(registry.register(stringify!($name), $description, metrics.$name.clone());)*
-                metrics
-            }
-        }
-    };
-}
-
 define_metrics! {
-    open_links: Gauge = "Links to clients, relays and issuers",
-    received_cells: Counter = "Cells received",
-    received_bytes: Counter = "Bytes in received cells",
-    sent_bytes: Counter = "Bytes in sent cells",
-    dropped_cells: Counter = "Cells dropped at a full queue or for lack of a route",
-    invalid_cells: Counter = "Cells that were malformed, unauthentic or replayed",
-    key_agreements: Counter = "Requests whose channel was not cached",
-    refusals: Family<[(&'static str, String); 1], Counter> = "Refused requests, by reason",
-    puts: Counter = "Accepted puts",
-    fetches: Counter = "Served pages",
-    served_fragments: Counter = "Fragments in pages and pushes",
-    deletions: Counter = "Deletions ordered by recipients",
-    accepted_receipts: Counter = "New receipts",
-    commits: Counter = "Group commits",
+    /// The metrics of the message path.
+    pub(crate) struct Metrics {
+        open_links: Gauge = "Links to clients, relays and issuers",
+        received_cells: Counter = "Cells received",
+        received_bytes: Counter = "Bytes in received cells",
+        sent_bytes: Counter = "Bytes in sent cells",
+        dropped_cells: Counter = "Cells dropped at a full queue or for lack of a route",
+        invalid_cells: Counter = "Cells that were malformed, unauthentic or replayed",
+        key_agreements: Counter = "Requests whose channel was not cached",
+        refusals: Family<[(&'static str, String); 1], Counter> = "Refused requests, by reason",
+        puts: Counter = "Accepted puts",
+        fetches: Counter = "Served pages",
+        served_fragments: Counter = "Fragments in pages and pushes",
+        deletions: Counter = "Deletions ordered by recipients",
+        accepted_receipts: Counter = "New receipts",
+        commits: Counter = "Group commits",
+    }
 }
 
 impl Metrics {

@@ -101,7 +101,7 @@ impl Monitor for RelayMonitor {
         }
     }
 
-    fn registry(&self) -> &Registry {
+    fn collect_metrics(&self) -> &Registry {
         &self.registry
     }
 

@@ -14,10 +14,34 @@ use tokio::net::TcpListener;
 pub trait Monitor: Send + Sync + 'static {
     /// Returns the reason that the node cannot serve, if there is one.
     fn check_health(&self) -> Result<(), String>;
-    /// Returns the node's metrics.
-    fn registry(&self) -> &Registry;
+    /// Updates and returns the node's metrics.
+    fn collect_metrics(&self) -> &Registry;
     /// Returns the node's state as a JSON object.
     fn get_status_json(&self) -> String;
+}
+
+/// Defines a struct of metrics and its constructor `register`. Each metric has the name and description of its field.
+#[macro_export]
+macro_rules! define_metrics {
+    (
+        $(#[$attribute:meta])*
+        $visibility:vis struct $name:ident { $($field:ident: $type:ty = $description:literal,)* }
+    ) => {
+        $(#[$attribute])*
+        #[derive(Clone, Default)]
+        $visibility struct $name {
+            $(#[doc = $description] pub(crate) $field: $type,)*
+        }
+
+        impl $name {
+            /// Adds new metrics to `registry`.
+            $visibility fn register(registry: &mut prometheus_client::registry::Registry) -> Self {
+                let metrics = Self::default();
+                $(registry.register(stringify!($field), $description, metrics.$field.clone());)*
+                metrics
+            }
+        }
+    };
 }
 
 type MonitorState = State<Arc<dyn Monitor>>;
@@ -42,7 +66,8 @@ async fn get_health(State(monitor): MonitorState) -> impl IntoResponse {
 
 async fn get_metrics(State(monitor): MonitorState) -> impl IntoResponse {
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, monitor.registry()).expect("a string accepts every write");
+    prometheus_client::encoding::text::encode(&mut text, monitor.collect_metrics())
+        .expect("a string accepts every write");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use gullwing_ledger::api::Request;
 use gullwing_protocol::bytes_type::hex;
+use gullwing_runtime::define_metrics;
 use gullwing_runtime::monitoring::Monitor;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -19,44 +20,23 @@ const MAX_STATE_DELAY: Duration = Duration::from_secs(10);
 
 type LabelledCounter = Family<[(&'static str, &'static str); 1], Counter>;
 
-#[derive(Default)]
-pub(crate) struct Metrics {
-    registry: Registry,
-    requests: LabelledCounter,
-    probes: LabelledCounter,
-    transactions: Counter,
-    block_bytes: Counter,
-    pub(crate) links: Gauge,
-    height: Gauge,
-    voting: Gauge,
-    equivocations: Gauge,
-    misbehaviors: Gauge,
-    mempool_transactions: Gauge,
-    directory_version: Gauge,
+define_metrics! {
+    pub(crate) struct Metrics {
+        requests: LabelledCounter = "API requests by kind",
+        probes: LabelledCounter = "Reachability probes by result",
+        transactions: Counter = "Transactions in applied blocks, valid or not",
+        block_bytes: Counter = "Payload bytes of applied blocks",
+        links: Gauge = "Open API links",
+        height: Gauge = "The last applied block",
+        voting: Gauge = "1 while the validator is caught up and votes",
+        equivocations: Gauge = "Conflicting votes received since the start",
+        misbehaviors: Gauge = "Validators disconnected for misbehavior since the start",
+        mempool_transactions: Gauge = "Transactions that wait for a block",
+        directory_version: Gauge = "The newest certified directory",
+    }
 }
 
 impl Metrics {
-    pub(crate) fn new() -> Self {
-        let mut metrics = Self { registry: Registry::with_prefix("gullwing_validator"), ..Self::default() };
-        let registry = &mut metrics.registry;
-        registry.register("requests", "API requests by kind", metrics.requests.clone());
-        registry.register("probes", "Reachability probes by result", metrics.probes.clone());
-        registry.register("transactions", "Transactions in applied blocks, valid or not", metrics.transactions.clone());
-        registry.register("block_bytes", "Payload bytes of applied blocks", metrics.block_bytes.clone());
-        for (name, help, gauge) in [
-            ("links", "Open API links", &metrics.links),
-            ("height", "The last applied block", &metrics.height),
-            ("voting", "1 while the validator is caught up and votes", &metrics.voting),
-            ("equivocations", "Conflicting votes received since the start", &metrics.equivocations),
-            ("misbehaviors", "Validators disconnected for misbehavior since the start", &metrics.misbehaviors),
-            ("mempool_transactions", "Transactions that wait for a block", &metrics.mempool_transactions),
-            ("directory_version", "The newest certified directory", &metrics.directory_version),
-        ] {
-            registry.register(name, help, gauge.clone());
-        }
-        metrics
-    }
-
     pub(crate) fn count_request(&self, request: &Request) {
         let kind = match request {
             Request::Submit(_) => "submit",
@@ -96,7 +76,7 @@ impl Monitor for Service {
         })
     }
 
-    fn registry(&self) -> &Registry {
+    fn collect_metrics(&self) -> &Registry {
         let (metrics, status) = (&self.metrics, self.committee.get_status());
         metrics.height.set(status.applied_height as i64);
         metrics.voting.set(status.is_voting.into());
@@ -104,7 +84,7 @@ impl Monitor for Service {
         metrics.misbehaviors.set(status.misbehavior_count as i64);
         metrics.mempool_transactions.set(self.mempool.lock().len() as i64);
         metrics.directory_version.set(self.certified_directory.borrow().version() as i64);
-        &metrics.registry
+        &self.registry
     }
 
     fn get_status_json(&self) -> String {

@@ -15,6 +15,7 @@ use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_runtime::clock::Clock;
 use gullwing_transport::link::{LinkProtocol, Network};
 use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
 use tokio::sync::{Notify, RwLock, SetOnce, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -73,6 +74,7 @@ pub(crate) struct Service {
     pub(crate) certified_state: watch::Sender<Option<Arc<CertifiedState>>>,
     pub(crate) relays: Mutex<RelayTable>,
     pub(crate) metrics: Metrics,
+    pub(crate) registry: Registry,
 }
 
 impl Service {
@@ -90,6 +92,7 @@ impl Service {
         let (checkpoints, checkpoint_queue) = mpsc::channel(CHECKPOINT_QUEUE_LENGTH);
         let mut relays = RelayTable::new(&inputs.genesis.parameters);
         relays.update_registrations(ledger.list_attestations(&NodeId(inputs.identity.public_key())));
+        let mut registry = Registry::with_prefix("gullwing_validator");
         let service = Arc::new(Self {
             network_id: *ledger.directory().network_id(),
             committee,
@@ -102,7 +105,8 @@ impl Service {
             certified_directory: watch::Sender::new(Arc::clone(ledger.directory())),
             certified_state: watch::Sender::default(),
             relays: Mutex::new(relays),
-            metrics: Metrics::new(),
+            metrics: Metrics::register(&mut registry),
+            registry,
             ledger: RwLock::new(ledger),
             inputs,
         });
