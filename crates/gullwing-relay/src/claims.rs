@@ -65,22 +65,9 @@ pub async fn finish_claims(mut context: ClaimsContext) {
             worker.run_step().await;
         }
     };
+    let log_error = |error| tracing::warn!(%error, "cannot fetch the directory");
     tokio::select! {
-        () = follow_directory(&ledger, &sender) => {}
+        () = ledger.follow_directory(&sender, DIRECTORY_RETRY_DELAY, log_error) => {}
         () = settle_receipts => {}
-    }
-}
-
-async fn follow_directory(ledger: &LedgerClient, directory: &watch::Sender<Arc<DirectoryView>>) {
-    loop {
-        let current = Arc::clone(&directory.borrow());
-        match ledger.fetch_directory(&current).await {
-            Ok(Some(view)) => drop(directory.send_replace(view)),
-            Ok(None) => {}
-            Err(error) => {
-                tracing::warn!(%error, "cannot fetch the directory");
-                tokio::time::sleep(DIRECTORY_RETRY_DELAY).await;
-            }
-        }
     }
 }

@@ -15,6 +15,7 @@ use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::{Genesis, NetworkId};
 use rand::RngExt as _;
 use rand::rngs::StdRng;
+use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 
 use self::connection::ValidatorConnection;
@@ -145,6 +146,26 @@ impl LedgerClient {
             response => Err(describe_refusal(&response)),
         };
         self.call_validators(&self.0.directory_cursor, &request, timeout, check_response).await
+    }
+
+    /// Sends each newer certified version to `directory`, until the future is dropped.
+    pub async fn follow_directory(
+        &self,
+        directory: &watch::Sender<Arc<DirectoryView>>,
+        retry_delay: Duration,
+        log_error: fn(LedgerError),
+    ) {
+        loop {
+            let current = Arc::clone(&directory.borrow());
+            match self.fetch_directory(&current).await {
+                Ok(Some(newer)) => drop(directory.send_replace(newer)),
+                Ok(None) => {}
+                Err(error) => {
+                    log_error(error);
+                    tokio::time::sleep(retry_delay).await;
+                }
+            }
+        }
     }
 
     /// Sends a relay's heartbeats to every validator until the future is dropped.

@@ -10,9 +10,8 @@ use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::token::IssuerKeyId;
+use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
-use gullwing_transport::socket::TcpSockets;
-use gullwing_transport::tls::TlsNetwork;
 
 use super::Coordinator;
 use crate::agent::Request;
@@ -31,8 +30,7 @@ pub(super) struct Ledger {
 
 impl Ledger {
     pub(super) fn new(genesis: &Arc<Genesis>) -> Self {
-        let network = Arc::new(TlsNetwork::for_client(Arc::new(TcpSockets::default())));
-        let client = LedgerClient::new(Arc::clone(genesis), network, &mut rand::make_rng());
+        let client = LedgerClient::without_identity(Arc::clone(genesis), Host::default());
         Self { client, genesis_directory: DirectoryView::from_genesis(genesis) }
     }
 

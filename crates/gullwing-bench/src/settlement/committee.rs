@@ -10,8 +10,6 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::clock::Clock;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
-use gullwing_transport::socket::TcpSockets;
-use gullwing_transport::tls::TlsNetwork;
 use tokio::process::Child;
 use tokio_util::sync::CancellationToken;
 
@@ -36,7 +34,7 @@ impl Clock for SteppedClock {
 /// The main function of a validator process. `channel` carries its data directory, and then each new time.
 pub(crate) async fn run_stepped_validator(mut channel: Channel) -> anyhow::Result<()> {
     let (data_directory, clock) = (channel.receive_message::<String>().await?, Arc::new(SteppedClock::default()));
-    let host = Host { clock: clock.clone(), sockets: Arc::new(TcpSockets::default()) };
+    let host = Host { clock: clock.clone(), ..Host::default() };
     let follow_calendar = async {
         while let Ok(time) = channel.receive_message().await {
             clock.set_time(time);
@@ -57,8 +55,7 @@ pub(super) struct Committee {
 impl Committee {
     /// Starts the validators at the opening of the first claim window.
     pub async fn start(genesis: &Genesis, data_directories: &[PathBuf]) -> anyhow::Result<Self> {
-        let network = Arc::new(TlsNetwork::for_client(Arc::new(TcpSockets::default())));
-        let client = LedgerClient::new(Arc::new(genesis.clone()), network, &mut rand::make_rng());
+        let client = LedgerClient::without_identity(Arc::new(genesis.clone()), Host::default());
         let mut committee = Self { client, processes: Vec::new() };
         for (index, data_directory) in data_directories.iter().enumerate() {
             let (child, mut channel) = spawn_child(ChildKind::SteppedValidator, format!("validator-{index}"))?;

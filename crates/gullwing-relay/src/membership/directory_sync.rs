@@ -47,17 +47,9 @@ fn verify_checksum(bytes: &[u8]) -> io::Result<&[u8]> {
 }
 
 pub(super) async fn follow_directory(ledger: &LedgerClient, directory: &watch::Sender<Arc<DirectoryView>>) {
-    loop {
-        let current = Arc::clone(&directory.borrow());
-        match ledger.fetch_directory(&current).await {
-            Ok(Some(newer)) => drop(directory.send_replace(newer)),
-            Ok(None) => {}
-            Err(error) => {
-                tracing::debug!(%error, version = current.version(), "cannot update the directory");
-                tokio::time::sleep(get_heartbeat_interval(current.parameters())).await;
-            }
-        }
-    }
+    let retry_delay = get_heartbeat_interval(directory.borrow().parameters());
+    let log_error = |error| tracing::debug!(%error, "cannot update the directory");
+    ledger.follow_directory(directory, retry_delay, log_error).await;
 }
 
 pub(super) async fn cache_directory(disk: &dyn Disk, mut directory: watch::Receiver<Arc<DirectoryView>>) {
