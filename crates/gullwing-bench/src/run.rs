@@ -128,7 +128,7 @@ impl Coordinator<'_> {
         results.into_iter().filter_map(|result| result.inspect_err(|error| tracing::warn!("{error:#}")).ok()).collect()
     }
 
-    async fn announce_stages(&self, stages: Stages) {
+    async fn broadcast_stages(&self, stages: Stages) {
         self.emulator.clock.set_stages(stages);
         self.broadcast::<()>(&Request::SetStages(stages)).await;
     }
@@ -137,7 +137,7 @@ impl Coordinator<'_> {
         let start_delay = START_DELAY + START_DELAY_PER_MACHINE * self.agents.len() as u32;
         let load_start_unix_us = get_unix_time_us() + start_delay.as_micros() as u64;
         tracing::info!(start_unix_s = load_start_unix_us as f64 / 1e6, "the load stage starts");
-        self.announce_stages(Stages { load_start_unix_us, settle_start: None }).await;
+        self.broadcast_stages(Stages { load_start_unix_us, settle_start: None }).await;
 
         let ledger = Ledger::new(&self.access.genesis);
         let observe = async {
@@ -145,7 +145,7 @@ impl Coordinator<'_> {
             let directory = ledger.fetch_directory().await;
             if self.options.settle {
                 tracing::info!("the settle stage starts");
-                self.announce_stages(Stages {
+                self.broadcast_stages(Stages {
                     load_start_unix_us,
                     settle_start: Some(self.emulator.clock.now() + start_delay),
                 })

@@ -48,7 +48,7 @@ struct CommitteeViews {
 impl Recovery {
     /// Waits until voting is safe, and opens the gate. `stored_view` is the last finalized view that was on disk.
     pub(crate) async fn open_gate(&self, stored_view: u64) {
-        let views = self.consult_quorum().await;
+        let views = self.query_quorum().await;
         tracing::info!(stored_view, finalized_view = views.finalized, "catching up with the committee");
         self.progress.wait_until(|progress| progress.applied.view >= views.finalized.max(stored_view)).await;
 
@@ -64,7 +64,7 @@ impl Recovery {
     }
 
     /// Asks enough peers to form a quorum with this validator for their certificates and for its earlier votes.
-    async fn consult_quorum(&self) -> CommitteeViews {
+    async fn query_quorum(&self) -> CommitteeViews {
         let peer_count = self.scheme.participants().len() - self.get_fault_tolerance() - 1;
         let mut reports = self.peers.request_reports().take(peer_count);
         let mut views = CommitteeViews::default();

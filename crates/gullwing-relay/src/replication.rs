@@ -6,14 +6,14 @@
 
 mod audit;
 mod catch_up;
-mod census;
+mod group_view;
 mod helper;
+mod index_scan;
 mod maintenance;
 mod metrics;
 mod node;
 mod probe;
 mod repair;
-mod roster;
 mod round;
 mod rpc;
 mod scheduler;

@@ -98,11 +98,11 @@ impl Application for Service {
                 sleep(self.max_block_delay / CLOCK_READ_COUNT).await;
             }
         };
-        let is_timely = timeout(self.max_block_delay, wait_for_clock).await.is_ok();
-        if !is_timely {
+        let is_timestamp_reached = timeout(self.max_block_delay, wait_for_clock).await.is_ok();
+        if !is_timestamp_reached {
             tracing::warn!(?timestamp, now = ?self.inputs.clock.now(), "refusing a block's timestamp: check the clocks");
         }
-        is_timely && transactions.len() <= MAX_TRANSACTION_COUNT
+        is_timestamp_reached && transactions.len() <= MAX_TRANSACTION_COUNT
     }
 
     async fn apply_block(&self, height: u64, payload: &Bytes) {

@@ -52,7 +52,7 @@ pub async fn run_key_generation(
     let network = TlsNetwork::for_node(Host::default().sockets, &identity);
     let address = listen_address.unwrap_or(&config.consensus_listen_address);
     let listener = network.listen(address, LinkProtocol::Ledger, None).await.map_err(ValidatorError::Listen)?;
-    let mut links = FounderLinks::establish(&network, listener, &peers).await?;
+    let mut links = FounderLinks::connect(&network, listener, &peers).await?;
 
     let committee: Vec<_> = founders.iter().map(|founder| founder.id.0).collect();
     let key_share = generate_key_share(&identity.to_seed(), &committee, &mut links).await?;
@@ -78,7 +78,7 @@ async fn connect_with_retries(network: &dyn Network, peer: NodeId, address: &str
 }
 
 impl FounderLinks {
-    async fn establish(
+    async fn connect(
         network: &dyn Network,
         mut listener: BoxStream<'static, Link>,
         peers: &BTreeMap<NodeId, &str>,

@@ -33,7 +33,7 @@ impl Worker {
         Ok(Self { name, channel, _child: child })
     }
 
-    async fn gather_records(&mut self, machine: &MachineState) -> anyhow::Result<()> {
+    async fn receive_records(&mut self, machine: &MachineState) -> anyhow::Result<()> {
         let stages = *machine.stages.subscribe().wait_for(Option::is_some).await?;
         self.channel.send_message(&stages.expect("the value satisfies is_some")).await?;
         while let Some(batch) = self.channel.receive_message::<Option<Records>>().await? {
@@ -78,7 +78,7 @@ pub(super) async fn start_workers(machine: &Arc<MachineState>) -> anyhow::Result
     Ok(async move {
         let machine = &machine;
         join_all(workers.into_iter().map(|mut worker| async move {
-            if let Err(error) = worker.gather_records(machine).await {
+            if let Err(error) = worker.receive_records(machine).await {
                 machine.record_failure(&error.context(format!("{} ended unexpectedly", worker.name)));
             }
         }))

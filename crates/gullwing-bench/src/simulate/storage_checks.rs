@@ -28,7 +28,7 @@ fn list_unread_envelopes(history: &History) -> impl Iterator<Item = (&Save, &Sav
 /// Describes each honest relay that acknowledged a message saved just now, but could lose it to a power loss.
 pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule, disks: &Disks) -> Vec<String> {
     let (now, mut descriptions) = (schedule.now(), Vec::new());
-    let is_excused = |machine| {
+    let has_disk_fault = |machine| {
         let mut faults =
             schedule.faults.iter().filter(|fault| fault.interval.start <= now && fault.targets.contains(machine));
         faults.any(|fault| match fault.kind {
@@ -38,7 +38,7 @@ pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule
     };
     for (_, envelope) in list_unread_envelopes(history).filter(|(save, _)| save.time == now) {
         for machine in
-            envelope.relays.iter().map(|relay| Machine::Relay(relay.index)).filter(|&machine| !is_excused(machine))
+            envelope.relays.iter().map(|relay| Machine::Relay(relay.index)).filter(|&machine| !has_disk_fault(machine))
         {
             let disk = disks.lock()[&machine].copy_after_power_loss(&mut StdRng::seed_from_u64(envelope.token.0));
             if !list_stored_tokens(&disk)

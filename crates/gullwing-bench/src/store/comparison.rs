@@ -68,7 +68,7 @@ pub struct Measurement {
     unerased_count: usize,
 }
 
-struct Subject {
+struct MeasuredStore {
     kind: StoreKind,
     store: Box<dyn Store>,
     parameters: Parameters,
@@ -81,7 +81,7 @@ fn read_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
 }
 
-impl Subject {
+impl MeasuredStore {
     async fn create(kind: StoreKind, fragment_count: usize) -> anyhow::Result<Self> {
         let (directory, parameters) = (tempfile::tempdir()?, Parameters::new(Calendar::new(Timestamp(0), 86_400_000)));
         let parameters = Parameters { group_count: 55, ..parameters };
@@ -99,13 +99,13 @@ impl Subject {
                 kind == StoreKind::SqliteWithLogTruncation,
             )?),
         };
-        let mut subject =
+        let mut measured_store =
             Self { kind, store, parameters, stored_fragments: VecDeque::new(), rng: rand::make_rng(), directory };
-        for fragment in subject.generate_fragments(fragment_count) {
-            subject.put_fragment(fragment)?;
+        for fragment in measured_store.generate_fragments(fragment_count) {
+            measured_store.put_fragment(fragment)?;
         }
-        subject.store.commit().await?;
-        Ok(subject)
+        measured_store.store.commit().await?;
+        Ok(measured_store)
     }
 
     /// Mailbox popularity follows a Zipf distribution with exponent 0.5.
@@ -202,16 +202,16 @@ fn count_markers(directory: &Path, markers: Vec<Marker>) -> anyhow::Result<usize
 
 /// Runs the stores alternately.
 pub async fn compare_stores(options: &ComparisonOptions) -> anyhow::Result<Vec<Measurement>> {
-    let mut subjects = Vec::new();
+    let mut measured_stores = Vec::new();
     for &kind in &options.stores {
-        subjects.push(Subject::create(kind, options.fragment_count).await?);
+        measured_stores.push(MeasuredStore::create(kind, options.fragment_count).await?);
     }
     let mut measurements = Vec::new();
     for &batch_length in
         options.batch_lengths.iter().flat_map(|length| std::iter::repeat_n(length, options.repeat_count))
     {
-        for subject in &mut subjects {
-            measurements.push(subject.measure_batches(batch_length, options.batch_count).await?);
+        for measured_store in &mut measured_stores {
+            measurements.push(measured_store.measure_batches(batch_length, options.batch_count).await?);
         }
     }
     Ok(measurements)

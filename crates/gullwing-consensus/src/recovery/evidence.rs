@@ -77,7 +77,7 @@ pub(crate) struct EvidenceRecorder {
     progress: SharedProgress,
 }
 
-fn keep_highest(slot: &mut Option<Certificate>, certificate: &Certificate) {
+fn retain_highest_certificate(slot: &mut Option<Certificate>, certificate: &Certificate) {
     if slot.as_ref().is_none_or(|known| known.view() < certificate.view()) {
         *slot = Some(certificate.clone());
     }
@@ -106,9 +106,9 @@ impl EvidenceRecorder {
 
     pub(crate) fn record_certificate(&self, certificate: &Certificate) {
         let mut records = self.records.lock();
-        keep_highest(&mut records.highest_certificate, certificate);
+        retain_highest_certificate(&mut records.highest_certificate, certificate);
         if matches!(certificate, Certificate::Finalization(_)) {
-            keep_highest(&mut records.finalization, certificate);
+            retain_highest_certificate(&mut records.finalization, certificate);
             let view = certificate.view().get();
             self.progress.update(|progress| progress.finalized_view = progress.finalized_view.max(view));
         }

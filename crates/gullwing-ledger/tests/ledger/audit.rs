@@ -41,13 +41,13 @@ fn assert_paid_for(state: ClaimState, paid_leaves: &[Leaf], leaf_count: usize, c
 /// the honest leaves only.
 #[track_caller]
 fn assert_padding_earns_nothing(padding: Leaf, reason: AuditFailure) {
-    let (mut claimant, bystander) = (build_honest_claimant(RELAY, 0), build_honest_claimant(OTHER_RELAY, 1));
+    let (mut claimant, honest_claimant) = (build_honest_claimant(RELAY, 0), build_honest_claimant(OTHER_RELAY, 1));
     let padding_rank = claimant.leaves.iter().filter(|(key, _)| *key < padding.0).count() as u32;
     claimant.leaves.push(padding);
     let mut sampled_count = 0;
     for (bucket_bit_count, beacon_seed) in (0..12).map(|seed| (3, seed)).chain([(0, 0)]) {
         let mut settlement = Settlement::new(ESCROW, bucket_bit_count, beacon_seed);
-        let challenge = settlement.settle_claims(&[claimant.clone(), bystander.clone()]);
+        let challenge = settlement.settle_claims(&[claimant.clone(), honest_claimant.clone()]);
         assert_eq!(challenge.bucket_bit_count, bucket_bit_count);
         let (trie, parameters) = (claimant.build_trie(), &settlement.network.genesis.parameters);
         let is_sampled = trie.find_ranks(&challenge.compute_bucket()).contains(&padding_rank)
@@ -65,7 +65,7 @@ fn assert_padding_earns_nothing(padding: Leaf, reason: AuditFailure) {
                 &challenge,
             );
         }
-        assert_paid_for(settlement.query_claim(OTHER_RELAY), &bystander.leaves, HONEST_COUNT, &challenge);
+        assert_paid_for(settlement.query_claim(OTHER_RELAY), &honest_claimant.leaves, HONEST_COUNT, &challenge);
         sampled_count += usize::from(is_sampled);
     }
     assert!(sampled_count > 0);
@@ -264,10 +264,10 @@ fn nobody_else_can_fail_an_honest_claim() {
     forged.signer = RELAY.derive_id().0;
     assert_eq!(settlement.network.ledger.check_transaction(&forged), Err(Rejection::InvalidSignature));
 
-    let misled_response =
+    let mismatched_response =
         settlement.build_responses(&claimant, Challenge { bucket_bit_count: 4, ..challenge }).remove(0);
     assert_eq!(
-        settlement.network.apply_action(RELAY, Action::Audit(misled_response)),
+        settlement.network.apply_action(RELAY, Action::Audit(mismatched_response)),
         Err(Rejection::WrongAuditSubject)
     );
     settlement.answer_audit(&claimant, challenge);

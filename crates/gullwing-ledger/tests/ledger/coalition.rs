@@ -44,7 +44,7 @@ fn assert_coalition_loses(claimants: &[Claimant], answer_count: usize, expected_
 }
 
 /// Gives each set of five relays its own sixth of `token_count` envelopes.
-fn spread_deliveries(token_count: usize) -> Vec<Claimant> {
+fn distribute_deliveries(token_count: usize) -> Vec<Claimant> {
     let deliveries = create_deliveries(token_count, 0);
     let shares: Vec<_> = deliveries.chunks(token_count / 6).collect();
     (0..RELAY_COUNT)
@@ -62,12 +62,12 @@ fn reuse_tokens() -> Vec<Claimant> {
 
 #[test]
 fn loses_a_tenth_by_inventing_traffic() {
-    assert_coalition_loses(&spread_deliveries(TOKEN_COUNT), 30, 0.9);
+    assert_coalition_loses(&distribute_deliveries(TOKEN_COUNT), 30, 0.9);
 }
 
 #[test]
 fn loses_a_tenth_by_issuing_tokens_without_escrow() {
-    assert_coalition_loses(&spread_deliveries(3 * TOKEN_COUNT), 30, 0.9);
+    assert_coalition_loses(&distribute_deliveries(3 * TOKEN_COUNT), 30, 0.9);
 }
 
 #[test]

@@ -142,7 +142,7 @@ impl Network {
         }
     }
 
-    pub fn pass_decision(&mut self, decision: Decision) {
+    pub fn approve_decision(&mut self, decision: Decision) {
         let proposal = Proposal { nonce: self.ledger.height(), decision };
         (0..3).for_each(|index| self.apply_action(Party::Validator(index), Action::Vote(proposal.clone())).unwrap());
     }
@@ -153,7 +153,7 @@ impl Network {
     }
 
     pub fn register_relay(&mut self, relay: Party, operator: Party) {
-        self.pass_decision(Decision::Grant {
+        self.approve_decision(Decision::Grant {
             account: operator.derive_account(),
             amount: self.genesis.parameters.relay_bond,
         });

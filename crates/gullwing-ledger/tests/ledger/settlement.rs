@@ -90,8 +90,8 @@ fn lists_the_funded_keys_of_admitted_issuers_only() {
         network.apply_action(issuer, Action::FundKey { key: key.clone(), total_escrow })
     };
     assert_eq!(fund_key(&mut network, &key, 0), Err(Rejection::Unauthorized));
-    network.pass_decision(Decision::AdmitIssuer(issuer.describe_node()));
-    network.pass_decision(Decision::Grant { account: issuer.derive_account(), amount: 100 });
+    network.approve_decision(Decision::AdmitIssuer(issuer.describe_node()));
+    network.approve_decision(Decision::Grant { account: issuer.derive_account(), amount: 100 });
     fund_key(&mut network, &key, 30).unwrap();
     fund_key(&mut network, &key, 70).unwrap();
     assert_eq!(fund_key(&mut network, &key, 30), Err(Rejection::AlreadyApplied));

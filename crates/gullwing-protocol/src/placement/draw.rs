@@ -97,7 +97,8 @@ impl EpochDraw {
                 listed_operators.push(relay.operator);
                 placement.preference_list.push(relay.index);
             }
-            let is_on_stale_list = timeline.has_vacancy_before(self.put_cutoff) && self.is_recently_deactivated(relay);
+            let is_on_stale_list =
+                timeline.has_free_slot_before(self.put_cutoff) && self.is_recently_deactivated(relay);
             let first_listed_at = timeline.offer_relay(relay);
             if is_on_stale_list || first_listed_at.is_some_and(|time| time < self.put_cutoff) {
                 placement.put_candidates.push(relay.index);

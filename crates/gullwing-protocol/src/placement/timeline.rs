@@ -6,7 +6,7 @@ use crate::directory::RelayEntry;
 use crate::time::Timestamp;
 
 /// A period in which the list has free slots.
-struct Vacancy {
+struct FreeSlots {
     period: Range<Timestamp>,
     slot_count: usize,
 }
@@ -14,36 +14,36 @@ struct Vacancy {
 /// Fills a preference list at every instant of a window, from relays offered in rank order.
 pub(super) struct Timeline<'a> {
     /// Disjoint and ascending.
-    vacancies: Vec<Vacancy>,
+    free_slots: Vec<FreeSlots>,
     listed_relays: Vec<&'a RelayEntry>,
 }
 
 impl<'a> Timeline<'a> {
     pub(super) fn new(window: Range<Timestamp>, slot_count: usize) -> Self {
-        Self { vacancies: vec![Vacancy { period: window, slot_count }], listed_relays: Vec::new() }
+        Self { free_slots: vec![FreeSlots { period: window, slot_count }], listed_relays: Vec::new() }
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.vacancies.is_empty()
+        self.free_slots.is_empty()
     }
 
     /// Returns whether the list has a free slot at some instant before `time`.
-    pub(super) fn has_vacancy_before(&self, time: Timestamp) -> bool {
-        self.vacancies.first().is_some_and(|vacancy| vacancy.period.start < time)
+    pub(super) fn has_free_slot_before(&self, time: Timestamp) -> bool {
+        self.free_slots.first().is_some_and(|slots| slots.period.start < time)
     }
 
     /// Gives `relay` a slot whenever one is free, it is active, and no better-ranked relay of its operator is.
     /// Returns the first such time.
     pub(super) fn offer_relay(&mut self, relay: &'a RelayEntry) -> Option<Timestamp> {
-        // After heavy churn most relays are inactive in every vacancy. They must not cost an allocation.
-        let span = self.vacancies.first()?.period.start..self.vacancies.last()?.period.end;
+        // After heavy churn most relays are inactive whenever a slot is free. They must not cost an allocation.
+        let span = self.free_slots.first()?.period.start..self.free_slots.last()?.period.end;
         if get_activity(relay, &span) == (false, span.end) {
             return None;
         }
         let siblings: Vec<_> = self.listed_relays.iter().filter(|other| other.operator == relay.operator).collect();
         let mut first_listed_at = None;
-        let mut remaining = Vec::with_capacity(self.vacancies.len() + relay.activity_changes.len());
-        for Vacancy { mut period, slot_count } in self.vacancies.drain(..) {
+        let mut remaining = Vec::with_capacity(self.free_slots.len() + relay.activity_changes.len());
+        for FreeSlots { mut period, slot_count } in self.free_slots.drain(..) {
             while !period.is_empty() {
                 let (mut is_listed, mut end) = get_activity(relay, &period);
                 for (is_active, sibling_end) in siblings.iter().map(|sibling| get_activity(sibling, &period)) {
@@ -53,12 +53,12 @@ impl<'a> Timeline<'a> {
                 first_listed_at = first_listed_at.or(is_listed.then_some(period.start));
                 let slot_count = slot_count - usize::from(is_listed);
                 if slot_count > 0 {
-                    remaining.push(Vacancy { period: period.start..end, slot_count });
+                    remaining.push(FreeSlots { period: period.start..end, slot_count });
                 }
                 period.start = end;
             }
         }
-        self.vacancies = remaining;
+        self.free_slots = remaining;
         self.listed_relays.extend(first_listed_at.map(|_| relay));
         first_listed_at
     }

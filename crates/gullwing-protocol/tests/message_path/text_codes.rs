@@ -33,12 +33,12 @@ proptest! {
         (opening, closing) in select(&[("", "."), ("<", ">"), ("My link: “", "”, see you"), ("`", "`!\nSent from my phone")][..]),
     ) {
         let link = build_link(seed, has_voucher);
-        let mut pieces: Vec<_> = link.encode(&NETWORK_ID).chars().map(String::from).collect();
-        pieces.iter_mut().take(uppercase_count).for_each(|piece| piece.make_ascii_uppercase());
+        let mut segments: Vec<_> = link.encode(&NETWORK_ID).chars().map(String::from).collect();
+        segments.iter_mut().take(uppercase_count).for_each(|segment| segment.make_ascii_uppercase());
         for (index, insertion) in insertions {
-            index.get_mut(&mut pieces).push_str(insertion);
+            index.get_mut(&mut segments).push_str(insertion);
         }
-        prop_assert_eq!(parse_link(&[opening, &pieces.concat(), closing].concat()), Ok(link));
+        prop_assert_eq!(parse_link(&[opening, &segments.concat(), closing].concat()), Ok(link));
     }
 
     #[test]

@@ -11,9 +11,9 @@ use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Epoch;
 use rand::seq::SliceRandom as _;
 
+use super::group_view::GroupView;
 use super::probe::{Holder, find_corroborated, probe_token};
 use super::repair::{list_helper_sets, request_shard};
-use super::roster::Roster;
 use crate::store::{GroupId, HeldFragment, TokenPrefix};
 
 /// The consecutive failed audits after which a relay reports a member as a suspect.
@@ -67,17 +67,21 @@ impl Suspicions {
 }
 
 /// Returns the counted peers that have failed this relay's last audit of them, or that another member suspects.
-pub(super) fn list_doubtful_peers(roster: &Roster<'_>) -> BTreeSet<RelayIndex> {
+pub(super) fn list_suspected_peers(group_view: &GroupView<'_>) -> BTreeSet<RelayIndex> {
     let mut relays: BTreeSet<_> =
-        roster.node.suspicions.lock().list_failures(roster.group).map(|(relay, _)| relay).collect();
-    relays.extend(roster.list_peers().flat_map(|peer| &peer.summary.suspects));
-    relays.retain(|&relay| roster.list_peers().any(|peer| peer.index == relay && peer.is_counted));
+        group_view.node.suspicions.lock().list_failures(group_view.group).map(|(relay, _)| relay).collect();
+    relays.extend(group_view.list_peers().flat_map(|peer| &peer.summary.suspects));
+    relays.retain(|&relay| group_view.list_peers().any(|peer| peer.index == relay && peer.is_counted));
     relays
 }
 
-/// Audits k of the other holders of a token that this relay stores, preferring `doubtful_peers`.
-pub(super) async fn audit_token(roster: &Roster<'_>, prefix: TokenPrefix, doubtful_peers: &BTreeSet<RelayIndex>) {
-    let Roster { node, group, .. } = *roster;
+/// Audits k of the other holders of a token that this relay stores, preferring `suspected_peers`.
+pub(super) async fn audit_token(
+    group_view: &GroupView<'_>,
+    prefix: TokenPrefix,
+    suspected_peers: &BTreeSet<RelayIndex>,
+) {
+    let GroupView { node, group, .. } = *group_view;
     let mut probe = probe_token(node, group, prefix).await;
     let Ok(Some(HeldFragment { fragment, .. })) = node.replica().read_held_fragment(group, prefix) else { return };
     if probe.is_index_held(fragment.index, None) {
@@ -85,7 +89,7 @@ pub(super) async fn audit_token(roster: &Roster<'_>, prefix: TokenPrefix, doubtf
     }
     probe.holders.retain(|holder| holder.index != fragment.index);
     probe.holders.shuffle(&mut *node.rng.lock());
-    probe.holders.sort_by_key(|holder| !doubtful_peers.contains(&holder.relay));
+    probe.holders.sort_by_key(|holder| !suspected_peers.contains(&holder.relay));
     let test_helpers = async |helpers: &[&Holder]| {
         let is_correct =
             request_shard(node, group, prefix, fragment.index, helpers).await.is_ok_and(|shard| shard == fragment.data);

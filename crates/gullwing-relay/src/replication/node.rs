@@ -24,7 +24,7 @@ use super::{ReplicationContext, ReplicationMetrics};
 use crate::store::{GroupId, Inventory, KeyRange, Replica, Store, TokenPrefix};
 
 /// The most large groups whose defects, of up to 1.5 MB per group, are in memory at once.
-const MAX_CONCURRENT_LARGE_CENSUSES: usize = 24;
+const MAX_CONCURRENT_LARGE_SCANS: usize = 24;
 
 /// Intervals that follow the directory interval, down to floors that network timeouts set. The values in the
 /// descriptions are those of the default directory interval.
@@ -68,7 +68,7 @@ pub(super) struct Node {
     pub retirement: CancellationToken,
     pub helper: HelperState,
     pub repair_limiter: RepairLimiter,
-    pub large_census_permits: Semaphore,
+    pub large_scan_permits: Semaphore,
     pub suspicions: Mutex<Suspicions>,
     /// The groups for which a peer has asked for a round, and whether for an exhaustive one.
     pub requested_rounds: Mutex<BTreeMap<GroupId, bool>>,
@@ -91,7 +91,7 @@ impl Node {
             retirement: context.retirement.clone(),
             helper: HelperState::new(context.identity.clone()),
             repair_limiter: RepairLimiter::new(),
-            large_census_permits: Semaphore::new(MAX_CONCURRENT_LARGE_CENSUSES),
+            large_scan_permits: Semaphore::new(MAX_CONCURRENT_LARGE_SCANS),
             suspicions: Mutex::default(),
             requested_rounds: Mutex::default(),
             round_requested: Notify::new(),
@@ -139,16 +139,16 @@ impl Node {
         }
     }
 
-    /// Returns, in rank order, this relay and the other members of `group` that are active or were heard recently.
+    /// Returns, in rank order, this relay and the other members of `group` that are active or sent a packet recently.
     /// A retiring relay lists all, because other holders may be retiring, and so inactive, too.
     pub fn list_members<'a>(&self, directory: &'a DirectoryView, group: GroupId) -> Vec<&'a RelayEntry> {
         let placement = directory.get_placement(group.epoch, group.group);
         let members = placement.members.iter().filter_map(|&index| directory.get_relay(index));
-        let was_heard =
-            |relay: &RelayEntry| self.rpc.get_peer_status(relay.index).was_heard_within(self.timers.round_interval);
+        let was_seen =
+            |relay: &RelayEntry| self.rpc.get_peer_status(relay.index).was_seen_within(self.timers.round_interval);
         members
             .filter(|relay| {
-                relay.node.id == self.id || relay.is_active() || was_heard(relay) || self.retirement.is_cancelled()
+                relay.node.id == self.id || relay.is_active() || was_seen(relay) || self.retirement.is_cancelled()
             })
             .collect()
     }

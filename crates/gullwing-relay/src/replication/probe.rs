@@ -1,4 +1,4 @@
-//! The question to every member of a group what it has of one token, and the grants that follow from the answers.
+//! The query of what each member of a group has of one token, and the grants that follow from the answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,7 @@ use super::wire::{Request, Response};
 use crate::store::{Grant, GroupId, MAX_GRANT_COUNT, TokenPrefix};
 
 /// The number of operators that must report a grant or a suspect before a relay believes it. One is too few, because
-/// a single liar could then bar every honest relay from repairs.
+/// a single dishonest member could then bar every honest relay from repairs.
 const CORROBORATION_COUNT: usize = 2;
 
 /// Returns, in ascending order, the values that enough distinct operators report.

@@ -14,10 +14,10 @@ use rand::RngExt as _;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
-use super::census::Defect;
+use super::group_view::GroupView;
+use super::index_scan::Defect;
 use super::node::Node;
 use super::probe::{Holder, Probe, probe_token};
-use super::roster::Roster;
 use super::wire::{Request, Response, TermRequest};
 use crate::store::{Grant, GroupId, PutOutcome, StoreError, TokenPrefix};
 
@@ -92,7 +92,7 @@ pub(super) type DefectTimes = BTreeMap<TokenPrefix, Instant>;
 
 /// Rebuilds the `defects` for which it is this relay's turn. With m indexes missing, the first m candidates start at
 /// once, and each further m one takeover timeout later.
-pub(super) async fn repair_defects(roster: &Roster<'_>, defects: &[Defect], first_seen_times: &mut DefectTimes) {
+pub(super) async fn repair_defects(group_view: &GroupView<'_>, defects: &[Defect], first_seen_times: &mut DefectTimes) {
     let previous_times = std::mem::take(first_seen_times);
     let mut due_prefixes = Vec::new();
     for defect in defects {
@@ -102,19 +102,19 @@ pub(super) async fn repair_defects(roster: &Roster<'_>, defects: &[Defect], firs
         if turn > 0 {
             first_seen_times.insert(defect.prefix, first_seen_at);
         }
-        if first_seen_at.elapsed() >= roster.node.timers.takeover_timeout * turn {
+        if first_seen_at.elapsed() >= group_view.node.timers.takeover_timeout * turn {
             due_prefixes.push(defect.prefix);
         }
     }
     let batch = &RepairBatch {
-        roster,
+        group_view,
         successful_helpers: Mutex::default(),
-        deadline: Mutex::new(Instant::now() + roster.node.timers.round_interval),
+        deadline: Mutex::new(Instant::now() + group_view.node.timers.round_interval),
     };
     futures::stream::iter(due_prefixes)
         .take_while(|_| std::future::ready(Instant::now() < *batch.deadline.lock()))
         .for_each_concurrent(MAX_CONCURRENT_REPAIRS, |prefix| async move {
-            let _permit = roster.node.repair_limiter.acquire_permit().await;
+            let _permit = group_view.node.repair_limiter.acquire_permit().await;
             // Boxed, so that a repair that waits for a permit takes little memory.
             if Box::pin(batch.repair_token(prefix)).await.is_err() {
                 *batch.deadline.lock() = Instant::now();
@@ -124,7 +124,7 @@ pub(super) async fn repair_defects(roster: &Roster<'_>, defects: &[Defect], firs
 }
 
 struct RepairBatch<'a> {
-    roster: &'a Roster<'a>,
+    group_view: &'a GroupView<'a>,
     /// The helpers of the last success. They are tried first, so a lying holder spoils few attempts.
     successful_helpers: Mutex<Vec<RelayIndex>>,
     /// No repair starts after it. A full or failing store ends the batch early, and the next candidate takes over.
@@ -133,7 +133,7 @@ struct RepairBatch<'a> {
 
 impl RepairBatch<'_> {
     async fn repair_token(&self, prefix: TokenPrefix) -> Result<(), StoreError> {
-        let Roster { node, group, .. } = *self.roster;
+        let GroupView { node, group, .. } = *self.group_view;
         let mut probe = probe_token(node, group, prefix).await;
         let Some((index, grants)) = self.select_index(&mut probe).filter(|_| !node.has_fragment(group, prefix)) else {
             return Ok(());
@@ -155,10 +155,10 @@ impl RepairBatch<'_> {
     fn select_index(&self, probe: &mut Probe) -> Option<(u8, Vec<Grant>)> {
         let is_holder = |relay| probe.holders.iter().any(|holder| holder.relay == relay);
         let mut candidates =
-            self.roster.members.iter().filter(|member| member.is_candidate && !is_holder(member.index));
+            self.group_view.members.iter().filter(|member| member.is_candidate && !is_holder(member.index));
         let (position, local) = candidates.find_position(|member| member.is_local)?;
         let grants = probe.merge_grants(Vec::new())?;
-        let indexes: Vec<_> = (0..self.roster.node.fragment_count())
+        let indexes: Vec<_> = (0..self.group_view.node.fragment_count())
             .filter(|&index| !probe.is_index_held(index, None) && probe.is_allowed(&grants, &local.operator, index))
             .collect();
         probe.holders.retain(|holder| holder.operator != local.operator);
@@ -166,7 +166,7 @@ impl RepairBatch<'_> {
     }
 
     async fn rebuild_fragment(&self, probe: &Probe, index: u8) -> Option<Fragment> {
-        let Roster { node, group, .. } = *self.roster;
+        let GroupView { node, group, .. } = *self.group_view;
         let mut unavailable_helpers = BTreeSet::new();
         let mut helper_sets = list_helper_sets(&probe.holders, node.required_count());
         if let Some((_, other_sets)) = helper_sets.split_first_mut() {
@@ -199,7 +199,7 @@ impl RepairBatch<'_> {
 
     /// Applies every check of a put, so that colluding holders cannot use repair for unpaid storage.
     fn is_valid_fragment(&self, fragment: &Fragment, prefix: TokenPrefix) -> bool {
-        let Roster { node, group, .. } = *self.roster;
+        let GroupView { node, group, .. } = *self.group_view;
         let manifest = &fragment.manifest.public;
         let directory = node.get_directory();
         GroupId::from(manifest) == group

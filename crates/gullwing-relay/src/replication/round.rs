@@ -8,11 +8,11 @@ use rand::RngExt as _;
 use rand::seq::IndexedRandom as _;
 use tokio::time::Instant;
 
-use super::audit::{audit_token, list_doubtful_peers};
-use super::census::{Census, take_census};
+use super::audit::{audit_token, list_suspected_peers};
+use super::group_view::GroupView;
+use super::index_scan::{IndexScan, scan_indexes};
 use super::node::Node;
 use super::repair::{DefectTimes, repair_defects};
-use super::roster::Roster;
 use super::tombstones::{FetchedDigests, fetch_tombstones, look_up_tombstones};
 use super::wire::Request;
 use crate::store::{GroupId, KeyRange, TokenPrefix};
@@ -25,21 +25,21 @@ const EXHAUSTIVE_PERIOD: u32 = 512;
 const MAX_WAIT_ROUND_COUNT: u32 = 3;
 /// The most defects for which a round asks for tombstones by token.
 const MAX_DEFECT_LOOKUP_COUNT: usize = 256;
-/// The number of fragments above which a census needs a permit.
+/// The number of fragments above which a scan needs a permit.
 const LARGE_GROUP_SIZE: u32 = 1024;
 
 /// What a relay remembers of a group between rounds.
 #[derive(Default)]
 pub(super) struct GroupHistory {
-    /// Whether the next census lists every range. A lying member can choose its digests so that the sums are zero,
+    /// Whether the next scan lists every range. A lying member can choose its digests so that the sums are zero,
     /// so they are not trusted when there is other evidence of a loss.
     pub is_exhaustive: bool,
     pub unfinished_round_count: u32,
     fetched_digests: FetchedDigests,
     defect_times: DefectTimes,
-    /// The fragment count of each counted member at the last census.
+    /// The fragment count of each counted member at the last scan.
     fragment_counts: Option<BTreeMap<RelayIndex, u32>>,
-    /// Since when the census has been postponed for a silent member.
+    /// Since when the scan has been postponed for a silent member.
     postponed_since: Option<Instant>,
     /// Since when each undecided member has given no summary.
     undecided_since: BTreeMap<RelayIndex, Instant>,
@@ -48,7 +48,7 @@ pub(super) struct GroupHistory {
 pub(super) struct RoundOutcome {
     /// Whether nothing remains to be done. For a retiring relay, that includes the hand-over.
     pub is_finished: bool,
-    /// Whether the census waits for a silent member.
+    /// Whether the scan waits for a silent member.
     pub is_postponed: bool,
     pub has_majority: bool,
     pub has_peer_fragments: bool,
@@ -57,52 +57,52 @@ pub(super) struct RoundOutcome {
 pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHistory) -> RoundOutcome {
     node.metrics.replication_rounds.inc();
     let is_retiring = node.retirement.is_cancelled();
-    let mut roster = Roster::collect(node, group).await;
-    history.expire_undecided_members(&mut roster);
+    let mut group_view = GroupView::collect(node, group).await;
+    history.expire_undecided_members(&mut group_view);
     let erased_count = node.metrics.erased_stale_fragments.get();
-    fetch_tombstones(&roster, &mut history.fetched_digests).await;
-    let is_postponed = history.postpone_census(&roster);
-    let mut is_finished = !is_postponed && restore_redundancy(&roster, history, is_retiring).await;
+    fetch_tombstones(&group_view, &mut history.fetched_digests).await;
+    let is_postponed = history.postpone_scan(&group_view);
+    let mut is_finished = !is_postponed && restore_redundancy(&group_view, history, is_retiring).await;
     if node.metrics.erased_stale_fragments.get() != erased_count {
         is_finished &= node.store.commit().await.is_ok();
     }
-    is_finished &= !roster.has_refusal || history.unfinished_round_count > 2 * MAX_WAIT_ROUND_COUNT;
+    is_finished &= !group_view.has_refusal || history.unfinished_round_count > 2 * MAX_WAIT_ROUND_COUNT;
     history.unfinished_round_count =
         if is_finished { 0 } else { history.unfinished_round_count.saturating_add((!is_postponed).into()) };
-    let has_peer_fragments = roster.list_peers().any(|peer| peer.summary.fragments.count > 0);
-    RoundOutcome { is_finished, is_postponed, has_majority: roster.has_majority(), has_peer_fragments }
+    let has_peer_fragments = group_view.list_peers().any(|peer| peer.summary.fragments.count > 0);
+    RoundOutcome { is_finished, is_postponed, has_majority: group_view.has_majority(), has_peer_fragments }
 }
 
 impl GroupHistory {
     /// Treats as departed the members that keep ending their silence, but give no summary.
-    fn expire_undecided_members(&mut self, roster: &mut Roster<'_>) {
-        self.undecided_since.retain(|relay, _| roster.undecided_members.contains(relay));
-        let timeout = roster.node.timers.departure_timeout;
-        roster
+    fn expire_undecided_members(&mut self, group_view: &mut GroupView<'_>) {
+        self.undecided_since.retain(|relay, _| group_view.undecided_members.contains(relay));
+        let timeout = group_view.node.timers.departure_timeout;
+        group_view
             .undecided_members
             .retain(|&relay| self.undecided_since.entry(relay).or_insert_with(Instant::now).elapsed() < timeout);
     }
 
     /// Returns whether to wait for an undecided member. The wait is bounded, since one can follow another.
-    fn postpone_census(&mut self, roster: &Roster<'_>) -> bool {
+    fn postpone_scan(&mut self, group_view: &GroupView<'_>) -> bool {
         self.postponed_since =
-            (!roster.undecided_members.is_empty()).then(|| self.postponed_since.unwrap_or_else(Instant::now));
-        self.postponed_since.is_some_and(|time| time.elapsed() < roster.node.timers.departure_timeout)
+            (!group_view.undecided_members.is_empty()).then(|| self.postponed_since.unwrap_or_else(Instant::now));
+        self.postponed_since.is_some_and(|time| time.elapsed() < group_view.node.timers.departure_timeout)
     }
 
     /// Returns the number of undecided members that may hold fragments. Each explains one missing index of a token.
-    fn count_undecided_holders(&self, roster: &Roster<'_>) -> usize {
+    fn count_undecided_holders(&self, group_view: &GroupView<'_>) -> usize {
         let was_holder =
             |relay: &&RelayIndex| self.fragment_counts.as_ref().is_none_or(|counts| counts.get(relay) != Some(&0));
-        roster.undecided_members.iter().filter(was_holder).count()
+        group_view.undecided_members.iter().filter(was_holder).count()
     }
 
-    /// Returns whether a member has gained or lost a large part of the group since the last census.
-    fn update_fragment_counts(&mut self, roster: &Roster<'_>) -> bool {
-        let counted_members = roster.members.iter().filter(|member| member.is_counted);
+    /// Returns whether a member has gained or lost a large part of the group since the last scan.
+    fn update_fragment_counts(&mut self, group_view: &GroupView<'_>) -> bool {
+        let counted_members = group_view.members.iter().filter(|member| member.is_counted);
         let counts: BTreeMap<_, _> =
             counted_members.map(|member| (member.index, member.summary.fragments.count)).collect();
-        let threshold = roster.node.build_summary(roster.group).fragments.count / 2;
+        let threshold = group_view.node.build_summary(group_view.group).fragments.count / 2;
         let Some(previous_counts) = self.fragment_counts.replace(counts.clone()) else { return false };
         let get_change = |relay| {
             i64::from(counts.get(relay).copied().unwrap_or(0))
@@ -110,90 +110,93 @@ impl GroupHistory {
         };
         // Puts and deletions change every holder's count alike.
         let local_change =
-            roster.members.iter().find(|member| member.is_local).map_or(0, |member| get_change(&member.index));
+            group_view.members.iter().find(|member| member.is_local).map_or(0, |member| get_change(&member.index));
         let is_large = |change: i64| change.unsigned_abs().min(change.abs_diff(local_change)) > threshold.into();
         counts.keys().chain(previous_counts.keys()).map(get_change).any(is_large)
     }
 }
 
-/// Takes a census and acts on it. Returns whether nothing remains to be done.
-async fn restore_redundancy(roster: &Roster<'_>, history: &mut GroupHistory, is_retiring: bool) -> bool {
-    let Roster { node, group, .. } = *roster;
-    if !is_retiring && !roster.members.iter().any(|member| member.is_local && member.is_counted) {
+/// Scans the indexes and acts on the result. Returns whether nothing remains to be done.
+async fn restore_redundancy(group_view: &GroupView<'_>, history: &mut GroupHistory, is_retiring: bool) -> bool {
+    let GroupView { node, group, .. } = *group_view;
+    if !is_retiring && !group_view.members.iter().any(|member| member.is_local && member.is_counted) {
         return true;
     }
-    let is_large = roster.members.iter().filter(|member| member.summary.fragments.count > LARGE_GROUP_SIZE).count() > 1;
-    let _permit = OptionFuture::from(is_large.then(|| node.large_census_permits.acquire())).await;
-    let undecided_holder_count = history.count_undecided_holders(roster);
-    let is_exhaustive = history.update_fragment_counts(roster) || history.is_exhaustive || is_retiring;
-    let mut census = take_census(roster, is_exhaustive).await;
+    let is_large =
+        group_view.members.iter().filter(|member| member.summary.fragments.count > LARGE_GROUP_SIZE).count() > 1;
+    let _permit = OptionFuture::from(is_large.then(|| node.large_scan_permits.acquire())).await;
+    let undecided_holder_count = history.count_undecided_holders(group_view);
+    let is_exhaustive = history.update_fragment_counts(group_view) || history.is_exhaustive || is_retiring;
+    let mut scan = scan_indexes(group_view, is_exhaustive).await;
     let is_overdue = history.unfinished_round_count >= MAX_WAIT_ROUND_COUNT;
-    look_up_tombstones(roster, &list_possibly_deleted(&census, is_overdue)).await;
+    look_up_tombstones(group_view, &list_possibly_deleted(&scan, is_overdue)).await;
     let erased_prefixes: BTreeSet<_> =
-        census.incomplete_prefixes.extract_if(.., |prefix| !node.has_fragment(group, *prefix)).collect();
-    census
-        .defects
+        scan.incomplete_prefixes.extract_if(.., |prefix| !node.has_fragment(group, *prefix)).collect();
+    scan.defects
         .retain(|defect| defect.missing_count > undecided_holder_count && !erased_prefixes.contains(&defect.prefix));
 
-    let are_tombstones_replicated = request_rounds(roster, &census, is_exhaustive).await;
-    repair_defects(roster, &census.defects, &mut history.defect_times).await;
-    history.is_exhaustive = is_exhaustive && !census.defects.is_empty();
+    let are_tombstones_replicated = request_rounds(group_view, &scan, is_exhaustive).await;
+    repair_defects(group_view, &scan.defects, &mut history.defect_times).await;
+    history.is_exhaustive = is_exhaustive && !scan.defects.is_empty();
     if is_retiring {
         // A token that looks unrecoverable may have holders that did not answer.
-        let may_abandon_tokens = census.incomplete_prefixes.is_empty() || (is_overdue && roster.absent_count == 0);
-        return roster.has_majority()
-            && !census.has_sole_copy
+        let may_abandon_tokens = scan.incomplete_prefixes.is_empty() || (is_overdue && group_view.absent_count == 0);
+        return group_view.has_majority()
+            && !scan.has_sole_copy
             && may_abandon_tokens
             && (are_tombstones_replicated || is_overdue);
     }
-    let doubtful_peers = list_doubtful_peers(roster);
-    let is_audit_due = is_overdue || !doubtful_peers.is_empty() || node.rng.lock().random_ratio(1, AUDIT_PERIOD);
-    if is_audit_due && let Some(prefix) = select_audited_token(roster, &census) {
-        audit_token(roster, prefix, &doubtful_peers).await;
+    let suspected_peers = list_suspected_peers(group_view);
+    let is_audit_due = is_overdue || !suspected_peers.is_empty() || node.rng.lock().random_ratio(1, AUDIT_PERIOD);
+    if is_audit_due && let Some(prefix) = select_audited_token(group_view, &scan) {
+        audit_token(group_view, prefix, &suspected_peers).await;
     }
     history.is_exhaustive |= node.rng.lock().random_ratio(1, EXHAUSTIVE_PERIOD);
-    census.defects.is_empty() && undecided_holder_count == 0
+    scan.defects.is_empty() && undecided_holder_count == 0
 }
 
 /// Returns the incomplete tokens whose tombstones are worth asking for. Many defects at once mean a departure, and the
 /// probe before each repair finds a tombstone too.
-fn list_possibly_deleted(census: &Census, is_overdue: bool) -> Vec<TokenPrefix> {
-    let is_departure = census.defects.len() > MAX_DEFECT_LOOKUP_COUNT && !is_overdue;
-    let skipped: BTreeSet<_> = census.defects.iter().filter(|_| is_departure).map(|defect| defect.prefix).collect();
-    census.incomplete_prefixes.iter().copied().filter(|prefix| !skipped.contains(prefix)).collect()
+fn list_possibly_deleted(scan: &IndexScan, is_overdue: bool) -> Vec<TokenPrefix> {
+    let is_departure = scan.defects.len() > MAX_DEFECT_LOOKUP_COUNT && !is_overdue;
+    let skipped: BTreeSet<_> = scan.defects.iter().filter(|_| is_departure).map(|defect| defect.prefix).collect();
+    scan.incomplete_prefixes.iter().copied().filter(|prefix| !skipped.contains(prefix)).collect()
 }
 
 /// Asks for a round at the peers that have something to rebuild or to fetch, since a relay without fragments of a group
 /// runs few or none by itself. Returns whether every tombstone replica has at least as many tombstones as this relay.
-async fn request_rounds(roster: &Roster<'_>, census: &Census, is_exhaustive: bool) -> bool {
+async fn request_rounds(group_view: &GroupView<'_>, scan: &IndexScan, is_exhaustive: bool) -> bool {
     let tombstone_count =
-        roster.members.iter().find(|member| member.is_local).map_or(0, |member| member.summary.tombstones.count);
-    let lagging_replicas: Vec<_> =
-        roster.list_tombstone_replicas().filter(|member| member.summary.tombstones.count < tombstone_count).collect();
-    let is_retiring = roster.node.retirement.is_cancelled();
+        group_view.members.iter().find(|member| member.is_local).map_or(0, |member| member.summary.tombstones.count);
+    let lagging_replicas: Vec<_> = group_view
+        .list_tombstone_replicas()
+        .filter(|member| member.summary.tombstones.count < tombstone_count)
+        .collect();
+    let is_retiring = group_view.node.retirement.is_cancelled();
     let idle_replicas = lagging_replicas.iter().filter(|member| is_retiring || member.summary.fragments.count == 0);
     let mut requests: BTreeMap<_, _> = idle_replicas.map(|member| (member.index, false)).collect();
-    if !census.defects.is_empty() {
-        let candidates = census.candidate_positions.iter().map(|&position| &roster.members[position]);
+    if !scan.defects.is_empty() {
+        let candidates = scan.candidate_positions.iter().map(|&position| &group_view.members[position]);
         requests.extend(candidates.filter(|member| !member.is_local).map(|member| (member.index, is_exhaustive)));
     }
-    let rpc = &roster.node.rpc;
+    let rpc = &group_view.node.rpc;
     join_all(
         requests
             .into_iter()
-            .map(|(peer, is_exhaustive)| rpc.call_peer(peer, roster.group, Request::StartRound { is_exhaustive })),
+            .map(|(peer, is_exhaustive)| rpc.call_peer(peer, group_view.group, Request::StartRound { is_exhaustive })),
     )
     .await;
     lagging_replicas.is_empty()
 }
 
 /// Returns a random stored token, preferring one whose repair a false claim may be blocking.
-fn select_audited_token(roster: &Roster<'_>, census: &Census) -> Option<TokenPrefix> {
-    let mut rng = roster.node.rng.lock();
-    census.incomplete_prefixes.choose(&mut *rng).copied().or_else(|| {
+fn select_audited_token(group_view: &GroupView<'_>, scan: &IndexScan) -> Option<TokenPrefix> {
+    let mut rng = group_view.node.rng.lock();
+    scan.incomplete_prefixes.choose(&mut *rng).copied().or_else(|| {
         let ranges = [KeyRange { first: rng.random(), last: u64::MAX }, KeyRange::ALL];
-        let entry =
-            ranges.into_iter().find_map(|range| roster.node.replica().list_fragments(roster.group, range, 1).pop())?;
-        (entry.age_s >= roster.node.timers.min_repair_age_s).then_some(entry.prefix)
+        let entry = ranges
+            .into_iter()
+            .find_map(|range| group_view.node.replica().list_fragments(group_view.group, range, 1).pop())?;
+        (entry.age_s >= group_view.node.timers.min_repair_age_s).then_some(entry.prefix)
     })
 }

@@ -57,14 +57,14 @@ impl Request {
 pub(super) struct PeerStatus {
     /// The header of its last packet.
     pub header: Header,
-    last_heard_at: Option<Instant>,
+    last_seen_at: Option<Instant>,
     /// The start of the first and the end of the last request that timed out since its last packet.
     silence: Option<(Instant, Instant)>,
 }
 
 impl PeerStatus {
-    pub fn was_heard_within(&self, duration: Duration) -> bool {
-        self.silence.is_none() && self.last_heard_at.is_some_and(|time| time.elapsed() < duration)
+    pub fn was_seen_within(&self, duration: Duration) -> bool {
+        self.silence.is_none() && self.last_seen_at.is_some_and(|time| time.elapsed() < duration)
     }
 
     /// Returns for how long requests to the peer have timed out, or `None` if it has sent a packet since.
@@ -116,7 +116,7 @@ impl Rpc {
     /// Returns the median of the directory versions that peers have reported.
     pub fn estimate_directory_version(&self) -> u64 {
         let state = self.state.lock();
-        let statuses = state.peers.values().map(|peer| peer.status).filter(|status| status.last_heard_at.is_some());
+        let statuses = state.peers.values().map(|peer| peer.status).filter(|status| status.last_seen_at.is_some());
         let mut versions: Vec<_> = statuses.map(|status| status.header.directory_version).collect();
         versions.sort_unstable();
         versions.get(versions.len() / 2).copied().unwrap_or(0)
@@ -163,14 +163,14 @@ impl Rpc {
         let mut state = self.state.lock();
         state.pending_requests.remove(&(peer, id));
         let status = &mut state.peers.entry(peer).or_default().status;
-        if status.last_heard_at.is_none_or(|time| time <= started_at) {
+        if status.last_seen_at.is_none_or(|time| time <= started_at) {
             status.silence = Some((status.silence.map_or(started_at, |(start, _)| start), Instant::now()));
         }
     }
 
     pub fn handle_header(&self, peer: RelayIndex, header: Header) {
         self.state.lock().peers.entry(peer).or_default().status =
-            PeerStatus { header, last_heard_at: Some(Instant::now()), silence: None };
+            PeerStatus { header, last_seen_at: Some(Instant::now()), silence: None };
     }
 
     pub fn handle_response(&self, peer: RelayIndex, id: u32, response: Response) {

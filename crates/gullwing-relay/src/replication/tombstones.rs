@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use gullwing_protocol::directory::RelayIndex;
 
+use super::group_view::{GroupView, Member};
 use super::node::Node;
-use super::roster::{Member, Roster};
 use super::wire::{MAX_LISTED_TOMBSTONES, Request, Response};
 use crate::store::{Digest, GroupId, Inventory, KeyRange, StoreError, TokenPrefix, TombstoneSource};
 
@@ -47,13 +47,13 @@ fn find_operator_representative(node: &Node, group: GroupId, peer: RelayIndex) -
 }
 
 /// Asks `peer` for the tombstones of those of `prefixes` that this relay still stores.
-async fn look_up_at_peer(roster: &Roster<'_>, peer: &Member, prefixes: &[TokenPrefix]) {
-    let Roster { node, group, .. } = *roster;
+async fn fetch_peer_tombstones(group_view: &GroupView<'_>, peer: &Member, prefixes: &[TokenPrefix]) {
+    let GroupView { node, group, .. } = *group_view;
     for batch in prefixes.chunks(MAX_LISTED_TOMBSTONES * CONCURRENT_REQUEST_COUNT) {
         let batch: Vec<_> = batch.iter().copied().filter(|&prefix| node.has_fragment(group, prefix)).collect();
         let requests = batch
             .chunks(MAX_LISTED_TOMBSTONES)
-            .map(|chunk| roster.query_member(peer, Request::FindTombstones(chunk.to_vec())));
+            .map(|chunk| group_view.query_member(peer, Request::FindTombstones(chunk.to_vec())));
         for response in join_all(requests).await {
             if !apply_tombstones(node, group, peer.index, response.as_ref()) {
                 return;
@@ -63,27 +63,27 @@ async fn look_up_at_peer(roster: &Roster<'_>, peer: &Member, prefixes: &[TokenPr
 }
 
 /// Erases those of the stored tokens `prefixes` for which any peer has a valid tombstone.
-pub(super) async fn look_up_tombstones(roster: &Roster<'_>, prefixes: &[TokenPrefix]) {
-    join_all(roster.list_peers().map(|peer| look_up_at_peer(roster, peer, prefixes))).await;
+pub(super) async fn look_up_tombstones(group_view: &GroupView<'_>, prefixes: &[TokenPrefix]) {
+    join_all(group_view.list_peers().map(|peer| fetch_peer_tombstones(group_view, peer, prefixes))).await;
 }
 
 /// Fetches what `peer` has in `range`, or narrows it down. Returns the parts that remain, or `None` on a failure.
 async fn reconcile_range(
-    roster: &Roster<'_>,
+    group_view: &GroupView<'_>,
     peer: &Member,
     range: KeyRange,
     digest: Digest,
 ) -> Option<Vec<(KeyRange, Digest)>> {
-    let Roster { node, group, .. } = *roster;
+    let GroupView { node, group, .. } = *group_view;
     if digest.count == 0 || digest == node.replica().compute_digest(group, Inventory::Tombstones, range) {
         return Some(Vec::new());
     }
     if digest.count as usize <= MAX_LISTED_TOMBSTONES {
-        let response = roster.query_member(peer, Request::ListTombstones(range)).await;
+        let response = group_view.query_member(peer, Request::ListTombstones(range)).await;
         return apply_tombstones(node, group, peer.index, response.as_ref()).then(Vec::new);
     }
     let parts = range.split()?;
-    match roster.query_member(peer, Request::SplitRange(Inventory::Tombstones, range)).await? {
+    match group_view.query_member(peer, Request::SplitRange(Inventory::Tombstones, range)).await? {
         Response::Digests(digests) => {
             let is_different = |&(part, digest): &(KeyRange, Digest)| {
                 digest.count > 0 && digest != node.replica().compute_digest(group, Inventory::Tombstones, part)
@@ -95,15 +95,15 @@ async fn reconcile_range(
 }
 
 /// Fetches the replicated tombstones of `peer` that this relay lacks. Returns whether it got all of them.
-async fn reconcile_with_peer(roster: &Roster<'_>, peer: &Member) -> bool {
-    let deadline = tokio::time::Instant::now() + roster.node.timers.departure_timeout;
+async fn reconcile_with_peer(group_view: &GroupView<'_>, peer: &Member) -> bool {
+    let deadline = tokio::time::Instant::now() + group_view.node.timers.departure_timeout;
     let mut ranges = vec![(KeyRange::ALL, peer.summary.tombstones)];
     let (mut range_count, mut is_complete) = (0, true);
     while !ranges.is_empty() && range_count < MAX_RANGE_COUNT && tokio::time::Instant::now() < deadline {
         let batch = ranges.split_off(ranges.len().saturating_sub(CONCURRENT_REQUEST_COUNT));
         range_count += batch.len();
         for parts in
-            join_all(batch.into_iter().map(|(range, digest)| reconcile_range(roster, peer, range, digest))).await
+            join_all(batch.into_iter().map(|(range, digest)| reconcile_range(group_view, peer, range, digest))).await
         {
             is_complete &= parts.is_some();
             ranges.extend(parts.into_iter().flatten());
@@ -113,22 +113,24 @@ async fn reconcile_with_peer(roster: &Roster<'_>, peer: &Member) -> bool {
 }
 
 /// Erases the fragments that were deleted at other relays, and copies the tombstones that this relay must keep.
-pub(super) async fn fetch_tombstones(roster: &Roster<'_>, fetched_digests: &mut FetchedDigests) {
-    if !roster.list_tombstone_replicas().any(|member| member.is_local) {
-        let entries = roster.node.replica().list_fragments(roster.group, KeyRange::ALL, MAX_LOOKUP_COUNT + 1);
+pub(super) async fn fetch_tombstones(group_view: &GroupView<'_>, fetched_digests: &mut FetchedDigests) {
+    if !group_view.list_tombstone_replicas().any(|member| member.is_local) {
+        let entries = group_view.node.replica().list_fragments(group_view.group, KeyRange::ALL, MAX_LOOKUP_COUNT + 1);
         if entries.len() <= MAX_LOOKUP_COUNT {
             let prefixes: Vec<_> = entries.iter().map(|entry| entry.prefix).collect();
-            let peers = roster.list_peers().filter(|peer| peer.summary.tombstones.count > 0);
-            join_all(peers.map(|peer| look_up_at_peer(roster, peer, &prefixes))).await;
+            let peers = group_view.list_peers().filter(|peer| peer.summary.tombstones.count > 0);
+            join_all(peers.map(|peer| fetch_peer_tombstones(group_view, peer, &prefixes))).await;
             return;
         }
     }
-    let peers: Vec<_> =
-        roster.list_peers().filter(|peer| fetched_digests.get(&peer.index) != Some(&peer.summary.tombstones)).collect();
+    let peers: Vec<_> = group_view
+        .list_peers()
+        .filter(|peer| fetched_digests.get(&peer.index) != Some(&peer.summary.tombstones))
+        .collect();
     // The first two peers corroborate each other, after which the others' digests normally match.
     let (first_peers, other_peers) = peers.split_at(peers.len().min(2));
     for peers in [first_peers, other_peers] {
-        let results = join_all(peers.iter().map(|peer| reconcile_with_peer(roster, peer))).await;
+        let results = join_all(peers.iter().map(|peer| reconcile_with_peer(group_view, peer))).await;
         let completed_peers = peers.iter().zip(results).filter(|(_, is_complete)| *is_complete);
         fetched_digests.extend(completed_peers.map(|(peer, _)| (peer.index, peer.summary.tombstones)));
     }

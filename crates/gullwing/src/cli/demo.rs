@@ -99,7 +99,7 @@ impl Demo<'_> {
 
     async fn receive_message(&self, bob: &Client) -> anyhow::Result<()> {
         let poll = async || Ok(bob.poll(PollMode::Full, REQUEST_TIMEOUT).await?.delivered.pop());
-        let text = String::from_utf8(wait_for("the message", poll).await?.message.body)?;
+        let text = String::from_utf8(wait_until("the message", poll).await?.message.body)?;
         ensure!(text == MESSAGE, "received {text:?}, expected {MESSAGE:?}");
         Ok(self.output.print_record(&json!({"step": "delivered", "text": text}), format!("Bob received {text:?}"))?)
     }
@@ -107,7 +107,7 @@ impl Demo<'_> {
     async fn show_deletion(&mut self, killed: &[NodeId]) -> anyhow::Result<()> {
         killed.iter().try_for_each(|&id| self.network.restart_node(id))?;
         self.network.wait_until_ready().await?;
-        wait_for("the deletion", async || Ok((self.count_stored_fragments().await? == 0).then_some(()))).await?;
+        wait_until("the deletion", async || Ok((self.count_stored_fragments().await? == 0).then_some(()))).await?;
         let text = "Restarted the killed relays. Every fragment is erased, theirs too.";
         Ok(self.output.print_record(&json!({"step": "erased"}), text)?)
     }
@@ -126,7 +126,7 @@ impl Demo<'_> {
             relays.retain(|relay| relay.claims.iter().any(|claim| matches!(claim.state, ClaimState::Paid { .. })));
             Ok((!relays.is_empty()).then_some(relays))
         };
-        for relay in wait_for("the claims, the audit and the settlement", query_paid_relays).await? {
+        for relay in wait_until("the claims, the audit and the settlement", query_paid_relays).await? {
             let (id, credit) = (relay.node.id, relay.settled_credit);
             let text = format!("Relay {id:.8} proved its receipt. Settled credit: {credit} (0.9, rounded at random).");
             self.output.print_record(&json!({"step": "credited", "relay": id, "credit": credit}), text)?;
@@ -135,7 +135,7 @@ impl Demo<'_> {
     }
 }
 
-async fn wait_for<T>(subject: &str, mut poll: impl AsyncFnMut() -> anyhow::Result<Option<T>>) -> anyhow::Result<T> {
+async fn wait_until<T>(subject: &str, mut poll: impl AsyncFnMut() -> anyhow::Result<Option<T>>) -> anyhow::Result<T> {
     let _progress = show_progress(format!("Waiting for {subject}"));
     let wait = async {
         loop {

@@ -30,25 +30,25 @@ pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArgume
     let client = open_client(context).await?;
     let (sender, events) = mpsc::unbounded_channel();
     client.set_event_handler(move |event| drop(sender.send(event)));
-    let mut reception = Reception { client, events, output: context.output, shutdown: watch_termination_signals()? };
+    let mut printer = MessagePrinter { client, events, output: context.output, shutdown: watch_termination_signals()? };
     let result = if arguments.follow {
-        reception.follow_mailboxes().await
+        printer.follow_mailboxes().await
     } else {
-        reception.poll_mailboxes(arguments.timeout).await
+        printer.poll_mailboxes(arguments.timeout).await
     };
     // A committed message is never received again, so it is printed after an error or a signal too.
-    reception.print_events(None)?;
+    printer.print_events(None)?;
     result
 }
 
-struct Reception {
+struct MessagePrinter {
     client: Client,
     events: UnboundedReceiver<Event>,
     output: Output,
     shutdown: CancellationToken,
 }
 
-impl Reception {
+impl MessagePrinter {
     /// Repeats a full poll while a backlog outlasts `timeout`.
     async fn poll_mailboxes(&mut self, timeout: Duration) -> anyhow::Result<()> {
         loop {

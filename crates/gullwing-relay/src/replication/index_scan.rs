@@ -9,14 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use super::roster::Roster;
+use super::group_view::GroupView;
 use super::wire::{MAX_LISTED_FRAGMENTS, Request, Response};
 use crate::store::{Digest, Inventory, InventoryEntry, KeyRange, TokenPrefix};
 
 const CONCURRENT_RANGE_COUNT: usize = 16;
 /// The most ranges that one round visits.
 const MAX_RANGE_COUNT: usize = 8192;
-/// The number of incomplete tokens, of 24 bytes each, at which a census stops. The next round finds the rest.
+/// The number of incomplete tokens, of 24 bytes each, at which a scan stops. The next round finds the rest.
 const MAX_DEFECT_COUNT: usize = 16_384;
 /// A range is not split for a minority's large counts once the majority has at most this many tokens in it.
 const MIN_SPLIT_COUNT: u32 = 4;
@@ -30,42 +30,42 @@ pub(super) struct Defect {
 }
 
 #[derive(Default)]
-pub(super) struct Census {
+pub(super) struct IndexScan {
     /// Fewest survivors first.
     pub defects: Vec<Defect>,
     /// This relay's tokens that lack an index, perhaps because they were deleted elsewhere.
     pub incomplete_prefixes: Vec<TokenPrefix>,
-    /// The roster positions of the candidates that could repair a defect.
+    /// The member indexes of the candidates that could repair a defect.
     pub candidate_positions: BTreeSet<usize>,
-    /// Whether a recoverable token would lose an index with this relay, or the census could not tell.
+    /// Whether a recoverable token would lose an index with this relay, or the scan could not tell.
     pub has_sole_copy: bool,
 }
 
-/// A range with each member's digest of it, by roster position.
+/// A range with each member's digest of it, by member index.
 type RangeDigests = (KeyRange, Vec<Digest>);
 
-/// For each token, the roster position and the entry of each holder, in rank order.
+/// For each token, the member index and the entry of each holder, in rank order.
 type Holders = BTreeMap<TokenPrefix, Vec<(usize, InventoryEntry)>>;
 
 struct Search<'a> {
-    roster: &'a Roster<'a>,
+    group_view: &'a GroupView<'a>,
     is_exhaustive: bool,
     /// The positions of the members that failed a request. They count as holding nothing, so that they cannot stall
-    /// the census; the probe before each repair corrects that for an honest one.
+    /// the scan; the probe before each repair corrects that for an honest one.
     failed_positions: Mutex<BTreeSet<usize>>,
-    census: Mutex<Census>,
+    scan: Mutex<IndexScan>,
 }
 
-pub(super) async fn take_census(roster: &Roster<'_>, is_exhaustive: bool) -> Census {
-    let search = Search { roster, is_exhaustive, failed_positions: Mutex::default(), census: Mutex::default() };
-    // Tombstones may have erased local fragments since the roster's summaries.
-    let local_digest = roster.node.replica().compute_digest(roster.group, Inventory::Fragments, KeyRange::ALL);
+pub(super) async fn scan_indexes(group_view: &GroupView<'_>, is_exhaustive: bool) -> IndexScan {
+    let search = Search { group_view, is_exhaustive, failed_positions: Mutex::default(), scan: Mutex::default() };
+    // Tombstones may have erased local fragments since the group view's summaries.
+    let local_digest = group_view.node.replica().compute_digest(group_view.group, Inventory::Fragments, KeyRange::ALL);
     let digests =
-        roster.members.iter().map(|member| if member.is_local { local_digest } else { member.summary.fragments });
+        group_view.members.iter().map(|member| if member.is_local { local_digest } else { member.summary.fragments });
     let mut ranges = vec![(KeyRange::ALL, digests.collect::<Vec<_>>())];
     ranges.retain(|(_, digests)| search.needs_visit(digests));
     let mut range_count = 0;
-    while !ranges.is_empty() && range_count < MAX_RANGE_COUNT && !search.census.lock().is_full() {
+    while !ranges.is_empty() && range_count < MAX_RANGE_COUNT && !search.scan.lock().is_full() {
         let batch = ranges.split_off(ranges.len().saturating_sub(CONCURRENT_RANGE_COUNT));
         range_count += batch.len();
         ranges.extend(
@@ -75,13 +75,13 @@ pub(super) async fn take_census(roster: &Roster<'_>, is_exhaustive: bool) -> Cen
                 .flatten(),
         );
     }
-    let mut census = search.census.into_inner();
-    census.has_sole_copy |= !ranges.is_empty() || !search.failed_positions.into_inner().is_empty();
-    census.defects.sort_by_key(|defect| std::cmp::Reverse(defect.missing_count));
-    census
+    let mut scan = search.scan.into_inner();
+    scan.has_sole_copy |= !ranges.is_empty() || !search.failed_positions.into_inner().is_empty();
+    scan.defects.sort_by_key(|defect| std::cmp::Reverse(defect.missing_count));
+    scan
 }
 
-impl Census {
+impl IndexScan {
     fn is_full(&self) -> bool {
         self.defects.len().max(self.incomplete_prefixes.len()) >= MAX_DEFECT_COUNT
     }
@@ -93,21 +93,26 @@ fn count_indexes<'a>(holders: impl Iterator<Item = &'a (usize, InventoryEntry)>)
 
 impl Search<'_> {
     /// Returns a token count that fewer than k lying members cannot inflate: this relay's, or the k-th largest.
-    fn get_credible_count(&self, digests: &[Digest]) -> u32 {
-        let local_count =
-            self.roster.members.iter().zip(digests).find(|(member, _)| member.is_local).map(|(_, digest)| digest.count);
+    fn estimate_token_count(&self, digests: &[Digest]) -> u32 {
+        let local_count = self
+            .group_view
+            .members
+            .iter()
+            .zip(digests)
+            .find(|(member, _)| member.is_local)
+            .map(|(_, digest)| digest.count);
         let mut counts: Vec<_> = digests.iter().map(|digest| digest.count).collect();
         counts.sort_unstable();
-        local_count.max(counts.into_iter().nth_back(self.roster.node.required_count() - 1)).unwrap_or(0)
+        local_count.max(counts.into_iter().nth_back(self.group_view.node.required_count() - 1)).unwrap_or(0)
     }
 
     fn needs_visit(&self, digests: &[Digest]) -> bool {
-        let counted_digests = self.roster.members.iter().zip(digests).filter(|(member, _)| member.is_counted);
+        let counted_digests = self.group_view.members.iter().zip(digests).filter(|(member, _)| member.is_counted);
         let sum = counted_digests.map(|(_, digest)| digest.sum).fold(0, u64::wrapping_add);
-        (self.is_exhaustive || sum != 0) && self.get_credible_count(digests) > 0
+        (self.is_exhaustive || sum != 0) && self.estimate_token_count(digests) > 0
     }
 
-    /// Sends `request` to the members that have anything in its range, and returns the results by roster position.
+    /// Sends `request` to the members that have anything in its range, and returns the results by member index.
     async fn query_members<T>(
         &self,
         digests: &[Digest],
@@ -115,11 +120,11 @@ impl Search<'_> {
         parse_response: fn(Response) -> Option<T>,
     ) -> Vec<Option<T>> {
         let request = &request;
-        join_all(self.roster.members.iter().enumerate().map(|(position, member)| async move {
+        join_all(self.group_view.members.iter().enumerate().map(|(position, member)| async move {
             if digests[position].count == 0 || self.failed_positions.lock().contains(&position) {
                 return None;
             }
-            let result = self.roster.query_member(member, request.clone()).await.and_then(parse_response);
+            let result = self.group_view.query_member(member, request.clone()).await.and_then(parse_response);
             if result.is_none() {
                 self.failed_positions.lock().insert(position);
             }
@@ -131,7 +136,7 @@ impl Search<'_> {
     /// Lists `range`, or returns those of its parts that need a visit.
     async fn visit_range(&self, range: KeyRange, digests: &[Digest]) -> Vec<RangeDigests> {
         let is_large = digests.iter().any(|digest| digest.count as usize > MAX_LISTED_FRAGMENTS);
-        let Some(parts) = range.split().filter(|_| is_large && self.get_credible_count(digests) > MIN_SPLIT_COUNT)
+        let Some(parts) = range.split().filter(|_| is_large && self.estimate_token_count(digests) > MIN_SPLIT_COUNT)
         else {
             for (prefix, holders) in self.list_holders(range, digests).await {
                 self.classify_token(prefix, &holders);
@@ -155,7 +160,7 @@ impl Search<'_> {
         let parse_response = |response| if let Response::Fragments(entries) = response { Some(entries) } else { None };
         let results = self.query_members(digests, Request::ListFragments(range), parse_response).await;
         let is_valid = |entry: &InventoryEntry| {
-            entry.index < self.roster.node.fragment_count() && (range.first..=range.last).contains(&entry.prefix.0)
+            entry.index < self.group_view.node.fragment_count() && (range.first..=range.last).contains(&entry.prefix.0)
         };
         let mut tokens = Holders::new();
         for (position, entries) in results.into_iter().enumerate() {
@@ -171,23 +176,23 @@ impl Search<'_> {
     }
 
     fn classify_token(&self, prefix: TokenPrefix, holders: &[(usize, InventoryEntry)]) {
-        let Roster { node, group, ref members, .. } = *self.roster;
+        let GroupView { node, group, ref members, .. } = *self.group_view;
         let counted_holders = || holders.iter().filter(|(position, _)| members[*position].is_counted);
-        let is_mature = |entry: &InventoryEntry| entry.age_s >= node.timers.min_repair_age_s;
+        let has_repair_age = |entry: &InventoryEntry| entry.age_s >= node.timers.min_repair_age_s;
         let missing_count = usize::from(node.fragment_count()) - count_indexes(counted_holders());
         let is_recoverable = count_indexes(holders.iter()) >= node.required_count();
-        let mut census = self.census.lock();
+        let mut scan = self.scan.lock();
         if let Some((local_position, local_entry)) = holders.iter().find(|(position, _)| members[*position].is_local) {
             let primary = counted_holders().find(|(_, entry)| entry.index == local_entry.index);
             let is_duplicate = primary.is_some_and(|(position, _)| position < local_position);
-            node.replica().set_spare(group, prefix, is_duplicate || (!is_recoverable && is_mature(local_entry)));
-            census.has_sole_copy |= is_recoverable && primary.is_none();
-            if missing_count > 0 && is_mature(local_entry) {
-                census.incomplete_prefixes.push(prefix);
+            node.replica().set_spare(group, prefix, is_duplicate || (!is_recoverable && has_repair_age(local_entry)));
+            scan.has_sole_copy |= is_recoverable && primary.is_none();
+            if missing_count > 0 && has_repair_age(local_entry) {
+                scan.incomplete_prefixes.push(prefix);
             }
         }
         if missing_count > 0
-            && count_indexes(holders.iter().filter(|(_, entry)| is_mature(entry))) >= node.required_count()
+            && count_indexes(holders.iter().filter(|(_, entry)| has_repair_age(entry))) >= node.required_count()
         {
             let is_free = |position: &usize| {
                 let member = &members[*position];
@@ -199,8 +204,8 @@ impl Search<'_> {
             let candidates = (0..members.len()).filter(is_free);
             let candidate_position =
                 candidates.clone().position(|position| members[position].is_local).map(|position| position as u8);
-            census.candidate_positions.extend(candidates);
-            census.defects.push(Defect { prefix, missing_count, candidate_position });
+            scan.candidate_positions.extend(candidates);
+            scan.defects.push(Defect { prefix, missing_count, candidate_position });
         }
     }
 }

@@ -21,7 +21,7 @@ pub(super) struct Member {
     pub summary: Summary,
 }
 
-pub(super) struct Roster<'a> {
+pub(super) struct GroupView<'a> {
     pub node: &'a Node,
     pub group: GroupId,
     /// In rank order.
@@ -34,7 +34,7 @@ pub(super) struct Roster<'a> {
     pub has_refusal: bool,
 }
 
-impl<'a> Roster<'a> {
+impl<'a> GroupView<'a> {
     /// Asks each member of `group` for its summary.
     pub async fn collect(node: &'a Node, group: GroupId) -> Self {
         let directory = node.get_directory();
@@ -44,7 +44,7 @@ impl<'a> Roster<'a> {
             relays.iter().map(|relay| query_relay(node, group, relay.index, is_local(relay), Request::GetSummary)),
         )
         .await;
-        let mut roster = Self {
+        let mut group_view = Self {
             node,
             group,
             members: Vec::new(),
@@ -58,10 +58,10 @@ impl<'a> Roster<'a> {
                 summaries.push((relay, summary));
             } else if relay.is_active() {
                 let silence = node.rpc.get_peer_status(relay.index).get_silence_duration();
-                roster.absent_count += 1;
-                roster.has_refusal |= response.is_some();
+                group_view.absent_count += 1;
+                group_view.has_refusal |= response.is_some();
                 if response.is_none() && silence.is_none_or(|duration| duration < node.timers.departure_timeout) {
-                    roster.undecided_members.push(relay.index);
+                    group_view.undecided_members.push(relay.index);
                 }
             }
         }
@@ -75,7 +75,7 @@ impl<'a> Roster<'a> {
         for (relay, summary) in summaries {
             let is_counted = node.is_counted(group, relay);
             let is_candidate = is_counted && placement.preference_list.contains(&relay.index);
-            roster.members.push(Member {
+            group_view.members.push(Member {
                 index: relay.index,
                 operator: relay.operator,
                 is_local: is_local(relay),
@@ -84,7 +84,7 @@ impl<'a> Roster<'a> {
                 summary,
             });
         }
-        roster
+        group_view
     }
 
     pub fn list_peers(&self) -> impl Iterator<Item = &Member> {
