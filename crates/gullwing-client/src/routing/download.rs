@@ -7,7 +7,7 @@ use bytes::Bytes;
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::cell::Cell;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::guard_link::{GuardStatus, LinkId};
 use super::{Core, RoutingError};
@@ -20,6 +20,8 @@ const MAX_CHUNK_COUNT: u16 = 8192;
 const MAX_INTERRUPTION_COUNT: usize = 4;
 /// The time allowed for the next chunk, in addition to the link's hedge timeout.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time allowed for a whole update, which bounds how long one guard can block updates from the others.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// A request names the start of a period of this many directory intervals. The exact timestamp would tell the guard
 /// which earlier connection belonged to the same client.
 const ROUNDING_INTERVAL_COUNT: u64 = 16;
@@ -59,6 +61,9 @@ impl PartialUpdate {
 impl Core {
     /// Downloads, verifies and installs the directory that `status` announces, if it is newer.
     pub(super) async fn update_directory(&self, status: GuardStatus) -> Result<(), RoutingError> {
+        if status.directory_version <= self.get_directory().version() {
+            return Ok(());
+        }
         let _download_guard = self.download_lock.lock().await;
         let base = self.get_directory();
         if status.directory_version <= base.version() {
@@ -67,12 +72,21 @@ impl Core {
         let period_ms = base.parameters().directory_interval_ms * ROUNDING_INTERVAL_COUNT;
         let genesis_time = self.directory_cache.genesis().directory.timestamp;
         let since = Timestamp(base.timestamp().0 / period_ms * period_ms).max(genesis_time);
-        let result = self.download_update(status.link_id, since).await;
+        let result = timeout(DOWNLOAD_TIMEOUT, self.download_update(status.link_id, since)).await;
         self.state.lock().synchronization.download = None;
-        let PartialUpdate { version, chunks, .. } = result?;
+        let PartialUpdate { version, chunks, .. } =
+            result.map_err(|_| self.reject_guard(status.link_id, RoutingError::Timeout))??;
         let update = chunks.into_values().collect::<Vec<_>>().concat();
-        let directory = self.directory_cache.apply_update(&base, version, &update)?;
+        let directory = self.directory_cache.apply_update(&base, version, &update);
+        let directory = directory.map_err(|error| self.reject_guard(status.link_id, error.into()))?;
         Ok(self.install_directory(directory, Some(update))?)
+    }
+
+    /// Closes the link of a guard that served an invalid or endless update, and returns `error`.
+    fn reject_guard(&self, link_id: LinkId, error: RoutingError) -> RoutingError {
+        self.state.lock().links.fail_link(link_id);
+        self.link_changes.send_replace(());
+        error
     }
 
     async fn download_update(&self, link_id: LinkId, since: Timestamp) -> Result<PartialUpdate, RoutingError> {

@@ -83,9 +83,9 @@ impl Exchange {
             let guards = state.samples.get_guards(&state.directory, key.get_class());
             let circuit = state.circuits.get_circuit(key);
             let middles = circuit.get_middles(&mut state.samples, &state.directory, core.clock.now());
-            let connected_guards = guards.iter().filter(|&&guard| state.links.find_link(guard).is_some());
+            let connected_guard = state.links.find_responsive_link(&guards, Instant::now()).map(|link| &link.guard);
             let next_guard = guards.iter().find(|&&guard| state.links.get_failure_time(guard).is_none());
-            let expected_guards = guards.first().into_iter().chain(next_guard).chain(connected_guards);
+            let expected_guards = connected_guard.or(guards.first()).into_iter().chain(connected_guard.or(next_guard));
             let guard_contacts = expected_guards.map(|&guard| (guard, Contact::Guard));
             for (relay, contact) in guard_contacts.chain(middles.first().map(|&middle| (middle, Contact::Middle(key))))
             {

@@ -205,6 +205,14 @@ impl GuardLinks {
         self.links.retain(|link| link.is_selected || !less_preferred.contains(&link.guard));
     }
 
+    /// Closes link `id`, and ranks its guard after the others.
+    pub fn fail_link(&mut self, id: LinkId) {
+        for link in self.links.extract_if(.., |link| link.id == id) {
+            self.failures.retain(|&(relay, _)| relay != link.guard);
+            self.failures.push((link.guard, Instant::now()));
+        }
+    }
+
     fn handle_close(&mut self, id: LinkId) {
         let Some(index) = self.links.iter().position(|link| link.id == id) else { return };
         let link = self.links.remove(index);

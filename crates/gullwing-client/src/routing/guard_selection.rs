@@ -90,7 +90,10 @@ impl Core {
     pub(super) fn select_link(self: &Arc<Self>, state: &mut State, query: &LinkQuery, now: Instant) -> LinkSelection {
         let selection = self.advance_connections(state, query, now);
         for guard in state.samples.get_guards(&state.directory, query.class) {
-            if state.links.find_link(guard).is_some() {
+            let is_contacted = |link: &GuardLink| {
+                !link.is_responsive(now) || matches!(selection, LinkSelection::Ready(id) if id == link.id)
+            };
+            if state.links.find_link(guard).is_some_and(is_contacted) {
                 state.contacts.record_contact(guard, Contact::Guard, now);
             }
         }

@@ -146,12 +146,12 @@ async fn an_hour_offline_across_a_rollover_spends_nothing_and_bounds_connections
 
 #[tokio::test(start_paused = true)]
 async fn transfers_the_longest_message_despite_lost_repeated_and_reordered_cells() {
-    let (route, network) = (find_route().await, TestNetwork::new());
+    let network = TestNetwork::new();
     let device = Device::new(&network, 100);
     network.lock().faults.loss_probability = 0.1;
     device.assert_stored(&device.send_bytes(0, MAX_MESSAGE_LENGTH).await.unwrap());
 
-    let relay = route.preference_list[0];
+    let relay = *network.lock().nodes.fragments.iter().max_by_key(|(_, fragments)| fragments.len()).unwrap().0;
     network.lock().nodes.fragments.get_mut(&relay).unwrap().truncate(4);
     let key = CircuitKey::Mailbox {
         epoch: FIRST_EPOCH,

@@ -47,6 +47,8 @@ pub struct Faults {
     /// Guards that answer probes and forward nothing.
     pub dropping_guards: BTreeSet<RelayIndex>,
     pub is_device_offline: bool,
+    /// A guard whose directory updates do not verify.
+    pub forging_guard: Option<RelayIndex>,
     /// Added to every response that a guard forwards.
     pub queueing_delay: Duration,
     /// The probability that a cell to the device is lost, and also that it is repeated later.

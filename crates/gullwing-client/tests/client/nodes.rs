@@ -84,7 +84,8 @@ impl Nodes {
         match cell {
             Cell::StatusRequest => vec![(Duration::ZERO, self.build_status(guard, faults, time))],
             Cell::DirectoryRequest { since, first_chunk_index } => {
-                let update = self.directory.encode_update(since).unwrap();
+                let mut update = self.directory.encode_update(since).unwrap();
+                *update.last_mut().unwrap() ^= u8::from(faults.forging_guard == Some(guard));
                 let (version, chunk_count) = (self.directory.version(), update.len().div_ceil(CHUNK_LENGTH) as u16);
                 let chunks = (0..).zip(update.chunks(CHUNK_LENGTH).map(Bytes::copy_from_slice));
                 let cells = chunks.map(|(chunk_index, bytes)| Cell::DirectoryChunk {

@@ -84,3 +84,17 @@ async fn a_send_recovers_from_a_directory_in_which_most_relays_are_inactive() {
     network.publish_directory(&other_relays);
     device.save_message(0).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_guard_that_serves_an_invalid_update() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.lock().faults.forging_guard = Some(route.guard);
+    let device = Device::new(&network, 2);
+    sleep(HOUR).await;
+    network.publish_directory(&[]);
+    for expected_version in [0, 1] {
+        device.save_message(expected_version).await;
+        device.router.wait_for_synchronization().await;
+        assert_eq!(device.router.get_directory().version(), u64::from(expected_version));
+    }
+}
