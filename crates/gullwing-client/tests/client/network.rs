@@ -34,7 +34,10 @@ pub const DAY: Duration = Duration::from_secs(86_400);
 pub const FIRST_EPOCH: Epoch = Epoch(100);
 const RELAY_COUNT: u8 = 60;
 
-pub static TOKEN_SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| TokenSigner::generate(FIRST_EPOCH));
+/// Fixed, because the network id and therefore every placement depends on it.
+pub static TOKEN_SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| {
+let key = include_bytes!("../../../gullwing-protocol/tests/message_path/test-issuer-key.der");
+TokenSigner::from_pkcs8(FIRST_EPOCH, key).unwrap() });
 
 #[derive(Default)]
 pub struct Faults {
