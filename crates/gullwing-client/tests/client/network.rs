@@ -36,8 +36,9 @@ const RELAY_COUNT: u8 = 60;
 
 /// Fixed, because the network id and therefore every placement depends on it.
 pub static TOKEN_SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| {
-let key = include_bytes!("../../../gullwing-protocol/tests/message_path/test-issuer-key.der");
-TokenSigner::from_pkcs8(FIRST_EPOCH, key).unwrap() });
+    let key = include_bytes!("../../../gullwing-protocol/tests/message_path/test-issuer-key.der");
+    TokenSigner::from_pkcs8(FIRST_EPOCH, key).unwrap()
+});
 
 #[derive(Default)]
 pub struct Faults {

@@ -48,6 +48,12 @@ impl Session<'_> {
     fn search_for_holders(&mut self, now: Instant) {
         let (coding, is_explicit) = (self.plan.coding(), self.plan.is_explicit);
         let is_unopened = |assembly: &Assembly| !assembly.is_opened();
+        // After one miss, the other candidates are asked together: finding the holders in turn takes up to four rounds.
+        let ended_count = self.count_sources(|source| source.state != SourceState::Unasked && !source.is_responsive());
+        let has_miss = |assembly: &Assembly| is_unopened(assembly) && assembly.count_indexes() < ended_count;
+        if self.count_missing_holders(now, coding.fragment_count, has_miss) > 0 {
+            self.ask_sources(usize::MAX, |source| source.is_candidate && !source.is_overlapping);
+        }
         self.ask_sources(self.count_missing_holders(now, coding.fragment_count, is_unopened), |source| {
             !source.is_overlapping
         });
