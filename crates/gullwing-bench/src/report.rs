@@ -45,6 +45,8 @@ pub struct Details {
     pub duplicate_receipt_count: u64,
     /// The claims that failed their audit.
     pub failed_claim_count: u64,
+    /// The paid claims that `invalid_credit` does not cover, because their agent did not answer.
+    pub unchecked_claim_count: u64,
     /// The relays that the directory lists as active at the end of the drain.
     pub active_relay_count: usize,
     /// The first process exits and errors that the workload did not cause. With any, the exit status is not 0.

@@ -90,7 +90,7 @@ async fn run_on_hosts(options: &RunOptions, workload: Workload, hosts: Vec<HostE
         coordinator.run_stages(messages).await
     };
     let result = result.await;
-    coordinator.broadcast::<()>(&Request::Stop).await;
+    coordinator.broadcast::<()>(&Request::Stop, REQUEST_TIMEOUT).await;
     result
 }
 
@@ -123,14 +123,14 @@ impl Coordinator<'_> {
     }
 
     /// Returns the answers of the agents that are reachable.
-    async fn broadcast<T: borsh::BorshDeserialize>(&self, request: &Request) -> Vec<T> {
-        let results = join_all(self.agents.iter().map(|agent| agent.call(request, REQUEST_TIMEOUT))).await;
+    async fn broadcast<T: borsh::BorshDeserialize>(&self, request: &Request, timeout: Duration) -> Vec<T> {
+        let results = join_all(self.agents.iter().map(|agent| agent.call(request, timeout))).await;
         results.into_iter().filter_map(|result| result.inspect_err(|error| tracing::warn!("{error:#}")).ok()).collect()
     }
 
     async fn broadcast_stages(&self, stages: Stages) {
         self.emulator.clock.set_stages(stages);
-        self.broadcast::<()>(&Request::SetStages(stages)).await;
+        self.broadcast::<()>(&Request::SetStages(stages), REQUEST_TIMEOUT).await;
     }
 
     async fn run_stages(&self, messages: Vec<ScheduledMessage>) -> anyhow::Result<Report> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_ledger::report::ClaimState;
-use gullwing_protocol::receipt::{compute_nullifier, verify_stored_receipt};
+use gullwing_protocol::receipt::{ReceiptRecord, compute_nullifier, verify_stored_receipt};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::token::IssuerKeyId;
 use gullwing_relay::store::{StoreError, list_stored_receipts};
@@ -24,12 +24,17 @@ pub struct HeldReceipts {
 impl HeldReceipts {
     /// Reads and verifies the receipts for `key_id` in the files of `relay`.
     pub fn read(disk: &dyn Disk, relay: NodeId, key_id: IssuerKeyId) -> Result<Self, StoreError> {
-        let nullifiers = list_stored_receipts(disk)?
+        Ok(Self::verify(list_stored_receipts(disk)?, relay, key_id))
+    }
+
+    /// Keeps those `records` of `relay` that belong to `key_id` and verify.
+    pub fn verify(records: Vec<ReceiptRecord>, relay: NodeId, key_id: IssuerKeyId) -> Self {
+        let nullifiers = records
             .into_iter()
             .filter(|record| record.manifest.token.issuer_key_id == key_id)
             .filter_map(|record| verify_stored_receipt(record, &relay).ok())
             .map(|record| Digest::new(&compute_nullifier(&record.manifest.token.compute_id(), record.receipt.index)));
-        Ok(Self { relay, nullifiers: nullifiers.collect() })
+        Self { relay, nullifiers: nullifiers.collect() }
     }
 }
 
@@ -42,6 +47,8 @@ pub struct CreditTally {
     pub invalid_count: u64,
     /// The number of claims that failed their audit.
     pub failed_claim_count: u64,
+    /// The number of paid claims whose relay's receipts could not be read.
+    pub unchecked_claim_count: u64,
     credit_by_relay: BTreeMap<NodeId, u64>,
 }
 
@@ -58,8 +65,13 @@ impl CreditTally {
                 self.failed_claim_count += 1;
             }
         }
+        self.unchecked_claim_count +=
+            paid_counts.keys().filter(|relay| receipts.iter().all(|held| held.relay != **relay)).count() as u64;
         let (mut paid_count, mut held_count, mut nullifiers) = (0, 0, HashSet::<Digest>::new());
         for (held, &count) in receipts.iter().filter_map(|held| Some((held, paid_counts.get(&held.relay)?))) {
+            if count > held.nullifiers.len() {
+                tracing::error!(relay = %held.relay, paid_count = count, held_count = held.nullifiers.len(), "invalid_credit");
+            }
             paid_count += count;
             held_count += count.min(held.nullifiers.len());
             nullifiers.extend(&held.nullifiers);

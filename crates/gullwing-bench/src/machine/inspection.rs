@@ -2,9 +2,10 @@
 
 use std::io;
 use std::path::Path;
+use std::time::Instant;
 
 use gullwing_protocol::token::IssuerKeyId;
-use gullwing_relay::store::list_stored_tokens;
+use gullwing_relay::store::{list_stored_receipts, list_stored_tokens};
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::STATE_DIRECTORY_NAME;
 
@@ -39,13 +40,17 @@ impl MachineState {
 
     /// Lists each relay's receipts for `key_id` that have the recipient's preimage and signature. Blocks the thread.
     pub fn list_receipts(&self, key_id: IssuerKeyId) -> anyhow::Result<Vec<HeldReceipts>> {
-        let mut lists = Vec::new();
+        // Relays remove receipts at settlement, which can come before verification ends, so every file is read first.
+        let (start, mut lists) = (Instant::now(), Vec::new());
         for (&relay, &instance) in &self.assignment.access.relays {
             let role = NodeRole::Relay(instance);
             if self.nodes.iter().any(|(node, _)| node.role == role) {
-                lists.push(HeldReceipts::read(&open_state_directory(&self.run_directory, role)?, relay, key_id)?);
+                lists.push((relay, list_stored_receipts(&open_state_directory(&self.run_directory, role)?)?));
             }
         }
-        Ok(lists)
+        let read_duration = start.elapsed();
+        let receipts = lists.into_iter().map(|(relay, records)| HeldReceipts::verify(records, relay, key_id)).collect();
+        tracing::debug!(?read_duration, total_duration = ?start.elapsed(), "verified the relays' receipts");
+        Ok(receipts)
     }
 }

@@ -20,6 +20,8 @@ use crate::plan::Defect;
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Enough for one agent to verify about a million receipts.
+const RECEIPTS_TIMEOUT: Duration = Duration::from_secs(120);
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The coordinator's access to the validators, without emulated delay.
@@ -87,7 +89,9 @@ impl Coordinator<'_> {
         open_keys.retain(|key| self.access.token_keys.contains_key(&key.epoch));
         for key in open_keys.iter().filter(|key| key.phase != Phase::Collecting) {
             if let std::collections::btree_map::Entry::Vacant(entry) = receipts_by_key.entry(key.key_id) {
-                entry.insert(self.broadcast::<Vec<_>>(&Request::ListReceipts(key.key_id)).await.concat());
+                entry.insert(
+                    self.broadcast::<Vec<_>>(&Request::ListReceipts(key.key_id), RECEIPTS_TIMEOUT).await.concat(),
+                );
             }
         }
         let is_settled = |key_id: &IssuerKeyId| open_keys.iter().all(|key| key.key_id != *key_id);
