@@ -12,7 +12,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_client::DirectoryCache;
 use parking_lot::Mutex;
 
-pub use self::access::{NetworkAccess, TokenMint, build_environment, count_tokens, derive_mailbox, send_payload};
+pub(crate) use self::access::{
+    NetworkAccess, TokenMint, build_environment, count_tokens, derive_mailbox, send_payload,
+};
 use self::device::Device;
 use crate::channel::Channel;
 use crate::emulation::Emulator;
@@ -22,11 +24,11 @@ use crate::records::{Records, Usage};
 use crate::schedule::ScheduledMessage;
 
 /// How often a worker sends its records to its agent.
-pub const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One device's part of the message schedule.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct DeviceLoad {
+pub(crate) struct DeviceLoad {
     /// Its sends in time order.
     pub sends: Vec<ScheduledMessage>,
     /// The number of messages addressed to it.
@@ -36,7 +38,7 @@ pub struct DeviceLoad {
 /// The agent's first message. The worker answers `()` when it is ready, receives the stages, and then sends
 /// `Some(Records)` until the end of the drain and finally `None`.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct WorkerSetup {
+pub(crate) struct WorkerSetup {
     pub plan: RunPlan,
     pub access: Arc<NetworkAccess>,
     /// The index of the device with the first of `loads`.
@@ -71,7 +73,7 @@ impl Worker {
 }
 
 /// Runs the devices that the agent assigns, until the end of the drain.
-pub async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
+pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
     let WorkerSetup { plan, access, first_device, loads } = channel.receive_message().await?;
     let mint = TokenMint::new(&access)?;
     let worker = Arc::new(Worker {

@@ -11,9 +11,9 @@ use gullwing_runtime::clock::Clock;
 use gullwing_transport::host::Host;
 use tokio::time::Instant;
 
-pub use self::sockets::EmulatedSockets;
+pub(crate) use self::sockets::EmulatedSockets;
 use self::sockets::Server;
-pub use self::stages::{RunClock, Stages, get_unix_time_us};
+pub(crate) use self::stages::{RunClock, Stages, get_unix_time_us};
 use crate::plan::{Layout, RunPlan};
 use crate::timeline::{Endpoint, Timeline};
 use crate::workload::EventKind;
@@ -22,7 +22,7 @@ use crate::workload::EventKind;
 const SETTLE_EPOCH_S: f64 = 2.0;
 
 /// One process's view of a run.
-pub struct Emulator {
+pub(crate) struct Emulator {
     /// The coordinator's plan.
     pub plan: RunPlan,
     /// The faults that the workload determines.
@@ -36,7 +36,7 @@ pub struct Emulator {
 
 impl Emulator {
     /// Derives the timeline and the layout of `plan`. The clock is in the setup stage.
-    pub fn new(plan: RunPlan) -> anyhow::Result<Arc<Self>> {
+    pub(crate) fn new(plan: RunPlan) -> anyhow::Result<Arc<Self>> {
         let timeline = Timeline::new(&plan.workload);
         let layout = Layout::new(&plan, &timeline)?;
         let servers = layout.nodes.iter().map(|node| {
@@ -46,17 +46,17 @@ impl Emulator {
     }
 
     /// Returns whether an event of `kind` applies to `endpoint` now.
-    pub fn is_active(&self, endpoint: Endpoint, kind: EventKind) -> bool {
+    pub(crate) fn is_active(&self, endpoint: Endpoint, kind: EventKind) -> bool {
         self.clock.get_time(Instant::now()).is_some_and(|time| self.timeline.is_active(endpoint, kind, time))
     }
 
     /// Returns the calendar clock of `endpoint`.
-    pub fn build_clock(self: &Arc<Self>, endpoint: Endpoint) -> Arc<dyn Clock> {
+    pub(crate) fn build_clock(self: &Arc<Self>, endpoint: Endpoint) -> Arc<dyn Clock> {
         Arc::new(EmulatedClock { emulator: Arc::clone(self), endpoint })
     }
 
     /// Returns the clock and sockets of a server. Its sockets are plain TCP if there is nothing to inject.
-    pub fn build_server_host(self: &Arc<Self>, endpoint: Endpoint) -> Host {
+    pub(crate) fn build_server_host(self: &Arc<Self>, endpoint: Endpoint) -> Host {
         let workload = &self.plan.workload;
         let mut host = Host { clock: self.build_clock(endpoint), ..Host::default() };
         if workload.relay_rtt_ms > 0.0

@@ -1,6 +1,6 @@
 //! The process of one relay, validator or issuer: the production node on an emulated host.
 
-pub mod dishonest_store;
+pub(crate) mod dishonest_store;
 mod relay_faults;
 
 use std::path::Path;
@@ -16,7 +16,7 @@ use crate::plan::{NodeRole, RunPlan};
 
 /// The agent's first message to a node. Each later one is an optional [`crate::emulation::Stages`].
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct NodeSetup {
+pub(crate) struct NodeSetup {
     pub plan: RunPlan,
     /// The position in the layout's nodes.
     pub node_index: usize,
@@ -25,7 +25,7 @@ pub struct NodeSetup {
 }
 
 /// Runs the node that the agent names, until the agent closes `channel`.
-pub async fn run_node(mut channel: Channel) -> anyhow::Result<()> {
+pub(crate) async fn run_node(mut channel: Channel) -> anyhow::Result<()> {
     let NodeSetup { plan, node_index, run_directory } = channel.receive_message().await?;
     let emulator = Emulator::new(plan)?;
     let mut receive_stages = async || {

@@ -10,8 +10,8 @@ use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_runtime::clock::{Clock as _, SystemClock};
 
-pub use self::hosts::{HostEntry, parse_hosts};
-pub use self::layout::{Layout, MachineShare, NodePlacement, NodeRole};
+pub(crate) use self::hosts::{HostEntry, parse_hosts};
+pub(crate) use self::layout::{Layout, MachineShare, NodePlacement, NodeRole};
 use crate::time::Time;
 use crate::workload::Workload;
 
@@ -40,7 +40,7 @@ pub enum Defect {
 
 /// The input from which each process derives the layout, the timeline and its part of the schedule.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct RunPlan {
+pub(crate) struct RunPlan {
     /// The workload.
     pub workload: Workload,
     /// The machines.
@@ -53,12 +53,12 @@ pub struct RunPlan {
 
 impl RunPlan {
     /// Plans a run without a defect on a network that is founded now.
-    pub fn new(workload: Workload, hosts: Vec<HostEntry>) -> Self {
+    pub(crate) fn new(workload: Workload, hosts: Vec<HostEntry>) -> Self {
         Self { workload, hosts, genesis_time: SystemClock.now(), defect: None }
     }
 
     /// Returns the default genesis parameters for the workload's calendar and size.
-    pub fn build_parameters(&self) -> Parameters {
+    pub(crate) fn build_parameters(&self) -> Parameters {
         let epoch_ms = (self.workload.day_length_s * 1e3).round() as u64;
         let first_rollover = self.genesis_time + Duration::from_secs_f64(self.workload.get_first_rollover_s());
         let past_epoch_count = u64::from(FIRST_EPOCH.0 + 1).min(first_rollover.0 / epoch_ms);
@@ -67,7 +67,7 @@ impl RunPlan {
     }
 
     /// Returns the epoch of a correct clock at `time`.
-    pub fn get_epoch(&self, time: Time) -> Epoch {
+    pub(crate) fn get_epoch(&self, time: Time) -> Epoch {
         self.build_parameters().calendar.get_epoch(self.genesis_time + (time - Time::ZERO))
     }
 }

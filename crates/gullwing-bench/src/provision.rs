@@ -43,7 +43,7 @@ fn build_network_plan(emulator: &Emulator, listen_ips: &[IpAddr], escrowed_token
 }
 
 /// Returns the assignment of each machine. `token_counts` has the tokens that setup will sign with each key.
-pub async fn provision_machines(
+pub(crate) async fn provision_machines(
     emulator: &Arc<Emulator>,
     listen_ips: &[IpAddr],
     token_counts: &BTreeMap<Epoch, usize>,

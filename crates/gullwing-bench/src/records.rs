@@ -7,7 +7,7 @@ use crate::schedule::{ScheduledMessage, build_payload};
 
 /// The observations since the previous batch.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Records {
+pub(crate) struct Records {
     /// The schedule index and the report of each newly saved message.
     pub saves: Vec<(u32, Save)>,
     /// New deliveries.
@@ -38,7 +38,7 @@ pub struct Records {
 
 impl Records {
     /// Moves the saves, deliveries and inventories into the history of `schedule`, which is in index order.
-    pub fn take_history(&mut self, seed: u64, schedule: Vec<ScheduledMessage>) -> History {
+    pub(crate) fn take_history(&mut self, seed: u64, schedule: Vec<ScheduledMessage>) -> History {
         let build_message = |ScheduledMessage { index, time, sender, recipient, length }| SentMessage {
             time,
             sender,
@@ -58,7 +58,7 @@ impl Records {
     }
 
     /// Appends a later batch.
-    pub fn merge(&mut self, batch: Self) {
+    pub(crate) fn merge(&mut self, batch: Self) {
         self.saves.extend(batch.saves);
         self.deliveries.extend(batch.deliveries);
         self.inventories.extend(batch.inventories);
@@ -77,7 +77,7 @@ impl Records {
 
 /// The resources that some processes used.
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub struct Usage {
+pub(crate) struct Usage {
     /// User plus system CPU seconds of all of them.
     pub cpu_s: f64,
     /// The peak resident memory of the largest.
@@ -86,7 +86,7 @@ pub struct Usage {
 
 impl Usage {
     /// Reads the usage of a running or unreaped process from `/proc`.
-    pub fn read(process_id: u32) -> Option<Self> {
+    pub(crate) fn read(process_id: u32) -> Option<Self> {
         let read_file = |name| std::fs::read_to_string(format!("/proc/{process_id}/{name}")).ok();
         // utime and stime are the 12th and 13th fields after the parenthesized command name.
         let stat = read_file("stat")?;
@@ -101,13 +101,13 @@ impl Usage {
     }
 
     /// Adds the usage of other processes, or of a later interval.
-    pub fn merge(&mut self, other: Self) {
+    pub(crate) fn merge(&mut self, other: Self) {
         self.cpu_s += other.cpu_s;
         self.peak_resident_mib = self.peak_resident_mib.max(other.peak_resident_mib);
     }
 
     /// Replaces a cumulative reading by the `later` one, and returns the usage between them.
-    pub fn advance_to(&mut self, later: Self) -> Self {
+    pub(crate) fn advance_to(&mut self, later: Self) -> Self {
         Self { cpu_s: later.cpu_s - std::mem::replace(self, later).cpu_s, ..later }
     }
 }

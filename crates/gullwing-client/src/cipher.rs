@@ -19,21 +19,21 @@ const PADDING_LENGTH: usize = 256;
 
 /// The values that are stored in the clear, from which a passphrase yields a [`Cipher`].
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct KeyHeader {
+pub(crate) struct KeyHeader {
     salt: [u8; 16],
     /// Distinguishes an incorrect passphrase from corrupt data.
     verifier: [u8; 32],
 }
 
 /// Authenticated encryption and keyed hashing under keys derived from a passphrase.
-pub struct Cipher {
+pub(crate) struct Cipher {
     encryption_key: LessSafeKey,
     tag_key: hmac::Key,
 }
 
 impl Cipher {
     /// Derives keys under a new salt.
-    pub fn create(passphrase: &str) -> Result<(Self, KeyHeader), StoreError> {
+    pub(crate) fn create(passphrase: &str) -> Result<(Self, KeyHeader), StoreError> {
         if passphrase.is_empty() {
             return Err(StoreError::EmptyPassphrase);
         }
@@ -41,7 +41,7 @@ impl Cipher {
     }
 
     /// Derives the keys for which [`Cipher::create`] returned `header`.
-    pub fn unlock(passphrase: &str, header: &KeyHeader) -> Result<Self, StoreError> {
+    pub(crate) fn unlock(passphrase: &str, header: &KeyHeader) -> Result<Self, StoreError> {
         let (cipher, derived_header) = Self::derive_keys(passphrase, header.salt)?;
         if derived_header.verifier == header.verifier { Ok(cipher) } else { Err(StoreError::IncorrectPassphrase) }
     }
@@ -63,12 +63,12 @@ impl Cipher {
     }
 
     /// Returns a keyed hash by which `value` can be looked up without being revealed.
-    pub fn compute_tag(&self, value: &impl BorshSerialize) -> [u8; 16] {
+    pub(crate) fn compute_tag(&self, value: &impl BorshSerialize) -> [u8; 16] {
         *hmac::sign(&self.tag_key, &encode_value(value)).as_ref().first_chunk().expect("HMAC-SHA-256 has 32 bytes")
     }
 
     /// Returns `nonce | AES-256-GCM-SIV(borsh(value) | zero padding)`, bound to `associated_data`.
-    pub fn seal_value(&self, associated_data: &[u8], value: &impl BorshSerialize) -> Vec<u8> {
+    pub(crate) fn seal_value(&self, associated_data: &[u8], value: &impl BorshSerialize) -> Vec<u8> {
         let nonce: [u8; NONCE_LEN] = rand::random();
         let mut buffer = encode_value(value);
         buffer.resize(buffer.len().next_multiple_of(PADDING_LENGTH), 0);
@@ -79,7 +79,11 @@ impl Cipher {
     }
 
     /// Reverses [`Cipher::seal_value`].
-    pub fn open_value<T: BorshDeserialize>(&self, associated_data: &[u8], sealed: &[u8]) -> Result<T, StoreError> {
+    pub(crate) fn open_value<T: BorshDeserialize>(
+        &self,
+        associated_data: &[u8],
+        sealed: &[u8],
+    ) -> Result<T, StoreError> {
         let build_error = || StoreError::Corrupt("a ciphertext failed authentication".into());
         let (nonce, ciphertext) = sealed.split_first_chunk().ok_or_else(build_error)?;
         let mut buffer = Zeroizing::new(ciphertext.to_vec());
@@ -92,7 +96,7 @@ impl Cipher {
 }
 
 /// Runs `operation`, which derives keys from `passphrase`, where its blocking delays no async task.
-pub async fn run_key_derivation<T: Send + 'static>(
+pub(crate) async fn run_key_derivation<T: Send + 'static>(
     passphrase: &str,
     operation: impl FnOnce(&str) -> Result<T, StoreError> + Send + 'static,
 ) -> Result<T, StoreError> {

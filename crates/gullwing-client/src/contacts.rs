@@ -75,7 +75,7 @@ impl ContactRecord {
     }
 
     /// Stores the record and indexes its current mailbox. Former mailboxes stay indexed, for delayed messages.
-    pub fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    pub(crate) fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
         let mailbox_id = MailboxId::from(&self.link.keys);
         if !CONTACTS_BY_MAILBOX.contains(transaction, &mailbox_id)? {
             CONTACTS_BY_MAILBOX.put(transaction, &mailbox_id, &self.id)?;
@@ -106,7 +106,7 @@ impl ContactRecord {
     }
 
     /// Makes later messages come from `mailbox_id`, and prove that it replaces the mailbox that the contact knows.
-    pub fn move_local_mailbox(&mut self, mailbox_id: MailboxId) {
+    pub(crate) fn move_local_mailbox(&mut self, mailbox_id: MailboxId) {
         let unconfirmed_mailbox = self.previous_local_mailbox.filter(|previous| *previous != mailbox_id);
         self.previous_local_mailbox = unconfirmed_mailbox.or(Some(self.local_mailbox));
         self.local_mailbox = mailbox_id;
@@ -139,7 +139,7 @@ impl ContactRecord {
     ///
     /// A header that arrives in a mailbox outside the conversation is ignored. Otherwise the next message to the
     /// contact would show that the two mailboxes have one owner.
-    pub fn apply_envelope(
+    pub(crate) fn apply_envelope(
         &mut self,
         envelope: &OpenedEnvelope,
         epoch: Epoch,

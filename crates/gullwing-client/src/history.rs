@@ -25,7 +25,7 @@ pub(crate) struct HistoryRecord {
 }
 
 impl HistoryRecord {
-    pub fn into_message(self, (direction, id): (MessageDirection, MessageId), contact: String) -> Message {
+    pub(crate) fn into_message(self, (direction, id): (MessageDirection, MessageId), contact: String) -> Message {
         Message {
             id,
             direction,

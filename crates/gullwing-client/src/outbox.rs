@@ -37,11 +37,17 @@ pub(crate) struct OutboxRecord {
 }
 
 impl OutboxRecord {
-    pub fn new(contact_id: ContactId, kind: MessageKind, sent_at: Timestamp, body: &[u8], rng: &mut StdRng) -> Self {
+    pub(crate) fn new(
+        contact_id: ContactId,
+        kind: MessageKind,
+        sent_at: Timestamp,
+        body: &[u8],
+        rng: &mut StdRng,
+    ) -> Self {
         Self { id: MessageId(rng.random()), contact_id, kind, sent_at, body: body.to_vec() }
     }
 
-    pub fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    pub(crate) fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
         OUTBOX.put(transaction, &self.id, self)
     }
 }

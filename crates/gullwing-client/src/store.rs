@@ -128,20 +128,20 @@ pub(crate) struct Table<K, V> {
 }
 
 impl<K: BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
-    pub const fn new(name: &'static str) -> Self {
+    pub(crate) const fn new(name: &'static str) -> Self {
         Self { name, record: PhantomData }
     }
 
-    pub const fn name(&self) -> &'static str {
+    pub(crate) const fn name(&self) -> &'static str {
         self.name
     }
 
-    pub fn get(&self, transaction: &mut dyn Transaction, key: &K) -> Result<Option<V>, StoreError> {
+    pub(crate) fn get(&self, transaction: &mut dyn Transaction, key: &K) -> Result<Option<V>, StoreError> {
         transaction.get_record(self.name, &encode_value(key))?.map(|value| self.decode(&value)).transpose()
     }
 
     /// Returns the record whose key `index` stores under `index_key`.
-    pub fn get_by_index<I: BorshSerialize + BorshDeserialize>(
+    pub(crate) fn get_by_index<I: BorshSerialize + BorshDeserialize>(
         &self,
         transaction: &mut dyn Transaction,
         index: &Table<I, K>,
@@ -150,30 +150,30 @@ impl<K: BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize>
         index.get(transaction, index_key)?.map_or(Ok(None), |key| self.get(transaction, &key))
     }
 
-    pub fn contains(&self, transaction: &mut dyn Transaction, key: &K) -> Result<bool, StoreError> {
+    pub(crate) fn contains(&self, transaction: &mut dyn Transaction, key: &K) -> Result<bool, StoreError> {
         Ok(transaction.get_record(self.name, &encode_value(key))?.is_some())
     }
 
-    pub fn put(&self, transaction: &mut dyn Transaction, key: &K, value: &V) -> Result<(), StoreError> {
+    pub(crate) fn put(&self, transaction: &mut dyn Transaction, key: &K, value: &V) -> Result<(), StoreError> {
         transaction.put_record(self.name, &encode_value(key), &Zeroizing::new(encode_value(value)))
     }
 
-    pub fn delete(&self, transaction: &mut dyn Transaction, key: &K) -> Result<bool, StoreError> {
+    pub(crate) fn delete(&self, transaction: &mut dyn Transaction, key: &K) -> Result<bool, StoreError> {
         transaction.delete_record(self.name, &encode_value(key))
     }
 
     /// Returns all records in insertion order.
-    pub fn list(&self, transaction: &mut dyn Transaction) -> Result<Vec<(K, V)>, StoreError> {
+    pub(crate) fn list(&self, transaction: &mut dyn Transaction) -> Result<Vec<(K, V)>, StoreError> {
         self.list_first(transaction, usize::MAX)
     }
 
     /// Returns all values in insertion order.
-    pub fn list_values(&self, transaction: &mut dyn Transaction) -> Result<Vec<V>, StoreError> {
+    pub(crate) fn list_values(&self, transaction: &mut dyn Transaction) -> Result<Vec<V>, StoreError> {
         Ok(self.list(transaction)?.into_iter().map(|(_, value)| value).collect())
     }
 
     /// Deletes the records that satisfy `predicate`, and returns their keys.
-    pub fn delete_matching(
+    pub(crate) fn delete_matching(
         &self,
         transaction: &mut dyn Transaction,
         predicate: impl Fn(&K, &V) -> bool,
@@ -183,12 +183,16 @@ impl<K: BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize>
     }
 
     /// Returns the `limit` oldest records.
-    pub fn list_first(&self, transaction: &mut dyn Transaction, limit: usize) -> Result<Vec<(K, V)>, StoreError> {
+    pub(crate) fn list_first(
+        &self,
+        transaction: &mut dyn Transaction,
+        limit: usize,
+    ) -> Result<Vec<(K, V)>, StoreError> {
         let records = transaction.list_records(self.name, limit)?;
         records.iter().map(|(key, value)| Ok((self.decode(key)?, self.decode(value)?))).collect()
     }
 
-    pub fn count(&self, transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
+    pub(crate) fn count(&self, transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
         transaction.count_records(self.name)
     }
 

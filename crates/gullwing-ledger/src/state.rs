@@ -46,7 +46,7 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
         let mut settlements = BTreeMap::new();
         for issuer in &genesis.directory.issuers {
             let key_count = issuer.keys.len() as u64;
@@ -69,25 +69,25 @@ impl State {
         }
     }
 
-    pub fn get_next_sequence(&self, node: &NodeId) -> u64 {
+    pub(crate) fn get_next_sequence(&self, node: &NodeId) -> u64 {
         self.next_sequences.get(node).copied().unwrap_or(0)
     }
 
-    pub fn compute_supply(&self, parameters: &Parameters) -> u64 {
+    pub(crate) fn compute_supply(&self, parameters: &Parameters) -> u64 {
         let balances: u64 = self.accounts.balances.values().sum();
         let escrow: u64 = self.settlements.values().map(|settlement| settlement.escrow).sum();
         self.accounts.treasury + balances + escrow + parameters.relay_bond * self.registry.relays.len() as u64
     }
 
     /// Returns the time since the previous block.
-    pub fn start_block(&mut self, timestamp: Timestamp) -> u64 {
+    pub(crate) fn start_block(&mut self, timestamp: Timestamp) -> u64 {
         let gap_ms = timestamp.0.saturating_sub(self.timestamp.0);
         self.height += 1;
         self.timestamp = self.timestamp.max(timestamp);
         gap_ms
     }
 
-    pub fn finish_block(&mut self, gap_ms: u64, parameters: &Parameters) {
+    pub(crate) fn finish_block(&mut self, gap_ms: u64, parameters: &Parameters) {
         let elapsed_ms = gap_ms.min(parameters.calendar.epoch_ms / MIN_BLOCKS_PER_EPOCH);
         for settlement in self.settlements.values_mut() {
             settlement.advance_time(self.timestamp, elapsed_ms, parameters);

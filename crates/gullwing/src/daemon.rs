@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 
 use self::connection::serve_connection;
 use self::json_rpc::build_notification;
-pub use self::socket::PrivateListener;
+pub(crate) use self::socket::PrivateListener;
 use crate::records::{build_message_record, build_pending_record, build_send_record};
 
 /// Further connections wait until one closes.
@@ -22,7 +22,7 @@ const MAX_CONNECTION_COUNT: usize = 256;
 const NOTIFICATION_CAPACITY: usize = 1024;
 
 /// Receives messages and serves connections until the future is dropped, or the store or the listener fails.
-pub async fn serve_client(client: Client, listener: PrivateListener) -> anyhow::Result<()> {
+pub(crate) async fn serve_client(client: Client, listener: PrivateListener) -> anyhow::Result<()> {
     let notifications = broadcast::Sender::new(NOTIFICATION_CAPACITY);
     let sender = notifications.clone();
     // A message that arrives while nothing is connected is still in the history.

@@ -8,7 +8,7 @@ use gullwing_protocol::genesis::NetworkId;
 use serde_json::{Value, json};
 
 /// Returns the result of a send.
-pub fn build_send_record(report: &SendReport) -> Value {
+pub(crate) fn build_send_record(report: &SendReport) -> Value {
     match report.status {
         SendStatus::Saved => json!({"id": report.id, "status": "saved", "relays": report.relays}),
         SendStatus::Pending => {
@@ -18,7 +18,7 @@ pub fn build_send_record(report: &SendReport) -> Value {
 }
 
 /// Returns a received message, or an entry of the history.
-pub fn build_message_record(message: &Message) -> Value {
+pub(crate) fn build_message_record(message: &Message) -> Value {
     let mut record = match message.direction {
         MessageDirection::Incoming => json!({"status": "delivered", "from": message.contact}),
         MessageDirection::Outgoing => {
@@ -36,7 +36,7 @@ pub fn build_message_record(message: &Message) -> Value {
 }
 
 /// Returns an incoming message that cannot be rebuilt yet.
-pub fn build_pending_record(pending: &PendingMessage) -> Value {
+pub(crate) fn build_pending_record(pending: &PendingMessage) -> Value {
     json!({
         "status": "pending",
         "id": pending.id,
@@ -47,17 +47,17 @@ pub fn build_pending_record(pending: &PendingMessage) -> Value {
 }
 
 /// Returns an entry of the outbox.
-pub fn build_outbox_record(entry: &OutboxEntry) -> Value {
+pub(crate) fn build_outbox_record(entry: &OutboxEntry) -> Value {
     json!({"id": entry.id, "status": "pending", "to": entry.contact, "relays": entry.relays})
 }
 
 /// Returns a contact.
-pub fn build_contact_record(contact: &Contact, network_id: &NetworkId) -> Value {
+pub(crate) fn build_contact_record(contact: &Contact, network_id: &NetworkId) -> Value {
     json!({"name": contact.name, "link": contact.link.encode(network_id), "mailbox": contact.mailbox})
 }
 
 /// Returns a mailbox.
-pub fn build_mailbox_record(mailbox: &Mailbox) -> Value {
+pub(crate) fn build_mailbox_record(mailbox: &Mailbox) -> Value {
     json!({
         "name": mailbox.name,
         "is_default": mailbox.is_default,

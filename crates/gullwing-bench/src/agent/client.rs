@@ -21,7 +21,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_CLOCK_OFFSET_US: u64 = 250_000;
 
 /// Sends requests to one agent, one at a time.
-pub struct AgentClient {
+pub(crate) struct AgentClient {
     address: String,
     channel: Mutex<Option<Channel>>,
 }
@@ -34,7 +34,7 @@ async fn open_channel(address: &str) -> io::Result<(Channel, Greeting)> {
 
 impl AgentClient {
     /// Checks the version and clock of the agent at `address`. Also returns the address on which it listens.
-    pub async fn connect(address: String) -> anyhow::Result<(Self, IpAddr)> {
+    pub(crate) async fn connect(address: String) -> anyhow::Result<(Self, IpAddr)> {
         let earliest_us = get_unix_time_us() - MAX_CLOCK_OFFSET_US;
         let result = async { timeout(CONNECT_TIMEOUT, open_channel(&address)).await? }.await;
         let (channel, Greeting { version, unix_time_us, listen_ip }) =
@@ -51,7 +51,7 @@ impl AgentClient {
     }
 
     /// Has the agent execute `request` once, reconnecting as needed for up to `duration`.
-    pub async fn call<T: BorshDeserialize>(&self, request: &Request, duration: Duration) -> anyhow::Result<T> {
+    pub(crate) async fn call<T: BorshDeserialize>(&self, request: &Request, duration: Duration) -> anyhow::Result<T> {
         let (id, deadline) = (rand::random(), Instant::now() + duration);
         let attempts = async {
             let mut channel = self.channel.lock().await;

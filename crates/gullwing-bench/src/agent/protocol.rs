@@ -10,17 +10,17 @@ use crate::machine::Assignment;
 use crate::records::Records;
 
 /// The version of these messages and of the agent's files.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub(crate) const PROTOCOL_VERSION: u32 = 1;
 
 /// A random number that precedes each request. The agent executes a repeated request once.
-pub type RequestId = u64;
+pub(crate) type RequestId = u64;
 
 /// The encoded result of a request, which is `()` unless stated, or the text of an error.
-pub type Response = Result<Vec<u8>, String>;
+pub(crate) type Response = Result<Vec<u8>, String>;
 
 /// The agent's first message on a connection.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct Greeting {
+pub(crate) struct Greeting {
     pub version: u32,
     /// The agent's system clock.
     pub unix_time_us: u64,
@@ -30,7 +30,7 @@ pub struct Greeting {
 
 /// Everything that an agent can be asked to do.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub enum Request {
+pub(crate) enum Request {
     /// Ends any run, and writes the data directories of a new one.
     Install(Box<Assignment>),
     /// Starts the installed nodes and devices, and waits until they are ready.
@@ -47,7 +47,7 @@ pub enum Request {
 
 /// What a machine observed since the previous [`Request::Collect`].
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct Progress {
+pub(crate) struct Progress {
     pub records: Records,
     /// Whether these are the last records of the drain.
     pub is_finished: bool,

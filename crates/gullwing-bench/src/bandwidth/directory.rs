@@ -28,7 +28,7 @@ const RETURNS_PER_HOUR: f64 = 1.0;
 const REPLACEMENT_PROBABILITY: f64 = 0.04;
 
 /// The keys of every relay that has ever been listed, by relay index.
-pub struct Population {
+pub(crate) struct Population {
     pub keys: WorldKeys,
     pub replaced_relays: BTreeSet<RelayIndex>,
     pub rng: StdRng,
@@ -36,7 +36,7 @@ pub struct Population {
 
 impl Population {
     /// Returns the newest version that follows `current` by `time`, if there is one.
-    pub fn build_successor(&mut self, current: &DirectoryView, time: Timestamp) -> Option<Directory> {
+    pub(crate) fn build_successor(&mut self, current: &DirectoryView, time: Timestamp) -> Option<Directory> {
         let interval = Duration::from_millis(current.parameters().directory_interval_ms);
         let mut directory = current.directory().clone();
         while directory.timestamp + interval <= time {
@@ -79,7 +79,7 @@ impl Population {
     }
 }
 
-pub async fn certify_directory(
+pub(crate) async fn certify_directory(
     current: &DirectoryView,
     directory: Directory,
     key: &SoloKey,
@@ -90,7 +90,7 @@ pub async fn certify_directory(
 }
 
 /// Answers the heartbeats and directory requests of one node.
-pub async fn serve_link(link: Link, directory: watch::Receiver<Arc<DirectoryView>>) -> io::Result<()> {
+pub(crate) async fn serve_link(link: Link, directory: watch::Receiver<Arc<DirectoryView>>) -> io::Result<()> {
     let answer_frame = |frame: bytes::Bytes| {
         let directory = directory.clone();
         async move {

@@ -51,7 +51,7 @@ const PROPAGATION_TIME: Duration = Duration::from_millis(200);
 /// The time in which a new relay finishes its catch-up.
 const CATCH_UP_TIME: Duration = Duration::from_secs(10);
 
-pub struct Fleet {
+pub(crate) struct Fleet {
     genesis: Arc<Genesis>,
     clock: Arc<WorldClock>,
     directory: watch::Sender<Arc<DirectoryView>>,
@@ -64,7 +64,7 @@ pub struct Fleet {
 
 impl Fleet {
     /// Starts the directory server and the issuer. They stop with the runtime.
-    pub async fn start(relay_count: u32, seed: u64) -> anyhow::Result<Arc<Self>> {
+    pub(crate) async fn start(relay_count: u32, seed: u64) -> anyhow::Result<Arc<Self>> {
         let mut rng = StdRng::seed_from_u64(seed);
         let keys = WorldKeys::generate(relay_count, 0, &mut rng);
         let (issuer, validator) = (keys.issuer.clone(), keys.validator.clone());
@@ -98,20 +98,20 @@ impl Fleet {
         Ok(fleet)
     }
 
-    pub fn fork_rng(&self) -> StdRng {
+    pub(crate) fn fork_rng(&self) -> StdRng {
         StdRng::from_rng(&mut *self.rng.lock())
     }
 
-    pub fn get_directory(&self) -> Arc<DirectoryView> {
+    pub(crate) fn get_directory(&self) -> Arc<DirectoryView> {
         Arc::clone(&self.directory.borrow())
     }
 
-    pub fn create_voucher(&self) -> Voucher {
+    pub(crate) fn create_voucher(&self) -> Voucher {
         self.credentials.create_voucher(&self.genesis, 10_000, &mut self.fork_rng())
     }
 
     /// Creates a client whose traffic is added to `byte_count`.
-    pub fn create_client(self: &Arc<Self>, byte_count: Arc<AtomicU64>) -> anyhow::Result<Client> {
+    pub(crate) fn create_client(self: &Arc<Self>, byte_count: Arc<AtomicU64>) -> anyhow::Result<Client> {
         let network = TlsNetwork::for_client(self.create_sockets(DEVICE_DELAYS, byte_count));
         Ok(Client::new(Environment {
             clock: self.clock.clone(),
@@ -124,7 +124,7 @@ impl Fleet {
     }
 
     /// Sets the calendar to `time` after its origin, unless it is later, and publishes the directory of that time.
-    pub async fn advance_calendar(&self, time: Duration) -> anyhow::Result<()> {
+    pub(crate) async fn advance_calendar(&self, time: Duration) -> anyhow::Result<()> {
         let time = self.genesis.parameters.calendar.origin + time;
         self.clock.advance_calendar(time.saturating_duration_since(self.clock.now()));
         let (current, key) = (self.get_directory(), self.population.lock().keys.group_key.clone());
@@ -150,13 +150,13 @@ impl Fleet {
     }
 
     /// Stops every relay but the storage of `mailbox`. Following the directory is most of a run's CPU time.
-    pub fn stop_other_relays(&self, mailbox: &MailboxKeys) {
+    pub(crate) fn stop_other_relays(&self, mailbox: &MailboxKeys) {
         let storage = self.list_storage(mailbox);
         self.started_relays.lock().retain(|relay, _| storage.contains(relay));
     }
 
     /// Starts the storage of `mailbox`, and waits until it has caught up.
-    pub async fn start_storage(&self, mailbox: &MailboxKeys) {
+    pub(crate) async fn start_storage(&self, mailbox: &MailboxKeys) {
         let started_count = self.started_relays.lock().len();
         for relay in self.list_storage(mailbox) {
             self.start_relay(relay).await;

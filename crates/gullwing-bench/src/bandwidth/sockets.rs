@@ -23,10 +23,10 @@ const BUFFER_LENGTH: usize = 1 << 16;
 const MAX_SEGMENT_COUNT: usize = 256;
 
 /// The listening addresses of one network.
-pub type Listeners = Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<DuplexStream>>>>;
+pub(crate) type Listeners = Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<DuplexStream>>>>;
 
 /// One machine's sockets.
-pub struct MemorySockets {
+pub(crate) struct MemorySockets {
     pub listeners: Listeners,
     /// Each outgoing connection draws its one-way delay from this range.
     pub delays: Range<Duration>,

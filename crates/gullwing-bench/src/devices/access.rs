@@ -29,7 +29,7 @@ const KEY_INTERVAL_EPOCHS: u32 = 4;
 
 /// What devices need to know of a provisioned network.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct NetworkAccess {
+pub(crate) struct NetworkAccess {
     /// The network.
     pub genesis: Arc<Genesis>,
     /// Every founding and replacement relay.
@@ -39,7 +39,7 @@ pub struct NetworkAccess {
 }
 
 /// Returns the number of tokens of each issuer key that `messages` may need.
-pub fn count_tokens(plan: &RunPlan, messages: &[ScheduledMessage]) -> BTreeMap<Epoch, usize> {
+pub(crate) fn count_tokens(plan: &RunPlan, messages: &[ScheduledMessage]) -> BTreeMap<Epoch, usize> {
     let (first_epoch, body_capacity) = (plan.get_epoch(Time::ZERO), plan.build_parameters().coding.body_capacity());
     // An envelope is sealed again, with a new token, if its epoch closes or was chosen by a wrong clock.
     let has_skew = plan.workload.has_event(crate::workload::EventKind::ClockSkew);
@@ -54,17 +54,17 @@ pub fn count_tokens(plan: &RunPlan, messages: &[ScheduledMessage]) -> BTreeMap<E
 }
 
 /// Signs tokens with the issuer's keys.
-pub struct TokenMint(BTreeMap<Epoch, TokenSigner>);
+pub(crate) struct TokenMint(BTreeMap<Epoch, TokenSigner>);
 
 impl TokenMint {
     /// Parses the keys of `access`.
-    pub fn new(access: &NetworkAccess) -> anyhow::Result<Self> {
+    pub(crate) fn new(access: &NetworkAccess) -> anyhow::Result<Self> {
         let signers = access.token_keys.iter().map(|(&epoch, key)| Ok((epoch, TokenSigner::from_pkcs8(epoch, key)?)));
         Ok(Self(signers.collect::<anyhow::Result<_>>()?))
     }
 
     /// Signs the given number of tokens with the key of each epoch.
-    pub fn mint_tokens(&self, counts: &BTreeMap<Epoch, usize>) -> anyhow::Result<Vec<SpendableToken>> {
+    pub(crate) fn mint_tokens(&self, counts: &BTreeMap<Epoch, usize>) -> anyhow::Result<Vec<SpendableToken>> {
         let mut tokens = Vec::new();
         for (epoch, &count) in counts {
             let signer = self.0.get(epoch).with_context(|| format!("the issuer key of epoch {epoch} is missing"))?;
@@ -75,12 +75,12 @@ impl TokenMint {
 }
 
 /// Returns the mailbox of `device`. Every process derives the same, which replaces an exchange of links.
-pub fn derive_mailbox(seed: u64, device: u32) -> MailboxSecret {
+pub(crate) fn derive_mailbox(seed: u64, device: u32) -> MailboxSecret {
     MailboxSecret::from_bytes(derive_rng(seed, Stream::Mailbox, device).random())
 }
 
 /// Returns the production environment of a client on `host`, except that its store is in memory.
-pub fn build_environment(host: Host, directory_cache: &Arc<DirectoryCache>) -> Environment {
+pub(crate) fn build_environment(host: Host, directory_cache: &Arc<DirectoryCache>) -> Environment {
     Environment {
         clock: host.clock,
         network: Arc::new(TlsNetwork::for_client(host.sockets)),
@@ -92,7 +92,7 @@ pub fn build_environment(host: Host, directory_cache: &Arc<DirectoryCache>) -> E
 }
 
 /// Sends `payload` to the device `recipient`, whose mailbox has `keys`.
-pub async fn send_payload(
+pub(crate) async fn send_payload(
     client: &Client,
     recipient: u32,
     keys: MailboxKeys,

@@ -94,7 +94,7 @@ impl Path {
 }
 
 /// The sockets of one node or device.
-pub struct EmulatedSockets {
+pub(crate) struct EmulatedSockets {
     emulator: Arc<Emulator>,
     endpoint: Endpoint,
     byte_count: Arc<AtomicU64>,
@@ -104,17 +104,17 @@ pub struct EmulatedSockets {
 
 impl EmulatedSockets {
     /// Returns sockets that add the payload bytes of their outgoing connections to `byte_count`.
-    pub fn new(emulator: Arc<Emulator>, endpoint: Endpoint, byte_count: Arc<AtomicU64>) -> Self {
+    pub(crate) fn new(emulator: Arc<Emulator>, endpoint: Endpoint, byte_count: Arc<AtomicU64>) -> Self {
         Self { emulator, endpoint, byte_count, connectivity: Mutex::default() }
     }
 
     /// Breaks every connection and refuses new ones. Bytes that were already written still arrive.
-    pub fn disconnect(&self) {
+    pub(crate) fn disconnect(&self) {
         self.connectivity.lock().cancel();
     }
 
     /// Permits new connections after [`Self::disconnect`].
-    pub fn reconnect(&self) {
+    pub(crate) fn reconnect(&self) {
         *self.connectivity.lock() = CancellationToken::new();
     }
 

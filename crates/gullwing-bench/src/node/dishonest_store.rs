@@ -21,7 +21,7 @@ use crate::plan::Defect;
 use crate::workload::EventKind::{self, CorruptReads, DiscardWrites, ForgeClaims};
 
 /// The lies that a relay tells at present.
-pub trait StoreFaults: Send + Sync {
+pub(crate) trait StoreFaults: Send + Sync {
     /// Returns whether an event of `kind` applies to the relay.
     fn is_active(&self, kind: EventKind) -> bool;
     /// Returns whether the run has `defect`.
@@ -31,7 +31,7 @@ pub trait StoreFaults: Send + Sync {
 }
 
 /// A store with the faults of a [`StoreFaults`].
-pub struct DishonestStore {
+pub(crate) struct DishonestStore {
     inner: Arc<dyn Store>,
     faults: Box<dyn StoreFaults>,
     /// The receipt logs that the claim worker sees instead of the real ones.
@@ -40,7 +40,7 @@ pub struct DishonestStore {
 
 impl DishonestStore {
     /// Wraps `inner`.
-    pub fn new(inner: Arc<dyn Store>, faults: Box<dyn StoreFaults>) -> Self {
+    pub(crate) fn new(inner: Arc<dyn Store>, faults: Box<dyn StoreFaults>) -> Self {
         Self { inner, faults, padded_logs: Mutex::default() }
     }
 

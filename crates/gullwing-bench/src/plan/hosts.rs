@@ -9,7 +9,7 @@ const ROLE_NAMES: [&str; 3] = ["relays", "devices", "services"];
 
 /// One machine.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct HostEntry {
+pub(crate) struct HostEntry {
     /// The name or IP address that its agent has and its nodes advertise.
     pub name: String,
     /// The agent's port. The nodes use the ports that follow it.
@@ -24,13 +24,13 @@ pub struct HostEntry {
 
 impl HostEntry {
     /// Returns the entry of an agent that runs everything.
-    pub fn from_address(address: SocketAddr) -> Self {
+    pub(crate) fn from_address(address: SocketAddr) -> Self {
         let (name, port) = (address.ip().to_string(), address.port());
         Self { name, port, has_relays: true, has_devices: true, has_services: true }
     }
 
     /// Returns the `host:port` of `port` on this machine.
-    pub fn format_address(&self, port: u16) -> String {
+    pub(crate) fn format_address(&self, port: u16) -> String {
         format!("{}:{port}", self.name)
     }
 
@@ -51,7 +51,7 @@ impl HostEntry {
 }
 
 /// Parses a host list. `#` starts a comment, and a line without roles has all three.
-pub fn parse_hosts(text: &str) -> anyhow::Result<Vec<HostEntry>> {
+pub(crate) fn parse_hosts(text: &str) -> anyhow::Result<Vec<HostEntry>> {
     let mut hosts = Vec::new();
     for (line, line_number) in text.lines().zip(1..) {
         let words: Vec<&str> = line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();

@@ -13,7 +13,7 @@ const MIN_OPERATOR_COUNT: usize = 24;
 
 /// What a node process runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum NodeRole {
+pub(crate) enum NodeRole {
     /// A founding or replacement relay.
     Relay(RelayInstance),
     /// The validator with this index.
@@ -24,17 +24,17 @@ pub enum NodeRole {
 
 impl NodeRole {
     /// Returns the node's endpoint in the fault timeline.
-    pub fn to_endpoint(self) -> Endpoint {
+    pub(crate) fn to_endpoint(self) -> Endpoint {
         self.to_relay().map_or(Endpoint::Service, |instance| Endpoint::Relay(instance.index))
     }
 
     /// Returns the relay, if the node is one.
-    pub fn to_relay(self) -> Option<RelayInstance> {
+    pub(crate) fn to_relay(self) -> Option<RelayInstance> {
         if let Self::Relay(instance) = self { Some(instance) } else { None }
     }
 
     /// Returns the name of the node's data directory, which also prefixes its log.
-    pub fn format_name(self) -> String {
+    pub(crate) fn format_name(self) -> String {
         match self {
             Self::Relay(RelayInstance { index, generation }) => format!("relay-{index}.{generation}"),
             Self::Validator(index) => format!("validator-{index}"),
@@ -45,7 +45,7 @@ impl NodeRole {
 
 /// Where a node runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct NodePlacement {
+pub(crate) struct NodePlacement {
     /// What it runs.
     pub role: NodeRole,
     /// Its position in the host list.
@@ -58,7 +58,7 @@ pub struct NodePlacement {
 
 /// The consecutive workload indexes of one machine.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct MachineShare {
+pub(crate) struct MachineShare {
     /// Its relays.
     pub relays: Range<u32>,
     /// Its devices.
@@ -67,7 +67,7 @@ pub struct MachineShare {
 
 /// Every node and machine of a run.
 #[derive(Debug, Clone)]
-pub struct Layout {
+pub(crate) struct Layout {
     /// The relays with their replacements, then the validators, then the issuer.
     pub nodes: Vec<NodePlacement>,
     /// In the order of the host list.
@@ -77,7 +77,7 @@ pub struct Layout {
 
 impl Layout {
     /// Divides the nodes and devices of `plan` evenly among the hosts that have the respective role.
-    pub fn new(plan: &RunPlan, timeline: &Timeline) -> anyhow::Result<Self> {
+    pub(crate) fn new(plan: &RunPlan, timeline: &Timeline) -> anyhow::Result<Self> {
         let hosts = &plan.hosts;
         let relay_machines = select_machines(hosts, "relays", |host| host.has_relays)?;
         let device_machines = select_machines(hosts, "devices", |host| host.has_devices)?;
@@ -104,14 +104,14 @@ impl Layout {
     }
 
     /// Returns a number that two relays share if and only if they share an operator.
-    pub fn get_operator_index(&self, node_index: usize) -> usize {
+    pub(crate) fn get_operator_index(&self, node_index: usize) -> usize {
         let node = &self.nodes[node_index];
         let is_founder = node.role.to_relay().is_some_and(|instance| instance.generation == 0);
         if self.has_shared_operators && is_founder { node.machine_index } else { self.machines.len() + node_index }
     }
 
     /// Returns the nodes of one machine with their indexes in `nodes`.
-    pub fn list_nodes(&self, machine_index: usize) -> impl Iterator<Item = (usize, NodePlacement)> {
+    pub(crate) fn list_nodes(&self, machine_index: usize) -> impl Iterator<Item = (usize, NodePlacement)> {
         self.nodes.iter().copied().enumerate().filter(move |(_, node)| node.machine_index == machine_index)
     }
 }

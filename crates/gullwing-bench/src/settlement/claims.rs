@@ -37,7 +37,7 @@ pub(super) struct ClaimGenerator<'a> {
 
 impl ClaimGenerator<'_> {
     /// Returns a claim for each of `relay_keys`, which are in directory order. The draw assigns the receipts.
-    pub fn generate_claims(&self, relay_keys: &[SigningKey]) -> anyhow::Result<Vec<PreparedClaim>> {
+    pub(crate) fn generate_claims(&self, relay_keys: &[SigningKey]) -> anyhow::Result<Vec<PreparedClaim>> {
         let (executor, parameters) = (ThreadExecutor::default(), self.view.parameters());
         let Challenge { token_count, bucket_bit_count, .. } = self.challenge;
         let mut search = KeySearch::new(self.factory.key_id);

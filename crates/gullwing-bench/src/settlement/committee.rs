@@ -20,7 +20,7 @@ use crate::process::{ChildKind, spawn_child};
 pub(super) struct SteppedClock(AtomicU64);
 
 impl SteppedClock {
-    pub fn set_time(&self, time: Timestamp) {
+    pub(crate) fn set_time(&self, time: Timestamp) {
         self.0.store(time.0, Ordering::Relaxed);
     }
 }
@@ -54,7 +54,7 @@ pub(super) struct Committee {
 
 impl Committee {
     /// Starts the validators at the opening of the first claim window.
-    pub async fn start(genesis: &Genesis, data_directories: &[PathBuf]) -> anyhow::Result<Self> {
+    pub(crate) async fn start(genesis: &Genesis, data_directories: &[PathBuf]) -> anyhow::Result<Self> {
         let client = LedgerClient::without_identity(Arc::new(genesis.clone()), Host::default());
         let mut committee = Self { client, processes: Vec::new() };
         for (index, data_directory) in data_directories.iter().enumerate() {
@@ -66,7 +66,7 @@ impl Committee {
         Ok(committee)
     }
 
-    pub async fn set_time(&mut self, time: Timestamp) -> anyhow::Result<()> {
+    pub(crate) async fn set_time(&mut self, time: Timestamp) -> anyhow::Result<()> {
         for (_, channel) in &mut self.processes {
             channel.send_message(&time).await?;
         }

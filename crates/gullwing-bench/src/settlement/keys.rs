@@ -23,7 +23,7 @@ pub(super) struct KeySearch {
 }
 
 impl KeySearch {
-    pub fn new(issuer_key_id: IssuerKeyId) -> Self {
+    pub(crate) fn new(issuer_key_id: IssuerKeyId) -> Self {
         Self { issuer_key_id, next_scalar: 1 }
     }
 
@@ -48,13 +48,13 @@ impl KeySearch {
     }
 
     /// Returns the scalars of `token_count` tokens whose ids have `prefix`.
-    pub fn find_scalars(&mut self, prefix: &KeyPrefix, token_count: usize) -> Vec<u64> {
+    pub(crate) fn find_scalars(&mut self, prefix: &KeyPrefix, token_count: usize) -> Vec<u64> {
         let rounds = std::iter::repeat_with(|| self.search_round(|_, token_id| prefix.contains(token_id)));
         rounds.flatten().take(token_count).collect()
     }
 
     /// Finds one token for every prefix of `bit_count` bits.
-    pub fn build_table(&mut self, bit_count: u32) -> ScalarTable {
+    pub(crate) fn build_table(&mut self, bit_count: u32) -> ScalarTable {
         let table = ScalarTable((0..1 << bit_count).map(|_| AtomicU64::new(0)).collect());
         let mut missing_count = table.0.len();
         while missing_count > 0 {
@@ -75,7 +75,7 @@ impl ScalarTable {
     }
 
     /// `prefix` is no longer than the table's prefixes.
-    pub fn get_scalar(&self, prefix: &KeyPrefix) -> u64 {
+    pub(crate) fn get_scalar(&self, prefix: &KeyPrefix) -> u64 {
         self.get_cell(&prefix.key).load(Ordering::Relaxed)
     }
 }

@@ -31,7 +31,7 @@ pub(super) struct DeliveryFactory {
 }
 
 impl DeliveryFactory {
-    pub fn new(signer: &TokenSigner, coding: Coding) -> Self {
+    pub(crate) fn new(signer: &TokenSigner, coding: Coding) -> Self {
         let key_pair = KeyPair::from_pkcs8(&signer.to_pkcs8()).expect("a signer's key is valid");
         Self { key_id: signer.public_key().compute_id(), key_epoch: signer.public_key().epoch, key_pair, coding }
     }
@@ -45,7 +45,7 @@ impl DeliveryFactory {
     }
 
     /// Issues and spends the token whose one-time key has the private `scalar`.
-    pub fn create_delivery(&self, scalar: u64, epoch: Epoch, group: PlacementGroup) -> Delivery {
+    pub(crate) fn create_delivery(&self, scalar: u64, epoch: Epoch, group: PlacementGroup) -> Delivery {
         let private_key = ExpandedSecretKey { scalar: scalar.into(), hash_prefix: [0; 32] };
         let public_key = VerifyingKey::from(&private_key);
         let receipt_key = SigningKey::from_seed(&compute_hash("gullwing/v1/bench-receipt-key", &scalar));
@@ -71,7 +71,7 @@ pub(super) struct Delivery {
 }
 
 impl Delivery {
-    pub fn sign_record(&self, index: u8, relay: NodeId) -> ReceiptRecord {
+    pub(crate) fn sign_record(&self, index: u8, relay: NodeId) -> ReceiptRecord {
         let nullifier = compute_nullifier(&self.manifest.token.compute_id(), index);
         let receipt = Receipt {
             index,

@@ -41,7 +41,7 @@ impl ServerEnvironment {
         }
     }
 
-    pub fn build_relay_inputs(&mut self, keys: RelayKeys) -> RelayInputs {
+    pub(crate) fn build_relay_inputs(&mut self, keys: RelayKeys) -> RelayInputs {
         let Self { machine, genesis, clock, network, disk, rng } = self.fork_environment();
         RelayInputs {
             genesis,
@@ -59,7 +59,11 @@ impl ServerEnvironment {
         }
     }
 
-    pub fn build_issuer_inputs(&mut self, identity: SigningKey, credentials: Arc<MemoryCredentials>) -> IssuerInputs {
+    pub(crate) fn build_issuer_inputs(
+        &mut self,
+        identity: SigningKey,
+        credentials: Arc<MemoryCredentials>,
+    ) -> IssuerInputs {
         let Self { machine, genesis, clock, network, disk, rng } = self.fork_environment();
         let config = IssuerConfig::new(NodeAddresses::from_address(&machine.get_address()));
         IssuerInputs {

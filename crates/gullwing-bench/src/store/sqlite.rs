@@ -43,7 +43,7 @@ fn convert_error(error: rusqlite::Error) -> StoreError {
 }
 
 impl SqliteStore {
-    pub fn create(path: &Path, empty_store: SlotStore, truncates_log: bool) -> rusqlite::Result<Self> {
+    pub(crate) fn create(path: &Path, empty_store: SlotStore, truncates_log: bool) -> rusqlite::Result<Self> {
         let connection = Connection::open(path)?;
         connection.execute_batch(SCHEMA)?;
         Ok(Self { empty_store, database: Mutex::new((connection, false)), truncates_log })

@@ -18,14 +18,14 @@ use super::sources::submit_authorized_request;
 use crate::routing::{EventKind, Exchange, RequestId};
 use crate::store::{StoreError, Table, Transaction};
 
-pub const ACKNOWLEDGEMENTS: Table<(EnvelopeId, RelayIndex), Acknowledgement> = Table::new("acknowledgements");
+pub(crate) const ACKNOWLEDGEMENTS: Table<(EnvelopeId, RelayIndex), Acknowledgement> = Table::new("acknowledgements");
 
 /// The most acknowledgements that await an answer on one circuit.
 const MAX_IN_FLIGHT_COUNT: usize = 192;
 
 /// What the client owes one relay for one envelope.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct Acknowledgement {
+pub(crate) struct Acknowledgement {
     pub envelope_id: EnvelopeId,
     pub relay: RelayIndex,
     pub address: AddressId,
@@ -36,14 +36,14 @@ pub struct Acknowledgement {
 }
 
 impl Acknowledgement {
-    pub fn key(&self) -> (EnvelopeId, RelayIndex) {
+    pub(crate) fn key(&self) -> (EnvelopeId, RelayIndex) {
         (self.envelope_id, self.relay)
     }
 }
 
 /// Sends stored acknowledgements during one session.
 #[derive(Default)]
-pub struct AcknowledgementQueue {
+pub(crate) struct AcknowledgementQueue {
     waiting: VecDeque<Acknowledgement>,
     in_flight: BTreeMap<RequestId, InFlight>,
     completed: Vec<Acknowledgement>,
@@ -56,20 +56,20 @@ struct InFlight {
 }
 
 impl AcknowledgementQueue {
-    pub fn extend(&mut self, entries: Vec<Acknowledgement>) {
+    pub(crate) fn extend(&mut self, entries: Vec<Acknowledgement>) {
         self.waiting.extend(entries);
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.waiting.is_empty() && self.in_flight.is_empty()
     }
 
     /// Returns whether fetching should pause until more acknowledgements are sent.
-    pub fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.waiting.len() >= MAX_IN_FLIGHT_COUNT
     }
 
-    pub fn submit_requests(&mut self, exchange: &mut Exchange, plan: &Plan) {
+    pub(crate) fn submit_requests(&mut self, exchange: &mut Exchange, plan: &Plan) {
         while self.in_flight.len() < MAX_IN_FLIGHT_COUNT
             && let Some(entry) = self.waiting.pop_front()
         {
@@ -87,7 +87,7 @@ impl AcknowledgementQueue {
     }
 
     /// Handles the event of a request, if it is an acknowledgement.
-    pub fn handle_event(&mut self, exchange: &mut Exchange, request_id: RequestId, kind: &EventKind) {
+    pub(crate) fn handle_event(&mut self, exchange: &mut Exchange, request_id: RequestId, kind: &EventKind) {
         if matches!(kind, EventKind::Late | EventKind::Fragment(_)) {
             return;
         }
@@ -108,13 +108,13 @@ impl AcknowledgementQueue {
 
     /// Returns whether enough results have accumulated for a transaction of their own. A result that a crash
     /// loses only repeats an idempotent request.
-    pub fn should_save_results(&self) -> bool {
+    pub(crate) fn should_save_results(&self) -> bool {
         let result_count = self.completed.len() + self.failed.len();
         result_count >= MAX_IN_FLIGHT_COUNT || (result_count > 0 && self.is_empty())
     }
 
     /// Deletes the completed acknowledgements and postpones the failed ones.
-    pub fn save_results(&mut self, transaction: &mut dyn Transaction, now: Timestamp) -> Result<(), StoreError> {
+    pub(crate) fn save_results(&mut self, transaction: &mut dyn Transaction, now: Timestamp) -> Result<(), StoreError> {
         for entry in self.completed.drain(..) {
             ACKNOWLEDGEMENTS.delete(transaction, &entry.key())?;
         }
@@ -128,7 +128,7 @@ impl AcknowledgementQueue {
     }
 
     /// Leaves the unanswered acknowledgements to a later session.
-    pub fn abandon_requests(&mut self) {
+    pub(crate) fn abandon_requests(&mut self) {
         self.waiting.clear();
         self.failed.extend(std::mem::take(&mut self.in_flight).into_values().map(|request| request.entry));
     }

@@ -24,7 +24,7 @@ define_bytes_type!(
 
 /// Why a fragment was skipped.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Rejection {
+pub(crate) enum Rejection {
     /// It is corrupt, unpaid or addressed to another mailbox.
     Invalid,
     /// Its token is forged, or the directory is out of date.
@@ -32,7 +32,7 @@ pub enum Rejection {
 }
 
 /// The fragments of one envelope that a session has seen.
-pub struct Assembly {
+pub(crate) struct Assembly {
     pub id: EnvelopeId,
     pub token_id: TokenId,
     pub fragments: Vec<VerifiedFragment>,
@@ -49,17 +49,17 @@ pub struct Assembly {
 }
 
 impl Assembly {
-    pub fn is_opened(&self) -> bool {
+    pub(crate) fn is_opened(&self) -> bool {
         self.committed_count > 0
     }
 
-    pub fn count_indexes(&self) -> usize {
+    pub(crate) fn count_indexes(&self) -> usize {
         count_distinct(self.fragments.iter().map(|fragment| fragment.index))
     }
 }
 
 #[derive(Default)]
-pub struct Assembler {
+pub(crate) struct Assembler {
     assemblies: BTreeMap<EnvelopeId, Assembly>,
     has_overflowed: bool,
 }
@@ -68,7 +68,7 @@ impl Assembler {
     /// Verifies and keeps a fragment for the address of `key`, and returns its token id.
     ///
     /// The token is verified too, so that a relay cannot invent pending envelopes or pages at no cost.
-    pub fn add_fragment(
+    pub(crate) fn add_fragment(
         &mut self,
         relay: RelayIndex,
         fragment: Fragment,
@@ -124,26 +124,29 @@ impl Assembler {
     }
 
     /// Returns whether an unopened envelope was dropped.
-    pub fn has_overflowed(&self) -> bool {
+    pub(crate) fn has_overflowed(&self) -> bool {
         self.has_overflowed
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Assembly> {
+    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = &Assembly> {
         self.assemblies.values()
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Assembly> {
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Assembly> {
         self.assemblies.values_mut()
     }
 
     /// Removes the opened envelopes for which `is_search_finished`, and returns their acknowledgements.
-    pub fn take_acknowledgements(&mut self, is_search_finished: impl Fn(&Assembly) -> bool) -> Vec<Acknowledgement> {
+    pub(crate) fn take_acknowledgements(
+        &mut self,
+        is_search_finished: impl Fn(&Assembly) -> bool,
+    ) -> Vec<Acknowledgement> {
         let finished =
             self.assemblies.extract_if(.., |_, assembly| assembly.is_opened() && is_search_finished(assembly));
         finished.flat_map(|(_, assembly)| assembly.acknowledgements).collect()
     }
 
-    pub fn list_pending_envelopes(&self) -> Vec<PendingEnvelope> {
+    pub(crate) fn list_pending_envelopes(&self) -> Vec<PendingEnvelope> {
         let build_envelope = |assembly: &Assembly| {
             let fragments = assembly.fragments.iter().cloned().map(VerifiedFragment::into_inner);
             PendingEnvelope(assembly.relays.iter().copied().zip(fragments).collect())

@@ -29,7 +29,7 @@ const PARTIAL_MESSAGES: Table<(ContactId, MailboxId, MessageId, u16), PartialMes
 const DISCARDED_COUNT: Table<(), u64> = Table::new("discarded_count");
 
 /// The tables that a backup needs in order to deliver and pay for nothing twice.
-pub const BACKUP_TABLES: &[&str] =
+pub(crate) const BACKUP_TABLES: &[&str] =
     &[DELIVERED_IDS.name(), ENVELOPES.name(), PARTIAL_MESSAGES.name(), ACKNOWLEDGEMENTS.name()];
 
 /// An opened envelope, remembered until it expires so that a late or stale fragment is only acknowledged.
@@ -61,7 +61,7 @@ struct PartialMessage {
 
 /// Opens the envelope of `assembly` if it is new and has k fragments, and queues the acknowledgements of an
 /// opened one. Returns the message that it completes.
-pub fn commit_assembly(
+pub(crate) fn commit_assembly(
     transaction: &mut dyn Transaction,
     plan: &Plan,
     assembly: &mut Assembly,
@@ -161,11 +161,11 @@ fn accept_envelope(
     Ok(Some(Delivery { message: record.into_message(history_key, contact.name), token_ids }))
 }
 
-pub fn count_discarded_envelopes(transaction: &mut dyn Transaction) -> Result<u64, StoreError> {
+pub(crate) fn count_discarded_envelopes(transaction: &mut dyn Transaction) -> Result<u64, StoreError> {
     Ok(DISCARDED_COUNT.get(transaction, &())?.unwrap_or(0))
 }
 
-pub fn list_partial_messages(transaction: &mut dyn Transaction) -> Result<Vec<PendingMessage>, StoreError> {
+pub(crate) fn list_partial_messages(transaction: &mut dyn Transaction) -> Result<Vec<PendingMessage>, StoreError> {
     let reports =
         PARTIAL_MESSAGES.list(transaction)?.into_iter().map(|((.., id, part_count), partial)| PendingMessage {
             id: Some(id),
@@ -176,7 +176,7 @@ pub fn list_partial_messages(transaction: &mut dyn Transaction) -> Result<Vec<Pe
     Ok(reports.collect())
 }
 
-pub fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+pub(crate) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
     ENVELOPES.delete_matching(transaction, |_, record| record.epoch < oldest_epoch)?;
     PARTIAL_MESSAGES.delete_matching(transaction, |_, partial| partial.newest_epoch < oldest_epoch)?;
     Ok(())

@@ -21,14 +21,14 @@ const FULL_POLL_INTERVAL: std::ops::Range<f64> = 0.25..0.5;
 
 /// Why an address is visited.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Purpose {
+pub(crate) enum Purpose {
     Poll(PollMode),
     Follow,
 }
 
 /// Which relays are asked before any fragment is seen.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Scope {
+pub(crate) enum Scope {
     /// This many from the top of the preference list.
     Top(usize),
     /// The active put candidates and the preference list.
@@ -37,7 +37,7 @@ pub enum Scope {
 
 /// When overlapping relays are left to a later poll, which spreads a catch-up over several polls.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Deferral {
+pub(crate) enum Deferral {
     Never,
     /// While this poll has other relays to ask.
     WhileOthersRemain,
@@ -47,7 +47,7 @@ pub enum Deferral {
 
 /// Moves the oldest past epoch that an earlier poll left unfinished to the front of `plans`, where it chooses its
 /// relays first. Otherwise the current epoch would take the same ones in every poll, until they had to overlap.
-pub fn prioritize_unfinished_epoch(plans: &mut [Plan]) {
+pub(crate) fn prioritize_unfinished_epoch(plans: &mut [Plan]) {
     let is_deferrable = |plan: &Plan| plan.deferral != Deferral::Never && plan.scope == Scope::All;
     if let Some(index) = plans.iter().rposition(|plan| is_deferrable(plan) && !plan.progress.final_relays.is_empty()) {
         plans[..=index].rotate_right(1);
@@ -56,7 +56,7 @@ pub fn prioritize_unfinished_epoch(plans: &mut [Plan]) {
 }
 
 /// Returns the addresses that can hold a message now, newest first for each mailbox.
-pub fn list_addresses(client: &Client, purpose: Purpose) -> Result<Vec<AddressId>, StoreError> {
+pub(crate) fn list_addresses(client: &Client, purpose: Purpose) -> Result<Vec<AddressId>, StoreError> {
     let (calendar, now) = (client.parameters().calendar, client.router().now());
     // Before its start, an epoch gets puts only from senders whose clock is ahead. Routine polls leave those for later.
     let is_routine = purpose == Purpose::Poll(PollMode::Routine);
@@ -71,7 +71,7 @@ pub fn list_addresses(client: &Client, purpose: Purpose) -> Result<Vec<AddressId
 }
 
 /// The inputs of one session, all from one instant and one directory version.
-pub struct Plan {
+pub(crate) struct Plan {
     pub address: AddressId,
     pub mailbox: MailboxRecord,
     pub secrets: MailboxSecrets,
@@ -94,7 +94,7 @@ pub struct Plan {
 
 impl Plan {
     /// Returns `None` if there is nothing to send for `address`.
-    pub fn load(client: &Client, address: AddressId, purpose: Purpose) -> Result<Option<Self>, StoreError> {
+    pub(crate) fn load(client: &Client, address: AddressId, purpose: Purpose) -> Result<Option<Self>, StoreError> {
         let (directory, now) = (client.router().get_directory(), client.router().now());
         let is_explicit = purpose == Purpose::Poll(PollMode::Full);
         let plan =
@@ -185,7 +185,7 @@ impl Plan {
         elapsed_ms as f64 >= calendar.epoch_ms as f64 * interval_epochs
     }
 
-    pub fn coding(&self) -> Coding {
+    pub(crate) fn coding(&self) -> Coding {
         self.directory.parameters().coding
     }
 
@@ -193,7 +193,7 @@ impl Plan {
         self.directory.parameters().calendar.get_put_cutoff(self.address.epoch)
     }
 
-    pub fn is_past_cutoff(&self) -> bool {
+    pub(crate) fn is_past_cutoff(&self) -> bool {
         self.now >= self.get_put_cutoff()
     }
 
@@ -204,18 +204,18 @@ impl Plan {
     }
 
     /// Returns whether `relay` belongs to [`Scope::All`].
-    pub fn is_candidate(&self, relay: RelayIndex) -> bool {
+    pub(crate) fn is_candidate(&self, relay: RelayIndex) -> bool {
         self.placement.preference_list.contains(&relay) || self.placement.put_candidates.contains(&relay)
     }
 
     /// Returns whether this plan needs the answer of a relay that was not active in `old_directory`.
-    pub fn has_returned_candidate(&self, old_directory: &DirectoryView) -> bool {
+    pub(crate) fn has_returned_candidate(&self, old_directory: &DirectoryView) -> bool {
         let has_returned = |relay| self.is_candidate(relay) && !is_relay_active(old_directory, relay);
         self.scope == Scope::All && self.list_relays().into_iter().any(has_returned)
     }
 
     /// Returns the active relays that may hold an unseen fragment, the most likely first.
-    pub fn list_relays(&self) -> Vec<RelayIndex> {
+    pub(crate) fn list_relays(&self) -> Vec<RelayIndex> {
         let Placement { preference_list, members, .. } = &*self.placement;
         let is_finality_used = self.is_past_cutoff() && !self.is_retrying_pending;
         let relays = preference_list.iter().chain(members.iter().filter(|relay| !preference_list.contains(relay)));
@@ -228,7 +228,7 @@ impl Plan {
 
     /// Stores `progress`, and closes the epoch if nothing more can arrive. Only a directory that is newer than the
     /// cutoff lists all put candidates.
-    pub fn save_progress(&mut self, client: &Client, mut progress: Progress) -> Result<(), StoreError> {
+    pub(crate) fn save_progress(&mut self, client: &Client, mut progress: Progress) -> Result<(), StoreError> {
         if self.directory.timestamp() >= self.get_put_cutoff() && progress.is_exhausted(&self.placement, self.coding())
         {
             progress = Progress { is_closed: true, ..Progress::default() };

@@ -13,7 +13,7 @@ const MAX_SERIAL_WAIT: Duration = Duration::from_millis(400);
 /// Admits at most two polls at once. A waiting poll is merged only into one that started after it was requested,
 /// because an earlier one may have missed a message that was saved in between.
 #[derive(Default)]
-pub struct PollGate {
+pub(crate) struct PollGate {
     primary_slot: Mutex<()>,
     secondary_slot: Mutex<()>,
     request_count: AtomicU64,
@@ -22,7 +22,7 @@ pub struct PollGate {
 }
 
 /// The permission to run one poll.
-pub struct PollPermit<'a> {
+pub(crate) struct PollPermit<'a> {
     _slot: MutexGuard<'a, ()>,
     served_counts: &'a [AtomicU64],
     request_count: u64,
@@ -30,7 +30,7 @@ pub struct PollPermit<'a> {
 
 impl PollGate {
     /// Waits for a slot. Returns `None` if another poll has served this request meanwhile.
-    pub async fn acquire_permit(&self, mode: PollMode) -> Option<PollPermit<'_>> {
+    pub(crate) async fn acquire_permit(&self, mode: PollMode) -> Option<PollPermit<'_>> {
         let request_index = self.request_count.fetch_add(1, Ordering::SeqCst);
         let slot = tokio::select! {
             biased;
@@ -50,7 +50,7 @@ impl PollGate {
 
 impl PollPermit<'_> {
     /// Serves the requests that were made before this permit was granted.
-    pub fn record_completion(self) {
+    pub(crate) fn record_completion(self) {
         for served_count in self.served_counts {
             served_count.fetch_max(self.request_count, Ordering::SeqCst);
         }

@@ -16,25 +16,25 @@ use crate::store::{StoreError, Table, Transaction};
 
 /// A record is always replaced whole. Merging two concurrent polls' records could keep a relay's final answer
 /// without the fragments that it served.
-pub const PROGRESS: Table<AddressId, Progress> = Table::new("receive_progress");
+pub(crate) const PROGRESS: Table<AddressId, Progress> = Table::new("receive_progress");
 
 /// One mailbox in one epoch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct AddressId {
+pub(crate) struct AddressId {
     pub mailbox_id: MailboxId,
     pub epoch: Epoch,
 }
 
 /// The fewer than k fragments of one envelope, each with the relay that served it.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PendingEnvelope(pub Vec<(RelayIndex, Fragment)>);
+pub(crate) struct PendingEnvelope(pub Vec<(RelayIndex, Fragment)>);
 
 impl PendingEnvelope {
     fn count_indexes(&self) -> usize {
         count_distinct(self.0.iter().map(|(_, fragment)| fragment.index))
     }
 
-    pub fn build_report(&self, epoch: Epoch, coding: Coding) -> PendingMessage {
+    pub(crate) fn build_report(&self, epoch: Epoch, coding: Coding) -> PendingMessage {
         PendingMessage {
             id: None,
             epoch,
@@ -45,7 +45,7 @@ impl PendingEnvelope {
 }
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Progress {
+pub(crate) struct Progress {
     /// Whether the address is never fetched again.
     pub is_closed: bool,
     /// The relays that gave a final answer, all of whose fragments are delivered or in `pending`.
@@ -61,7 +61,7 @@ impl Progress {
     ///
     /// A saved envelope has at least k honest holders. Each has either given its fragment with a final answer or
     /// is counted here as outstanding, so n-k false "empty" answers cannot satisfy this condition.
-    pub fn is_exhausted(&self, placement: &Placement, coding: Coding) -> bool {
+    pub(crate) fn is_exhausted(&self, placement: &Placement, coding: Coding) -> bool {
         let candidates = placement.put_candidates.iter().chain(&placement.preference_list);
         let outstanding_count = count_distinct(candidates.filter(|relay| !self.final_relays.contains(relay)));
         let held_count = self.pending.iter().map(PendingEnvelope::count_indexes).max().unwrap_or(0);
@@ -69,12 +69,12 @@ impl Progress {
     }
 }
 
-pub fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> usize {
+pub(crate) fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> usize {
     items.collect::<BTreeSet<_>>().len()
 }
 
 /// Reports the pending envelopes of all addresses that are still open.
-pub fn list_pending_envelopes(
+pub(crate) fn list_pending_envelopes(
     transaction: &mut dyn Transaction,
     coding: Coding,
 ) -> Result<Vec<PendingMessage>, StoreError> {

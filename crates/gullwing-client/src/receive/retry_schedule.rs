@@ -10,19 +10,19 @@ const MAX_EXPONENT: u8 = 12;
 
 /// Decides whether a poll includes a retry. It starts no poll, so it needs no jitter.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RetrySchedule {
+pub(crate) struct RetrySchedule {
     last_attempt: Timestamp,
     attempt_count: u8,
 }
 
 impl RetrySchedule {
     /// Returns whether the delay has passed, or the clock has been set back.
-    pub fn is_due(&self, now: Timestamp) -> bool {
+    pub(crate) fn is_due(&self, now: Timestamp) -> bool {
         let delay = Duration::from_secs(1 << self.attempt_count.saturating_sub(1).min(MAX_EXPONENT));
         self.attempt_count == 0 || !(self.last_attempt..self.last_attempt + delay).contains(&now)
     }
 
-    pub fn record_attempt(&mut self, now: Timestamp) {
+    pub(crate) fn record_attempt(&mut self, now: Timestamp) {
         *self = Self { last_attempt: now, attempt_count: self.attempt_count.saturating_add(1) };
     }
 }

@@ -35,7 +35,7 @@ const MAX_BATCH_LENGTH: usize = 512;
 /// as final, so the epoch stays open and later polls fetch them again.
 const MAX_STORED_PENDING_COUNT: usize = 256;
 
-pub struct Session<'a> {
+pub(crate) struct Session<'a> {
     client: &'a Client,
     plan: Plan,
     exchange: Exchange,
@@ -48,7 +48,7 @@ pub struct Session<'a> {
 
 impl<'a> Session<'a> {
     /// Selects the circuit, and sends nothing yet.
-    pub fn open(client: &'a Client, plan: Plan) -> Self {
+    pub(crate) fn open(client: &'a Client, plan: Plan) -> Self {
         let circuit_key = CircuitKey::Mailbox {
             epoch: plan.address.epoch,
             direction: Direction::Receive,
@@ -66,12 +66,12 @@ impl<'a> Session<'a> {
         }
     }
 
-    pub fn plan(&self) -> &Plan {
+    pub(crate) fn plan(&self) -> &Plan {
         &self.plan
     }
 
     /// Fetches, commits and acknowledges what the relays hold now.
-    pub async fn fetch_messages(&mut self, deadline: Instant) -> Result<Vec<Delivery>, StoreError> {
+    pub(crate) async fn fetch_messages(&mut self, deadline: Instant) -> Result<Vec<Delivery>, StoreError> {
         self.load_pending_fragments();
         self.sources = list_sources(&self.exchange, &self.plan);
         self.acknowledgements.extend(mem::take(&mut self.plan.acknowledgements));
@@ -91,7 +91,7 @@ impl<'a> Session<'a> {
     }
 
     /// Returns whether a session with the current directory may find more than this one did.
-    pub fn is_stale(&self) -> bool {
+    pub(crate) fn is_stale(&self) -> bool {
         let placement = self.client.router().get_directory().get_placement(self.plan.address.epoch, self.plan.group);
         let unknown_count = placement
             .preference_list
@@ -110,7 +110,7 @@ impl<'a> Session<'a> {
 
     /// Handles pushes after [`Session::fetch_messages`]. Returns before `deadline` if the link is lost or an
     /// envelope stays incomplete, since both call for a new fetch.
-    pub async fn receive_pushes(&mut self, deadline: Instant) -> Result<(), StoreError> {
+    pub(crate) async fn receive_pushes(&mut self, deadline: Instant) -> Result<(), StoreError> {
         let pending_count = self.plan.progress.pending.len();
         while self.plan.progress.pending.len() <= pending_count
             && Instant::now() < deadline
@@ -243,7 +243,7 @@ impl<'a> Session<'a> {
     }
 
     /// Returns whether an honest holder of every saved envelope has listed all its fragments.
-    pub fn has_enough_answers(&self) -> bool {
+    pub(crate) fn has_enough_answers(&self) -> bool {
         match self.plan.scope {
             Scope::Top(relay_count) => self.count_sources(Source::is_finished) >= relay_count,
             Scope::All => {
@@ -253,7 +253,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    pub fn count_answers(&self) -> usize {
+    pub(crate) fn count_answers(&self) -> usize {
         self.count_sources(|source| source.has_answered)
     }
 

@@ -12,10 +12,10 @@ use super::plan::Plan;
 use crate::routing::{EventKind, Exchange, RequestId};
 
 /// The number of fragments requested per page.
-pub const PAGE_LENGTH: u16 = 32;
+pub(crate) const PAGE_LENGTH: u16 = 32;
 
 /// For how long a relay pushes after a fetch. It is the same for all clients, so that it identifies none.
-pub const LEASE: Duration = Duration::from_secs(LEASE_S as u64);
+pub(crate) const LEASE: Duration = Duration::from_secs(LEASE_S as u64);
 const LEASE_S: u16 = 60;
 
 /// How many pages without a valid fragment in their range a relay may send. Every other page advances past a
@@ -27,7 +27,7 @@ const MAX_INVALID_PAGE_COUNT: u8 = 3;
 const HEDGE_DEPTH: usize = 2;
 
 /// Submits a request that proves possession of the mailbox. Returns `None` if `relay` has left the directory.
-pub fn submit_authorized_request(
+pub(crate) fn submit_authorized_request(
     exchange: &mut Exchange,
     plan: &Plan,
     relay: RelayIndex,
@@ -42,7 +42,7 @@ pub fn submit_authorized_request(
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum SourceState {
+pub(crate) enum SourceState {
     Unasked,
     Fetching(RequestId),
     /// The answer is overdue, so other relays are asked as if it will not come.
@@ -55,7 +55,7 @@ pub enum SourceState {
     Failed,
 }
 
-pub struct Source {
+pub(crate) struct Source {
     pub relay: RelayIndex,
     pub state: SourceState,
     /// Whether a full poll asks it.
@@ -77,7 +77,7 @@ pub struct Source {
 }
 
 /// Returns the sources of `plan` in the order in which to ask them.
-pub fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
+pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
     let relays = plan.list_relays();
     let likely_holders = &relays[..relays.len().min(usize::from(plan.coding().fragment_count) + HEDGE_DEPTH)];
     let build_source = |relay| Source {
@@ -96,7 +96,7 @@ pub fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
 }
 
 impl Source {
-    pub fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan) {
+    pub(crate) fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan) {
         let (start, lease_s) = (self.cursor, if plan.is_subscription { LEASE_S } else { 0 });
         let build_request = move |authorization| Request::Fetch { authorization, start, limit: PAGE_LENGTH, lease_s };
         let request_id = submit_authorized_request(exchange, plan, self.relay, build_request);
@@ -104,14 +104,14 @@ impl Source {
     }
 
     /// Records a fragment, with its token id if it is valid.
-    pub fn record_fragment(&mut self, token_id: Option<TokenId>) {
+    pub(crate) fn record_fragment(&mut self, token_id: Option<TokenId>) {
         self.is_final &= token_id.is_some();
         let unlisted_token_id = token_id.filter(|token_id| *token_id >= self.cursor);
         self.lowest_token_id = self.lowest_token_id.into_iter().chain(unlisted_token_id).min();
     }
 
     /// Handles the event of a request, if it is this source's fetch.
-    pub fn handle_event(&mut self, request_id: RequestId, kind: &EventKind) {
+    pub(crate) fn handle_event(&mut self, request_id: RequestId, kind: &EventKind) {
         if self.state != SourceState::Fetching(request_id) && self.state != SourceState::Late(request_id) {
             return;
         }
@@ -140,34 +140,34 @@ impl Source {
     }
 
     /// Returns whether more of its answer is expected soon.
-    pub fn is_responsive(&self) -> bool {
+    pub(crate) fn is_responsive(&self) -> bool {
         matches!(self.state, SourceState::Fetching(_) | SourceState::Paused)
     }
 
     /// Returns whether it has answered in full or is expected to.
-    pub fn is_usable(&self) -> bool {
+    pub(crate) fn is_usable(&self) -> bool {
         self.is_responsive() || self.is_finished()
     }
 
-    pub fn is_late(&self) -> bool {
+    pub(crate) fn is_late(&self) -> bool {
         matches!(self.state, SourceState::Late(_))
     }
 
-    pub fn is_finished(&self) -> bool {
+    pub(crate) fn is_finished(&self) -> bool {
         self.state == SourceState::Finished
     }
 
-    pub fn has_final_answer(&self) -> bool {
+    pub(crate) fn has_final_answer(&self) -> bool {
         self.is_finished() && self.is_final
     }
 
     /// Returns whether it has sent only valid pages and has more.
-    pub fn has_backlog(&self) -> bool {
+    pub(crate) fn has_backlog(&self) -> bool {
         self.cursor != TokenId([0; 32]) && self.invalid_page_count == 0 && !self.is_finished()
     }
 
     /// Returns whether its remaining pages may add a fragment to `assembly`.
-    pub fn may_serve(&self, assembly: &Assembly) -> bool {
+    pub(crate) fn may_serve(&self, assembly: &Assembly) -> bool {
         self.cursor <= assembly.token_id && !assembly.relays.contains(&self.relay)
     }
 }

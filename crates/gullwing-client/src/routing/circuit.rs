@@ -79,7 +79,7 @@ pub(super) enum Hop {
 pub(super) struct SilentHops(Vec<(Hop, Instant)>);
 
 impl SilentHops {
-    pub fn insert(&mut self, hop: Hop, now: Instant) {
+    pub(crate) fn insert(&mut self, hop: Hop, now: Instant) {
         self.0.retain(|&(other_hop, time)| other_hop != hop && now < time + FAILURE_MEMORY);
         self.0.push((hop, now));
     }
@@ -88,15 +88,15 @@ impl SilentHops {
         self.0.retain(|&(other_hop, _)| other_hop != hop);
     }
 
-    pub fn contains(&self, hop: Hop, now: Instant) -> bool {
+    pub(crate) fn contains(&self, hop: Hop, now: Instant) -> bool {
         self.get_failure_time(hop, now).is_some()
     }
 
-    pub fn get_failure_time(&self, hop: Hop, now: Instant) -> Option<Instant> {
+    pub(crate) fn get_failure_time(&self, hop: Hop, now: Instant) -> Option<Instant> {
         self.0.iter().find(|&&(other_hop, time)| other_hop == hop && now < time + FAILURE_MEMORY).map(|&(_, time)| time)
     }
 
-    pub fn list_guards(&self, now: Instant) -> Vec<RelayIndex> {
+    pub(crate) fn list_guards(&self, now: Instant) -> Vec<RelayIndex> {
         let get_guard = |&(hop, time): &(Hop, Instant)| match hop {
             Hop::Guard(guard) if now < time + FAILURE_MEMORY => Some(guard),
             _ => None,
@@ -104,7 +104,7 @@ impl SilentHops {
         self.0.iter().filter_map(get_guard).collect()
     }
 
-    pub fn remove_guards(&mut self) {
+    pub(crate) fn remove_guards(&mut self) {
         self.0.retain(|(hop, _)| !matches!(hop, Hop::Guard(_)));
     }
 }
@@ -124,7 +124,12 @@ pub(super) struct Circuit {
 
 impl Circuit {
     /// Returns the middle sample in order of preference. It grows if every member is silent.
-    pub fn get_middles(&mut self, samples: &mut Samples, directory: &DirectoryView, time: Timestamp) -> &[RelayIndex] {
+    pub(crate) fn get_middles(
+        &mut self,
+        samples: &mut Samples,
+        directory: &DirectoryView,
+        time: Timestamp,
+    ) -> &[RelayIndex] {
         let now = Instant::now();
         let is_current = self.middles_version == Some(directory.version());
         let are_all_silent = self.middles.iter().all(|&middle| self.silent_hops.contains(Hop::Middle(middle), now));
@@ -135,16 +140,16 @@ impl Circuit {
         &self.middles
     }
 
-    pub fn has_reply_since(&self, time: Instant) -> bool {
+    pub(crate) fn has_reply_since(&self, time: Instant) -> bool {
         self.paths.iter().any(|path| path.last_reply_at > Some(time))
     }
 
-    pub fn get_path(&mut self, id: PathId) -> Option<&mut Path> {
+    pub(crate) fn get_path(&mut self, id: PathId) -> Option<&mut Path> {
         self.paths.iter_mut().find(|path| path.id == id)
     }
 
     /// Returns the path `id`. A new path has its own channel keys, so that no two relays see the same ones.
-    pub fn get_or_create_path(
+    pub(crate) fn get_or_create_path(
         &mut self,
         id: PathId,
         directory: &DirectoryView,
@@ -166,7 +171,7 @@ pub(super) struct CircuitTable(Vec<Circuit>);
 
 impl CircuitTable {
     /// Creates the circuit `key` if necessary, and keeps it until the matching [`Self::release_circuit`].
-    pub fn acquire_circuit(&mut self, key: CircuitKey) {
+    pub(crate) fn acquire_circuit(&mut self, key: CircuitKey) {
         let mut circuit = match self.0.iter().position(|circuit| circuit.key == key) {
             Some(index) => self.0.remove(index),
             None => Circuit {
@@ -185,7 +190,7 @@ impl CircuitTable {
         self.0.push(circuit);
     }
 
-    pub fn release_circuit(&mut self, key: CircuitKey) {
+    pub(crate) fn release_circuit(&mut self, key: CircuitKey) {
         self.get_circuit(key).exchange_count -= 1;
         let mut idle_indexes = (0..self.0.len()).filter(|&index| self.0[index].exchange_count == 0);
         if let Some(oldest_index) = idle_indexes.next()
@@ -196,17 +201,17 @@ impl CircuitTable {
     }
 
     /// Erases the keys of the idle circuits of epochs before `epoch`.
-    pub fn remove_idle_before(&mut self, epoch: Epoch) {
+    pub(crate) fn remove_idle_before(&mut self, epoch: Epoch) {
         self.0.retain(|circuit| circuit.exchange_count > 0 || circuit.key.epoch() >= epoch);
     }
 
     /// Returns a circuit that the caller has acquired.
-    pub fn get_circuit(&mut self, key: CircuitKey) -> &mut Circuit {
+    pub(crate) fn get_circuit(&mut self, key: CircuitKey) -> &mut Circuit {
         self.0.iter_mut().rfind(|circuit| circuit.key == key).expect("an acquired circuit is never evicted")
     }
 
     /// Passes the content of a `FromGuard` cell to the exchanges that wait for it.
-    pub fn handle_response(
+    pub(crate) fn handle_response(
         &mut self,
         link_id: LinkId,
         tag: CircuitTag,

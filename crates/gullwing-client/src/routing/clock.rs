@@ -20,21 +20,21 @@ const MAX_TOLERANCE: Duration = Duration::from_secs(10);
 pub(super) struct ClockOffset(i64);
 
 impl ClockOffset {
-    pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
+    pub(crate) fn load(store: &dyn Store) -> Result<Self, StoreError> {
         Ok(store.read(|transaction| CLOCK_OFFSET.get(transaction, &()))?.unwrap_or_default())
     }
 
-    pub fn save(self, store: &dyn Store) -> Result<(), StoreError> {
+    pub(crate) fn save(self, store: &dyn Store) -> Result<(), StoreError> {
         store.write(|transaction| CLOCK_OFFSET.put(transaction, &(), &self))
     }
 
-    pub fn correct_time(self, device_time: Timestamp) -> Timestamp {
+    pub(crate) fn correct_time(self, device_time: Timestamp) -> Timestamp {
         Timestamp(device_time.0.saturating_add_signed(self.0))
     }
 
     /// Returns the median of `samples`, which must come from distinct operators. `self` breaks a tie, and is the
     /// result for fewer than two samples, so one operator cannot move the clock.
-    pub fn compute_median(self, samples: &[ClockSample], calendar: &Calendar) -> Self {
+    pub(crate) fn compute_median(self, samples: &[ClockSample], calendar: &Calendar) -> Self {
         if samples.len() < 2 {
             return self;
         }
@@ -56,12 +56,12 @@ pub(super) struct ClockReading {
 }
 
 impl ClockReading {
-    pub fn new(clock: &dyn Clock) -> Self {
+    pub(crate) fn new(clock: &dyn Clock) -> Self {
         Self { device_time: clock.now(), instant: Instant::now() }
     }
 
     /// Returns whether the calendar was set, or the device slept, between `earlier` and this reading.
-    pub fn has_jumped_since(&self, earlier: &Self, calendar: &Calendar) -> bool {
+    pub(crate) fn has_jumped_since(&self, earlier: &Self, calendar: &Calendar) -> bool {
         let expected_time = earlier.device_time + self.instant.saturating_duration_since(earlier.instant);
         Duration::from_millis(expected_time.0.abs_diff(self.device_time.0)) > get_tolerance(calendar)
     }
@@ -80,13 +80,13 @@ pub(super) struct ClockSample {
 
 impl ClockSample {
     /// Creates the sample of a response with `guard_time` that arrived at `device_time`.
-    pub fn new(guard_time: Timestamp, device_time: Timestamp, round_trip_time: Duration) -> Self {
+    pub(crate) fn new(guard_time: Timestamp, device_time: Timestamp, round_trip_time: Duration) -> Self {
         let uncertainty = round_trip_time / 2;
         let offset_ms = (guard_time + uncertainty).0.checked_signed_diff(device_time.0).unwrap_or(i64::MAX);
         Self { offset: ClockOffset(offset_ms), uncertainty }
     }
 
-    pub fn agrees_with(&self, offset: ClockOffset, calendar: &Calendar) -> bool {
+    pub(crate) fn agrees_with(&self, offset: ClockOffset, calendar: &Calendar) -> bool {
         let tolerance = get_tolerance(calendar) + self.uncertainty;
         Duration::from_millis(self.offset.0.abs_diff(offset.0)) <= tolerance
     }

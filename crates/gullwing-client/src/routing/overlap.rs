@@ -51,7 +51,7 @@ impl Contact {
 pub(super) struct ContactLog(Vec<(RelayIndex, Contact, Instant)>);
 
 impl ContactLog {
-    pub fn record_contact(&mut self, relay: RelayIndex, contact: Contact, time: Instant) {
+    pub(crate) fn record_contact(&mut self, relay: RelayIndex, contact: Contact, time: Instant) {
         let now = Instant::now();
         self.0.retain(|&(other_relay, other_contact, time)| {
             now < time + OVERLAP_WINDOW && (other_relay, other_contact) != (relay, contact)
@@ -60,7 +60,7 @@ impl ContactLog {
     }
 
     /// Returns the most harmful overlap that a request to `relay` on the circuit `key` would cause.
-    pub fn get_overlap(&self, directory: &DirectoryView, key: CircuitKey, relay: RelayIndex) -> Option<Overlap> {
+    pub(crate) fn get_overlap(&self, directory: &DirectoryView, key: CircuitKey, relay: RelayIndex) -> Option<Overlap> {
         let get_operator = |index| directory.get_relay(index).map(|entry| entry.operator);
         let (operator, now) = (get_operator(relay), Instant::now());
         let recent_contacts = self.0.iter().filter(|&&(_, _, time)| now < time + OVERLAP_WINDOW);

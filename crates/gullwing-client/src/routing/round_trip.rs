@@ -18,11 +18,11 @@ pub(super) struct RoundTripEstimator {
 
 impl RoundTripEstimator {
     /// Creates an estimator that assumes `initial_estimate` until the first sample.
-    pub fn new(initial_estimate: Duration) -> Self {
+    pub(crate) fn new(initial_estimate: Duration) -> Self {
         Self { smoothed: initial_estimate, deviation: initial_estimate / 8, has_sample: false }
     }
 
-    pub fn add_sample(&mut self, sample: Duration) {
+    pub(crate) fn add_sample(&mut self, sample: Duration) {
         if self.has_sample {
             self.deviation = (self.deviation * 3 + self.smoothed.abs_diff(sample)) / 4;
             self.smoothed = (self.smoothed * 7 + sample) / 8;
@@ -31,12 +31,12 @@ impl RoundTripEstimator {
         }
     }
 
-    pub fn smoothed(&self) -> Duration {
+    pub(crate) fn smoothed(&self) -> Duration {
         self.smoothed
     }
 
     /// Returns the time after which a response is late.
-    pub fn get_timeout(&self) -> Duration {
+    pub(crate) fn get_timeout(&self) -> Duration {
         (self.smoothed + MIN_MARGIN.max(self.deviation * 4)).max(MIN_TIMEOUT)
     }
 }

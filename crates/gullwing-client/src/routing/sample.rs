@@ -35,12 +35,12 @@ pub(super) struct Growth {
 }
 
 impl Growth {
-    pub fn get_sample_length(&self) -> usize {
+    pub(crate) fn get_sample_length(&self) -> usize {
         SAMPLE_LENGTH + usize::from(self.added_count)
     }
 
     /// Adds one relay if the interval has passed, and returns whether it did.
-    pub fn try_grow(&mut self, time: Timestamp) -> bool {
+    pub(crate) fn try_grow(&mut self, time: Timestamp) -> bool {
         // A clock that was set back must not block growth until it catches up.
         self.grown_at = self.grown_at.min(time);
         let interval = INITIAL_GROWTH_INTERVAL * 2u32.saturating_pow(self.added_count.into());
@@ -72,7 +72,7 @@ pub(super) struct Samples {
 }
 
 impl Samples {
-    pub fn load_or_create(store: &dyn Store, rng: &mut StdRng) -> Result<Self, StoreError> {
+    pub(crate) fn load_or_create(store: &dyn Store, rng: &mut StdRng) -> Result<Self, StoreError> {
         store.write(|transaction| {
             if let Some(samples) = SAMPLES.get(transaction, &())? {
                 return Ok(samples);
@@ -84,17 +84,17 @@ impl Samples {
     }
 
     /// Returns a copy to [`Self::save`] if a sample has changed since the last call.
-    pub fn take_modified(&mut self) -> Option<Self> {
+    pub(crate) fn take_modified(&mut self) -> Option<Self> {
         std::mem::take(&mut self.is_modified).then(|| self.clone())
     }
 
-    pub fn save(&self, store: &dyn Store) -> Result<(), StoreError> {
+    pub(crate) fn save(&self, store: &dyn Store) -> Result<(), StoreError> {
         store.write(|transaction| SAMPLES.put(transaction, &(), self))
     }
 
     /// Returns the guards of `class` in order of preference, after replacing those that `directory` lists as
     /// inactive. Inactive members fill the remainder if the class has too few active relays.
-    pub fn get_guards(&mut self, directory: &DirectoryView, class: OperatorClass) -> Vec<RelayIndex> {
+    pub(crate) fn get_guards(&mut self, directory: &DirectoryView, class: OperatorClass) -> Vec<RelayIndex> {
         let secret = self.secret;
         let sample = self.get_guard_sample(class);
         if sample.is_provisional && directory.version() > 0 {
@@ -118,7 +118,7 @@ impl Samples {
     }
 
     /// Returns whether the operator of `relay` runs a guard that the client contacts when nothing fails.
-    pub fn is_primary_guard(
+    pub(crate) fn is_primary_guard(
         &mut self,
         directory: &DirectoryView,
         options: &RoutingOptions,
@@ -130,20 +130,20 @@ impl Samples {
     }
 
     /// Adds a guard to the sample of `class` if the rate limit allows, and returns whether it did.
-    pub fn try_grow_guards(&mut self, class: OperatorClass, time: Timestamp) -> bool {
+    pub(crate) fn try_grow_guards(&mut self, class: OperatorClass, time: Timestamp) -> bool {
         let has_grown = self.get_guard_sample(class).growth.try_grow(time);
         self.is_modified |= has_grown;
         has_grown
     }
 
     /// Stops using the guards that growth added. They stay listed, so the next growth adds the same ones.
-    pub fn reset_guard_growth(&mut self, class: OperatorClass) {
+    pub(crate) fn reset_guard_growth(&mut self, class: OperatorClass) {
         let growth = std::mem::take(&mut self.get_guard_sample(class).growth);
         self.is_modified |= growth.added_count > 0;
     }
 
     /// Returns the first `length` middles of the circuit `key`, in order of preference.
-    pub fn get_middles(&mut self, directory: &DirectoryView, key: CircuitKey, length: usize) -> Vec<RelayIndex> {
+    pub(crate) fn get_middles(&mut self, directory: &DirectoryView, key: CircuitKey, length: usize) -> Vec<RelayIndex> {
         let guards = self.get_guards(directory, key.get_class());
         let guard_operators: Vec<_> =
             get_entries(directory, &guards).take(PRIMARY_GUARD_COUNT).map(|guard| guard.operator).collect();

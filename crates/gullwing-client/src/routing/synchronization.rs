@@ -30,11 +30,11 @@ pub(super) struct SynchronizationState {
 }
 
 impl SynchronizationState {
-    pub fn stop_task(&mut self) {
+    pub(crate) fn stop_task(&mut self) {
         self.task = None;
     }
 
-    pub fn handle_chunk(&self, link_id: LinkId, chunk: Cell) {
+    pub(crate) fn handle_chunk(&self, link_id: LinkId, chunk: Cell) {
         let download = self.download.as_ref().filter(|(download_link_id, _)| *download_link_id == link_id);
         if let Some(sender) = download.and_then(|(_, sender)| sender.upgrade()) {
             // A full queue is equivalent to a lost cell.

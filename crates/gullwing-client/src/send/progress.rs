@@ -49,32 +49,32 @@ pub(super) struct EnvelopeProgress {
 }
 
 impl EnvelopeProgress {
-    pub fn record_acknowledgement(&mut self, fragment_index: u8, relay: NodeId) {
+    pub(crate) fn record_acknowledgement(&mut self, fragment_index: u8, relay: NodeId) {
         if !self.is_holder(relay) {
             self.holders[usize::from(fragment_index)].get_or_insert(relay);
         }
     }
 
-    pub fn is_holder(&self, relay: NodeId) -> bool {
+    pub(crate) fn is_holder(&self, relay: NodeId) -> bool {
         self.holders.contains(&Some(relay))
     }
 
-    pub fn is_acknowledged(&self, fragment_index: u8) -> bool {
+    pub(crate) fn is_acknowledged(&self, fragment_index: u8) -> bool {
         self.holders[usize::from(fragment_index)].is_some()
     }
 
-    pub fn get_assignment(&self, relay: RelayIndex) -> Option<u8> {
+    pub(crate) fn get_assignment(&self, relay: RelayIndex) -> Option<u8> {
         self.assignments.iter().find(|&&(other_relay, _)| other_relay == relay).map(|&(_, index)| index)
     }
 
-    pub fn assign_fragment(&mut self, fragment_index: u8, relay: RelayIndex) {
+    pub(crate) fn assign_fragment(&mut self, fragment_index: u8, relay: RelayIndex) {
         self.assignments.retain(|&(other_relay, _)| other_relay != relay);
         self.assignments.push((relay, fragment_index));
     }
 }
 
 impl Progress {
-    pub fn new(epoch: Epoch, envelopes: Vec<Vec<Fragment>>) -> Self {
+    pub(crate) fn new(epoch: Epoch, envelopes: Vec<Vec<Fragment>>) -> Self {
         let build_envelope = |fragments: Vec<Fragment>| EnvelopeProgress {
             holders: vec![None; fragments.len()],
             assignments: Vec::new(),
@@ -84,16 +84,16 @@ impl Progress {
     }
 
     /// Returns the first envelope's manifest. The others have the same address and placement group.
-    pub fn get_first_manifest(&self) -> &Manifest {
+    pub(crate) fn get_first_manifest(&self) -> &Manifest {
         &self.envelopes[0].fragments[0].manifest
     }
 
     /// Returns the lowest number of acknowledged fragments of an envelope.
-    pub fn get_acknowledged_count(&self) -> usize {
+    pub(crate) fn get_acknowledged_count(&self) -> usize {
         self.envelopes.iter().map(|envelope| envelope.holders.iter().flatten().count()).min().unwrap_or(0)
     }
 
-    pub fn build_summary(&self) -> Saved {
+    pub(crate) fn build_summary(&self) -> Saved {
         let summarize_envelope = |envelope: &EnvelopeProgress| SavedEnvelope {
             token_id: envelope.fragments[0].manifest.public.token.compute_id(),
             relays: envelope.holders.iter().flatten().copied().collect(),

@@ -50,7 +50,7 @@ pub(super) struct Upload<'a> {
 }
 
 impl<'a> Upload<'a> {
-    pub fn new(router: &Router, store: &'a dyn Store, message_id: MessageId, progress: Progress) -> Self {
+    pub(crate) fn new(router: &Router, store: &'a dyn Store, message_id: MessageId, progress: Progress) -> Self {
         let (epoch, manifest, directory) = (progress.epoch, progress.get_first_manifest(), router.get_directory());
         let key = CircuitKey::Mailbox { epoch, direction: Direction::Send, address: manifest.private.address };
         let exchange = router.open_exchange(key);
@@ -73,7 +73,7 @@ impl<'a> Upload<'a> {
         }
     }
 
-    pub async fn run(mut self) -> Result<Saved, SendError> {
+    pub(crate) async fn run(mut self) -> Result<Saved, SendError> {
         for envelope_index in 0..self.progress.envelopes.len() {
             self.submit_missing_fragments(envelope_index);
         }

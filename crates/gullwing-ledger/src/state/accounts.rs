@@ -17,22 +17,22 @@ pub(crate) struct Accounts {
 }
 
 impl Accounts {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
         let operators = genesis.directory.relays.iter().map(|relay| (relay.operator, 0));
         let balances = operators.chain(genesis.balances.iter().map(|entry| (entry.account, entry.balance))).collect();
         Self { treasury: genesis.treasury, balances }
     }
 
-    pub fn get_balance(&self, account: AccountId) -> u64 {
+    pub(crate) fn get_balance(&self, account: AccountId) -> u64 {
         self.balances.get(&account).copied().unwrap_or(0)
     }
 
-    pub fn add_units(&mut self, account: AccountId, amount: u64) {
+    pub(crate) fn add_units(&mut self, account: AccountId, amount: u64) {
         *self.balances.entry(account).or_default() += amount;
     }
 
     /// The caller has checked the balance with [`require_balance`].
-    pub fn remove_units(&mut self, account: AccountId, amount: u64) {
+    pub(crate) fn remove_units(&mut self, account: AccountId, amount: u64) {
         let balance = self.balances.entry(account).or_default();
         *balance = balance.checked_sub(amount).expect("the transaction's check covers the amount");
     }

@@ -24,7 +24,7 @@ fn check_address(node: &NodeDescriptor) -> Result<(), Rejection> {
 
 impl State {
     /// Performs every check of `transaction` that needs no cryptography.
-    pub fn check_action(&self, transaction: &Transaction, parameters: &Parameters) -> Result<(), Rejection> {
+    pub(crate) fn check_action(&self, transaction: &Transaction, parameters: &Parameters) -> Result<(), Rejection> {
         let signer = NodeId(transaction.signer);
         match &transaction.action {
             Action::RegisterRelay { node, .. } => self.check_registration(AccountId(signer.0), node, parameters),
@@ -129,7 +129,7 @@ impl State {
     }
 
     /// Applies a transaction that passed [`Self::check_action`]. An audit response comes with its `verdict`.
-    pub fn apply_action(
+    pub(crate) fn apply_action(
         &mut self,
         transaction: &Transaction,
         verdict: Option<Result<VerifiedPart, AuditFailure>>,

@@ -15,16 +15,16 @@ pub(crate) struct BeaconRounds {
 
 impl BeaconRounds {
     /// Returns the round that the current block opens. All requests of one block share it.
-    pub fn request_round(&mut self) -> u64 {
+    pub(crate) fn request_round(&mut self) -> u64 {
         self.pending.insert(self.next_round);
         self.next_round
     }
 
-    pub fn finish_block(&mut self) {
+    pub(crate) fn finish_block(&mut self) {
         self.next_round += u64::from(self.pending.contains(&self.next_round));
     }
 
-    pub fn check_round(&self, round: u64) -> Result<(), Rejection> {
+    pub(crate) fn check_round(&self, round: u64) -> Result<(), Rejection> {
         require_condition(round < self.next_round, Rejection::UnknownBeaconRound)?;
         require_condition(self.pending.contains(&round), Rejection::AlreadyApplied)
     }

@@ -27,29 +27,29 @@ pub(crate) struct Committee {
 }
 
 impl Committee {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
         let open_votes = genesis.validators.iter().map(|validator| (validator.id, VecDeque::new())).collect();
         Self { open_votes, decided: BTreeSet::new() }
     }
 
     /// Returns f, the most Byzantine validators that the committee tolerates.
-    pub fn count_tolerated_faults(&self) -> usize {
+    pub(crate) fn count_tolerated_faults(&self) -> usize {
         self.open_votes.len().saturating_sub(1) / 3
     }
 
     /// Returns the position of `validator` in id order.
-    pub fn find_index(&self, validator: &NodeId) -> Option<u16> {
+    pub(crate) fn find_index(&self, validator: &NodeId) -> Option<u16> {
         self.open_votes.keys().position(|id| id == validator)?.try_into().ok()
     }
 
-    pub fn check_vote(&self, validator: &NodeId, proposal: &Proposal) -> Result<(), Rejection> {
+    pub(crate) fn check_vote(&self, validator: &NodeId, proposal: &Proposal) -> Result<(), Rejection> {
         let votes = self.open_votes.get(validator).ok_or(Rejection::Unauthorized)?;
         let hash = hash_proposal(proposal);
         require_condition(!votes.contains(&hash) && !self.decided.contains(&hash), Rejection::AlreadyApplied)
     }
 
     /// Records a checked vote, and returns whether it completes the quorum.
-    pub fn record_vote(&mut self, validator: &NodeId, proposal: &Proposal) -> bool {
+    pub(crate) fn record_vote(&mut self, validator: &NodeId, proposal: &Proposal) -> bool {
         let hash = hash_proposal(proposal);
         let votes = self.open_votes.get_mut(validator).expect("the vote's check found the validator");
         if votes.len() == MAX_OPEN_VOTES {

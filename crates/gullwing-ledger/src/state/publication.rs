@@ -13,7 +13,7 @@ const MIN_INTERVAL_MS: u64 = 1_000;
 
 impl State {
     /// Returns the version that follows `current`, if one is due.
-    pub fn publish_directory(&mut self, current: &Directory, parameters: &Parameters) -> Option<Directory> {
+    pub(crate) fn publish_directory(&mut self, current: &Directory, parameters: &Parameters) -> Option<Directory> {
         let age_ms = self.timestamp.0 - current.timestamp.0;
         if age_ms < MIN_INTERVAL_MS.max(parameters.directory_interval_ms / EARLY_PUBLICATION_DIVISOR) {
             return None;

@@ -42,7 +42,7 @@ pub(crate) struct Registration {
 }
 
 impl Registration {
-    pub fn new(node: NodeDescriptor, operator: AccountId) -> Self {
+    pub(crate) fn new(node: NodeDescriptor, operator: AccountId) -> Self {
         Self {
             node,
             operator,
@@ -70,7 +70,7 @@ impl Registration {
         directory.get_relay(self.index?)
     }
 
-    pub fn get_state(&self, directory: &Directory) -> RelayState {
+    pub(crate) fn get_state(&self, directory: &Directory) -> RelayState {
         match (self.retired_at, self.index) {
             (Some(_), _) => RelayState::Retired,
             (None, None) => RelayState::Probing,
@@ -79,7 +79,7 @@ impl Registration {
         }
     }
 
-    pub fn record_settled_claim(&mut self, claim: ClaimReport, credit: u64) {
+    pub(crate) fn record_settled_claim(&mut self, claim: ClaimReport, credit: u64) {
         self.settled_credit = self.settled_credit.saturating_add(credit);
         if self.settled_claims.len() == SETTLED_CLAIM_HISTORY_LENGTH {
             self.settled_claims.pop_front();
@@ -101,7 +101,7 @@ pub(crate) struct Registry {
 }
 
 impl Registry {
-    pub fn new(genesis: &Genesis, fault_count: usize) -> Self {
+    pub(crate) fn new(genesis: &Genesis, fault_count: usize) -> Self {
         let entries = &genesis.directory.relays;
         let build_registration = |entry: &RelayEntry| Registration {
             index: Some(entry.index),
@@ -118,11 +118,16 @@ impl Registry {
         }
     }
 
-    pub fn is_id_used(&self, id: &NodeId) -> bool {
+    pub(crate) fn is_id_used(&self, id: &NodeId) -> bool {
         self.relays.contains_key(id) || self.removed_ids.contains(id)
     }
 
-    pub fn record_attestations(&mut self, validator_index: u16, changes: &[(NodeId, bool)], beacon: &mut BeaconRounds) {
+    pub(crate) fn record_attestations(
+        &mut self,
+        validator_index: u16,
+        changes: &[(NodeId, bool)],
+        beacon: &mut BeaconRounds,
+    ) {
         for (id, is_reachable) in changes {
             let Some(relay) = self.relays.get_mut(id).filter(|relay| relay.retired_at.is_none()) else { continue };
             match is_reachable {
@@ -135,14 +140,19 @@ impl Registry {
         }
     }
 
-    pub fn draw_salts(&mut self, round: u64, beacon: &GroupSignature) {
+    pub(crate) fn draw_salts(&mut self, round: u64, beacon: &GroupSignature) {
         for relay in self.relays.values_mut().filter(|relay| relay.salt == SaltState::AwaitingBeacon(round)) {
             relay.salt = SaltState::Drawn(derive_salt(&beacon.0, &relay.node.id));
         }
     }
 
     /// Returns whether [`Self::update_directory`] would change `directory` at the time `now`.
-    pub fn has_unpublished_change(&self, directory: &Directory, now: Timestamp, parameters: &Parameters) -> bool {
+    pub(crate) fn has_unpublished_change(
+        &self,
+        directory: &Directory,
+        now: Timestamp,
+        parameters: &Parameters,
+    ) -> bool {
         self.relays.values().any(|relay| {
             let is_reachable = relay.get_active_salt(self.fault_count).is_some();
             relay.get_entry(directory).map_or(is_reachable, |entry| {
@@ -152,7 +162,7 @@ impl Registry {
     }
 
     /// Brings the relay entries of the next `directory` up to date.
-    pub fn update_directory(&mut self, directory: &mut Directory, parameters: &Parameters) {
+    pub(crate) fn update_directory(&mut self, directory: &mut Directory, parameters: &Parameters) {
         let Directory { relays: entries, timestamp, .. } = directory;
         for relay in self.relays.values_mut() {
             let active_salt = relay.get_active_salt(self.fault_count);
@@ -182,7 +192,7 @@ impl Registry {
 
     /// Removes the relays that retired before the history of `directory`, and so can have no unsettled receipt.
     /// The delay also makes it costly to register repeatedly for a chosen salt. Returns each bond's owner.
-    pub fn remove_retired_relays(&mut self, directory: &Directory) -> Vec<AccountId> {
+    pub(crate) fn remove_retired_relays(&mut self, directory: &Directory) -> Vec<AccountId> {
         let is_removable = |_: &NodeId, relay: &mut Registration| {
             relay.retired_at.is_some_and(|time| time < directory.history_start) && relay.get_entry(directory).is_none()
         };

@@ -11,7 +11,7 @@ use crate::report::{
 };
 
 impl State {
-    pub fn build_report(&self, view: &DirectoryView) -> StateReport {
+    pub(crate) fn build_report(&self, view: &DirectoryView) -> StateReport {
         let directory = view.directory();
         let issuers = self.issuers.iter().map(|(&index, node)| IssuerReport {
             index,

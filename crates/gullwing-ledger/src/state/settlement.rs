@@ -32,7 +32,7 @@ pub(crate) struct Claim {
 }
 
 impl Claim {
-    pub fn new(root: Commitment) -> Self {
+    pub(crate) fn new(root: Commitment) -> Self {
         Self { root, state: ClaimState::Published, parts: BTreeMap::new() }
     }
 
@@ -70,11 +70,11 @@ pub(crate) struct Settlement {
 }
 
 impl Settlement {
-    pub fn new(issuer: IssuerIndex, key: IssuerKey, escrow: u64) -> Self {
+    pub(crate) fn new(issuer: IssuerIndex, key: IssuerKey, escrow: u64) -> Self {
         Self { issuer, key, escrow, phase: Phase::Collecting, claims: BTreeMap::new(), has_new_response: false }
     }
 
-    pub fn check_claim(&self, relay: &NodeId, root: &Commitment) -> Result<(), Rejection> {
+    pub(crate) fn check_claim(&self, relay: &NodeId, root: &Commitment) -> Result<(), Rejection> {
         match self.claims.get(relay) {
             Some(claim) if claim.root == *root => Err(Rejection::AlreadyApplied),
             Some(_) => Err(Rejection::ConflictingClaim),
@@ -83,7 +83,7 @@ impl Settlement {
         }
     }
 
-    pub fn check_response(&self, relay: &NodeId, response: &AuditResponse) -> Result<(), Rejection> {
+    pub(crate) fn check_response(&self, relay: &NodeId, response: &AuditResponse) -> Result<(), Rejection> {
         let Phase::Auditing { challenge, .. } = self.phase else { return Err(Rejection::WrongPhase) };
         let claim =
             self.claims.get(relay).filter(|claim| claim.root == response.root && challenge == response.challenge);
@@ -92,13 +92,18 @@ impl Settlement {
         require_condition(is_new, Rejection::AlreadyApplied)
     }
 
-    pub fn record_response(&mut self, relay: &NodeId, part_index: u32, verdict: Result<VerifiedPart, AuditFailure>) {
+    pub(crate) fn record_response(
+        &mut self,
+        relay: &NodeId,
+        part_index: u32,
+        verdict: Result<VerifiedPart, AuditFailure>,
+    ) {
         self.has_new_response = true;
         self.claims.get_mut(relay).expect("the response's check found the claim").record_part(part_index, verdict);
     }
 
     /// Opens the audit window if this settlement awaits `beacon_round`.
-    pub fn apply_beacon(&mut self, beacon_round: u64, beacon: GroupSignature, parameters: &Parameters) {
+    pub(crate) fn apply_beacon(&mut self, beacon_round: u64, beacon: GroupSignature, parameters: &Parameters) {
         if let Phase::AwaitingBeacon { round, bucket_bit_count } = self.phase
             && round == beacon_round
         {
@@ -112,7 +117,7 @@ impl Settlement {
 
     /// Opens the claim window when it is due, or takes `elapsed_ms` from the open window. A block with an audit
     /// response takes nothing, so that the window does not close on a backlog of responses.
-    pub fn advance_time(&mut self, now: Timestamp, elapsed_ms: u64, parameters: &Parameters) {
+    pub(crate) fn advance_time(&mut self, now: Timestamp, elapsed_ms: u64, parameters: &Parameters) {
         match &mut self.phase {
             Phase::Collecting if now >= get_claim_opening(parameters, self.key.epoch) => {
                 let remaining_ms = parameters.calendar.epoch_ms * u64::from(parameters.claim_window_epochs);
@@ -127,7 +132,7 @@ impl Settlement {
     }
 
     /// Returns whether no further transaction can change the outcome.
-    pub fn is_complete(&self) -> bool {
+    pub(crate) fn is_complete(&self) -> bool {
         match self.phase {
             Phase::Claiming { remaining_ms: 0 } => self.claims.is_empty(),
             Phase::Auditing { remaining_ms, .. } => {
@@ -138,7 +143,7 @@ impl Settlement {
     }
 
     /// Moves every claim to its final state, `Failed` or `Paid`.
-    pub fn decide_claims(&mut self, parameters: &Parameters) {
+    pub(crate) fn decide_claims(&mut self, parameters: &Parameters) {
         let Phase::Auditing { challenge, .. } = self.phase else { return };
         for claim in self.claims.values_mut().filter(|claim| claim.state == ClaimState::Published) {
             claim.record_failure(AuditFailure::MissingResponse);
@@ -162,7 +167,7 @@ impl Settlement {
         }
     }
 
-    pub fn report_claim(&self, key_id: IssuerKeyId, relay: &NodeId) -> Option<ClaimReport> {
+    pub(crate) fn report_claim(&self, key_id: IssuerKeyId, relay: &NodeId) -> Option<ClaimReport> {
         let claim = self.claims.get(relay)?;
         Some(ClaimReport { key_id, epoch: self.key.epoch, root: claim.root, state: claim.state })
     }

@@ -36,17 +36,17 @@ impl Suspicions {
             .map(|(&(_, relay), &count)| (relay, count))
     }
 
-    pub fn list_suspects(&self, group: GroupId) -> Vec<RelayIndex> {
+    pub(crate) fn list_suspects(&self, group: GroupId) -> Vec<RelayIndex> {
         let suspects = self.list_failures(group).filter(|&(_, count)| count >= SUSPECT_FAILURE_COUNT);
         suspects.map(|(relay, _)| relay).take(MAX_REPORTED_SUSPECTS).collect()
     }
 
-    pub fn is_excluded(&self, group: GroupId, relay: RelayIndex) -> bool {
+    pub(crate) fn is_excluded(&self, group: GroupId, relay: RelayIndex) -> bool {
         self.exclusions.get(&group).is_some_and(|relays| relays.contains(&relay))
     }
 
     /// Excludes up to `max_count` corroborated suspects. The bound limits what framing honest members can achieve.
-    pub fn update_exclusions<'a>(
+    pub(crate) fn update_exclusions<'a>(
         &mut self,
         group: GroupId,
         reports: impl Iterator<Item = (AccountId, &'a [RelayIndex])>,
@@ -60,7 +60,7 @@ impl Suspicions {
         }
     }
 
-    pub fn remove_epochs_before(&mut self, oldest_epoch: Epoch) {
+    pub(crate) fn remove_epochs_before(&mut self, oldest_epoch: Epoch) {
         self.failure_counts.retain(|(group, _), _| group.epoch >= oldest_epoch);
         self.exclusions.retain(|group, _| group.epoch >= oldest_epoch);
     }

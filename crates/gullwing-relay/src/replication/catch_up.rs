@@ -57,7 +57,7 @@ pub(super) struct CatchUp<'a> {
 }
 
 impl<'a> CatchUp<'a> {
-    pub fn new(node: &'a Node, status: CatchUpStatus) -> Self {
+    pub(crate) fn new(node: &'a Node, status: CatchUpStatus) -> Self {
         Self {
             node,
             status,
@@ -69,15 +69,15 @@ impl<'a> CatchUp<'a> {
         }
     }
 
-    pub fn is_complete(&self) -> bool {
+    pub(crate) fn is_complete(&self) -> bool {
         self.status.is_complete()
     }
 
-    pub fn add_group(&mut self, group: GroupId) {
+    pub(crate) fn add_group(&mut self, group: GroupId) {
         self.pending_groups.insert(group);
     }
 
-    pub fn record_round(&mut self, group: GroupId, outcome: &RoundOutcome) {
+    pub(crate) fn record_round(&mut self, group: GroupId, outcome: &RoundOutcome) {
         if self.pending_groups.remove(&group) {
             self.has_peer_fragments |= outcome.has_peer_fragments;
             self.has_unreachable_group |= !outcome.has_majority;
@@ -86,7 +86,7 @@ impl<'a> CatchUp<'a> {
     }
 
     /// Ends the catch-up if nothing is left to wait for. Otherwise returns the time at which the wait ends, if any.
-    pub fn poll_completion(&mut self) -> Option<Instant> {
+    pub(crate) fn poll_completion(&mut self) -> Option<Instant> {
         if self.is_complete() {
             return None;
         }

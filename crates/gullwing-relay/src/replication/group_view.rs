@@ -36,7 +36,7 @@ pub(super) struct GroupView<'a> {
 
 impl<'a> GroupView<'a> {
     /// Asks each member of `group` for its summary.
-    pub async fn collect(node: &'a Node, group: GroupId) -> Self {
+    pub(crate) async fn collect(node: &'a Node, group: GroupId) -> Self {
         let directory = node.get_directory();
         let relays = node.list_members(&directory, group);
         let is_local = |relay: &RelayEntry| relay.node.id == node.id;
@@ -87,21 +87,21 @@ impl<'a> GroupView<'a> {
         group_view
     }
 
-    pub fn list_peers(&self) -> impl Iterator<Item = &Member> {
+    pub(crate) fn list_peers(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| !member.is_local)
     }
 
     /// Returns the members that keep every tombstone of the group: the n best-ranked candidates. Without churn they
     /// are the relays to which recipients send tombstones anyway.
-    pub fn list_tombstone_replicas(&self) -> impl Iterator<Item = &Member> {
+    pub(crate) fn list_tombstone_replicas(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.is_candidate).take(self.node.fragment_count().into())
     }
 
-    pub fn has_majority(&self) -> bool {
+    pub(crate) fn has_majority(&self) -> bool {
         self.members.len() > self.absent_count
     }
 
-    pub async fn query_member(&self, member: &Member, request: Request) -> Option<Response> {
+    pub(crate) async fn query_member(&self, member: &Member, request: Request) -> Option<Response> {
         query_relay(self.node, self.group, member.index, member.is_local, request).await
     }
 }

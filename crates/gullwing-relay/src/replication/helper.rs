@@ -30,7 +30,7 @@ pub(super) struct HelperState {
 }
 
 impl HelperState {
-    pub fn new(identity: SigningKey) -> Self {
+    pub(crate) fn new(identity: SigningKey) -> Self {
         Self {
             identity,
             pairwise_keys: Mutex::default(),
@@ -39,7 +39,7 @@ impl HelperState {
         }
     }
 
-    pub fn list_tentative_grants(&self, prefix: TokenPrefix) -> impl Iterator<Item = Grant> + use<> {
+    pub(crate) fn list_tentative_grants(&self, prefix: TokenPrefix) -> impl Iterator<Item = Grant> + use<> {
         let grants: BTreeSet<_> =
             self.tentative_grants.lock().iter().filter(|entry| entry.0 == prefix).map(|entry| entry.1).collect();
         grants.into_iter().take(MAX_GRANT_COUNT)

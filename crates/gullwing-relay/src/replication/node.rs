@@ -77,7 +77,7 @@ pub(super) struct Node {
 }
 
 impl Node {
-    pub fn new(context: &mut ReplicationContext) -> Self {
+    pub(crate) fn new(context: &mut ReplicationContext) -> Self {
         let parameters = context.genesis.parameters.clone();
         Self {
             id: NodeId(context.identity.public_key()),
@@ -99,39 +99,39 @@ impl Node {
         }
     }
 
-    pub fn get_directory(&self) -> Arc<DirectoryView> {
+    pub(crate) fn get_directory(&self) -> Arc<DirectoryView> {
         Arc::clone(&self.directory.borrow())
     }
 
-    pub fn replica(&self) -> &dyn Replica {
+    pub(crate) fn replica(&self) -> &dyn Replica {
         self.store.replica()
     }
 
-    pub fn has_fragment(&self, group: GroupId, prefix: TokenPrefix) -> bool {
+    pub(crate) fn has_fragment(&self, group: GroupId, prefix: TokenPrefix) -> bool {
         !self.replica().list_fragments(group, prefix.into(), 1).is_empty()
     }
 
     /// Returns k.
-    pub fn required_count(&self) -> usize {
+    pub(crate) fn required_count(&self) -> usize {
         self.parameters.coding.required_count.into()
     }
 
     /// Returns n.
-    pub fn fragment_count(&self) -> u8 {
+    pub(crate) fn fragment_count(&self) -> u8 {
         self.parameters.coding.fragment_count
     }
 
     /// Returns the numbers of the epochs that can have fragments now.
-    pub fn get_live_epochs(&self) -> RangeInclusive<u32> {
+    pub(crate) fn get_live_epochs(&self) -> RangeInclusive<u32> {
         let (calendar, now) = (self.parameters.calendar, self.clock.now());
         calendar.get_oldest_retained_epoch(now).0..=calendar.get_epoch(now + calendar.grace()).0
     }
 
-    pub fn build_header(&self) -> Header {
+    pub(crate) fn build_header(&self) -> Header {
         Header { directory_version: self.directory.borrow().version(), is_retiring: self.retirement.is_cancelled() }
     }
 
-    pub fn build_summary(&self, group: GroupId) -> Summary {
+    pub(crate) fn build_summary(&self, group: GroupId) -> Summary {
         Summary {
             fragments: self.replica().compute_digest(group, Inventory::Fragments, KeyRange::ALL),
             tombstones: self.replica().compute_digest(group, Inventory::Tombstones, KeyRange::ALL),
@@ -141,7 +141,7 @@ impl Node {
 
     /// Returns, in rank order, this relay and the other members of `group` that are active or sent a packet recently.
     /// A retiring relay lists all, because other holders may be retiring, and so inactive, too.
-    pub fn list_members<'a>(&self, directory: &'a DirectoryView, group: GroupId) -> Vec<&'a RelayEntry> {
+    pub(crate) fn list_members<'a>(&self, directory: &'a DirectoryView, group: GroupId) -> Vec<&'a RelayEntry> {
         let placement = directory.get_placement(group.epoch, group.group);
         let members = placement.members.iter().filter_map(|&index| directory.get_relay(index));
         let was_seen =
@@ -154,7 +154,7 @@ impl Node {
     }
 
     /// Returns whether the fragments of `relay` count towards the n of a token. If not, it can still be a helper.
-    pub fn is_counted(&self, group: GroupId, relay: &RelayEntry) -> bool {
+    pub(crate) fn is_counted(&self, group: GroupId, relay: &RelayEntry) -> bool {
         let is_retiring = match relay.node.id == self.id {
             true => self.retirement.is_cancelled(),
             false => self.rpc.get_peer_status(relay.index).header.is_retiring,

@@ -76,13 +76,13 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
 
 impl Probe {
     /// Returns whether a counted peer other than `requester` has `index`.
-    pub fn is_index_held(&self, index: u8, requester: Option<RelayIndex>) -> bool {
+    pub(crate) fn is_index_held(&self, index: u8, requester: Option<RelayIndex>) -> bool {
         self.holders.iter().any(|holder| holder.is_counted && holder.index == index && Some(holder.relay) != requester)
     }
 
     /// Adds to `grants` the index that each holder admits to, and the grants that several holders report. So a grant
     /// outlives the helpers that made it. Returns `None` if those of current members alone do not fit a slot.
-    pub fn merge_grants(&self, mut grants: Vec<Grant>) -> Option<Vec<Grant>> {
+    pub(crate) fn merge_grants(&self, mut grants: Vec<Grant>) -> Option<Vec<Grant>> {
         let reported = find_corroborated(self.holders.iter().map(|holder| (holder.operator, holder.grants.as_slice())));
         let observed = self.holders.iter().map(|holder| Grant::new(self.prefix, &holder.operator, holder.index));
         for grant in reported.chain(observed) {
@@ -101,7 +101,7 @@ impl Probe {
     }
 
     /// Returns whether `grants` let `operator` have `index`.
-    pub fn is_allowed(&self, grants: &[Grant], operator: &AccountId, index: u8) -> bool {
+    pub(crate) fn is_allowed(&self, grants: &[Grant], operator: &AccountId, index: u8) -> bool {
         let grant = Grant::new(self.prefix, operator, index);
         !grants.iter().any(|other| other.conflicts_with(&grant))
     }

@@ -38,7 +38,7 @@ pub(super) struct RepairLimiter {
 }
 
 impl RepairLimiter {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { permits: Semaphore::new(MAX_CONCURRENT_REPAIRS), next_start: Mutex::new(Instant::now()) }
     }
 

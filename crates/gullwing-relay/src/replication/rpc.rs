@@ -63,12 +63,12 @@ pub(super) struct PeerStatus {
 }
 
 impl PeerStatus {
-    pub fn was_seen_within(&self, duration: Duration) -> bool {
+    pub(crate) fn was_seen_within(&self, duration: Duration) -> bool {
         self.silence.is_none() && self.last_seen_at.is_some_and(|time| time.elapsed() < duration)
     }
 
     /// Returns for how long requests to the peer have timed out, or `None` if it has sent a packet since.
-    pub fn get_silence_duration(&self) -> Option<Duration> {
+    pub(crate) fn get_silence_duration(&self) -> Option<Duration> {
         self.silence.map(|(start, end)| end - start)
     }
 }
@@ -103,18 +103,18 @@ pub(super) struct Rpc {
 }
 
 impl Rpc {
-    pub fn new(rng: &mut StdRng, metrics: ReplicationMetrics) -> Self {
+    pub(crate) fn new(rng: &mut StdRng, metrics: ReplicationMetrics) -> Self {
         // A random first id keeps a late response to the previous process from matching a request of this one.
         let state = RpcState { next_id: rng.next_u32(), ..RpcState::default() };
         Self { state: Mutex::new(state), message_queued: Notify::new(), metrics }
     }
 
-    pub fn get_peer_status(&self, peer: RelayIndex) -> PeerStatus {
+    pub(crate) fn get_peer_status(&self, peer: RelayIndex) -> PeerStatus {
         self.state.lock().peers.get(&peer).map(|peer| peer.status).unwrap_or_default()
     }
 
     /// Returns the median of the directory versions that peers have reported.
-    pub fn estimate_directory_version(&self) -> u64 {
+    pub(crate) fn estimate_directory_version(&self) -> u64 {
         let state = self.state.lock();
         let statuses = state.peers.values().map(|peer| peer.status).filter(|status| status.last_seen_at.is_some());
         let mut versions: Vec<_> = statuses.map(|status| status.header.directory_version).collect();
@@ -123,7 +123,7 @@ impl Rpc {
     }
 
     /// Returns the answer of `peer` to `request`, or `None` after a timeout.
-    pub async fn call_peer(&self, peer: RelayIndex, group: GroupId, request: Request) -> Option<Response> {
+    pub(crate) async fn call_peer(&self, peer: RelayIndex, group: GroupId, request: Request) -> Option<Response> {
         let is_term = matches!(request, Request::GetTerm(_));
         let window = {
             let mut state = self.state.lock();
@@ -168,18 +168,18 @@ impl Rpc {
         }
     }
 
-    pub fn handle_header(&self, peer: RelayIndex, header: Header) {
+    pub(crate) fn handle_header(&self, peer: RelayIndex, header: Header) {
         self.state.lock().peers.entry(peer).or_default().status =
             PeerStatus { header, last_seen_at: Some(Instant::now()), silence: None };
     }
 
-    pub fn handle_response(&self, peer: RelayIndex, id: u32, response: Response) {
+    pub(crate) fn handle_response(&self, peer: RelayIndex, id: u32, response: Response) {
         if let Some(sender) = self.state.lock().pending_requests.remove(&(peer, id)) {
             sender.send(response).ok();
         }
     }
 
-    pub fn queue_message(&self, peer: RelayIndex, message: &Message, traffic_class: TrafficClass) {
+    pub(crate) fn queue_message(&self, peer: RelayIndex, message: &Message, traffic_class: TrafficClass) {
         let encoded_message = encode_value(message);
         let counter = match traffic_class {
             TrafficClass::AntiEntropy => &self.metrics.anti_entropy_sent_bytes,
@@ -191,7 +191,11 @@ impl Rpc {
     }
 
     /// Sends the queued messages of each peer in as few packets as possible. Never returns.
-    pub async fn send_packets(&self, outbound: mpsc::Sender<(RelayIndex, Bytes)>, build_header: impl Fn() -> Header) {
+    pub(crate) async fn send_packets(
+        &self,
+        outbound: mpsc::Sender<(RelayIndex, Bytes)>,
+        build_header: impl Fn() -> Header,
+    ) {
         loop {
             while self.state.lock().outbox.is_empty() {
                 self.message_queued.notified().await;

@@ -54,7 +54,7 @@ pub(super) struct Scheduler<'a> {
 }
 
 impl<'a> Scheduler<'a> {
-    pub fn new(node: &'a Node, genesis_time: Timestamp, catch_up: CatchUp<'a>) -> Self {
+    pub(crate) fn new(node: &'a Node, genesis_time: Timestamp, catch_up: CatchUp<'a>) -> Self {
         Self {
             node,
             genesis_time,
@@ -67,7 +67,7 @@ impl<'a> Scheduler<'a> {
     }
 
     /// Runs rounds until the relay is retiring and has handed everything over.
-    pub async fn run_rounds(mut self, mut directory: watch::Receiver<Arc<DirectoryView>>) {
+    pub(crate) async fn run_rounds(mut self, mut directory: watch::Receiver<Arc<DirectoryView>>) {
         let node = self.node;
         let mut next_tick = Instant::now() + node.timers.round_interval.mul_f64(node.rng.lock().random());
         let mut tick_count = 0_u64;

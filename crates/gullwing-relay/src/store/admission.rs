@@ -27,16 +27,16 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn new(capacity_bytes: u64) -> Self {
+    pub(crate) fn new(capacity_bytes: u64) -> Self {
         Self { capacity_bytes, issuer_shares: Vec::new(), fragment_counts: BTreeMap::new() }
     }
 
-    pub fn capacity_bytes(&self) -> u64 {
+    pub(crate) fn capacity_bytes(&self) -> u64 {
         self.capacity_bytes
     }
 
     /// Divides the capacity among `issuers` in proportion to their escrow.
-    pub fn set_issuers(&mut self, issuers: &[IssuerEntry]) {
+    pub(crate) fn set_issuers(&mut self, issuers: &[IssuerEntry]) {
         let total_escrow: u128 = issuers.iter().map(|issuer| u128::from(issuer.escrow)).sum();
         let compute_share = |issuer: &IssuerEntry| IssuerShare {
             key_ids: issuer.keys.iter().map(|key| key.compute_id()).collect(),
@@ -47,17 +47,17 @@ impl Admission {
         self.issuer_shares = issuers.iter().map(compute_share).collect();
     }
 
-    pub fn add_fragment(&mut self, manifest: &PublicManifest) {
+    pub(crate) fn add_fragment(&mut self, manifest: &PublicManifest) {
         *self.fragment_counts.entry((manifest.token.issuer_key_id, manifest.epoch)).or_default() += 1;
     }
 
-    pub fn remove_fragment(&mut self, manifest: &PublicManifest) {
+    pub(crate) fn remove_fragment(&mut self, manifest: &PublicManifest) {
         if let Some(count) = self.fragment_counts.get_mut(&(manifest.token.issuer_key_id, manifest.epoch)) {
             *count = count.saturating_sub(1);
         }
     }
 
-    pub fn remove_epochs_before(&mut self, oldest_epoch: Epoch) {
+    pub(crate) fn remove_epochs_before(&mut self, oldest_epoch: Epoch) {
         self.fragment_counts.retain(|&(_, epoch), _| epoch >= oldest_epoch);
     }
 
@@ -70,7 +70,7 @@ impl Admission {
     }
 
     /// Checks that a store with `used_bytes` can take one more fragment paid for under `key_id`.
-    pub fn check_put(
+    pub(crate) fn check_put(
         &self,
         used_bytes: u64,
         key_id: &IssuerKeyId,

@@ -42,7 +42,7 @@ fn upgrade_evidence(previous: Option<Evidence>, source: TombstoneSource) -> Opti
 }
 
 impl State {
-    pub fn get_tombstone_table(&mut self, epoch: Epoch) -> io::Result<&mut TombstoneTable> {
+    pub(crate) fn get_tombstone_table(&mut self, epoch: Epoch) -> io::Result<&mut TombstoneTable> {
         Ok(match self.tombstones.entry(epoch) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
@@ -52,7 +52,7 @@ impl State {
         })
     }
 
-    pub fn get_receipt_table(&mut self, key_id: IssuerKeyId) -> &mut ReceiptTable {
+    pub(crate) fn get_receipt_table(&mut self, key_id: IssuerKeyId) -> &mut ReceiptTable {
         self.receipts.entry(key_id).or_insert_with(|| ReceiptTable {
             log: RecordLog::new(LogName::Receipts(key_id), get_receipt_record_length(self.parameters.coding)),
             journal_slots: Vec::new(),
@@ -60,7 +60,7 @@ impl State {
     }
 
     /// Returns the records of `token_id` in every epoch.
-    pub fn find_tombstone_records(&self, token_id: &TokenId) -> io::Result<Vec<TombstoneRecord>> {
+    pub(crate) fn find_tombstone_records(&self, token_id: &TokenId) -> io::Result<Vec<TombstoneRecord>> {
         let mut records = Vec::new();
         for table in self.tombstones.values() {
             records
@@ -70,7 +70,7 @@ impl State {
     }
 
     /// Returns whether the recipient has deleted the envelope of `manifest`. Fails if its token paid for another one.
-    pub fn check_deletion(&mut self, token_id: &TokenId, manifest: &Manifest) -> Result<bool, StoreError> {
+    pub(crate) fn check_deletion(&mut self, token_id: &TokenId, manifest: &Manifest) -> Result<bool, StoreError> {
         let records = self.find_tombstone_records(token_id)?;
         if records.is_empty() {
             return Ok(false);
@@ -88,7 +88,7 @@ impl State {
         Ok(true)
     }
 
-    pub fn add_tombstone(
+    pub(crate) fn add_tombstone(
         &mut self,
         group: GroupId,
         tombstone: &Tombstone,
@@ -122,7 +122,7 @@ impl State {
         Ok(Some(public))
     }
 
-    pub fn unindex_fragment(&mut self, slot_number: u32, manifest: &PublicManifest) {
+    pub(crate) fn unindex_fragment(&mut self, slot_number: u32, manifest: &PublicManifest) {
         self.fragments.remove(slot_number, Some(manifest.into()));
         self.admission.remove_fragment(manifest);
     }
@@ -165,7 +165,7 @@ impl State {
         Ok(())
     }
 
-    pub fn add_receipt(&mut self, receipt: &ReceiptRecord) -> Result<bool, StoreError> {
+    pub(crate) fn add_receipt(&mut self, receipt: &ReceiptRecord) -> Result<bool, StoreError> {
         let manifest = &receipt.manifest;
         let token_id = manifest.token.compute_id();
         let records = self.find_tombstone_records(&token_id)?;

@@ -68,7 +68,7 @@ pub(crate) struct RecordFile {
 }
 
 impl RecordFile {
-    pub fn open(disk: &dyn Disk, name: &str, record_length: usize) -> io::Result<Self> {
+    pub(crate) fn open(disk: &dyn Disk, name: &str, record_length: usize) -> io::Result<Self> {
         Ok(Self { file: disk.open_file(name)?, record_length })
     }
 
@@ -76,7 +76,7 @@ impl RecordFile {
         HEADER_LENGTH as u64 + position * self.record_length as u64
     }
 
-    pub fn write_header(&self) -> Result<(), StoreError> {
+    pub(crate) fn write_header(&self) -> Result<(), StoreError> {
         let mut record = [0; HEADER_LENGTH];
         let header = Header { magic: MAGIC, version: FORMAT_VERSION, record_length: self.record_length as u32 };
         encode_record(&header, &mut record)?;
@@ -84,24 +84,24 @@ impl RecordFile {
     }
 
     /// Returns the number of complete records.
-    pub fn count_records(&self) -> io::Result<u64> {
+    pub(crate) fn count_records(&self) -> io::Result<u64> {
         Ok(self.file.get_length()?.saturating_sub(HEADER_LENGTH as u64) / self.record_length as u64)
     }
 
-    pub fn truncate(&self, record_count: u64) -> io::Result<()> {
+    pub(crate) fn truncate(&self, record_count: u64) -> io::Result<()> {
         self.file.set_length(self.get_offset(record_count))
     }
 
-    pub fn read_records(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
+    pub(crate) fn read_records(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
         self.file.read_exact_at(buffer, self.get_offset(position))
     }
 
-    pub fn write_records(&self, records: &[u8], position: u64) -> io::Result<()> {
+    pub(crate) fn write_records(&self, records: &[u8], position: u64) -> io::Result<()> {
         self.file.write_all_at(records, self.get_offset(position))
     }
 
     /// Writes zeros over the records at `positions`.
-    pub fn write_zeros(&self, positions: Range<u64>) -> io::Result<()> {
+    pub(crate) fn write_zeros(&self, positions: Range<u64>) -> io::Result<()> {
         let end = self.get_offset(positions.end);
         (self.get_offset(positions.start)..end).step_by(ZERO_CHUNK_LENGTH).try_for_each(|offset| {
             self.file.write_all_at(&[0; ZERO_CHUNK_LENGTH][..ZERO_CHUNK_LENGTH.min((end - offset) as usize)], offset)
@@ -109,7 +109,11 @@ impl RecordFile {
     }
 
     /// Calls `visit_record` with the position and the bytes of each record at `positions`.
-    pub fn scan_records(&self, positions: Range<u64>, mut visit_record: impl FnMut(u64, &[u8])) -> io::Result<()> {
+    pub(crate) fn scan_records(
+        &self,
+        positions: Range<u64>,
+        mut visit_record: impl FnMut(u64, &[u8]),
+    ) -> io::Result<()> {
         let mut buffer = Vec::new();
         for first_position in positions.clone().step_by(SCAN_RECORD_COUNT as usize) {
             buffer.resize(SCAN_RECORD_COUNT.min(positions.end - first_position) as usize * self.record_length, 0);
@@ -121,7 +125,7 @@ impl RecordFile {
         Ok(())
     }
 
-    pub async fn sync_data(&self) -> io::Result<()> {
+    pub(crate) async fn sync_data(&self) -> io::Result<()> {
         self.file.sync_data().await
     }
 }

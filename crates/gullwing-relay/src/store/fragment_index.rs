@@ -89,7 +89,7 @@ pub(super) struct FragmentIndex {
 
 impl FragmentIndex {
     /// Returns an index for envelopes of `fragment_count` fragments, with memory reserved for `slot_count` slots.
-    pub fn new(fragment_count: u8, slot_count: u32) -> Self {
+    pub(crate) fn new(fragment_count: u8, slot_count: u32) -> Self {
         Self {
             entries: Vec::with_capacity(slot_count as usize),
             slots_by_token: HashTable::with_capacity(slot_count as usize),
@@ -100,7 +100,7 @@ impl FragmentIndex {
         }
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.slots_by_token.len()
     }
 
@@ -125,7 +125,7 @@ impl FragmentIndex {
         self.slots_by_token.insert_unique(hash_slot(&slot), slot, hash_slot);
     }
 
-    pub fn insert(&mut self, slot: u32, prefix: TokenPrefix, fragment: &Fragment) {
+    pub(crate) fn insert(&mut self, slot: u32, prefix: TokenPrefix, fragment: &Fragment) {
         self.add_entry(slot, prefix, fragment, 0, self.get_uptime_s());
         let group = self.groups.entry((&fragment.manifest.public).into()).or_default();
         group.by_token.insert(&self.entries, slot);
@@ -134,12 +134,12 @@ impl FragmentIndex {
     }
 
     /// Adds a fragment during recovery, which ends with [`Self::finish_loading`].
-    pub fn load_fragment(&mut self, slot: u32, prefix: TokenPrefix, fragment: &Fragment) {
+    pub(crate) fn load_fragment(&mut self, slot: u32, prefix: TokenPrefix, fragment: &Fragment) {
         self.add_entry(slot, prefix, fragment, RECOVERED, 0);
         self.groups.entry((&fragment.manifest.public).into()).or_default().by_token.push_unsorted(&self.entries, slot);
     }
 
-    pub fn finish_loading(&mut self) {
+    pub(crate) fn finish_loading(&mut self) {
         for group in self.groups.values_mut() {
             group.by_token.sort(&self.entries);
             group.by_mailbox = group.by_token.ids().to_vec();
@@ -148,7 +148,7 @@ impl FragmentIndex {
     }
 
     /// Removes the fragment in `slot`. `group` is unknown for a damaged slot, in which case every group is searched.
-    pub fn remove(&mut self, slot: u32, group: Option<GroupId>) {
+    pub(crate) fn remove(&mut self, slot: u32, group: Option<GroupId>) {
         let mut groups = match group {
             Some(id) => self.groups.range_mut(id..=id),
             None => self.groups.range_mut(..),
@@ -169,19 +169,19 @@ impl FragmentIndex {
     }
 
     /// Removes all fragments of a group, and returns their slots.
-    pub fn remove_group(&mut self, id: GroupId) -> Vec<u32> {
+    pub(crate) fn remove_group(&mut self, id: GroupId) -> Vec<u32> {
         let slots = self.groups.remove(&id).unwrap_or_default().by_mailbox;
         slots.iter().for_each(|&slot| self.remove_token_entry(slot));
         slots
     }
 
     /// Returns the groups that have fragments, oldest epoch first.
-    pub fn list_groups(&self) -> impl Iterator<Item = GroupId> {
+    pub(crate) fn list_groups(&self) -> impl Iterator<Item = GroupId> {
         self.groups.keys().copied()
     }
 
     /// Returns the slots of the tokens with `prefix`, in ascending order.
-    pub fn find_token_slots(&self, prefix: TokenPrefix) -> Vec<u32> {
+    pub(crate) fn find_token_slots(&self, prefix: TokenPrefix) -> Vec<u32> {
         let candidates = self.slots_by_token.iter_hash(self.hasher.hash_one(prefix)).copied();
         let mut slots: Vec<_> = candidates.filter(|&slot| self.entries[slot as usize].prefix == prefix).collect();
         slots.sort_unstable();
@@ -190,7 +190,7 @@ impl FragmentIndex {
     }
 
     /// Returns, in token order, the slots from `start` on that may belong to the mailbox `address`.
-    pub fn find_mailbox_slots(&self, id: GroupId, address: &MailboxAddress, start: TokenPrefix) -> &[u32] {
+    pub(crate) fn find_mailbox_slots(&self, id: GroupId, address: &MailboxAddress, start: TokenPrefix) -> &[u32] {
         let Some(group) = self.groups.get(&id) else { return &[] };
         let tag = self.compute_mailbox_tag(address);
         let slots = &group.by_mailbox[group.find_mailbox_position(&self.entries, (tag, start))..];
@@ -199,12 +199,12 @@ impl FragmentIndex {
         if slots.first().is_some_and(has_tag) { &slots[..slots.partition_point(has_tag)] } else { &[] }
     }
 
-    pub fn get_prefix(&self, slot: u32) -> TokenPrefix {
+    pub(crate) fn get_prefix(&self, slot: u32) -> TokenPrefix {
         self.entries[slot as usize].prefix
     }
 
     /// Returns, for each token in `range`, the slot and the description of the fragment for which the relay counts.
-    pub fn list_range(&self, id: GroupId, range: KeyRange) -> impl Iterator<Item = (u32, InventoryEntry)> {
+    pub(crate) fn list_range(&self, id: GroupId, range: KeyRange) -> impl Iterator<Item = (u32, InventoryEntry)> {
         let slots = self.groups.get(&id).map_or(&[][..], |group| group.by_token.get_range(&self.entries, range));
         let uptime_s = self.get_uptime_s();
         slots.chunk_by(|&left, &right| self.get_prefix(left) == self.get_prefix(right)).map(move |token_slots| {
@@ -214,11 +214,11 @@ impl FragmentIndex {
         })
     }
 
-    pub fn compute_digest(&self, id: GroupId, range: KeyRange) -> Digest {
+    pub(crate) fn compute_digest(&self, id: GroupId, range: KeyRange) -> Digest {
         self.groups.get(&id).map(|group| group.by_token.compute_digest(&self.entries, range)).unwrap_or_default()
     }
 
-    pub fn set_spare(&mut self, id: GroupId, prefix: TokenPrefix, is_spare: bool) {
+    pub(crate) fn set_spare(&mut self, id: GroupId, prefix: TokenPrefix, is_spare: bool) {
         let Some(group) = self.groups.get_mut(&id) else { return };
         let Some(&slot) = group.by_token.get_range(&self.entries, prefix.into()).first() else { return };
         let entry = &mut self.entries[slot as usize];

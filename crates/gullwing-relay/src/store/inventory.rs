@@ -107,7 +107,7 @@ pub(super) struct OrderedSet {
 }
 
 impl OrderedSet {
-    pub fn ids(&self) -> &[u32] {
+    pub(crate) fn ids(&self) -> &[u32] {
         &self.ids
     }
 
@@ -123,30 +123,30 @@ impl OrderedSet {
         start..start + length
     }
 
-    pub fn get_range(&self, elements: &[impl Element], range: KeyRange) -> &[u32] {
+    pub(crate) fn get_range(&self, elements: &[impl Element], range: KeyRange) -> &[u32] {
         &self.ids[self.find_bounds(elements, range)]
     }
 
     /// Inserts `id` after the elements with the same key.
-    pub fn insert(&mut self, elements: &[impl Element], id: u32) {
+    pub(crate) fn insert(&mut self, elements: &[impl Element], id: u32) {
         let element = &elements[id as usize];
         self.ids.insert(self.ids.partition_point(|&other| elements[other as usize].key() <= element.key()), id);
         self.sum = self.sum.wrapping_add(element.weight());
     }
 
     /// Adds `id` out of order. [`Self::sort`] must precede any other call.
-    pub fn push_unsorted(&mut self, elements: &[impl Element], id: u32) {
+    pub(crate) fn push_unsorted(&mut self, elements: &[impl Element], id: u32) {
         self.ids.push(id);
         self.sum = self.sum.wrapping_add(elements[id as usize].weight());
     }
 
-    pub fn sort(&mut self, elements: &[impl Element]) {
+    pub(crate) fn sort(&mut self, elements: &[impl Element]) {
         self.ids.sort_by_cached_key(|&id| elements[id as usize].key());
         self.ids.shrink_to_fit();
     }
 
     /// Removes `id`, and returns whether it was present.
-    pub fn remove(&mut self, elements: &[impl Element], id: u32) -> bool {
+    pub(crate) fn remove(&mut self, elements: &[impl Element], id: u32) -> bool {
         let element = &elements[id as usize];
         let mut bounds = self.find_bounds(elements, KeyRange { first: element.key(), last: element.key() });
         let Some(position) = bounds.find(|&position| self.ids[position] == id) else { return false };
@@ -155,11 +155,11 @@ impl OrderedSet {
         true
     }
 
-    pub fn replace_weight(&mut self, old_weight: u64, new_weight: u64) {
+    pub(crate) fn replace_weight(&mut self, old_weight: u64, new_weight: u64) {
         self.sum = self.sum.wrapping_sub(old_weight).wrapping_add(new_weight);
     }
 
-    pub fn compute_digest(&self, elements: &[impl Element], range: KeyRange) -> Digest {
+    pub(crate) fn compute_digest(&self, elements: &[impl Element], range: KeyRange) -> Digest {
         if range == KeyRange::ALL {
             return Digest { count: self.ids.len() as u32, sum: self.sum };
         }

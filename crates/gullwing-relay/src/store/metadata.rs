@@ -19,15 +19,15 @@ pub(super) struct Metadata {
 }
 
 impl Metadata {
-    pub fn is_closed(&self, epoch: Epoch) -> bool {
+    pub(crate) fn is_closed(&self, epoch: Epoch) -> bool {
         self.closed_ranges.iter().any(|&(first, last)| (first..=last).contains(&epoch))
     }
 
-    pub fn is_final(&self, epoch: Epoch) -> bool {
+    pub(crate) fn is_final(&self, epoch: Epoch) -> bool {
         self.is_closed(epoch) && self.first_intact_epoch.is_some_and(|first| first <= epoch)
     }
 
-    pub fn close_epochs(&mut self, mut first: Epoch, mut last: Epoch) {
+    pub(crate) fn close_epochs(&mut self, mut first: Epoch, mut last: Epoch) {
         self.closed_ranges.retain(|&(other_first, other_last)| {
             let is_disjoint = other_last + 1 < first || last + 1 < other_first;
             if !is_disjoint {

@@ -28,7 +28,7 @@ pub(super) enum LogName {
 }
 
 impl LogName {
-    pub fn parse(file_name: &str) -> Option<Self> {
+    pub(crate) fn parse(file_name: &str) -> Option<Self> {
         let name = match file_name.strip_suffix(".log")?.split_once('-')? {
             ("tombstones", epoch) => Self::Tombstones(Epoch(epoch.parse().ok()?)),
             ("receipts", key_id) => Self::Receipts(key_id.parse().ok()?),
@@ -37,7 +37,7 @@ impl LogName {
         (name.to_file_name() == file_name).then_some(name)
     }
 
-    pub fn to_file_name(self) -> String {
+    pub(crate) fn to_file_name(self) -> String {
         match self {
             Self::Tombstones(epoch) => format!("tombstones-{epoch}.log"),
             Self::Receipts(key_id) => format!("receipts-{key_id}.log"),
@@ -55,22 +55,22 @@ pub(super) struct RecordLog {
 }
 
 impl RecordLog {
-    pub fn new(name: LogName, record_length: usize) -> Self {
+    pub(crate) fn new(name: LogName, record_length: usize) -> Self {
         Self { name, record_length, file: None, record_count: 0 }
     }
 
     /// Opens an existing log. The next append overwrites an incomplete last record.
-    pub fn open(disk: &dyn Disk, name: LogName, record_length: usize) -> io::Result<Self> {
+    pub(crate) fn open(disk: &dyn Disk, name: LogName, record_length: usize) -> io::Result<Self> {
         let file = RecordFile::open(disk, &name.to_file_name(), record_length)?;
         Ok(Self { name, record_length, record_count: file.count_records()?, file: Some(file) })
     }
 
-    pub fn record_count(&self) -> u64 {
+    pub(crate) fn record_count(&self) -> u64 {
         self.record_count
     }
 
     /// Calls `visit_record` for each existing record at `positions`, with `None` for a damaged one.
-    pub fn scan_records<T: BorshDeserialize>(
+    pub(crate) fn scan_records<T: BorshDeserialize>(
         &self,
         positions: Range<u64>,
         mut visit_record: impl FnMut(u64, Option<T>),
@@ -81,7 +81,7 @@ impl RecordLog {
     }
 
     /// Returns the undamaged records at `positions`, each with its position.
-    pub fn read_records<T: BorshDeserialize>(&self, positions: Range<u64>) -> io::Result<Vec<(u64, T)>> {
+    pub(crate) fn read_records<T: BorshDeserialize>(&self, positions: Range<u64>) -> io::Result<Vec<(u64, T)>> {
         let mut records = Vec::new();
         self.scan_records(positions, |position, record| records.extend(record.map(|record| (position, record))))?;
         Ok(records)
@@ -89,7 +89,7 @@ impl RecordLog {
 
     /// Appends `records` durably. On an error the record count is unchanged, so a retry writes the same range again:
     /// after a failed fsync the kernel may have marked the pages clean, and a second fsync alone would prove nothing.
-    pub async fn append_records(&mut self, disk: &dyn Disk, records: &[u8]) -> Result<(), StoreError> {
+    pub(crate) async fn append_records(&mut self, disk: &dyn Disk, records: &[u8]) -> Result<(), StoreError> {
         let file = match &self.file {
             Some(file) => file.clone(),
             None => RecordFile::open(disk, &self.name.to_file_name(), self.record_length)?,

@@ -53,17 +53,17 @@ impl Slot {
         Self(Box::new([0; SLOT_LENGTH]))
     }
 
-    pub fn encode(record: &SlotRecord<&Fragment>) -> Result<Self, StoreError> {
+    pub(crate) fn encode(record: &SlotRecord<&Fragment>) -> Result<Self, StoreError> {
         let mut slot = Self::new_empty();
         encode_record(record, &mut slot.0[..RECORD_LENGTH])?;
         Ok(slot)
     }
 
-    pub fn decode(&self) -> Option<SlotRecord> {
+    pub(crate) fn decode(&self) -> Option<SlotRecord> {
         decode_slot(self.0.as_slice())
     }
 
-    pub fn get_grants(&self) -> Vec<Grant> {
+    pub(crate) fn get_grants(&self) -> Vec<Grant> {
         let (fields, _) = self.0[RECORD_LENGTH..].as_chunks::<GRANT_LENGTH>();
         // The stored index is incremented, so that a zero-filled field is no grant.
         fields
@@ -72,7 +72,7 @@ impl Slot {
             .collect()
     }
 
-    pub fn set_grants(&mut self, grants: &[Grant]) {
+    pub(crate) fn set_grants(&mut self, grants: &[Grant]) {
         let trailer = &mut self.0[RECORD_LENGTH..];
         trailer.fill(0);
         for (field, grant) in trailer.chunks_exact_mut(GRANT_LENGTH).zip(grants) {
@@ -103,7 +103,7 @@ pub(super) struct SlotFile {
 }
 
 impl SlotFile {
-    pub fn new(file: RecordFile, slot_count: u32) -> Self {
+    pub(crate) fn new(file: RecordFile, slot_count: u32) -> Self {
         Self {
             file,
             slot_count,
@@ -114,7 +114,7 @@ impl SlotFile {
         }
     }
 
-    pub fn read_slot(&self, number: u32) -> io::Result<Slot> {
+    pub(crate) fn read_slot(&self, number: u32) -> io::Result<Slot> {
         if let Some(write) = self.pending_writes.get(&number).or_else(|| self.unsynced_writes.get(&number)) {
             return Ok(write.clone().unwrap_or_else(Slot::new_empty));
         }
@@ -123,19 +123,19 @@ impl SlotFile {
         Ok(slot)
     }
 
-    pub fn write_slot(&mut self, number: u32, slot: Slot) {
+    pub(crate) fn write_slot(&mut self, number: u32, slot: Slot) {
         self.stale_slots.remove(&number);
         self.pending_writes.insert(number, Some(slot));
     }
 
     /// Overwrites a slot with zeros, and releases it.
-    pub fn erase_slot(&mut self, number: u32) {
+    pub(crate) fn erase_slot(&mut self, number: u32) {
         self.pending_writes.insert(number, None);
         self.release_slot(number);
     }
 
     /// Makes a zero-filled slot available for allocation, unless it is a metadata slot.
-    pub fn release_slot(&mut self, number: u32) {
+    pub(crate) fn release_slot(&mut self, number: u32) {
         if number >= METADATA_SLOT_COUNT {
             self.free_slots.insert(number);
         }
@@ -143,13 +143,13 @@ impl SlotFile {
 
     /// Releases checkpointed journal slots without a write, since a busy relay soon reuses them. Their records hold
     /// nothing that the logs do not, and can be applied twice. Those of the previous call that remain are erased.
-    pub fn replace_stale_slots(&mut self, numbers: BTreeSet<u32>) {
+    pub(crate) fn replace_stale_slots(&mut self, numbers: BTreeSet<u32>) {
         self.free_slots.extend(&numbers);
         let unused_slots = std::mem::replace(&mut self.stale_slots, numbers);
         self.pending_writes.extend(unused_slots.into_iter().map(|number| (number, None)));
     }
 
-    pub fn allocate_slot(&mut self) -> io::Result<u32> {
+    pub(crate) fn allocate_slot(&mut self) -> io::Result<u32> {
         if self.free_slots.len() <= RESERVED_SLOT_COUNT {
             self.grow_file()?;
         }
@@ -157,7 +157,7 @@ impl SlotFile {
     }
 
     /// Like [`Self::allocate_slot`], but takes a reserved slot if the file cannot grow.
-    pub fn allocate_reserved_slot(&mut self) -> io::Result<u32> {
+    pub(crate) fn allocate_reserved_slot(&mut self) -> io::Result<u32> {
         self.allocate_slot().or_else(|error| self.free_slots.pop_first().ok_or(error))
     }
 
@@ -175,7 +175,7 @@ impl SlotFile {
     }
 
     /// Returns to the file system the end of a long run of durably erased slots.
-    pub fn shrink_file(&mut self) -> io::Result<()> {
+    pub(crate) fn shrink_file(&mut self) -> io::Result<()> {
         let last_written = self.pending_writes.keys().next_back().max(self.unsynced_writes.keys().next_back());
         let trailing_slots = self.free_slots.iter().rev().zip((0..self.slot_count).rev());
         let free_count =
@@ -192,7 +192,7 @@ impl SlotFile {
     /// Writes everything that is not known to be durable, and returns the file to synchronize, if there was any.
     ///
     /// That includes the writes of a failed commit, whose pages the kernel may have marked clean.
-    pub fn start_commit(&mut self) -> io::Result<Option<RecordFile>> {
+    pub(crate) fn start_commit(&mut self) -> io::Result<Option<RecordFile>> {
         self.unsynced_writes.append(&mut self.pending_writes);
         let mut run = Vec::new();
         let mut writes = self.unsynced_writes.iter().peekable();
@@ -207,7 +207,7 @@ impl SlotFile {
     }
 
     /// Records that the file was synchronized after [`Self::start_commit`].
-    pub fn finish_commit(&mut self) {
+    pub(crate) fn finish_commit(&mut self) {
         self.unsynced_writes.clear();
     }
 }

@@ -26,7 +26,7 @@ pub(super) struct ReceiptTable {
 }
 
 impl ReceiptTable {
-    pub fn count_records(&self) -> u64 {
+    pub(crate) fn count_records(&self) -> u64 {
         self.log.record_count() + self.journal_slots.len() as u64
     }
 }
@@ -56,7 +56,7 @@ pub(super) struct State {
 }
 
 impl State {
-    pub fn get_statistics(&self) -> StoreStatistics {
+    pub(crate) fn get_statistics(&self) -> StoreStatistics {
         let fragment_count = self.fragments.len() as u64;
         let receipt_count = self.receipts.values().map(ReceiptTable::count_records).sum();
         let tombstone_record_count: u64 = self.tombstones.values().map(TombstoneTable::count_records).sum();
@@ -73,7 +73,7 @@ impl State {
     }
 
     /// Reads an indexed slot. A damaged one is erased and removed from the index, so that repair replaces it.
-    pub fn read_fragment(&mut self, slot_number: u32) -> io::Result<Option<StoredFragment>> {
+    pub(crate) fn read_fragment(&mut self, slot_number: u32) -> io::Result<Option<StoredFragment>> {
         let slot = self.slots.read_slot(slot_number)?;
         if let Some(SlotRecord::Fragment(fragment)) = slot.decode() {
             return Ok(Some(StoredFragment { slot_number, slot, fragment }));
@@ -84,7 +84,7 @@ impl State {
         Ok(None)
     }
 
-    pub fn find_fragments(&mut self, token_id: &TokenId) -> io::Result<Vec<StoredFragment>> {
+    pub(crate) fn find_fragments(&mut self, token_id: &TokenId) -> io::Result<Vec<StoredFragment>> {
         let mut fragments = Vec::with_capacity(1);
         for slot_number in self.fragments.find_token_slots(token_id.into()) {
             let stored = self.read_fragment(slot_number)?;
@@ -94,7 +94,7 @@ impl State {
     }
 
     /// Stores `fragment` if it is new, undeleted and accepted by `check_admission`.
-    pub fn put_fragment(
+    pub(crate) fn put_fragment(
         &mut self,
         fragment: &Fragment,
         check_admission: fn(&Self, &Manifest) -> Result<(), StoreError>,
@@ -122,14 +122,14 @@ impl State {
         Ok(PutOutcome::Stored)
     }
 
-    pub fn check_capacity(&self, manifest: &Manifest) -> Result<(), StoreError> {
+    pub(crate) fn check_capacity(&self, manifest: &Manifest) -> Result<(), StoreError> {
         let Manifest { public, private } = manifest;
         self.admission.check_put(self.get_statistics().used_bytes, &public.token.issuer_key_id, || {
             self.fragments.find_mailbox_slots(public.into(), &private.address, TokenPrefix(0)).len()
         })
     }
 
-    pub fn check_cutoff_and_capacity(&self, manifest: &Manifest) -> Result<(), StoreError> {
+    pub(crate) fn check_cutoff_and_capacity(&self, manifest: &Manifest) -> Result<(), StoreError> {
         if self.metadata.is_closed(manifest.public.epoch) {
             return Err(StoreError::EpochClosed(manifest.public.epoch));
         }
@@ -169,7 +169,7 @@ impl State {
         Ok(fragments)
     }
 
-    pub fn read_page(
+    pub(crate) fn read_page(
         &mut self,
         epoch: Epoch,
         address: &MailboxAddress,
@@ -194,7 +194,7 @@ impl State {
 
     /// Erases whole groups of epochs before `oldest_epoch`, until at least `min_count` fragments are erased.
     /// Returns the number of erased fragments.
-    pub fn erase_expired_fragments(&mut self, oldest_epoch: Epoch, min_count: usize) -> usize {
+    pub(crate) fn erase_expired_fragments(&mut self, oldest_epoch: Epoch, min_count: usize) -> usize {
         let mut erased_count = 0;
         while erased_count < min_count {
             let Some(group) = self.fragments.list_groups().next().filter(|group| group.epoch < oldest_epoch) else {

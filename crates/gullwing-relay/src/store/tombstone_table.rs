@@ -54,12 +54,12 @@ pub(super) struct TombstoneRecord {
 }
 
 impl TombstoneRecord {
-    pub fn to_tombstone(&self) -> Option<Tombstone> {
+    pub(crate) fn to_tombstone(&self) -> Option<Tombstone> {
         Some(Tombstone { token_id: self.token_id, signature: self.signature? })
     }
 
     /// Returns whether the relay has verified an order to erase the token's fragments.
-    pub fn is_verified_deletion(&self) -> bool {
+    pub(crate) fn is_verified_deletion(&self) -> bool {
         self.signature.is_some() && matches!(self.evidence, Evidence::Verified(_))
     }
 
@@ -113,7 +113,7 @@ pub(super) struct TombstoneTable {
 
 impl TombstoneTable {
     /// Indexes `log`, adding the number of its damaged records to `damaged_record_count`.
-    pub fn load(log: RecordLog, damaged_record_count: &mut u64) -> io::Result<Self> {
+    pub(crate) fn load(log: RecordLog, damaged_record_count: &mut u64) -> io::Result<Self> {
         let mut table = Self {
             log: log.clone(),
             tail: Vec::new(),
@@ -143,19 +143,19 @@ impl TombstoneTable {
         Ok(())
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
 
-    pub fn count_tail_records(&self) -> usize {
+    pub(crate) fn count_tail_records(&self) -> usize {
         self.tail.len() / TOMBSTONE_RECORD_LENGTH
     }
 
-    pub fn count_records(&self) -> u64 {
+    pub(crate) fn count_records(&self) -> u64 {
         self.log.record_count() + self.count_tail_records() as u64
     }
 
-    pub fn count_unverified(&self, evidence: Evidence) -> u32 {
+    pub(crate) fn count_unverified(&self, evidence: Evidence) -> u32 {
         self.unverified_counts.get(&evidence).copied().unwrap_or(0)
     }
 
@@ -182,7 +182,7 @@ impl TombstoneTable {
     }
 
     /// Returns the records of the tokens with `prefix`, oldest first.
-    pub fn find_records(&self, prefix: TokenPrefix) -> io::Result<Vec<TombstoneRecord>> {
+    pub(crate) fn find_records(&self, prefix: TokenPrefix) -> io::Result<Vec<TombstoneRecord>> {
         let mut ids: Vec<_> = self.find_ids(self.hasher.hash_one(prefix) as u32).collect();
         ids.sort_unstable();
         ids.dedup();
@@ -215,7 +215,7 @@ impl TombstoneTable {
     }
 
     /// Adds `record`, replacing the one with the same group, token and signature.
-    pub fn write_record(&mut self, record: &TombstoneRecord) -> io::Result<()> {
+    pub(crate) fn write_record(&mut self, record: &TombstoneRecord) -> io::Result<()> {
         let end_position = self.count_records();
         let (id, is_newly_replicated) = self.index_record(record, end_position)?;
         let entry = &mut self.entries[id as usize];
@@ -237,28 +237,28 @@ impl TombstoneTable {
     }
 
     /// Returns the log and the records to append to it, if there are any.
-    pub fn start_checkpoint(&mut self) -> Option<(RecordLog, Vec<u8>)> {
+    pub(crate) fn start_checkpoint(&mut self) -> Option<(RecordLog, Vec<u8>)> {
         self.first_mutable_position = self.count_records();
         (!self.tail.is_empty()).then(|| (self.log.clone(), self.tail.clone()))
     }
 
     /// Adopts the log to which the records of [`Self::start_checkpoint`] were appended.
-    pub fn finish_checkpoint(&mut self, log: RecordLog) {
+    pub(crate) fn finish_checkpoint(&mut self, log: RecordLog) {
         self.tail =
             self.tail.split_off((log.record_count() - self.log.record_count()) as usize * TOMBSTONE_RECORD_LENGTH);
         self.log = log;
     }
 
-    pub fn list_groups(&self) -> impl Iterator<Item = GroupId> {
+    pub(crate) fn list_groups(&self) -> impl Iterator<Item = GroupId> {
         self.replicated_sets.keys().copied()
     }
 
-    pub fn compute_digest(&self, group: GroupId, range: KeyRange) -> Digest {
+    pub(crate) fn compute_digest(&self, group: GroupId, range: KeyRange) -> Digest {
         self.replicated_sets.get(&group).map(|set| set.compute_digest(&self.entries, range)).unwrap_or_default()
     }
 
     /// Returns the first `limit` replicated records of `group` with a fingerprint in `range`.
-    pub fn list_range(&self, group: GroupId, range: KeyRange, limit: usize) -> io::Result<Vec<TombstoneRecord>> {
+    pub(crate) fn list_range(&self, group: GroupId, range: KeyRange, limit: usize) -> io::Result<Vec<TombstoneRecord>> {
         let ids = self.replicated_sets.get(&group).map_or(&[][..], |set| set.get_range(&self.entries, range));
         self.read_records(&ids[..ids.len().min(limit)])
     }

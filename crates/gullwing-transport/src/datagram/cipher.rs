@@ -27,14 +27,14 @@ pub(super) struct Flow {
 
 impl Flow {
     /// Derives the direction from the dialer, or the one to it, from a TLS session's exported `secret`.
-    pub fn derive(secret: &[u8; 32], is_from_dialer: bool) -> Self {
+    pub(crate) fn derive(secret: &[u8; 32], is_from_dialer: bool) -> Self {
         let id = compute_hash("gullwing/v1/datagram-flow-id", &(secret, is_from_dialer));
         let key = expand_key(&Zeroizing::new(compute_hash("gullwing/v1/datagram-key", &(secret, is_from_dialer))));
         Self { id: std::array::from_fn(|index| id[index]), key, next_number: 0, replay_window: ReplayWindow::default() }
     }
 
     /// Returns the next datagram, or `None` after [`MAX_PACKET_COUNT`].
-    pub fn seal_datagram(&mut self, payload: &[u8]) -> Option<Vec<u8>> {
+    pub(crate) fn seal_datagram(&mut self, payload: &[u8]) -> Option<Vec<u8>> {
         let number = Some(self.next_number).filter(|&number| number < MAX_PACKET_COUNT)?;
         self.next_number += 1;
         let mut datagram = [&self.id, &number.to_le_bytes()[..], payload, &[0; 16]].concat();
@@ -45,7 +45,7 @@ impl Flow {
     }
 
     /// Opens the `body` that follows a flow id, at most once, and returns its packet number and payload.
-    pub fn open_datagram<'a>(&mut self, body: &'a mut [u8]) -> Option<(u32, &'a [u8])> {
+    pub(crate) fn open_datagram<'a>(&mut self, body: &'a mut [u8]) -> Option<(u32, &'a [u8])> {
         let (number, ciphertext) = body.split_first_chunk_mut()?;
         let number = u32::from_le_bytes(*number);
         let nonce = Nonce::assume_unique_for_key(build_nonce(number));

@@ -64,7 +64,7 @@ pub(super) struct ServerConfigs {
 }
 
 impl ServerConfigs {
-    pub fn new(identity: Arc<CertifiedKey>, protocol_names: &[Vec<u8>]) -> Self {
+    pub(crate) fn new(identity: Arc<CertifiedKey>, protocol_names: &[Vec<u8>]) -> Self {
         let build_config = |verifier| {
             let mut config = ServerConfig::builder_with_provider(Arc::clone(&PROVIDER))
                 .with_protocol_versions(&[&rustls::version::TLS13])

@@ -9,14 +9,14 @@ use tokio::net::{UnixListener, UnixStream};
 
 /// A listening socket with mode 0600, which is removed on drop.
 #[derive(Debug)]
-pub struct PrivateListener {
+pub(crate) struct PrivateListener {
     listener: UnixListener,
     path: PathBuf,
 }
 
 impl PrivateListener {
     /// Listens at `path`. It replaces a socket that a killed process left there, and nothing else.
-    pub async fn bind(path: &Path) -> Result<Self, FileError> {
+    pub(crate) async fn bind(path: &Path) -> Result<Self, FileError> {
         if fs::symlink_metadata(path).is_ok_and(|metadata| metadata.file_type().is_socket())
             && UnixStream::connect(path).await.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
         {

@@ -17,20 +17,20 @@ use crate::routing::guard_link::{GuardLink, LinkId};
 use crate::routing::{RequestId, RoutingError};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct PathId {
+pub(crate) struct PathId {
     pub guard: RelayIndex,
     pub middle: RelayIndex,
 }
 
 /// Identifies one transmission of a request to a given destination.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct AttemptId {
+pub(crate) struct AttemptId {
     pub path_id: PathId,
     pub sequence_number: SequenceNumber,
 }
 
 /// What came back for an attempt.
-pub enum Outcome {
+pub(crate) enum Outcome {
     Response(Response),
     /// The middle did not reach the destination, or the destination shed the request.
     DestinationFailure(ForwardFailure),
@@ -39,19 +39,19 @@ pub enum Outcome {
 }
 
 /// A message from a link's task to an exchange.
-pub struct Delivery {
+pub(crate) struct Delivery {
     pub request_id: RequestId,
     pub attempt_id: AttemptId,
     pub outcome: Outcome,
 }
 
 /// Where the outcomes of an attempt go.
-pub struct ReplyRoute {
+pub(crate) struct ReplyRoute {
     pub request_id: RequestId,
     pub inbox: mpsc::Sender<Delivery>,
 }
 
-pub struct Path {
+pub(crate) struct Path {
     pub id: PathId,
     /// The arrival of the last authentic cell from the middle.
     pub last_reply_at: Option<Instant>,
@@ -76,7 +76,7 @@ impl Path {
     }
 
     /// Seals a request for `destination`. Its outcomes follow `route` until [`Self::remove_route`].
-    pub fn seal_request(
+    pub(crate) fn seal_request(
         &mut self,
         destination: Destination,
         build_request: impl FnOnce(ChannelBinding) -> Request,
@@ -99,7 +99,7 @@ impl Path {
         Ok((AttemptId { path_id: self.id, sequence_number }, Forward { destination, layer }))
     }
 
-    pub fn remove_route(&mut self, destination: Destination, sequence_number: SequenceNumber) {
+    pub(crate) fn remove_route(&mut self, destination: Destination, sequence_number: SequenceNumber) {
         self.routes.remove(&(destination, sequence_number));
         if self.routes.is_empty() {
             // An emptied map keeps its root node allocated.

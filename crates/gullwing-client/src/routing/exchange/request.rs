@@ -15,7 +15,7 @@ use crate::routing::guard_link::{GuardLinks, LinkId};
 use crate::routing::round_trip::MIN_MARGIN;
 
 /// The most transmissions of one request.
-pub const MAX_ATTEMPT_COUNT: usize = 8;
+pub(crate) const MAX_ATTEMPT_COUNT: usize = 8;
 /// The most fragments accepted for one attempt, which bounds what a dishonest relay can make the client hold.
 const MAX_PAGE_LENGTH: usize = 1024;
 /// The times without progress after which a request fails, on a path with a short round-trip time. A put waits
@@ -26,7 +26,7 @@ const MIN_RECEIVE_TIMEOUT: Duration = Duration::from_secs(5);
 type RequestBuilder = Box<dyn Fn(ChannelBinding) -> Request + Send + Sync>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum AttemptState {
+pub(crate) enum AttemptState {
     /// Nothing has come back.
     Sent,
     /// Part of a page has arrived.
@@ -42,13 +42,13 @@ pub enum AttemptState {
 }
 
 impl AttemptState {
-    pub fn is_path_failure(self) -> bool {
+    pub(crate) fn is_path_failure(self) -> bool {
         matches!(self, Self::PathRefused | Self::PathTimedOut)
     }
 }
 
 /// One transmission of a request.
-pub struct Attempt {
+pub(crate) struct Attempt {
     pub id: AttemptId,
     pub link_id: LinkId,
     pub sent_at: Instant,
@@ -60,14 +60,14 @@ pub struct Attempt {
 
 /// The responses to one attempt. Two attempts of a fetch may see different mailbox contents, so they are not merged.
 #[derive(Default)]
-pub struct Page {
+pub(crate) struct Page {
     fragment_hashes: BTreeSet<[u8; 32]>,
     final_response: Option<Response>,
 }
 
 impl Page {
     /// Records `response`, and returns the event for a fragment that is new.
-    pub fn add_response(&mut self, response: Response) -> Option<EventKind> {
+    pub(crate) fn add_response(&mut self, response: Response) -> Option<EventKind> {
         match response {
             Response::Push(fragment) => Some(EventKind::Fragment(fragment)),
             Response::Fragment(fragment) => {
@@ -83,7 +83,7 @@ impl Page {
     }
 
     /// Returns the final response once every fragment that it announces has arrived.
-    pub fn take_final_response(&mut self) -> Option<Response> {
+    pub(crate) fn take_final_response(&mut self) -> Option<Response> {
         self.final_response.take_if(|response| match response {
             Response::FetchEnd { fragment_count, .. } => self.fragment_hashes.len() >= usize::from(*fragment_count),
             _ => true,
@@ -91,7 +91,7 @@ impl Page {
     }
 }
 
-pub struct PendingRequest {
+pub(crate) struct PendingRequest {
     pub id: RequestId,
     pub destination: Destination,
     pub build_request: RequestBuilder,
@@ -105,7 +105,12 @@ pub struct PendingRequest {
 }
 
 impl PendingRequest {
-    pub fn new(id: RequestId, destination: Destination, build_request: RequestBuilder, start_time: Instant) -> Self {
+    pub(crate) fn new(
+        id: RequestId,
+        destination: Destination,
+        build_request: RequestBuilder,
+        start_time: Instant,
+    ) -> Self {
         Self {
             id,
             destination,
@@ -118,16 +123,16 @@ impl PendingRequest {
         }
     }
 
-    pub fn build_event(&self, kind: EventKind) -> Event {
+    pub(crate) fn build_event(&self, kind: EventKind) -> Event {
         Event { request_id: self.id, destination: self.destination, kind }
     }
 
     /// Returns the `Late` event, unless it was already returned.
-    pub fn mark_late(&mut self) -> Option<Event> {
+    pub(crate) fn mark_late(&mut self) -> Option<Event> {
         (!std::mem::replace(&mut self.is_late, true)).then(|| self.build_event(EventKind::Late))
     }
 
-    pub fn extend_deadline(&mut self, circuit: &Circuit, link_round_trip_time: Duration, now: Instant) {
+    pub(crate) fn extend_deadline(&mut self, circuit: &Circuit, link_round_trip_time: Duration, now: Instant) {
         let min_timeout =
             if circuit.key.direction() == Direction::Send { MIN_SEND_TIMEOUT } else { MIN_RECEIVE_TIMEOUT };
         let relay_timeout = circuit.relay_round_trip.get_timeout().min(min_timeout);
@@ -135,13 +140,13 @@ impl PendingRequest {
     }
 
     /// Returns whether several paths have timed out, and nothing has arrived on the circuit since the first attempt.
-    pub fn is_stalled(&self, circuit: &Circuit) -> bool {
+    pub(crate) fn is_stalled(&self, circuit: &Circuit) -> bool {
         self.count_attempts(|attempt| attempt.state == AttemptState::PathTimedOut) > 1
             && !circuit.has_reply_since(self.attempts[0].sent_at)
     }
 
     /// Cancels a retry that is still waiting, if the path that timed out has answered since.
-    pub fn resume_slow_attempt(&mut self, circuit: &mut Circuit) {
+    pub(crate) fn resume_slow_attempt(&mut self, circuit: &mut Circuit) {
         if let Some(attempt) = self.attempts.last_mut()
             && attempt.state == AttemptState::PathTimedOut
             && circuit.get_path(attempt.id.path_id).is_some_and(|path| path.last_reply_at > Some(attempt.sent_at))
@@ -151,7 +156,7 @@ impl PendingRequest {
     }
 
     /// Returns whether an attempt is due, by the timer or because the last attempt's guard stopped responding.
-    pub fn is_due(&self, links: &GuardLinks, now: Instant) -> bool {
+    pub(crate) fn is_due(&self, links: &GuardLinks, now: Instant) -> bool {
         let has_lost_link =
             |attempt: &Attempt| !links.get_link(attempt.link_id).is_some_and(|link| link.is_responsive(now));
         self.attempts.len() < MAX_ATTEMPT_COUNT
@@ -160,7 +165,7 @@ impl PendingRequest {
 
     /// Returns when the last attempt is late. That is deferred while replies keep arriving on its path, because
     /// its own may be queued behind them.
-    pub fn get_hedge_time(&self, circuit: &mut Circuit, links: &GuardLinks) -> Option<Instant> {
+    pub(crate) fn get_hedge_time(&self, circuit: &mut Circuit, links: &GuardLinks) -> Option<Instant> {
         let attempt = self.attempts.last().filter(|_| self.transmit_time.is_none())?;
         let timeout = links.get_link(attempt.link_id)?.round_trip.smoothed() + circuit.relay_round_trip.get_timeout();
         let hedge_time = attempt.sent_at + timeout.mul_f64(attempt.timeout_factor);
@@ -169,17 +174,17 @@ impl PendingRequest {
     }
 
     /// Returns the times at which this request needs attention. Some may have passed.
-    pub fn list_timers(&self, circuit: &mut Circuit, links: &GuardLinks) -> [Option<Instant>; 4] {
+    pub(crate) fn list_timers(&self, circuit: &mut Circuit, links: &GuardLinks) -> [Option<Instant>; 4] {
         let link = self.attempts.last().and_then(|attempt| links.get_link(attempt.link_id));
         let probe_deadline = link.and_then(|link| link.get_probe_deadline());
         [self.transmit_time, self.deadline, self.get_hedge_time(circuit, links), probe_deadline]
     }
 
-    pub fn count_attempts(&self, predicate: impl Fn(&Attempt) -> bool) -> usize {
+    pub(crate) fn count_attempts(&self, predicate: impl Fn(&Attempt) -> bool) -> usize {
         self.attempts.iter().filter(|attempt| predicate(attempt)).count()
     }
 
-    pub fn remove_routes(&self, circuit: &mut Circuit) {
+    pub(crate) fn remove_routes(&self, circuit: &mut Circuit) {
         for attempt in &self.attempts {
             if let Some(path) = circuit.get_path(attempt.id.path_id) {
                 path.remove_route(self.destination, attempt.id.sequence_number);

@@ -24,7 +24,7 @@ pub(super) struct LinkTask {
 }
 
 impl LinkTask {
-    pub async fn run(self, node: NodeDescriptor, frames: mpsc::Receiver<Bytes>) {
+    pub(crate) async fn run(self, node: NodeDescriptor, frames: mpsc::Receiver<Bytes>) {
         // A guard is recorded before it sees the client, so that a crash cannot reset the growth limit.
         let samples = self.core.state.lock().samples.take_modified();
         if let Some(Err(error)) = samples.map(|samples| samples.save(&*self.core.store)) {
