@@ -33,7 +33,7 @@ pub struct RoutingOptions {
     /// addresses by timing, so it is turned off only to measure that.
     pub avoids_overlaps: bool,
     /// The upper bound of the random delay before a request to an operator that has just met this client on the
-    /// circuit of another address.
+    /// circuit of another address. A longer one slows delivery and hides little more (`journal/linkability.md`).
     pub max_overlap_delay: Duration,
     /// What a send duplicates from the start.
     pub hedging: Hedging,
@@ -61,7 +61,7 @@ impl Default for RoutingOptions {
         Self {
             persist_directory: true,
             avoids_overlaps: true,
-            max_overlap_delay: Duration::from_secs(2),
+            max_overlap_delay: Duration::from_millis(250),
             hedging: Hedging::default(),
         }
     }
