@@ -6,6 +6,7 @@ mod layout;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing::provision::GROUPS_PER_RELAY;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_runtime::clock::{Clock as _, SystemClock};
@@ -17,7 +18,6 @@ use crate::workload::Workload;
 
 /// The epoch at t = 0. A clock that is days behind still has an epoch of its own.
 const FIRST_EPOCH: Epoch = Epoch(100);
-const GROUPS_PER_RELAY: u32 = 3;
 
 /// A deliberate bug, which the checker is not told about and must detect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, BorshSerialize, BorshDeserialize)]

@@ -23,6 +23,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ports::PortAllocator;
 
+/// The default number of placement groups for each relay that a new network expects.
+pub const GROUPS_PER_RELAY: u32 = 3;
 /// The issuer publishes its later keys on the ledger.
 const GENESIS_KEY_COUNT: u32 = 3;
 const VOUCHER_TOKEN_COUNT: u64 = 1_000_000_000;

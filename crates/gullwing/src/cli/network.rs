@@ -17,9 +17,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::context::Context;
+use crate::provision::GROUPS_PER_RELAY;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
-const GROUPS_PER_RELAY: u32 = 3;
 const MIN_FAULT_TOLERANT_COMMITTEE_SIZE: usize = 4;
 
 #[derive(Debug, clap::Subcommand)]

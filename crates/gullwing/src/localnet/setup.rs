@@ -12,12 +12,11 @@ use gullwing_runtime::files::{NETWORK_FILE_NAME, WithPath as _, create_file, rea
 
 use super::{LocalNode, NODES_FILE_NAME, VOUCHER_FILE_NAME, read_nodes, write_nodes};
 use crate::ports::PortAllocator;
-use crate::provision::{NetworkPlan, RelayPlan, provision_network};
+use crate::provision::{GROUPS_PER_RELAY, NetworkPlan, RelayPlan, provision_network};
 
 const DEFAULT_RELAY_COUNT: u16 = 24;
 const DEFAULT_EPOCH_SECONDS: u32 = 86_400;
 const VALIDATOR_COUNT: usize = 4;
-const GROUPS_PER_RELAY: u32 = 3;
 const ESCROWED_TOKEN_COUNT: u64 = 50_000;
 
 /// The settings of a local network. They are fixed at its creation, so a later start must omit or repeat them.
