@@ -51,7 +51,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     async def create_client(self, name: str) -> Client:
         network = (self.network_directory / "network.toml").read_text()
         client: Client = await Client.create(str(self.directory / name), PASSPHRASE, network)
-        client.add_voucher((self.network_directory / "voucher").read_text())
+        await client.redeem_voucher((self.network_directory / "voucher").read_text())
         self.addCleanup(client.suspend)
         return client
 

@@ -94,6 +94,11 @@ impl Client {
         }
     }
 
+    /// Checks `voucher` with its issuer, stores it unless it is unknown or exhausted, and fetches tokens.
+    pub async fn redeem_voucher(&self, voucher: String) -> Result<(), GullwingError> {
+        Ok(self.inner.redeem_voucher(&voucher.parse().map_err(GullwingError::from_parse_error)?).await?)
+    }
+
     /// Fetches a batch of tokens if few are left, so that sends do not depend on an issuer.
     pub async fn refill_tokens(&self) -> Result<(), GullwingError> {
         Ok(self.inner.refill_tokens().await?)

@@ -113,8 +113,8 @@ impl TokenWallet {
         self.redeem_vouchers(&vouchers, token_count, |_| token_count).await
     }
 
-    /// Redeems `voucher`, without storing it, until `token_count` tokens are held.
-    pub async fn redeem_voucher(&self, voucher: &Voucher, token_count: usize) -> Result<(), TokenError> {
+    /// Redeems the `voucher` of a contact's link, without storing it, until `token_count` tokens are held.
+    pub async fn redeem_link_voucher(&self, voucher: &Voucher, token_count: usize) -> Result<(), TokenError> {
         self.redeem_vouchers(&[(*voucher, None)], token_count, |_| token_count).await
     }
 

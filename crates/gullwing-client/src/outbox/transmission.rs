@@ -236,7 +236,7 @@ impl Client {
         loop {
             match (self.sender().send(&outgoing).await, &message.contact.link.voucher) {
                 (Err(SendError::Token(error)), Some(voucher)) if !error.is_retriable() => {
-                    self.wallet().redeem_voucher(voucher, outgoing.envelope_count).await?;
+                    self.wallet().redeem_link_voucher(voucher, outgoing.envelope_count).await?;
                 }
                 (result, _) => return result,
             }
