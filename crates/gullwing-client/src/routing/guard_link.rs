@@ -62,13 +62,13 @@ pub(super) struct GuardLink {
 }
 
 impl GuardLink {
-    pub fn send_cell(&self, cell: &Cell) {
+    pub(crate) fn send_cell(&self, cell: &Cell) {
         // A full or closed queue is equivalent to a lost cell.
         let _ = self.queue.try_send(cell.encode());
     }
 
     /// Asks the guard for its status, unless an earlier probe can still be answered in time.
-    pub fn send_probe(&mut self, now: Instant) {
+    pub(crate) fn send_probe(&mut self, now: Instant) {
         if self.probe_sent_at.is_none_or(|sent_at| now >= sent_at + self.round_trip.get_timeout()) {
             self.send_cell(&Cell::StatusRequest);
             if self.get_probe_deadline().is_none() {
@@ -78,7 +78,7 @@ impl GuardLink {
     }
 
     /// Returns the last status, or sends a probe if it was discarded.
-    pub fn get_or_request_status(&mut self) -> Option<GuardStatus> {
+    pub(crate) fn get_or_request_status(&mut self) -> Option<GuardStatus> {
         if self.status.is_none() {
             self.send_probe(Instant::now());
         }
@@ -86,12 +86,12 @@ impl GuardLink {
     }
 
     /// Returns when the guard becomes unresponsive, if nothing has arrived since the last probe.
-    pub fn get_probe_deadline(&self) -> Option<Instant> {
+    pub(crate) fn get_probe_deadline(&self) -> Option<Instant> {
         let sent_at = self.probe_sent_at.filter(|&sent_at| sent_at >= self.last_received_at)?;
         Some(sent_at + self.round_trip.get_timeout())
     }
 
-    pub fn is_responsive(&self, now: Instant) -> bool {
+    pub(crate) fn is_responsive(&self, now: Instant) -> bool {
         self.opened_at.is_some() && self.get_probe_deadline().is_none_or(|deadline| now < deadline)
     }
 
@@ -132,39 +132,39 @@ impl Default for GuardLinks {
 }
 
 impl GuardLinks {
-    pub fn get_link(&self, id: LinkId) -> Option<&GuardLink> {
+    pub(crate) fn get_link(&self, id: LinkId) -> Option<&GuardLink> {
         self.links.iter().find(|link| link.id == id)
     }
 
-    pub fn get_link_mut(&mut self, id: LinkId) -> Option<&mut GuardLink> {
+    pub(crate) fn get_link_mut(&mut self, id: LinkId) -> Option<&mut GuardLink> {
         self.links.iter_mut().find(|link| link.id == id)
     }
 
-    pub fn find_link(&self, guard: RelayIndex) -> Option<&GuardLink> {
+    pub(crate) fn find_link(&self, guard: RelayIndex) -> Option<&GuardLink> {
         self.links.iter().find(|link| link.guard == guard)
     }
 
     /// Returns the link to the first responsive one of `guards`.
-    pub fn find_responsive_link(&self, guards: &[RelayIndex], now: Instant) -> Option<&GuardLink> {
+    pub(crate) fn find_responsive_link(&self, guards: &[RelayIndex], now: Instant) -> Option<&GuardLink> {
         guards.iter().filter_map(|&guard| self.find_link(guard)).find(|link| link.is_responsive(now))
     }
 
-    pub fn get_failure_time(&self, guard: RelayIndex) -> Option<Instant> {
+    pub(crate) fn get_failure_time(&self, guard: RelayIndex) -> Option<Instant> {
         self.failures.iter().find(|&&(relay, _)| relay == guard).map(|&(_, time)| time)
     }
 
-    pub fn close_all(&mut self) {
+    pub(crate) fn close_all(&mut self) {
         self.links = Vec::new();
     }
 
     /// Closes the links whose probe has timed out. The cause may be a change of the device's network, so their
     /// guards can be connected again at once.
-    pub fn close_timed_out(&mut self, now: Instant) {
+    pub(crate) fn close_timed_out(&mut self, now: Instant) {
         self.links.retain(|link| link.get_probe_deadline().is_none_or(|deadline| now < deadline + LINK_TIMEOUT));
     }
 
     /// Starts to connect to `guard`.
-    pub fn start_link(&mut self, core: &Arc<Core>, guard: &RelayEntry, now: Instant) {
+    pub(crate) fn start_link(&mut self, core: &Arc<Core>, guard: &RelayEntry, now: Instant) {
         let id = LinkId(self.next_id);
         self.next_id += 1;
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
@@ -206,7 +206,7 @@ impl GuardLinks {
     }
 
     /// Closes link `id`, and ranks its guard after the others.
-    pub fn fail_link(&mut self, id: LinkId) {
+    pub(crate) fn fail_link(&mut self, id: LinkId) {
         for link in self.links.extract_if(.., |link| link.id == id) {
             self.failures.retain(|&(relay, _)| relay != link.guard);
             self.failures.push((link.guard, Instant::now()));
