@@ -20,7 +20,7 @@ const FOUNDING_BALANCE: u64 = 1 << 40;
 /// The keys of one relay.
 #[derive(Debug, Clone)]
 pub struct RelayKeys {
-    /// Its identity, from which [`OnionSecret::derive`] yields its onion key.
+    /// Its identity, from which [`onion::OnionSecret::derive`] yields its onion key.
     pub identity: SigningKey,
     /// Its operator's account key.
     pub operator: SigningKey,
