@@ -3,6 +3,7 @@
 //! Each message is one full envelope to a mailbox drawn by Zipf weight. Its cost includes the put, the
 //! delivery, the receipts and the deletion, on every relay, validator and issuer.
 
+mod affinity;
 mod population;
 mod traffic;
 
@@ -53,6 +54,9 @@ pub struct CapacityOptions {
     /// Recipients poll at this interval instead of receiving pushes.
     #[arg(long, value_parser = value_parser!(u64).range(1..=30_000))]
     poll_interval_ms: Option<u64>,
+    /// Confines the servers to this many cores, and the devices to the others.
+    #[arg(long)]
+    server_core_count: Option<usize>,
     /// Relays exchange cells over UDP instead of TLS.
     #[arg(long)]
     datagram_links: bool,
@@ -108,6 +112,9 @@ pub async fn measure_capacity(options: &CapacityOptions) -> anyhow::Result<Capac
     let machine = Machine::start_nodes(assignment, run_directory.path(), None)?;
     let result = async {
         machine.state().wait_until_healthy().await?;
+        if let Some(core_count) = options.server_core_count {
+            affinity::partition_cores(&machine.state().list_process_ids(), core_count)?;
+        }
         machine.state().set_stages(Stages { load_start_unix_us: get_unix_time_us(), settle_start: None });
         measure_population(Population::create(options, Arc::clone(machine.state()), access)?, options).await
     };

@@ -62,6 +62,11 @@ impl MachineState {
         totals
     }
 
+    /// Returns the process ids of the running nodes.
+    pub fn list_process_ids(&self) -> Vec<u32> {
+        self.nodes.iter().filter_map(|(_, meter)| meter.get_process_id()).collect()
+    }
+
     /// Applies the coordinator's announcement, and forwards it to every child.
     pub fn set_stages(&self, stages: Stages) {
         self.emulator.clock.set_stages(stages);

@@ -56,6 +56,10 @@ impl UsageMeter {
         *total
     }
 
+    pub(super) fn get_process_id(&self) -> Option<u32> {
+        self.0.lock().0
+    }
+
     fn set_process(&self, process_id: Option<u32>) {
         let total = self.read_usage();
         *self.0.lock() = (process_id, Usage::default(), total);
