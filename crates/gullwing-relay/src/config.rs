@@ -29,7 +29,9 @@ pub struct RelayConfig {
     pub bandwidth_limit_per_second: ByteSize,
     /// The number of links at which a new one replaces the one that has been idle for longest.
     pub connection_limit: usize,
-    /// Whether cells to relays with the same setting use UDP. See `journal/relay-links.md`.
+    /// Whether cells to relays with the same setting use UDP, so that a lost packet delays no other cell. Off,
+    /// because it costs 10% more CPU on busy links and has no congestion control. Turn it on only to measure a
+    /// private network with many quiet or lossy links. See `journal/relay-links.md`.
     #[serde(default)]
     pub datagram_links: bool,
 }

@@ -1,17 +1,18 @@
 //! The single task that handles every cell.
 //!
 //! Each iteration takes all the input that has arrived. An idle relay therefore answers at once, and a busy one
-//! batches its signature verification, commits and link writes without a timer.
+//! batches its signature verification, commits and link writes.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, ForwardFailure, Reply};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::context::RelayContext;
@@ -77,18 +78,24 @@ impl EventLoop {
                 // Lets the links write their cells and read new ones.
                 tokio::task::yield_now().await;
             }
+            let flush_deadline = self.middle.get_flush_deadline();
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
-                result = self.mailboxes.wait_for_commit() => self.mailboxes.finish_commit(&mut self.context, result),
                 _ = ticks.tick() => self.handle_tick(),
-                Some(message) = self.sources.from_replication.recv() => self.send_peer_cells(message),
-                _ = self.sources.link_events.recv_many(&mut events, EVENT_QUEUE_LENGTH) => {}
+                result = self.mailboxes.wait_for_commit() => self.mailboxes.finish_commit(&mut self.context, result),
+                Some(message) = self.sources.from_replication.recv() => self.send_peer_cell(message),
+                Some(event) = self.sources.link_events.recv() => events.push(event),
+                Some(()) = OptionFuture::from(flush_deadline.map(sleep_until)) => {}
                 () = std::future::ready(()), if has_backlog => {}
             }
             self.refresh_context();
+            events.extend(std::iter::from_fn(|| self.sources.link_events.try_recv().ok()).take(EVENT_QUEUE_LENGTH));
             events.drain(..).for_each(|event| self.handle_link_event(event));
             self.serve_requests();
+            while let Ok(message) = self.sources.from_replication.try_recv() {
+                self.send_peer_cell(message);
+            }
         }
         self.stop().await;
     }
@@ -127,15 +134,11 @@ impl EventLoop {
         self.mailboxes.remove_expired(now);
     }
 
-    /// Sends `first_message` and the replication messages that are queued behind it.
-    fn send_peer_cells(&mut self, first_message: (RelayIndex, Bytes)) {
+    fn send_peer_cell(&mut self, (index, bytes): (RelayIndex, Bytes)) {
         let RelayContext { directory, links, metrics, .. } = &mut self.context;
-        let queued_messages = std::iter::from_fn(|| self.sources.from_replication.try_recv().ok());
-        for (index, bytes) in std::iter::once(first_message).chain(queued_messages) {
-            let cell = Cell::Peer(bytes);
-            if directory.get_relay(index).is_none_or(|relay| links.send_request(&relay.node, &cell).is_err()) {
-                metrics.dropped_cells.inc();
-            }
+        let cell = Cell::Peer(bytes);
+        if directory.get_relay(index).is_none_or(|relay| links.send_request(&relay.node, &cell).is_err()) {
+            metrics.dropped_cells.inc();
         }
     }
 
@@ -227,7 +230,7 @@ impl EventLoop {
                 self.guard.forward_response(&mut self.context, middle, tag, layer);
             }
             (Cell::FromDestination { tag, layer }, Some(destination)) => {
-                self.middle.queue_reply(tag, Reply { destination, layer });
+                self.middle.queue_reply(tag, Reply { destination, layer }, self.context.now);
             }
             (Cell::Peer(bytes), Some(Destination::Relay(_))) => {
                 let is_dropped = self.sources.to_replication.try_send((peer, bytes)).is_err();

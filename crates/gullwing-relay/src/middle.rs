@@ -1,14 +1,15 @@
 //! The second hop of a circuit, which sees the guard and the destinations.
 
-use std::collections::BTreeMap;
+mod aggregation;
 
-use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
 use gullwing_protocol::time::Parity;
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
 use gullwing_transport::onion::{DestinationLayer, Layer as _, MiddleLayer, pack_entries};
 use rand::CryptoRng;
 use tokio::time::Instant;
 
+use self::aggregation::{AwaitedCount, ReplyBuffer};
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
 use crate::request_queue::{Role, SealedRequest};
@@ -16,14 +17,13 @@ use crate::request_queue::{Role, SealedRequest};
 /// Fans requests out to their destinations and combines the replies. The tag of a circuit towards its
 /// destinations is the handle of its channel.
 pub(crate) struct Middle {
-    channels: Channels<MiddleLayer, ()>,
-    /// The replies of the current iteration of the event loop.
-    replies: BTreeMap<ChannelHandle, Vec<Reply>>,
+    channels: Channels<MiddleLayer, AwaitedCount>,
+    replies: ReplyBuffer,
 }
 
 impl Middle {
     pub(crate) fn new(rng: &mut impl CryptoRng) -> Self {
-        Self { channels: Channels::new(Role::Middle, rng), replies: BTreeMap::new() }
+        Self { channels: Channels::new(Role::Middle, rng), replies: ReplyBuffer::default() }
     }
 
     /// Opens `request`, whose guard has this relay's class, and forwards its entries.
@@ -34,6 +34,12 @@ impl Middle {
         };
         // The minimum length also bounds the fan-out of one cell.
         forwards.retain(|forward| DestinationLayer::REQUEST_LENGTHS.contains(&forward.layer.len()));
+        // A sender hedges by the timing of each acknowledgement, so its replies never wait.
+        if guard.class.direction == Direction::Receive
+            && let Some(channel) = self.channels.get_mut(handle)
+        {
+            channel.state.add_requests(forwards.len());
+        }
         for Forward { destination, layer } in forwards {
             let cell = Cell::ToDestination { tag: CircuitTag(handle.0), layer };
             let result = find_destination(&context.directory, destination, guard.class.parity)
@@ -41,19 +47,30 @@ impl Middle {
                 .and_then(|node| context.links.send_request(node, &cell));
             if let Err(failure) = result {
                 context.metrics.count_refusal(failure);
-                self.replies.entry(handle).or_default().push(Reply { destination, layer: Err(failure) });
+                self.queue_reply(CircuitTag(handle.0), Reply { destination, layer: Err(failure) }, context.now);
             }
         }
     }
 
-    /// Queues a destination's `reply` for the next [`Self::flush_replies`].
-    pub(crate) fn queue_reply(&mut self, tag: CircuitTag, reply: Reply) {
-        self.replies.entry(ChannelHandle(tag.0)).or_default().push(reply);
+    /// Queues a destination's `reply` for a later [`Self::flush_replies`].
+    pub(crate) fn queue_reply(&mut self, tag: CircuitTag, reply: Reply, now: Instant) {
+        let handle = ChannelHandle(tag.0);
+        if let Some(channel) = self.channels.get_mut(handle) {
+            self.replies.add_reply(handle, &mut channel.state, reply, now);
+        }
     }
 
-    /// Sends each channel's queued replies in as few cells as they fit.
+    /// Returns when [`Self::flush_replies`] must next be called if no reply arrives.
+    pub(crate) fn get_flush_deadline(&self) -> Option<Instant> {
+        self.replies.get_deadline()
+    }
+
+    /// Sends the replies that are due, each channel's in as few cells as they fit.
     pub(crate) fn flush_replies(&mut self, context: &mut RelayContext) {
-        for (handle, replies) in std::mem::take(&mut self.replies) {
+        while let Some((handle, replies, is_late)) = self.replies.pop_due_replies(context.now) {
+            if is_late && let Some(channel) = self.channels.get_mut(handle) {
+                channel.state = AwaitedCount::default();
+            }
             for list in pack_entries(replies) {
                 self.channels.send_response(context, handle, &list);
             }

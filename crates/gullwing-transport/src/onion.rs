@@ -71,7 +71,7 @@ pub struct MiddleLayer;
 impl Layer for MiddleLayer {
     const LABEL: &'static str = "gullwing/v1/middle-channel";
     const REQUEST_LENGTHS: &'static [usize] = &[688, MAX_MIDDLE_LAYER_LENGTH];
-    const RESPONSE_LENGTHS: &'static [usize] = &[320, MAX_MIDDLE_LAYER_LENGTH];
+    const RESPONSE_LENGTHS: &'static [usize] = &[320, 576, MAX_MIDDLE_LAYER_LENGTH];
     type Request = Vec<Forward>;
     type Response = Vec<Reply>;
 }
