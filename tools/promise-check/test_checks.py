@@ -146,6 +146,14 @@ class CheckTest(unittest.TestCase):
         self.events["poll"]["result"]["pending"] = []
         self.assert_failed_checks("P5 erasure", "coverage")
 
+    def test_excused_fragment_that_could_hide_half_of_the_stale_ones_fails(self) -> None:
+        self.events["saved"]["time"], self.events["pause"]["time"] = 71, 72
+        self.events["second_pause"] = self.events["pause"] | {"node": "relay-1"}
+        self.events["poll"]["result"]["pending"] = [{"status": "pending", "id": None, "epoch": 6, "available_count": 1}]
+        self.assert_failed_checks()
+        self.events["relay-0"]["fragment_count"] = 1
+        self.assert_failed_checks("coverage")
+
     def test_failed_claim_is_excused_only_by_missing_response_after_disk_loss(self) -> None:
         self.claim["state"] = {"name": "failed", "reason": "missing_response"}
         self.transfer_to_operator(-1)

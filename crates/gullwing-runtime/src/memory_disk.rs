@@ -73,6 +73,9 @@ impl DiskState {
 pub struct MemoryDisk(Arc<Mutex<DiskState>>);
 
 impl MemoryDisk {
+    /// The text of each error that [`Self::fail_next_syncs`] injects.
+    pub const SYNC_FAILURE_MESSAGE: &str = "injected fsync failure";
+
     /// Returns an independent copy, including the unsynchronized writes: a backup, or the disk of a killed process.
     pub fn copy_disk(&self) -> Self {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))
@@ -202,7 +205,7 @@ impl File for MemoryFile {
         if let Some(count) = state.remaining_sync_failures.checked_sub(1) {
             state.remaining_sync_failures = count;
             state.inodes[self.number].dirty_sectors.clear();
-            return Err(io::Error::other("injected fsync failure"));
+            return Err(io::Error::other(MemoryDisk::SYNC_FAILURE_MESSAGE));
         }
         let inode = &mut state.inodes[self.number];
         inode.write_back(inode.content.len(), || true);

@@ -8,18 +8,24 @@ from . import credit_checks, message_checks
 from .record import Json
 from .run import Run
 
+# An excused fragment could be a stale one, so a run proves the erasure of at least 90% of the stale fragments.
+MIN_STALE_PER_EXCUSED_FRAGMENT = 10
+
 
 def check_coverage(run: Run) -> Iterator[str]:
     """The record is complete, and no other check passes for lack of data."""
     for name in run.schedule.links.keys() - {event["client"] for event in run.list_events("history_result")}:
         yield f"client {name} recorded no final history"
-    for relay in run.surviving_relays - message_checks.get_remaining_fragment_counts(run).keys():
+    remaining_counts = message_checks.get_remaining_fragment_counts(run)
+    for relay in run.surviving_relays - remaining_counts.keys():
         yield f"relay {relay} recorded no status at the erasure deadline"
     if not any(sample["is_settled"] for sample in run.list_events("ledger")):
         yield "the tokens of the load did not settle"
     if not run.paid_claims:
         yield "no claim was paid"
-    if message_checks.count_stale_fragments(run) <= message_checks.count_undelivered_fragments(run):
+    stale_count, limit = message_checks.count_stale_fragments(run), message_checks.count_undelivered_fragments(run)
+    excused_count = min(sum(remaining_counts.values()), limit)
+    if stale_count <= limit or stale_count < MIN_STALE_PER_EXCUSED_FRAGMENT * excused_count:
         yield "the last fault left too few stale fragments to test their erasure"
 
 

@@ -54,6 +54,9 @@ pub(super) async fn settle_credit(
     if tally.invalid_count > 0 {
         violations.push(format!("invalid_credit: {} fragments", tally.invalid_count));
     }
+    if tally.unchecked_claim_count > 0 {
+        violations.push(format!("invalid_credit: {} paid claims without a valid receipt", tally.unchecked_claim_count));
+    }
     violations.extend(list_wrong_verdicts(execution, &claimable_receipts, &relays));
     Ok(tally)
 }

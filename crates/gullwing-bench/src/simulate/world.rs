@@ -344,5 +344,21 @@ impl World {
 /// fails to synchronize, or has no space to create a store. An existing store must open on a full disk.
 fn is_valid_refusal(error: &RelayError, is_new: bool) -> bool {
     let RelayError::Store(StoreError::Io(error)) = error else { return false };
-    error.kind() == ErrorKind::Other || (is_new && error.kind() == ErrorKind::StorageFull)
+    error.to_string() == MemoryDisk::SYNC_FAILURE_MESSAGE || (is_new && error.kind() == ErrorKind::StorageFull)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Error;
+
+    use super::*;
+
+    #[test]
+    fn restarts_a_relay_only_after_an_injected_fault() {
+        let is_restarted = |error, is_new| is_valid_refusal(&RelayError::Store(StoreError::Io(error)), is_new);
+        assert!(is_restarted(Error::other(MemoryDisk::SYNC_FAILURE_MESSAGE), false));
+        assert!(is_restarted(ErrorKind::StorageFull.into(), true));
+        assert!(!is_restarted(ErrorKind::StorageFull.into(), false));
+        assert!(!is_restarted(Error::other("a damaged file"), true));
+    }
 }
