@@ -60,3 +60,19 @@ departed relays in the draw. The scenario now has 30 relays and one group per re
 Compression is not neutral. A loss needs three departures within one repair time, so its probability per week grows with
 the square of the factor: 144 times at 12. One of four compressed runs lost 100 messages to three departures within 46 s,
 which uncompressed would have spanned 9 minutes. Only seed 1 was run uncompressed.
+
+Four more uncompressed seeds were planned and not started: a run takes 20 minutes, and 15 remained. They could not have
+confirmed 99.9% either. A run is at most ten independent trials, and 95% confidence needs about 3,000 without a loss.
+
+The claim rests on a calculation from the repair time. The design's model repairs everything once per period T, and loses an
+envelope if three of five holders leave in one period. The relays instead repair a time T after each departure, which triples
+the loss: 30 λ³T² per unit of time instead of 10 λ³T², at a departure rate λ.
+
+| Repair time T | Loss in 168 h, periodic model | With a fixed delay |
+| --- | --- | --- |
+| 70 s, the shortest measured | 8.5e-5 | 2.6e-4 |
+| 87 s, the longest measured | 1.3e-4 | 4.0e-4 |
+| 120 s, the requirement | 2.5e-4 | 7.5e-4 |
+| 70 to 87 s at compression 12 | 1.2% to 1.8% | about 4% to 5% |
+
+The compressed runs lost one recipient's messages of 40, or 2.5%, which is consistent with both columns.

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use gullwing_fuzz::GENESIS;
+use gullwing_fuzz::{GENESIS, run_future};
 use gullwing_relay::store::{SlotStore, Store as _, StoreLimits, list_stored_receipts, list_stored_tokens};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
@@ -25,7 +25,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     list_stored_receipts(&disk).unwrap();
     let tokens = list_stored_tokens(&disk).unwrap();
     let opening = SlotStore::open(Arc::new(disk), &GENESIS.parameters, StoreLimits { capacity_bytes: 1 << 20 });
-    let store = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(opening).unwrap();
+    let store = run_future(opening).unwrap();
     for (token_id, _) in tokens {
         store.read_fragments(&token_id).unwrap();
     }

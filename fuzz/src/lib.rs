@@ -1,4 +1,8 @@
 //! What the fuzz targets share.
+//!
+//! A target whose decoder is private compiles the decoder's source files as its own modules, with `#[path]`.
+
+pub mod client;
 
 use std::sync::LazyLock;
 
@@ -29,4 +33,9 @@ pub fn create_rng() -> StdRng {
 /// Decodes `bytes`, and asserts that they are the value's only encoding.
 pub fn decode_canonical<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
     borsh::from_slice(bytes).ok().inspect(|value| assert_eq!(encode_value(value), bytes))
+}
+
+/// Runs `future` on a new runtime with paused time, so that timeouts cost no real time.
+pub fn run_future<F: Future>(future: F) -> F::Output {
+    tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(future)
 }

@@ -87,3 +87,22 @@ impl BoundedBlock for Block {
         HEADER_LENGTH + MAX_LENGTH_PREFIX + MAX_PAYLOAD_LENGTH
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use commonware_codec::{DecodeExt as _, Encode as _};
+    use proptest::prelude::{prop_assert, prop_assert_eq, proptest};
+    use proptest::sample::Index;
+
+    use super::Block;
+
+    proptest! {
+        #[test]
+        fn decodes_a_complete_block_only(height: u64, view: u64, parent: [u8; 32], payload: Vec<u8>, length: Index) {
+            let block = Block { height, view, parent: parent.into(), payload: payload.into() };
+            let bytes = block.encode();
+            prop_assert!(Block::decode(bytes.slice(..length.index(bytes.len()))).is_err());
+            prop_assert_eq!(Block::decode(bytes)?, block);
+        }
+    }
+}

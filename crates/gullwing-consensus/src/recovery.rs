@@ -1,6 +1,7 @@
 //! Brings a validator up to date, whatever the age of its disk, and then opens the voting gate.
 
 mod evidence;
+mod message;
 mod peers;
 mod transfer;
 

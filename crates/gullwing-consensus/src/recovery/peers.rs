@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_codec::Encode as _;
 use commonware_consensus::simplex::types::Certificate;
@@ -16,7 +15,8 @@ use futures::{Stream, StreamExt as _, future};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
-use super::evidence::{Evidence, EvidenceRecorder};
+use super::evidence::EvidenceRecorder;
+use super::message::{Message, Report, Request, Response};
 use crate::engine::Archive;
 use crate::execution::RETAINED_BLOCK_COUNT;
 use crate::network::{Channel, SharedSender};
@@ -26,40 +26,6 @@ use crate::snapshot::{Snapshot, SnapshotId};
 const CHUNK_LENGTH: usize = 1 << 20;
 const REPORT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const CHUNK_RETRY_INTERVAL: Duration = Duration::from_secs(3);
-
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-enum Message {
-    /// The nonce proves that a response was made after the request.
-    Request {
-        nonce: u128,
-        request: Request,
-    },
-    Response {
-        nonce: u128,
-        response: Response,
-    },
-}
-
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-enum Request {
-    Report,
-    Chunk { snapshot: SnapshotId, offset: u64 },
-}
-
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-enum Response {
-    Report(Box<Report>),
-    Chunk(Option<Bytes>),
-}
-
-/// A peer's progress.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Report {
-    pub(super) evidence: Evidence,
-    pub(super) snapshot: Option<SnapshotId>,
-    /// The last finalization at or below `snapshot`, from which an archive can continue.
-    pub(super) floor: Option<Bytes>,
-}
 
 pub(crate) struct Peers {
     scheme: GatedScheme,

@@ -12,7 +12,7 @@ use rand::seq::SliceRandom as _;
 
 use super::Recovery;
 use super::evidence::verify_certificate;
-use super::peers::Report;
+use super::message::Report;
 use crate::snapshot::{Snapshot, SnapshotId};
 
 /// A validator that is behind, and applies no block for this long, looks for a snapshot.

@@ -117,4 +117,15 @@ mod tests {
             assert_eq!(echo_line(line).await.unwrap()["error"]["code"], expected_code, "{line}");
         }
     }
+
+    proptest::proptest! {
+        #[test]
+        fn returns_any_id_and_rejects_any_truncation(id: String, method: String, length: proptest::sample::Index) {
+            let line = json!({"jsonrpc": "2.0", "id": id, "method": method}).to_string();
+            let prefix = &line[..line.floor_char_boundary(length.index(line.len())).max(1)];
+            let [complete, truncated] = [&line, prefix].map(|line| futures::executor::block_on(echo_line(line)).unwrap());
+            proptest::prop_assert_eq!(&complete["id"], &id);
+            proptest::prop_assert_eq!(&truncated["error"]["code"], -32700);
+        }
+    }
 }
