@@ -1,7 +1,7 @@
 //! Measures what one operator can link. `docs/threat-model.md` explains the method and has the results.
 //!
-//! Production clients follow a [`population`]'s habits in the simulator. The [`observer`] writes each operator's
-//! record, each [`attempt`] guesses from one record at a time, and a [`tally`] compares its success with chance.
+//! Production clients follow a `population`'s habits in the simulator. The `observer` writes each operator's
+//! record, each `attempt` guesses from one record at a time, and a `tally` compares its success with chance.
 
 mod attempt;
 mod observer;

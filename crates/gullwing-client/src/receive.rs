@@ -6,6 +6,7 @@
 
 mod acknowledgements;
 mod assembler;
+mod catch_up;
 mod follow;
 mod inbox;
 mod plan;
@@ -23,7 +24,7 @@ use rand::RngExt as _;
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::inbox::BACKUP_TABLES;
-use self::plan::{Plan, Purpose, list_addresses, prioritize_unfinished_epoch};
+use self::plan::{Plan, Purpose, list_addresses};
 pub(crate) use self::poll_gate::PollGate;
 use self::session::Session;
 use crate::client::compute_deadline;
@@ -133,13 +134,14 @@ impl Client {
         for address in &addresses {
             plans.extend(Plan::load(self, *address, purpose)?);
         }
-        prioritize_unfinished_epoch(&mut plans);
+        let plan_count = plans.len();
+        let plans = catch_up::schedule_plans(plans, &mut self.router().fork_rng());
         // Every session is opened before the first one runs, so that each knows the relays that the others meet.
         let mut sessions: Vec<_> = plans.into_iter().map(|plan| Session::open(self, plan)).collect();
         let deliveries = try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline))).await?;
         report.delivered.extend(deliveries.into_iter().flatten());
         report.answer_count += sessions.iter().map(Session::count_answers).sum::<usize>();
-        report.is_complete = sessions.iter().all(Session::has_enough_answers);
+        report.is_complete = sessions.len() == plan_count && sessions.iter().all(Session::has_enough_answers);
         // A phone suspends right after its poll, which would abort every directory download.
         timeout_at(deadline, self.router().wait_for_synchronization()).await.ok();
         let has_new_directory = self.router().get_directory().version() != directory.version();

@@ -45,16 +45,6 @@ pub(crate) enum Deferral {
     Always,
 }
 
-/// Moves the oldest past epoch that an earlier poll left unfinished to the front of `plans`, where it chooses its
-/// relays first. Otherwise the current epoch would take the same ones in every poll, until they had to overlap.
-pub(crate) fn prioritize_unfinished_epoch(plans: &mut [Plan]) {
-    let is_deferrable = |plan: &Plan| plan.deferral != Deferral::Never && plan.scope == Scope::All;
-    if let Some(index) = plans.iter().rposition(|plan| is_deferrable(plan) && !plan.progress.final_relays.is_empty()) {
-        plans[..=index].rotate_right(1);
-        plans[1..].iter_mut().filter(|plan| is_deferrable(plan)).for_each(|plan| plan.deferral = Deferral::Always);
-    }
-}
-
 /// Returns the addresses that can hold a message now, newest first for each mailbox.
 pub(crate) fn list_addresses(client: &Client, purpose: Purpose) -> Result<Vec<AddressId>, StoreError> {
     let (calendar, now) = (client.parameters().calendar, client.router().now());
@@ -197,10 +187,11 @@ impl Plan {
         self.now >= self.get_put_cutoff()
     }
 
-    /// Returns whether the epoch expires within one more.
+    /// Returns whether less than half of the retention remains. A device may then not poll again in time.
     fn is_near_expiry(&self) -> bool {
         let calendar = self.directory.parameters().calendar;
-        self.now + calendar.epoch_duration() >= calendar.get_expiry(self.address.epoch)
+        self.now + calendar.epoch_duration() * (calendar.retention_epochs / 2).max(1)
+            >= calendar.get_expiry(self.address.epoch)
     }
 
     /// Returns whether `relay` belongs to [`Scope::All`].
