@@ -18,6 +18,8 @@ unreachable and had not expired by the erasure deadline. *Remaining* is what all
 | Local 4 | 3740deb | 921 | 921 | 921 | 1.6 / 12.5 s | 7 | 39 / 76 | 242 | 4,826 / 6,660 | Failed coverage |
 | Local 5 | 3740deb | 919 | 919 | 919 | 1.5 / 11.1 s | 160 | 0 / 0 | 225 | 4,130 / 5,660 | Passed |
 | Local 6 | 84dc3e5 | 925 | 924 | 924 | 1.6 / 13.0 s | 94 | 1 / 4 | 238 | 4,505 / 5,860 | Passed |
+| 34 machines | 10763ea | 6,752 | 6,752 | 6,752 | 0.08 / 23.1 s | 471 | 0 / 0 | 425 of 426 | 31,808 / 44,060 | Passed |
+| Local 7 | 1bedf32 | 927 | 927 | 927 | 0.07 / 0.58 s | 106 | 0 / 0 | 194 | 4,028 / 5,300 | Passed |
 
 No completed run lost, repeated, altered or misdelivered a message, and the balances always summed to the supply. Each
 unsaved send had returned no result, as is expected when its daemon is killed.
@@ -42,6 +44,31 @@ correction. Key generation between four machines took 0.2 s, and five machines a
 
 Only 7 saved messages were undelivered at the relays' first power loss, so it is a small sample of their `fdatasync`.
 
+## The run on 34 machines
+
+A second checker, who wrote neither the product nor this tool, repeated that run once, with 5-epoch claim and audit
+windows and 200 s of load. The client machines had two cores, and the ledger's recorder had its own machine. It took 10
+minutes and 6.0 core-hours. All 14 checks passed, including the stricter coverage check below, which was written before the
+record was read.
+
+| Seconds into the load | Fault |
+| --- | --- |
+| 8, 10, 126, 128 | Three relays and a validator destroyed |
+| 16, 304 | Power loss on all validators, the second time with a bare quorum |
+| 22 | Power loss on the issuer |
+| 30 to 63 | Two client machines without power |
+| 57, 134, 279 | Power loss on all relays |
+| 80 to 104 | A partition into halves across two rollovers, with 2 validators and 8 clients on each side |
+| 109 to 124 | Two relays and a validator paused |
+| 110 to 139 | A client machine paused |
+| 174 to 200 | Two relays of each parity partitioned |
+
+- At the relays' first two power losses, 427 and 583 saved messages were undelivered, of which 23 and 24 had been saved
+  in the last second. All arrived within 11 s.
+- All relays stored 0 fragments 5 s after the last heal.
+- The one failed claim is that of a relay that was destroyed between its claim and its audit.
+- 393 sends first returned `pending`. The longest, 60 s, began with the partition, and its sender was then paused.
+
 ## What failed, and why
 
 1. **Local 1.** The shell that started the run exited, and the paused relays of the orphaned process group got SIGHUP.
@@ -56,19 +83,34 @@ Only 7 saved messages were undelivered at the relays' first power loss, so it is
    the client had reported one fragment of that epoch as pending. Nobody can open or delete such an envelope. The check
    allowed for this, but took the number from the last poll, which omits closed epochs. It now takes all pending
    reports, and also requires a send that outlasted the epoch. The same record passes with a limit of 1. This changed a
-   check after it failed, and a second reader has yet to confirm it. The manual now states the limit.
+   check after it failed, so it was reviewed (below). The manual now states the limit.
 5. **33 machines, claims.** The four relays of the last partition each failed one audit with `missing_response` and
    missed one claim: 592 receipts. The 27 s partition covered a whole 20 s window (158 to 178 s), which
    `docs/credit.md` names as a loss; with default epochs that is two days. They resumed within 5 s of the heal, and all
    their other claims were paid. The schedule was outside the promise. The check is unchanged, and the instructions now
-   ask for 5-epoch windows. **The run has not been repeated on separate machines.**
+   ask for 5-epoch windows. The run on 34 machines used them.
 6. **33 machines and local 4, coverage.** Abandoned envelopes outnumbered the stale fragments, so the total proved
    nothing. By relay, the four partitioned ones went from 201 fragments to 4 within 9 s of the heal. The workload now
    builds a larger backlog and avoids rollovers in its last five epochs, and the local mode stops the fullest relays.
    The checks and the binary are the same in local 4 and 5.
 
+## Review of the changed fault tests
+
+The second checker reviewed items 4 and 6, and the corrections of the [simulator's harness](simulator.md).
+
+| Change | Finding | Action |
+| --- | --- | --- |
+| Item 4 | The exemption is right, but its limit is loose: it also sums reports of envelopes that completed later (76 for 39 remaining in local 4), and is pooled over all relays. With one stale fragment more than the limit, a run could pass after erasing just that one. | Coverage also requires ten stale fragments for each excused one. The records of local 3, 5 and 6 still pass. |
+| Item 6 | Sound: the old workload could not make the erasure check fail, and earlier sends still span rollovers. But those expire before the deadline, so the erasure of a second seal is not tested. | The manual says so. The simulator checks it. |
+| Restarting a relay | The full-disk case is right. But the change also accepted any store error of kind `Other`, without limit, so a relay that never started could go unnoticed. | Only the injected fsync error is accepted. |
+| Recounting receipts | Sound: only verified, distinct receipts are added, and the claims that must be paid still come from the first scan. An older gap: a paid claim was skipped if its relay had no valid receipt at all. | That is now a violation. Hiding one relay's receipts failed 4 of 4 seeds. |
+
+Seeds 0 to 999 pass the stricter simulator. It checks that an honest claim is paid, but not that it is paid in full; the
+promise check does.
+
 ## Open
 
-The median send takes 20 to 40 ms in the first epoch. After enough failovers it takes 1.1 to 1.9 s and stays there, also
-on idle machines. The 90th percentile is often 2.0 s, which suggests the random delay for overlapping operators: with 12
-relays of a parity and short epochs, most of them overlap. That cause is not confirmed.
+Up to local 6, the median send took 20 to 40 ms in the first epoch, and 1.1 to 1.9 s after enough failovers, also on idle
+machines. The 90th percentile was often 2.0 s, which suggested the random delay for overlapping operators: with 12 relays
+of a parity and short epochs, most of them overlap. Since that delay is at most 250 ms, a run's median is under 0.1 s, and
+the 90th percentile is often 0.3 s. Other code changed too, so the cause has not been isolated.
