@@ -135,7 +135,9 @@ impl Client {
             plans.extend(Plan::load(self, *address, purpose)?);
         }
         let plan_count = plans.len();
-        let plans = catch_up::schedule_plans(plans, &mut self.router().fork_rng());
+        if self.router().options().avoids_overlaps {
+            plans = catch_up::schedule_plans(plans, &mut self.router().fork_rng());
+        }
         // Every session is opened before the first one runs, so that each knows the relays that the others meet.
         let mut sessions: Vec<_> = plans.into_iter().map(|plan| Session::open(self, plan)).collect();
         let deliveries = try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline))).await?;

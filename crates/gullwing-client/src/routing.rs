@@ -195,6 +195,10 @@ impl Router {
         self.core().directory_cache.genesis()
     }
 
+    pub(crate) fn options(&self) -> &RoutingOptions {
+        &self.core().options
+    }
+
     /// Returns the network's id.
     pub fn network_id(&self) -> NetworkId {
         self.core().directory_cache.network_id()
