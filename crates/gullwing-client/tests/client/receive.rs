@@ -340,7 +340,7 @@ async fn one_full_poll_delivers_despite_any_two_lying_holders_and_skipped_guards
 
 #[tokio::test(start_paused = true)]
 async fn leaves_the_day_before_yesterday_to_a_later_routine_poll_if_it_shares_relays_with_today() {
-    let (network, alice, bob) = create_conversation();
+    let (_network, alice, bob) = create_conversation();
     alice.save_text("bob", "Monday").await;
     sleep(2 * DAY).await;
     alice.save_text("bob", "Wednesday").await;

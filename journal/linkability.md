@@ -1,0 +1,58 @@
+# What one operator can link
+
+## Problem
+
+No load test sees P6 break. `gullwing-bench linkability` records each operator's view in the simulator and guesses from
+it. Equal bytes linked nothing from the first run. Timing did: at the first poll after a rollover, yesterday's storage
+relay can be today's guard, and after a longer gap one relay can store two of the addresses that a poll visits.
+
+## Changes, one at a time
+
+Success against chance in percent, by coincidence of events: 60 relays, polling clients, passive operators. The number of
+clients sets the chance level, so compare rows of equal size.
+
+| Client behaviour | Clients × seeds | (a) two addresses | (b) address and recipient | (b) address and sender |
+| --- | --- | --- | --- | --- |
+| Overlapping relays ranked last, no delay | 100 × 1 | 8.2 / 1.4 | 57.1 / 14.6 | 23.8 / 14.0 |
+| The same, delayed by up to 2 s (the starting design) | 100 × 1 | 7.9 / 1.4 | 53.3 / 14.6 | 22.3 / 14.0 |
+| Skipped unless delivery needs them | 100 × 1 | 2.0 / 1.4 | 21.7 / 14.1 | 19.5 / 14.4 |
+| Own guards skipped at all times | 200 × 1 | 1.4 / 0.8 | 13.7 / 7.7 | never seen together |
+| The same, with tombstones from peers hidden from the operator | 200 × 1 | 1.4 / 0.8 | 7.7 / 7.4 | never seen together |
+| An unfinished past epoch picks its relays first | 200 × 1 | 1.1 / 0.8 | 15.0 / 7.7 | 1 trial |
+| The same | 100 × 2 | 2.4 / 1.5 | 21.5 / 14.9 | never seen together |
+| Epochs that share operators in separate polls; delay 250 ms | 100 × 2 | 1.4 / 1.5 | 21.3 / 15.0 | 4 trials |
+
+- The delay is nearly worthless among polls that are minutes apart. It put `poll_to_delivered` at a p99 of 1,645 to
+  1,909 ms, against 1,207 ms at 250 ms. It may matter more at a guard with thousands of clients, which was not simulated.
+- The wrong guess was that skipping single relays would be enough for (a). Listing the correct guesses showed that all
+  the excess paired the epoch before a long outage with the one after it: a poll that finds a fragment needs relays that
+  the other epoch has already taken. Only separate polls removed it.
+- Postponing an epoch risks its messages if the device does not poll again, so an epoch with less than half of its
+  retention left is never postponed.
+- One run of the last row, before that guard, gave 18.7 / 15.0 for (b), inside the interval. That was luck. The other
+  runs all show the excess.
+- The price of skipping: `poll_to_delivered` p99 rose from 958 to 1,207 ms, a skipped holder earns nothing, and on 60
+  relays a routine poll missed 0, 5 and 43 of 200 messages with 0, 1 and 2 lying holders until the next full poll.
+
+## What is left
+
+(b) stays above chance. A skipped guard that holds a fragment still gets the tombstone from its peers within a minute,
+and sees which of its clients polled in that minute. The fifth row isolates this.
+
+| Option, none built | Obstacle |
+| --- | --- |
+| Delay the tombstone by hours | Deletion must finish within minutes, and a phone can only send during a session that its guard sees. |
+| Use another guard while two epochs are open | The choice of guard would depend on the mailbox, which leaks its placement group. |
+| Three phases in place of two, so that today's guards stored neither today nor yesterday | Changes the classes in the ledger, placement, relay and client. It removes the common case entirely and saves a connection at each rollover. This is the one to try next. |
+
+Nothing was done for (c). A shared guard sees when each client sends or receives a full-size cell, and hiding that takes
+cover traffic. Only 0.1 MB of an active phone's 2 MB budget is unused.
+
+## Mistakes in the harness
+
+- The first score for (c) used the seconds-wide kernel of the other goals, and failed its own control (2.8 against 1.1).
+  Replies follow at the scale of the poll interval.
+- One correct guess in one trial counted as above chance. The normal approximation now needs 20 trials.
+- The separation of epochs first ignored `avoids_overlaps`, so the control for (a) failed. The control's test caught it.
+- Two-hour epochs spent most of the run on idle relays. 300 relays took 43 minutes and 5 GB; 600 were stopped after 30
+  minutes at 10 GB.
