@@ -20,6 +20,7 @@ unreachable and had not expired by the erasure deadline. *Remaining* is what all
 | Local 6 | 84dc3e5 | 925 | 924 | 924 | 1.6 / 13.0 s | 94 | 1 / 4 | 238 | 4,505 / 5,860 | Passed |
 | 34 machines | 10763ea | 6,752 | 6,752 | 6,752 | 0.08 / 23.1 s | 471 | 0 / 0 | 425 of 426 | 31,808 / 44,060 | Passed |
 | Local 7 | 1bedf32 | 927 | 927 | 927 | 0.07 / 0.58 s | 106 | 0 / 0 | 194 | 4,028 / 5,300 | Passed |
+| Local 8 | 138a571 | 916 | 916 | 916 | 0.11 / 0.49 s | 131 | 0 / 0 | 222 | 4,044 / 5,280 | Passed |
 
 No completed run lost, repeated, altered or misdelivered a message, and the balances always summed to the supply. Each
 unsaved send had returned no result, as is expected when its daemon is killed.
@@ -112,5 +113,5 @@ promise check does.
 
 Up to local 6, the median send took 20 to 40 ms in the first epoch, and 1.1 to 1.9 s after enough failovers, also on idle
 machines. The 90th percentile was often 2.0 s, which suggested the random delay for overlapping operators: with 12 relays
-of a parity and short epochs, most of them overlap. Since that delay is at most 250 ms, a run's median is under 0.1 s, and
+of a parity and short epochs, most of them overlap. Since that delay is at most 250 ms, a run's median is about 0.1 s, and
 the 90th percentile is often 0.3 s. Other code changed too, so the cause has not been isolated.
