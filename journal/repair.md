@@ -61,3 +61,11 @@ Even pacing looked like the gentle choice, but it defeated the batching per peer
   so the floors were raised. That cause is not confirmed.
 - Listing all of a relay's groups at each directory change would stall it for about 40 ms at 3,000 relays. After the
   catch-up it now follows only the groups of which it stores something.
+
+## An unexplained late deletion
+
+One run of `workloads/faults/dishonest.toml --settle`, beside a release build and 16 other test networks, ended with two
+fragments of one message still stored 17 s after its delivery. The compressed deadline is 15 s. Twelve further runs, and
+six with ten times the messages, did not reproduce it. Reading the rounds, the store's tombstone handling and the client's
+acknowledgement queue found no cause. It is not known whether the fragments would have been erased later. The test is
+unchanged.
