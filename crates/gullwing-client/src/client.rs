@@ -8,8 +8,7 @@ use gullwing_protocol::genesis::{Genesis, NetworkId, Parameters};
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::token::SpendableToken;
 use gullwing_protocol::voucher::Voucher;
-use gullwing_runtime::clock::{Clock, SystemClock};
-use gullwing_transport::link::Network;
+use gullwing_runtime::clock::SystemClock;
 use gullwing_transport::socket::TcpSockets;
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
@@ -21,7 +20,7 @@ use crate::cipher::run_key_derivation;
 use crate::mailboxes::{FIRST_MAILBOX_NAME, MAILBOXES, get_first_open_epoch, insert_mailbox};
 use crate::outbox::ActiveSends;
 use crate::receive::PollGate;
-use crate::routing::{DirectoryCache, Router, RouterInputs, RoutingOptions};
+use crate::routing::{DirectoryCache, Environment, Router, RoutingOptions};
 use crate::send::Sender;
 use crate::store::{SqliteStore, Store, StoreError, Table};
 use crate::tokens::TokenWallet;
@@ -38,22 +37,6 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 pub struct ClientOptions {
     /// The `host:port` of a SOCKS5 proxy that carries every connection.
     pub socks5_proxy: Option<String>,
-}
-
-/// The dependencies of a client, for a load generator or simulator that substitutes them.
-pub struct Environment {
-    /// The device's calendar clock.
-    pub clock: Arc<dyn Clock>,
-    /// Opens links to guards.
-    pub network: Arc<dyn Network>,
-    /// All state that survives a restart.
-    pub store: Arc<dyn Store>,
-    /// The source of all randomness.
-    pub rng: StdRng,
-    /// The network's genesis and directory, which the clients of one process can share.
-    pub directory_cache: Arc<DirectoryCache>,
-    /// The routing policy.
-    pub routing_options: RoutingOptions,
 }
 
 type EventHandler = Arc<dyn Fn(Event) + Send + Sync>;
@@ -134,9 +117,8 @@ impl Client {
         environment: Environment,
         create_secret: impl FnOnce(&mut StdRng) -> MailboxSecret,
     ) -> Result<Self, ClientError> {
-        let Environment { clock, network, store, rng, directory_cache, routing_options: options } = environment;
-        let router =
-            Router::open(RouterInputs { clock, network, store: store.clone(), rng, directory_cache, options })?;
+        let store = environment.store.clone();
+        let router = Router::open(environment)?;
         let (now, mut rng) = (router.now(), router.fork_rng());
         store.write(|transaction| match MAILBOXES.count(transaction)? {
             0 => {

@@ -47,7 +47,7 @@ pub use gullwing_protocol::genesis::Genesis;
 pub use gullwing_protocol::message::MessageId;
 pub use gullwing_protocol::voucher::Voucher;
 
-pub use self::client::{Client, ClientOptions, Environment};
+pub use self::client::{Client, ClientOptions};
 pub use self::contacts::Contact;
 pub use self::error::ClientError;
 pub use self::event::{Delivery, Event, PendingMessage};
@@ -55,4 +55,4 @@ pub use self::history::{Message, MessageDirection};
 pub use self::mailboxes::{Mailbox, Retirement};
 pub use self::outbox::{EnvelopeReport, OutboxEntry, SendReport, SendStatus};
 pub use self::receive::{PollMode, PollReport};
-pub use self::routing::{DirectoryCache, RoutingOptions};
+pub use self::routing::{DirectoryCache, Environment, RoutingOptions};

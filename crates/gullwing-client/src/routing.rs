@@ -79,20 +79,20 @@ pub enum RoutingError {
     Store(Arc<StoreError>),
 }
 
-/// The dependencies of a [`Router`].
-pub struct RouterInputs {
-    /// The device's calendar clock, which may be wrong.
+/// The dependencies of a client or [`Router`], for a load generator or simulator that substitutes them.
+pub struct Environment {
+    /// The device's calendar clock.
     pub clock: Arc<dyn Clock>,
     /// Opens links to guards.
     pub network: Arc<dyn Network>,
-    /// Holds the guard samples, the clock offset and the directory.
+    /// All state that survives a restart.
     pub store: Arc<dyn Store>,
     /// The source of all randomness.
     pub rng: StdRng,
-    /// The network's genesis and its verified directory versions.
+    /// The network's genesis and directory, which the clients of one process can share.
     pub directory_cache: Arc<DirectoryCache>,
     /// The routing policy.
-    pub options: RoutingOptions,
+    pub routing_options: RoutingOptions,
 }
 
 /// One client's access to the network. Dropping the last clone stops all its tasks.
@@ -147,8 +147,8 @@ impl Core {
 
 impl Router {
     /// Loads the routing state from the store, or creates it. Opens no connection.
-    pub fn open(inputs: RouterInputs) -> Result<Self, StoreError> {
-        let RouterInputs { clock, network, store, mut rng, directory_cache, options } = inputs;
+    pub fn open(environment: Environment) -> Result<Self, StoreError> {
+        let Environment { clock, network, store, mut rng, directory_cache, routing_options: options } = environment;
         let state = State {
             directory: directory::load_directory(&*store, &directory_cache)?,
             clock_offset: ClockOffset::load(&*store)?,

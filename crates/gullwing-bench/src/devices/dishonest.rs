@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use gullwing_client::SendReport;
-use gullwing_client::routing::{CircuitKey, EventKind, Exchange, Router, RouterInputs};
+use gullwing_client::routing::{CircuitKey, EventKind, Exchange, Router};
 use gullwing_client::store::StoreError;
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::envelope::open_envelope;
@@ -87,9 +87,7 @@ impl Device {
         let endpoint = Endpoint::Device(self.index);
         let sockets = Arc::new(EmulatedSockets::new(Arc::clone(self.emulator()), endpoint, Arc::default()));
         let host = Host { clock: self.emulator().build_clock(Endpoint::Service), sockets };
-        let gullwing_client::Environment { clock, network, store, rng, directory_cache, routing_options: options } =
-            build_environment(host, &self.worker.directory_cache);
-        let router = Router::open(RouterInputs { clock, network, store, rng, directory_cache, options })?;
+        let router = Router::open(build_environment(host, &self.worker.directory_cache))?;
         Ok(RawMailbox { address: owner.keys().derive_address(&router.network_id(), epoch), router, epoch })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use gullwing_client::routing::{DirectoryCache, Router, RouterInputs, RoutingOptions};
+use gullwing_client::routing::{DirectoryCache, Environment, Router, RoutingOptions};
 use gullwing_client::send::{OutgoingMessage, Saved, SendError, Sender};
 use gullwing_client::store::{MemoryStore, Store};
 use gullwing_client::tokens::TokenWallet;
@@ -63,9 +63,15 @@ impl Device {
     fn open(clock: Arc<DeviceClock>, store: Arc<dyn Store>, rng: StdRng, options: RoutingOptions) -> Self {
         let (network, directory_cache) =
             (Arc::new(clock.network.clone()), DirectoryCache::new(clock.network.genesis.clone()));
-        let inputs =
-            RouterInputs { clock: clock.clone(), network, store: store.clone(), rng, directory_cache, options };
-        let router = Router::open(inputs).unwrap();
+        let environment = Environment {
+            clock: clock.clone(),
+            network,
+            store: store.clone(),
+            rng,
+            directory_cache,
+            routing_options: options,
+        };
+        let router = Router::open(environment).unwrap();
         let recipient = MailboxSecret::generate(&mut StdRng::seed_from_u64(2));
         Self { wallet: TokenWallet::open(router.clone(), store.clone()), router, store, recipient, clock }
     }
