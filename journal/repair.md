@@ -62,10 +62,14 @@ Even pacing looked like the gentle choice, but it defeated the batching per peer
 - Listing all of a relay's groups at each directory change would stall it for about 40 ms at 3,000 relays. After the
   catch-up it now follows only the groups of which it stores something.
 
-## An unexplained late deletion
+## A late deletion
 
-One run of `workloads/faults/dishonest.toml --settle`, beside a release build and 16 other test networks, ended with two
-fragments of one message still stored 17 s after its delivery. The compressed deadline is 15 s. Twelve further runs, and
-six with ten times the messages, did not reproduce it. Reading the rounds, the store's tombstone handling and the client's
-acknowledgement queue found no cause. It is not known whether the fragments would have been erased later. The test is
-unchanged.
+Two runs of `workloads/faults/dishonest.toml --settle` ended with fragments of one message in the files 17 s after its
+delivery, against a compressed deadline of 15 s. Twenty-six other runs did not reproduce it. The wrong guesses were a
+stalled round and a postponed acknowledgement.
+
+The clue was that both deliveries were at 23 s. A repair helper that found a tombstone in its probe removed the fragment
+from its index, refused the term and never committed. On a busy relay the next put commits. After the last request,
+only the checkpoint did, every 30 s: at about 24 s and 54 s of that run. Maintenance now commits at least once a second,
+whichever path erased. `a_helper_that_finds_a_tombstone_erases_the_fragment_from_its_files` fails without that.
+The two failed runs were not traced, so their attribution to this fault rests on the timing.

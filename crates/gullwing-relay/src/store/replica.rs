@@ -14,7 +14,7 @@ use gullwing_protocol::tombstone::Tombstone;
 use super::inventory::truncate_hash;
 use super::state::{State, StoredFragment};
 use super::tombstone_table::{TombstoneRecord, TombstoneTable};
-use super::{Digest, GroupId, Inventory, KeyRange, PutOutcome, SlotStore, StoreError, TokenPrefix};
+use super::{Digest, GroupId, Inventory, KeyRange, PutOutcome, SlotStore, Store as _, StoreError, TokenPrefix};
 
 /// The most grants that a fragment's slot holds.
 pub const MAX_GRANT_COUNT: usize = 25;
@@ -97,8 +97,8 @@ pub trait Replica: Send + Sync {
     /// Divides the capacity of a busy store among `issuers`, by escrow.
     fn set_issuers(&self, issuers: &[IssuerEntry]);
 
-    /// Closes the epochs whose put cutoff has passed at `now`, erases the expired ones, and writes a checkpoint if
-    /// one is due. Calls must not overlap.
+    /// Closes the epochs whose put cutoff has passed at `now`, erases the expired ones, writes a checkpoint if one is
+    /// due, and commits, so that an erasure that no request waits for reaches the files. Calls must not overlap.
     async fn run_maintenance(&self, now: Timestamp) -> Result<(), StoreError>;
 }
 
@@ -186,6 +186,7 @@ impl Replica for SlotStore {
     async fn run_maintenance(&self, now: Timestamp) -> Result<(), StoreError> {
         self.update_metadata(now).await?;
         self.erase_expired_epochs(now).await?;
-        self.write_checkpoint_if_due().await
+        self.write_checkpoint_if_due().await?;
+        self.commit().await
     }
 }

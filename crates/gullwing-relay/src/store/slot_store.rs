@@ -104,8 +104,7 @@ impl SlotStore {
         }
         *last_checkpoint = Instant::now();
         self.state.lock().slots.shrink_file()?;
-        write_checkpoint(self).await?;
-        self.commit().await
+        write_checkpoint(self).await
     }
 }
 

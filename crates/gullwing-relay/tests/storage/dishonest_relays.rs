@@ -174,3 +174,13 @@ async fn forged_tombstones_are_neither_obeyed_nor_forwarded() {
     sleep_seconds(5).await;
     cluster.assert_holders(&envelopes, &[]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_helper_that_finds_a_tombstone_erases_the_fragment_from_its_files() {
+    let (cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.acknowledge_envelopes(&envelopes, &[0]).await;
+    assert!(!obtain_shard(&cluster, 9, &envelopes[0], 0, [(2, 2), (3, 3), (4, 4)]).await);
+    for rank in 2..5 {
+        assert!(!contains_part_of(&cluster.relays[&rank].disk, &envelopes[0].address.0), "rank {rank}");
+    }
+}
