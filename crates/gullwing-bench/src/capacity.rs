@@ -4,6 +4,7 @@
 //! delivery, the receipts and the deletion, on every relay, validator and issuer.
 
 mod affinity;
+mod counters;
 mod population;
 mod traffic;
 
@@ -28,7 +29,7 @@ use crate::provision::provision_machines;
 use crate::time::Time;
 use crate::workload::Workload;
 
-const IDLE_DURATION: Duration = Duration::from_secs(2);
+const IDLE_DURATION: Duration = Duration::from_secs(1);
 
 /// The arguments of `gullwing-bench capacity`.
 #[derive(Debug, Clone, clap::Args)]
@@ -43,20 +44,24 @@ pub struct CapacityOptions {
     #[arg(long, default_value_t = 128, value_parser = value_parser!(u32).range(1..))]
     sender_count: u32,
     /// The number of undelivered messages in the closed loop.
-    #[arg(long, default_value_t = 4096, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 512, value_parser = value_parser!(u32).range(1..))]
     window: u32,
     /// The length of the closed loop in seconds. The open loop at half its rate is half as long.
-    #[arg(long, default_value_t = 20, value_parser = value_parser!(u64).range(1..=3600))]
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=3600))]
     duration_s: u64,
     /// The number of tokens for the closed loop, which ends early if it spends them all.
-    #[arg(long, default_value_t = 200_000, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u32).range(1..))]
     max_message_count: u32,
     /// Recipients poll at this interval instead of receiving pushes.
     #[arg(long, value_parser = value_parser!(u64).range(1..=30_000))]
     poll_interval_ms: Option<u64>,
-    /// Confines the servers to this many cores, and the devices to the others.
+    /// Confines the servers to this many cores, and the devices to the others. The default is a quarter of the cores,
+    /// at most 3. With 0 they share all cores.
     #[arg(long)]
     server_core_count: Option<usize>,
+    /// Keeps counting server CPU for this many seconds after the last delivery, to include periodic work.
+    #[arg(long, default_value_t = 1)]
+    min_tail_s: u16,
     /// Relays exchange cells over UDP instead of TLS.
     #[arg(long)]
     datagram_links: bool,
@@ -112,9 +117,6 @@ pub async fn measure_capacity(options: &CapacityOptions) -> anyhow::Result<Capac
     let machine = Machine::start_nodes(assignment, run_directory.path(), None)?;
     let result = async {
         machine.state().wait_until_healthy().await?;
-        if let Some(core_count) = options.server_core_count {
-            affinity::partition_cores(&machine.state().list_process_ids(), core_count)?;
-        }
         machine.state().set_stages(Stages { load_start_unix_us: get_unix_time_us(), settle_start: None });
         measure_population(Population::create(options, Arc::clone(machine.state()), access)?, options).await
     };
@@ -141,6 +143,7 @@ async fn measure_population(population: Arc<Population>, options: &CapacityOptio
     tracing::info!(first_empty_poll_cpu_us, empty_poll_cpu_us, idle_server_cores);
 
     let mut receivers = population.start_receivers().await;
+    affinity::partition_cores(&population.machine.list_process_ids(), options.server_core_count)?;
     let duration = Duration::from_secs(options.duration_s);
     let saturated = population.measure_traffic(0..options.max_message_count, Pacing::ClosedLoop { duration }).await?;
     tracing::info!(saturated.messages_per_s, saturated.messages_per_core_second);

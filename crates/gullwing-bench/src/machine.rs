@@ -67,6 +67,12 @@ impl MachineState {
         self.nodes.iter().filter_map(|(_, meter)| meter.get_process_id()).collect()
     }
 
+    /// Returns the monitoring addresses of the relays.
+    pub fn list_relay_metrics_addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        let relays = self.nodes.iter().filter(|(node, _)| node.role.to_relay().is_some());
+        relays.map(|(node, _)| get_metrics_address(self.assignment.listen_ip, node))
+    }
+
     /// Applies the coordinator's announcement, and forwards it to every child.
     pub fn set_stages(&self, stages: Stages) {
         self.emulator.clock.set_stages(stages);

@@ -15,10 +15,13 @@ pub fn fetch_text(url: &str) -> anyhow::Result<String> {
 
 /// Returns the sum over all labels of the Prometheus metric `name` at `metrics_url`. Blocks the thread.
 pub fn fetch_metric(metrics_url: &str, name: &str) -> anyhow::Result<u64> {
-    let text = fetch_text(metrics_url)?;
+    sum_metric(&fetch_text(metrics_url)?, name).with_context(|| format!("{metrics_url} has no metric {name}"))
+}
+
+/// Returns the sum over all samples of the metric `name` in the Prometheus exposition `text`, if there are any.
+pub fn sum_metric(text: &str, name: &str) -> Option<u64> {
     text.lines()
         .filter(|line| line.strip_prefix(name).is_some_and(|rest| rest.starts_with([' ', '{'])))
         .filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok())
         .reduce(u64::saturating_add)
-        .with_context(|| format!("{metrics_url} has no metric {name}"))
 }

@@ -8,9 +8,10 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use gullwing_client::{ClientError, SendStatus};
 use serde::Serialize;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 use tokio::time::timeout;
 
+use super::counters::Counters;
 use super::population::{OPERATION_TIMEOUT, Population};
 use crate::checker::{Conditions, Rules, Verdict, check_history};
 use crate::devices::{TokenMint, send_payload};
@@ -48,7 +49,9 @@ pub struct TrafficResult {
     pub server_cores: f64,
     /// The mean number of cores that the devices used.
     pub device_cores: f64,
-    /// The time from the last delivery until the last fragment is erased.
+    /// The increase of some relay counters, per delivered message.
+    pub work_per_message: BTreeMap<&'static str, f64>,
+    /// The time from the last delivery until the last fragment is erased, and at least `min_tail_s`.
     pub deletion_tail_s: f64,
     /// The server CPU seconds in that time.
     pub deletion_tail_cpu_s: f64,
@@ -76,6 +79,7 @@ impl Population {
         let clock = &self.machine.emulator().clock;
         let read_device_cpu_s = || Usage::read(std::process::id()).unwrap_or_default().cpu_s;
         let read_meters = || [clock.now().as_seconds(), self.read_server_cpu_s(), read_device_cpu_s()];
+        let start_counters = block_in_place(|| Counters::read(&self.machine))?;
         let start = read_meters();
         let schedule = self.send_messages(indexes, pacing).await?;
         // After a timeout, the result counts what is left.
@@ -83,11 +87,13 @@ impl Population {
         let end = read_meters();
         let [elapsed_s, server_cpu_s, device_cpu_s] = std::array::from_fn(|index| end[index] - start[index]);
 
+        tokio::time::sleep(Duration::from_secs(self.options.min_tail_s.into())).await;
         let deletion_deadline = self.machine.emulator().plan.workload.get_deletion_deadline();
         timeout(deletion_deadline, self.wait_for_deletions()).await.unwrap_or(Ok(()))?;
         let (deletion_tail_s, deletion_tail_cpu_s) =
             (clock.now().as_seconds() - end[0], self.read_server_cpu_s() - end[1]);
 
+        let end_counters = block_in_place(|| Counters::read(&self.machine))?;
         let Verdict { counts, latencies, violations, .. } = self.check_messages(schedule);
         Ok(TrafficResult {
             send_to_saved_ms: latencies.send_to_saved,
@@ -96,6 +102,7 @@ impl Population {
             device_cores: device_cpu_s / elapsed_s,
             messages_per_s: (counts.delivered as f64 / elapsed_s).round(),
             messages_per_core_second: (counts.delivered as f64 / (server_cpu_s + deletion_tail_cpu_s)).round(),
+            work_per_message: end_counters.compute_means(&start_counters, counts.delivered),
             deletion_tail_s,
             deletion_tail_cpu_s,
             counts,
