@@ -42,6 +42,7 @@ pub(crate) struct ContactRecord {
     pub id: ContactId,
     pub name: String,
     is_stranger: bool,
+    #[borsh(deserialize_with = "deserialize_stored_link")]
     pub link: ContactLink,
     pub advertised_key: Option<AdvertisedKey>,
     /// When the contact wrote the message that last changed `link`. An older message cannot change it back.
@@ -55,6 +56,10 @@ pub(crate) struct ContactRecord {
     /// Whether the user chose `local_mailbox`. Otherwise it is the one to which the contact last wrote, so
     /// that a reply reveals no other mailbox.
     is_local_mailbox_fixed: bool,
+}
+
+fn deserialize_stored_link(reader: &mut impl std::io::Read) -> std::io::Result<ContactLink> {
+    Ok(ContactLink { keys: MailboxKeys::deserialize_trusted(reader)?, voucher: Option::deserialize_reader(reader)? })
 }
 
 impl ContactRecord {

@@ -124,7 +124,7 @@ pub fn sign_manifest(
     Manifest { public, private }
 }
 
-fn prepare_content(fragment: &Fragment, coding: Coding) -> Result<Prepared<()>, VerifyError> {
+fn verify_hashes(fragment: &Fragment, coding: Coding) -> Result<(), VerifyError> {
     let Fragment { manifest: Manifest { public, private }, index, data } = fragment;
     let has_valid_shape = *index < coding.fragment_count
         && private.fragment_hashes.len() == usize::from(coding.fragment_count)
@@ -132,8 +132,23 @@ fn prepare_content(fragment: &Fragment, coding: Coding) -> Result<Prepared<()>, 
     check_condition(has_valid_shape, VerifyError::Shape)?;
     check_condition(private.compute_hash() == public.private_hash, VerifyError::PrivateHash)?;
     let expected_hash = private.fragment_hashes[usize::from(*index)];
-    check_condition(compute_fragment_hash(data) == expected_hash, VerifyError::FragmentHash)?;
-    public.prepare_signature(coding)
+    check_condition(compute_fragment_hash(data) == expected_hash, VerifyError::FragmentHash)
+}
+
+fn prepare_content(fragment: &Fragment, coding: Coding) -> Result<Prepared<()>, VerifyError> {
+    verify_hashes(fragment, coding)?;
+    fragment.manifest.public.prepare_signature(coding)
+}
+
+impl VerifiedFragment {
+    /// Like [`verify_fragment`], but does not verify the signature again if `fragment` has this public manifest.
+    pub fn verify_sibling(&self, fragment: Fragment, coding: Coding) -> Result<Self, VerifyError> {
+        if fragment.manifest.public == self.manifest.public {
+            verify_hashes(&fragment, coding).map(|()| Self(fragment))
+        } else {
+            verify_fragment(fragment, coding)
+        }
+    }
 }
 
 /// The batchable form of [`verify_fragment`].

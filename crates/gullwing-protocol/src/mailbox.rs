@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use rand::CryptoRng;
 
 use crate::blinding::{BlindedSigningKey, BlindingFactor, derive_root_key};
@@ -16,7 +16,7 @@ use crate::secret::Secret;
 use crate::signature::NodeId;
 use crate::time::Epoch;
 use crate::token::TokenId;
-use crate::tombstone::{Tombstone, build_tombstone_statement};
+use crate::tombstone::{DeletionProof, TOMBSTONE_LABEL, Tombstone};
 use crate::verification::{Prepared, VerifyError, define_verified_type};
 
 define_bytes_type!(
@@ -36,6 +36,19 @@ pub struct MailboxKeys {
 impl MailboxKeys {
     /// The length of the encoding in bytes.
     pub const LENGTH: usize = 96;
+
+    /// Decodes keys from authenticated local storage, without the subgroup checks that they passed before they were stored.
+    pub fn deserialize_trusted(reader: &mut impl io::Read) -> io::Result<Self> {
+        Self::deserialize_with_root_point(reader).map(|(keys, _)| keys)
+    }
+
+    fn deserialize_with_root_point(reader: &mut impl io::Read) -> io::Result<(Self, EdwardsPoint)> {
+        let (root_key, encryption_key, blinding_seed) = BorshDeserialize::deserialize_reader(reader)?;
+        let root_point = CompressedEdwardsY(root_key)
+            .decompress()
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "root_key is not a curve point"))?;
+        Ok((Self { root_key, encryption_key, blinding_seed }, root_point))
+    }
 
     /// Returns the mailbox's address in `epoch`.
     pub fn derive_address(&self, network_id: &NetworkId, epoch: Epoch) -> MailboxAddress {
@@ -57,13 +70,9 @@ impl MailboxKeys {
 
 impl BorshDeserialize for MailboxKeys {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (root_key, encryption_key, blinding_seed) = BorshDeserialize::deserialize_reader(reader)?;
-        let keys = Self { root_key, encryption_key, blinding_seed };
+        let (keys, root_point) = Self::deserialize_with_root_point(reader)?;
         // Blinding preserves a torsion component, which would mark the mailbox's addresses in every epoch.
-        let is_root_key_valid = CompressedEdwardsY(root_key)
-            .decompress()
-            .is_some_and(|point| point.is_torsion_free() && !point.is_small_order());
-        if is_root_key_valid && keys.encryption_key.is_valid() {
+        if root_point.is_torsion_free() && !root_point.is_small_order() && keys.encryption_key.is_valid() {
             Ok(keys)
         } else {
             Err(io::Error::new(io::ErrorKind::InvalidData, "a mailbox key is not in the prime-order subgroup"))
@@ -156,9 +165,9 @@ impl EpochKey {
         MailboxAuthorization { epoch: self.epoch, address: self.address(), signature }
     }
 
-    /// Orders the deletion of the envelope with `token_id`.
+    /// Orders the deletion of the envelope with `token_id`, whether or not it opens.
     pub fn sign_tombstone(&self, token_id: TokenId) -> Tombstone {
-        Tombstone { token_id, signature: self.key.sign_statement(build_tombstone_statement(token_id)) }
+        Tombstone { token_id, proof: DeletionProof::Signature(self.key.sign_statement((TOMBSTONE_LABEL, token_id))) }
     }
 }
 

@@ -18,8 +18,8 @@ use crate::verification::{VerifyError, check_condition};
 /// The length of an RSA-2048 modulus in bytes.
 pub const MODULUS_LENGTH: usize = 256;
 
-/// 65537, big-endian.
-const PUBLIC_EXPONENT: [u8; 3] = [1, 0, 1];
+/// Big-endian. A verification takes 2 modular multiplications, against 17 with 65537 (`journal/message-cost.md`).
+pub(crate) const PUBLIC_EXPONENT: [u8; 1] = [3];
 
 define_bytes_type!(
     /// The truncated hash of an [`IssuerKey`]. The ledger refuses a second key with the same id.
@@ -90,7 +90,7 @@ pub fn is_token_valid(key_epoch: Epoch, epoch: Epoch, parameters: &Parameters) -
 /// A failure to issue a token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum TokenError {
-    /// The key is not an RSA-2048 key with exponent 65537.
+    /// The key is not an RSA-2048 key with exponent 3.
     #[error("the issuer key is not a valid RSA-2048 key")]
     InvalidKey,
     /// The blinded token is not below the modulus.

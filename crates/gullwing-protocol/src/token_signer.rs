@@ -4,21 +4,23 @@
 //! constant-time implementation through its C interface, because `aws-lc-rs` does not expose that operation
 //! and the `rsa` crate's leaks the key through timing (RUSTSEC-2023-0071).
 
-#![expect(unsafe_code, reason = "RSA_sign_raw has no safe binding")]
+#![expect(unsafe_code, reason = "RSA_sign_raw and the choice of the public exponent have no safe binding")]
 
 use std::fmt;
-use std::ptr::NonNull;
+use std::ptr::{NonNull, null_mut};
 
 use aws_lc_rs::encoding::AsDer as _;
 use aws_lc_rs::rand::SystemRandom;
-use aws_lc_rs::rsa::{KeyPair, KeySize};
+use aws_lc_rs::rsa::KeyPair;
 use aws_lc_rs::signature::{KeyPair as _, RSA_PSS_SHA384};
 use aws_lc_sys as sys;
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
 use crate::time::Epoch;
-use crate::token::{BlindSignature, BlindedToken, IssuerKey, MODULUS_LENGTH, Modulus, SpendableToken, TokenError};
+use crate::token::{
+    BlindSignature, BlindedToken, IssuerKey, MODULUS_LENGTH, Modulus, PUBLIC_EXPONENT, SpendableToken, TokenError,
+};
 use crate::verification::check_condition;
 
 type Residue = [u8; MODULUS_LENGTH];
@@ -33,6 +35,31 @@ unsafe impl Send for RawKey {}
 unsafe impl Sync for RawKey {}
 
 impl RawKey {
+    fn generate() -> Option<Self> {
+        // SAFETY: `BN_bin2bn` reads `PUBLIC_EXPONENT` within its length. `key` and `exponent` are non-null, the
+        // callback may be null, and the key keeps its own copy of the exponent.
+        unsafe {
+            let key = Self(NonNull::new(sys::RSA_new())?);
+            let exponent = NonNull::new(sys::BN_bin2bn(PUBLIC_EXPONENT.as_ptr(), PUBLIC_EXPONENT.len(), null_mut()))?;
+            let status =
+                sys::RSA_generate_key_ex(key.0.as_ptr(), 8 * MODULUS_LENGTH as i32, exponent.as_ptr(), null_mut());
+            sys::BN_free(exponent.as_ptr());
+            (status == 1).then_some(key)
+        }
+    }
+
+    fn to_pkcs1(&self) -> Option<Zeroizing<Vec<u8>>> {
+        let (mut buffer, mut length) = (null_mut(), 0);
+        // SAFETY: the key is live. On success `buffer` is an allocation of `length` bytes that the caller must free.
+        unsafe {
+            (sys::RSA_private_key_to_bytes(&mut buffer, &mut length, self.0.as_ptr()) == 1).then(|| {
+                let der = Zeroizing::new(std::slice::from_raw_parts(buffer, length).to_vec());
+                sys::OPENSSL_free(buffer.cast());
+                der
+            })
+        }
+    }
+
     fn from_pkcs8(der: &[u8]) -> Option<Self> {
         let mut input = sys::CBS { data: der.as_ptr(), len: der.len() };
         // SAFETY: `input` describes `der`, which outlives the call. `EVP_PKEY_get1_RSA` takes its own reference,
@@ -81,13 +108,17 @@ pub struct TokenSigner {
 impl TokenSigner {
     /// Generates the key of `epoch` from the operating system's randomness, in about 100 ms.
     pub fn generate(epoch: Epoch) -> Self {
-        let der = KeyPair::generate(KeySize::Rsa2048).and_then(|key| key.as_der()).expect("AWS-LC supports RSA-2048");
+        let der = RawKey::generate().and_then(|key| key.to_pkcs1()).expect("AWS-LC supports RSA-2048");
+        let der =
+            KeyPair::from_der(&der).ok().and_then(|key| key.as_der().ok()).expect("a generated key can be encoded");
         Self::from_pkcs8(epoch, der.as_ref()).expect("a generated key is valid")
     }
 
     /// Parses a key written by [`Self::to_pkcs8`].
     pub fn from_pkcs8(epoch: Epoch, der: &[u8]) -> Result<Self, TokenError> {
         let key_pair = KeyPair::from_pkcs8(der).map_err(|_| TokenError::InvalidKey)?;
+        let has_public_exponent = key_pair.public_key().exponent().big_endian_without_leading_zero() == PUBLIC_EXPONENT;
+        check_condition(has_public_exponent, TokenError::InvalidKey)?;
         let modulus = key_pair.public_key().modulus().big_endian_without_leading_zero().try_into();
         let public_key = IssuerKey { epoch, modulus: Modulus(modulus.map_err(|_| TokenError::InvalidKey)?) };
         Ok(Self { public_key, key_pair, raw_key: RawKey::from_pkcs8(der).ok_or(TokenError::InvalidKey)? })

@@ -49,7 +49,7 @@ pub enum StoreError {
     /// The store has accepted another manifest with the same token.
     #[error("the token was already used with another manifest")]
     TokenReused,
-    /// The stored fragment belongs to another mailbox.
+    /// The tombstone is not valid for the stored fragment, or that belongs to another mailbox.
     #[error("the tombstone is not from the fragment's mailbox")]
     ForeignTombstone,
     /// A value is longer than the network's parameters allow.
@@ -139,7 +139,7 @@ pub struct Page {
 pub enum TombstoneSource {
     /// A client that has proved that it owns this mailbox.
     Owner(MailboxAddress),
-    /// Another relay. The store verifies the signature if it has the fragment.
+    /// Another relay.
     Peer(RelayIndex),
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::receipt::ReceiptRecord;
-use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::request::{CompactAcknowledgement, Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_transport::cell::Destination;
@@ -39,25 +39,49 @@ impl Acknowledgement {
     pub(crate) fn key(&self) -> (EnvelopeId, RelayIndex) {
         (self.envelope_id, self.relay)
     }
+
+    /// Returns `None` if the relay has left the directory.
+    fn submit_request(&self, exchange: &mut Exchange, plan: &Plan, form: Form) -> Option<RequestId> {
+        let request_without_authorization = self.receipt.as_ref().and_then(|record| match form {
+            Form::Compact => {
+                CompactAcknowledgement::new(&self.tombstone, &record.receipt).map(Request::AcknowledgeCompact)
+            }
+            Form::WithAuthorization => None,
+            Form::WithManifest => Some(Request::SubmitReceipt(Box::new(record.clone()))),
+        });
+        if let Some(request) = request_without_authorization {
+            return Some(exchange.submit(Destination::Relay(self.relay), move |_| request.clone()));
+        }
+        let tombstone = self.tombstone.clone();
+        let receipt = self.receipt.as_ref().map(|record| Box::new(record.receipt.clone()));
+        submit_authorized_request(exchange, plan, self.relay, move |authorization| Request::Acknowledge {
+            authorization,
+            tombstone: tombstone.clone(),
+            receipt: receipt.clone(),
+        })
+    }
 }
 
 /// Sends stored acknowledgements during one session.
 #[derive(Default)]
 pub(crate) struct AcknowledgementQueue {
-    waiting: VecDeque<Acknowledgement>,
-    in_flight: BTreeMap<RequestId, InFlight>,
+    waiting: VecDeque<(Acknowledgement, Form)>,
+    in_flight: BTreeMap<RequestId, (Acknowledgement, Form)>,
     completed: Vec<Acknowledgement>,
     failed: Vec<Acknowledgement>,
 }
 
-struct InFlight {
-    entry: Acknowledgement,
-    has_sent_manifest: bool,
+/// The requests that can carry an acknowledgement. Each adds what a relay that refused the previous one lacks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Form {
+    Compact,
+    WithAuthorization,
+    WithManifest,
 }
 
 impl AcknowledgementQueue {
     pub(crate) fn extend(&mut self, entries: Vec<Acknowledgement>) {
-        self.waiting.extend(entries);
+        self.waiting.extend(entries.into_iter().map(|entry| (entry, Form::Compact)));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -71,34 +95,26 @@ impl AcknowledgementQueue {
 
     pub(crate) fn submit_requests(&mut self, exchange: &mut Exchange, plan: &Plan) {
         while self.in_flight.len() < MAX_IN_FLIGHT_COUNT
-            && let Some(entry) = self.waiting.pop_front()
+            && let Some((entry, form)) = self.waiting.pop_front()
         {
-            let tombstone = entry.tombstone.clone();
-            let receipt = entry.receipt.as_ref().map(|record| Box::new(record.receipt.clone()));
-            let build_request = move |authorization| Request::Acknowledge {
-                authorization,
-                tombstone: tombstone.clone(),
-                receipt: receipt.clone(),
-            };
-            if let Some(request_id) = submit_authorized_request(exchange, plan, entry.relay, build_request) {
-                self.in_flight.insert(request_id, InFlight { entry, has_sent_manifest: false });
+            if let Some(request_id) = entry.submit_request(exchange, plan, form) {
+                self.in_flight.insert(request_id, (entry, form));
             }
         }
     }
 
     /// Handles the event of a request, if it is an acknowledgement.
-    pub(crate) fn handle_event(&mut self, exchange: &mut Exchange, request_id: RequestId, kind: &EventKind) {
+    pub(crate) fn handle_event(&mut self, request_id: RequestId, kind: &EventKind) {
         if matches!(kind, EventKind::Late | EventKind::Fragment(_)) {
             return;
         }
-        let Some(InFlight { entry, has_sent_manifest }) = self.in_flight.remove(&request_id) else { return };
+        let Some((entry, form)) = self.in_flight.remove(&request_id) else { return };
         match kind {
-            EventKind::Completed(Response::Refused(Refusal::UnknownManifest)) => match entry.receipt.clone() {
-                Some(record) if !has_sent_manifest => {
-                    let request = Request::SubmitReceipt(Box::new(record));
-                    let request_id = exchange.submit(Destination::Relay(entry.relay), move |_| request.clone());
-                    self.in_flight.insert(request_id, InFlight { entry, has_sent_manifest: true });
-                }
+            EventKind::Completed(Response::Refused(Refusal::Unauthorized)) if form == Form::Compact => {
+                self.waiting.push_front((entry, Form::WithAuthorization));
+            }
+            EventKind::Completed(Response::Refused(Refusal::UnknownManifest)) => match entry.receipt {
+                Some(_) if form != Form::WithManifest => self.waiting.push_front((entry, Form::WithManifest)),
                 _ => self.completed.push(entry),
             },
             EventKind::Completed(Response::Saved | Response::Refused(Refusal::Invalid)) => self.completed.push(entry),
@@ -130,6 +146,6 @@ impl AcknowledgementQueue {
     /// Leaves the unanswered acknowledgements to a later session.
     pub(crate) fn abandon_requests(&mut self) {
         self.waiting.clear();
-        self.failed.extend(std::mem::take(&mut self.in_flight).into_values().map(|request| request.entry));
+        self.failed.extend(std::mem::take(&mut self.in_flight).into_values().map(|(entry, _)| entry));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
-use gullwing_protocol::fragment::{Fragment, VerifiedFragment, verify_fragment, verify_put};
+use gullwing_protocol::fragment::{Fragment, VerifiedFragment, verify_put};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::token::TokenId;
@@ -82,8 +82,8 @@ impl Assembler {
         }
         let id = EnvelopeId(compute_hash("gullwing/v1/envelope-id", &manifest.public));
         let token_id = manifest.public.token.compute_id();
-        let fragment = if self.assemblies.contains_key(&id) {
-            verify_fragment(fragment, directory.parameters().coding)
+        let fragment = if let Some(assembly) = self.assemblies.get(&id) {
+            assembly.fragments[0].verify_sibling(fragment, directory.parameters().coding)
         } else {
             let issuer_key =
                 directory.get_issuer_key(&manifest.public.token.issuer_key_id).ok_or(Rejection::UnknownIssuerKey)?;

@@ -156,7 +156,7 @@ impl<'a> Session<'a> {
             (Destination::Relay(relay), EventKind::Fragment(fragment)) => self.handle_fragment(relay, *fragment),
             (_, kind) => {
                 self.sources.iter_mut().for_each(|source| source.handle_event(request_id, &kind));
-                self.acknowledgements.handle_event(&mut self.exchange, request_id, &kind);
+                self.acknowledgements.handle_event(request_id, &kind);
             }
         }
     }

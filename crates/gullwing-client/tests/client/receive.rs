@@ -215,6 +215,16 @@ async fn neither_delivers_nor_pays_twice_for_stale_and_copied_fragments() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeats_an_acknowledgement_with_the_authorization_that_a_holder_lacks() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "hello").await;
+    network.set_storage_fault(&holders[..2], StorageFault::EvictsChannels);
+    assert_eq!(bob.receive_texts(Full).await, ["hello"]);
+    assert_acknowledged(&network, 1);
+    assert_eq!(network.lock().nodes.storage.acknowledgement_count, 7);
+}
+
+#[tokio::test(start_paused = true)]
 async fn pays_a_holder_after_a_restart_even_if_it_has_deleted_the_fragment() {
     let (network, alice, bob) = create_conversation_with_avoidance(false);
     let holders = alice.save_text("bob", "hello").await;

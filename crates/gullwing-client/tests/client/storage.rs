@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::Fragment;
-use gullwing_protocol::receipt::{ReceiptRecord, verify_stored_receipt};
+use gullwing_protocol::receipt::{Receipt, ReceiptRecord, verify_stored_receipt};
 use gullwing_protocol::request::{MailboxAuthorization, Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::TokenId;
-use gullwing_protocol::tombstone::verify_tombstone;
+use gullwing_protocol::tombstone::{Tombstone, verify_tombstone};
 
 use crate::nodes::Nodes;
 
@@ -16,6 +16,8 @@ use crate::nodes::Nodes;
 pub enum StorageFault {
     AnswersEmpty,
     CorruptsFragments,
+    /// Has no cached authorization.
+    EvictsChannels,
     /// Announces another page after each page.
     PagesEndlessly,
     RefusesAcknowledgements,
@@ -41,7 +43,8 @@ impl Nodes {
     }
 
     pub fn handle_recipient_request(&mut self, relay: RelayIndex, request: Request, time: Timestamp) -> Vec<Response> {
-        self.storage.acknowledgement_count += usize::from(matches!(request, Request::Acknowledge { .. }));
+        self.storage.acknowledgement_count +=
+            usize::from(matches!(request, Request::Acknowledge { .. } | Request::AcknowledgeCompact(_)));
         match request {
             Request::Fetch { authorization, start, limit, .. } => {
                 self.read_page(relay, &authorization, start, limit.into(), time)
@@ -49,19 +52,32 @@ impl Nodes {
             _ if self.storage.faults.get(&relay) == Some(&StorageFault::RefusesAcknowledgements) => {
                 vec![Response::Refused(Refusal::Overloaded)]
             }
-            Request::Acknowledge { authorization, tombstone, receipt } => {
-                let token_id = verify_tombstone(tombstone, &authorization.address).unwrap().token_id;
-                let fragments = self.fragments.entry(relay).or_default();
-                let deleted = fragments.extract_if(.., |fragment| compute_token_id(fragment) == token_id).last();
-                vec![match (receipt, deleted) {
-                    (Some(receipt), Some(fragment)) => self
-                        .store_receipt(relay, ReceiptRecord { manifest: fragment.manifest.public, receipt: *receipt }),
-                    (Some(_), None) => Response::Refused(Refusal::UnknownManifest),
-                    (None, _) => Response::Saved,
-                }]
+            Request::Acknowledge { tombstone, receipt, .. } => {
+                vec![self.delete_envelope(relay, &tombstone, receipt.map(|receipt| *receipt))]
+            }
+            Request::AcknowledgeCompact(_)
+                if self.storage.faults.get(&relay) == Some(&StorageFault::EvictsChannels) =>
+            {
+                vec![Response::Refused(Refusal::Unauthorized)]
+            }
+            Request::AcknowledgeCompact(acknowledgement) => {
+                let (tombstone, receipt) = acknowledgement.into_parts();
+                vec![self.delete_envelope(relay, &tombstone, Some(receipt))]
             }
             Request::SubmitReceipt(record) => vec![self.store_receipt(relay, *record)],
             other => panic!("a client sent {other:?}"),
+        }
+    }
+
+    fn delete_envelope(&mut self, relay: RelayIndex, tombstone: &Tombstone, receipt: Option<Receipt>) -> Response {
+        let fragments = self.fragments.entry(relay).or_default();
+        let deleted = fragments.extract_if(.., |fragment| compute_token_id(fragment) == tombstone.token_id).last();
+        match (receipt, deleted.inspect(|fragment| verify_tombstone(tombstone, &fragment.manifest).unwrap())) {
+            (Some(receipt), Some(fragment)) => {
+                self.store_receipt(relay, ReceiptRecord { manifest: fragment.manifest.public, receipt })
+            }
+            (Some(_), None) => Response::Refused(Refusal::UnknownManifest),
+            (None, _) => Response::Saved,
         }
     }
 
@@ -99,7 +115,7 @@ impl Nodes {
                     .copy_from_slice(&(self.storage.fetch_count as u64).to_be_bytes());
             }
             Some(StorageFault::RefusesFetches) => return vec![Response::Refused(Refusal::Overloaded)],
-            Some(StorageFault::RefusesAcknowledgements) | None => {}
+            Some(StorageFault::RefusesAcknowledgements | StorageFault::EvictsChannels) | None => {}
         }
         let is_final = time >= self.directory.parameters().calendar.get_put_cutoff(mailbox.epoch);
         let summary = Response::FetchEnd { fragment_count: page.len() as u16, next_start, is_final };

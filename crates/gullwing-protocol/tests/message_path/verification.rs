@@ -8,7 +8,6 @@ use gullwing_protocol::receipt::{
 };
 use gullwing_protocol::request::ChannelBinding;
 use gullwing_protocol::signature::{NodeId, SigningKey};
-use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::verify_tombstone;
 use gullwing_protocol::verification::{SignatureBatch, VerifyError, verify_batch};
 
@@ -77,16 +76,29 @@ fn binds_an_authorization_to_its_relay_and_channel() {
 }
 
 #[test]
+fn rejects_each_bit_flip_of_a_sibling_fragment() {
+    let fixture = Fixture::new();
+    let (fragments, coding) = (fixture.seal_part(), fixture.parameters.coding);
+    let verified = gullwing_protocol::fragment::verify_fragment(fragments[0].clone(), coding).unwrap();
+    assert_rejects_each_bit_flip(fragments[1].clone(), |fragment| verified.verify_sibling(fragment, coding));
+}
+
+#[test]
 fn binds_a_tombstone_to_its_envelope_mailbox_epoch_and_network() {
-    let Fixture { recipient, sender, .. } = Fixture::new();
-    let tombstone = recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_tombstone(TokenId([6; 32]));
-    let address = recipient.keys().derive_address(&NETWORK_ID, EPOCH);
-    assert_rejects_each_bit_flip(tombstone.clone(), |tombstone| verify_tombstone(tombstone, &address));
-    for (mailbox, network_id, epoch) in
-        [(&sender, NETWORK_ID, EPOCH), (&recipient, NetworkId([0; 32]), EPOCH), (&recipient, NETWORK_ID, EPOCH + 1)]
+    let fixture = Fixture::new();
+    let (Fixture { recipient, sender, .. }, fragments) = (&fixture, fixture.seal_part());
+    let (manifest, token_id) = (&fragments[0].manifest, fixture.token.token().compute_id());
+    let receipt_signer = fixture.open_fragments(&fragments).unwrap().receipt_signer;
+    for tombstone in
+        [recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_tombstone(token_id), receipt_signer.build_tombstone()]
     {
-        let result = verify_tombstone(tombstone.clone(), &mailbox.keys().derive_address(&network_id, epoch));
-        assert_eq!(result, Err(VerifyError::TombstoneSignature));
+        assert_rejects_each_bit_flip(tombstone, |tombstone| verify_tombstone(&tombstone, manifest));
+    }
+    for (mailbox, network_id, epoch) in
+        [(sender, NETWORK_ID, EPOCH), (recipient, NetworkId([0; 32]), EPOCH), (recipient, NETWORK_ID, EPOCH + 1)]
+    {
+        let result = verify_tombstone(&mailbox.derive_epoch_key(&network_id, epoch).sign_tombstone(token_id), manifest);
+        assert_eq!(result, Err(VerifyError::DeletionProof));
     }
 }
 

@@ -10,7 +10,7 @@ use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepar
 use gullwing_protocol::request::{ChannelBinding, MailboxAuthorization, Refusal, Request};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::{TokenId, TokenVerifier};
-use gullwing_protocol::tombstone::{VerifiedTombstone, prepare_tombstone};
+use gullwing_protocol::tombstone::Tombstone;
 use gullwing_protocol::verification::{Prepared, SignatureBatch};
 
 use crate::store::Store;
@@ -36,7 +36,8 @@ pub(super) enum Operation {
     },
     Acknowledge {
         authorization: Authorization,
-        tombstone: Prepared<VerifiedTombstone>,
+        /// The store verifies it against the fragment.
+        tombstone: Tombstone,
         /// Absent if the request has none or it is already stored. A refused receipt does not prevent the deletion.
         receipt: Option<Result<Prepared<VerifiedReceipt>, Refusal>>,
     },
@@ -56,9 +57,8 @@ impl Operation {
         match self {
             Self::Put(fragment) => batch.add(fragment),
             Self::Fetch { authorization, .. } => authorization.add_signatures(batch),
-            Self::Acknowledge { authorization, tombstone, receipt } => {
+            Self::Acknowledge { authorization, receipt, .. } => {
                 authorization.add_signatures(batch);
-                batch.add(tombstone);
                 receipt.iter_mut().flatten().for_each(|receipt| batch.add(receipt));
             }
             Self::SubmitReceipt(receipt) => batch.add(receipt),
@@ -88,13 +88,16 @@ impl RequestChecker<'_> {
                 limit,
                 lease_s,
             }),
-            Request::Acknowledge { authorization, tombstone, receipt } => Ok(Operation::Acknowledge {
-                authorization: self.prepare_authorization(&authorization)?,
-                receipt: receipt
-                    .filter(|_| !self.store.has_receipt(&tombstone.token_id))
-                    .map(|receipt| self.prepare_stored_receipt(&tombstone.token_id, *receipt)),
-                tombstone: prepare_tombstone(tombstone, &authorization.address)?,
-            }),
+            Request::Acknowledge { authorization, tombstone, receipt } => {
+                let authorization = self.prepare_authorization(&authorization)?;
+                Ok(self.prepare_acknowledgement(authorization, tombstone, receipt.map(|receipt| *receipt)))
+            }
+            Request::AcknowledgeCompact(acknowledgement) => {
+                let authorization =
+                    self.prepare_authorization(self.cached_authorization.ok_or(Refusal::Unauthorized)?)?;
+                let (tombstone, receipt) = acknowledgement.into_parts();
+                Ok(self.prepare_acknowledgement(authorization, tombstone, Some(receipt)))
+            }
             Request::SubmitReceipt(record) => {
                 let verifier = self.check_eligibility(&record.manifest)?;
                 let receipt = prepare_receipt(*record, &self.own_entry.node.id, verifier, self.directory.parameters())?;
@@ -102,6 +105,17 @@ impl RequestChecker<'_> {
             }
             Request::IssueTokens { .. } => Err(Refusal::Invalid),
         }
+    }
+
+    fn prepare_acknowledgement(
+        &self,
+        authorization: Authorization,
+        tombstone: Tombstone,
+        receipt: Option<Receipt>,
+    ) -> Operation {
+        let new_receipt = receipt.filter(|_| !self.store.has_receipt(&tombstone.token_id));
+        let receipt = new_receipt.map(|receipt| self.prepare_stored_receipt(&tombstone.token_id, receipt));
+        Operation::Acknowledge { authorization, tombstone, receipt }
     }
 
     /// Checks that this relay stores for `epoch`, and that the middle forwards in `direction` for it.
