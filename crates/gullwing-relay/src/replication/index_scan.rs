@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
+use gullwing_protocol::directory::RelayIndex;
 use parking_lot::Mutex;
 
 use super::group_view::GroupView;
@@ -39,6 +40,8 @@ pub(super) struct IndexScan {
     pub candidate_positions: BTreeSet<usize>,
     /// Whether a recoverable token would lose an index with this relay, or the scan could not tell.
     pub has_sole_copy: bool,
+    /// The members that gave a summary, and then failed a request.
+    pub failed_members: BTreeSet<RelayIndex>,
 }
 
 /// A range with each member's digest of it, by member index.
@@ -76,7 +79,9 @@ pub(super) async fn scan_indexes(group_view: &GroupView<'_>, is_exhaustive: bool
         );
     }
     let mut scan = search.scan.into_inner();
-    scan.has_sole_copy |= !ranges.is_empty() || !search.failed_positions.into_inner().is_empty();
+    let failed_positions = search.failed_positions.into_inner().into_iter();
+    scan.failed_members = failed_positions.map(|position| group_view.members[position].index).collect();
+    scan.has_sole_copy |= !ranges.is_empty() || !scan.failed_members.is_empty();
     scan.defects.sort_by_key(|defect| std::cmp::Reverse(defect.missing_count));
     scan
 }

@@ -10,6 +10,9 @@ use super::node::Node;
 
 /// For how many directory intervals a certified timestamp overrules a local clock that is ahead of it.
 const TRUSTED_INTERVAL_COUNT: u32 = 5;
+/// The longest time between two runs while the store's size changes. It bounds the records that wait for a checkpoint.
+const MAX_BUSY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(4);
 
 /// Returns the local time, bounded by a certified directory that was received `directory_age` ago. Closing and expiry
 /// cannot be undone, so a wrong clock must not cause them while the validators are reachable.
@@ -24,8 +27,8 @@ fn bound_time(now: Timestamp, directory: &DirectoryView, directory_age: Duration
 
 /// Never returns.
 pub(super) async fn maintain_store(node: &Node) {
-    let interval =
-        (node.parameters.calendar.epoch_duration() / 48).clamp(Duration::from_millis(100), Duration::from_secs(1));
+    let calendar_interval = (node.parameters.calendar.epoch_duration() / 48).max(Duration::from_millis(100));
+    let mut used_bytes = None;
     let (mut directory_version, mut directory_received_at) = (None, Instant::now());
     let mut next_warning_at = Instant::now();
     loop {
@@ -42,6 +45,7 @@ pub(super) async fn maintain_store(node: &Node) {
             tracing::warn!(%error, "store maintenance failed and will be retried");
             next_warning_at = Instant::now() + Duration::from_secs(60);
         }
-        sleep(interval).await;
+        let is_idle = used_bytes.replace(node.store.get_statistics().used_bytes) == used_bytes;
+        sleep(calendar_interval.min(if is_idle { MAX_IDLE_INTERVAL } else { MAX_BUSY_INTERVAL })).await;
     }
 }

@@ -43,6 +43,8 @@ pub(super) struct GroupHistory {
     postponed_since: Option<Instant>,
     /// Since when each undecided member has given no summary.
     undecided_since: BTreeMap<RelayIndex, Instant>,
+    /// The members that failed a request of the last scan.
+    failed_members: BTreeSet<RelayIndex>,
 }
 
 pub(super) struct RoundOutcome {
@@ -58,6 +60,9 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
     node.metrics.replication_rounds.inc();
     let is_retiring = node.retirement.is_cancelled();
     let mut group_view = GroupView::collect(node, group).await;
+    if history.has_newly_silent_holder(&group_view) {
+        notify_candidates(&group_view).await;
+    }
     history.expire_undecided_members(&mut group_view);
     let erased_count = node.metrics.erased_stale_fragments.get();
     fetch_tombstones(&group_view, &mut history.fetched_digests).await;
@@ -92,9 +97,25 @@ impl GroupHistory {
 
     /// Returns the number of undecided members that may hold fragments. Each explains one missing index of a token.
     fn count_undecided_holders(&self, group_view: &GroupView<'_>) -> usize {
-        let was_holder =
-            |relay: &&RelayIndex| self.fragment_counts.as_ref().is_none_or(|counts| counts.get(relay) != Some(&0));
-        group_view.undecided_members.iter().filter(was_holder).count()
+        group_view.undecided_members.iter().filter(|relay| self.may_hold_fragments(relay)).count()
+    }
+
+    fn has_newly_silent_holder(&self, group_view: &GroupView<'_>) -> bool {
+        let is_new = |relay| !self.undecided_since.contains_key(relay);
+        group_view.undecided_members.iter().any(|relay| is_new(relay) && self.may_hold_fragments(relay))
+    }
+
+    /// The counts of a group that was still empty say nothing about its later holders.
+    fn may_hold_fragments(&self, relay: &RelayIndex) -> bool {
+        let counts = self.fragment_counts.as_ref().filter(|counts| counts.values().any(|&count| count > 0));
+        counts.is_none_or(|counts| counts.get(relay) != Some(&0))
+    }
+
+    /// Returns the number of members that failed during `scan` but not during the previous one. They may have begun a
+    /// restart after their summary, so each explains one missing index for one round.
+    fn update_failed_members(&mut self, scan: &IndexScan) -> usize {
+        let previous_members = std::mem::replace(&mut self.failed_members, scan.failed_members.clone());
+        self.failed_members.difference(&previous_members).count()
     }
 
     /// Returns whether a member has gained or lost a large part of the group since the last scan.
@@ -125,9 +146,10 @@ async fn restore_redundancy(group_view: &GroupView<'_>, history: &mut GroupHisto
     let is_large =
         group_view.members.iter().filter(|member| member.summary.fragments.count > LARGE_GROUP_SIZE).count() > 1;
     let _permit = OptionFuture::from(is_large.then(|| node.large_scan_permits.acquire())).await;
-    let undecided_holder_count = history.count_undecided_holders(group_view);
+    let mut undecided_holder_count = history.count_undecided_holders(group_view);
     let is_exhaustive = history.update_fragment_counts(group_view) || history.is_exhaustive || is_retiring;
     let mut scan = scan_indexes(group_view, is_exhaustive).await;
+    undecided_holder_count += history.update_failed_members(&scan);
     let is_overdue = history.unfinished_round_count >= MAX_WAIT_ROUND_COUNT;
     look_up_tombstones(group_view, &list_possibly_deleted(&scan, is_overdue)).await;
     let erased_prefixes: BTreeSet<_> =
@@ -179,14 +201,25 @@ async fn request_rounds(group_view: &GroupView<'_>, scan: &IndexScan, is_exhaust
         let candidates = scan.candidate_positions.iter().map(|&position| &group_view.members[position]);
         requests.extend(candidates.filter(|member| !member.is_local).map(|member| (member.index, is_exhaustive)));
     }
-    let rpc = &group_view.node.rpc;
-    join_all(
-        requests
-            .into_iter()
-            .map(|(peer, is_exhaustive)| rpc.call_peer(peer, group_view.group, Request::StartRound { is_exhaustive })),
-    )
-    .await;
+    send_round_requests(group_view, requests).await;
     lagging_replicas.is_empty()
+}
+
+/// Asks for a round at the candidates that lack most of the group, as soon as a holder is silent. Each relay measures
+/// a silence itself, and otherwise their departure timeouts would start only when this relay's has ended.
+async fn notify_candidates(group_view: &GroupView<'_>) {
+    let local_count = group_view.node.build_summary(group_view.group).fragments.count;
+    let candidates = group_view
+        .list_peers()
+        .filter(|peer| peer.is_candidate && peer.summary.fragments.count < local_count.div_ceil(2));
+    send_round_requests(group_view, candidates.map(|peer| (peer.index, false)).collect()).await;
+}
+
+/// `requests` has, for each peer, whether its round must be exhaustive.
+async fn send_round_requests(group_view: &GroupView<'_>, requests: BTreeMap<RelayIndex, bool>) {
+    let GroupView { node, group, .. } = *group_view;
+    let send_request = |(peer, is_exhaustive)| node.rpc.call_peer(peer, group, Request::StartRound { is_exhaustive });
+    join_all(requests.into_iter().map(send_request)).await;
 }
 
 /// Returns a random stored token, preferring one whose repair a false claim may be blocking.

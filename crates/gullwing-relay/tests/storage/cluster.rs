@@ -51,6 +51,10 @@ fn get_id(rank: usize) -> NodeId {
     GENESIS.directory.relays[RANKING[rank].0 as usize].node.id
 }
 
+pub fn get_test_seed() -> u64 {
+    std::env::var("GULLWING_TEST_SEED").map_or(0, |seed| seed.parse().unwrap())
+}
+
 pub async fn sleep_seconds(seconds: u64) {
     sleep(Duration::from_secs(seconds)).await;
 }
@@ -59,11 +63,14 @@ pub fn pack_messages(header: Header, messages: &[Message]) -> Vec<Bytes> {
     encode_packets(header, &messages.iter().map(encode_value).collect::<Vec<_>>())
 }
 
-struct SimulatedClock(Instant);
+struct SimulatedClock {
+    started_at: Instant,
+    skipped_duration: Mutex<Duration>,
+}
 
 impl Clock for SimulatedClock {
     fn now(&self) -> Timestamp {
-        GENESIS.directory.timestamp + self.0.elapsed()
+        GENESIS.directory.timestamp + self.started_at.elapsed() + *self.skipped_duration.lock()
     }
 }
 
@@ -113,28 +120,28 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts the preference list, and stores fragment i of each envelope at rank i.
     pub async fn start_with_envelopes(envelope_count: usize) -> (Self, Vec<Envelope>) {
-        let cluster = Self::start().await;
+        let (cluster, envelopes) = (Self::start().await, seal_envelopes(1, envelope_count));
         sleep_seconds(1).await;
-        let envelopes = seal_envelopes(1, envelope_count);
-        for rank in 0..5 {
-            cluster.put_fragments(&envelopes, rank, rank).await;
-        }
+        cluster.put_envelopes(&envelopes).await;
         sleep_seconds(61).await;
         (cluster, envelopes)
     }
 
     pub async fn start() -> Self {
+        Self::start_with_seed(get_test_seed()).await
+    }
+
+    pub async fn start_with_seed(seed: u64) -> Self {
         let mut registry = Registry::default();
         let mut cluster = Self {
             relays: BTreeMap::new(),
             directory: watch::Sender::new(DirectoryView::from_genesis(&GENESIS)),
-            clock: Arc::new(SimulatedClock(Instant::now())),
+            clock: Arc::new(SimulatedClock { started_at: Instant::now(), skipped_duration: Mutex::default() }),
             links: Arc::default(),
             metrics: ReplicationMetrics::register(&mut registry),
             registry,
-            rng: StdRng::seed_from_u64(std::env::var("GULLWING_TEST_SEED").map_or(0, |seed| seed.parse().unwrap())),
+            rng: StdRng::seed_from_u64(seed),
         };
         cluster.start_new_members().await;
         cluster
@@ -203,6 +210,18 @@ impl Cluster {
     pub async fn inject_packet(&self, sender: usize, receiver: usize, packet: Bytes) {
         let inbox = self.links.lock().inboxes[&receiver].clone();
         inbox.send((get_id(sender), packet)).await.unwrap();
+    }
+
+    /// Advances the calendar, and no timer.
+    pub fn advance_calendar(&self, duration: Duration) {
+        *self.clock.skipped_duration.lock() += duration;
+    }
+
+    /// Stores fragment i of each envelope at rank i.
+    pub async fn put_envelopes(&self, envelopes: &[Envelope]) {
+        for rank in 0..5 {
+            self.put_fragments(envelopes, rank, rank).await;
+        }
     }
 
     pub async fn put_fragments(&self, envelopes: &[Envelope], index: usize, rank: usize) {

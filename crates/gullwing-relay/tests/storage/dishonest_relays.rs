@@ -140,6 +140,8 @@ async fn repairs_although_a_member_cancels_the_missing_digest() {
 #[tokio::test(start_paused = true)]
 async fn repairs_although_a_member_claims_the_missing_index_when_probed() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(10).await;
+    // If it could take over the repair, its claim would become true.
+    cluster.relays[&9].disk.set_capacity(Some(0));
     rewrite_responses(&cluster, 9, |response| {
         if let Response::Tombstones(_) = response {
             *response = Response::Holding { index: 0, grants: Vec::new() };

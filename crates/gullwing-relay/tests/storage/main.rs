@@ -8,4 +8,5 @@ mod fixture;
 mod recovery;
 mod repair;
 mod store;
+mod survival;
 mod tombstones;

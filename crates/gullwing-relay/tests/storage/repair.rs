@@ -1,10 +1,12 @@
 use std::time::Duration;
 
+use gullwing_relay::replication::wire::{Message, Request};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::cluster::*;
 use crate::fixture::*;
@@ -100,6 +102,47 @@ async fn a_quick_restart_causes_no_repair() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restart_during_a_scan_causes_no_repair() {
+    let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 20));
+    for index in 0..5 {
+        cluster.put_fragments(&envelopes, index, index + 1).await;
+    }
+    sleep_seconds(61).await;
+    // An incomplete envelope makes the digests differ, so the first candidate lists the fragments at its start.
+    cluster.put_fragments(&seal_envelopes(2, 1), 1, 1).await;
+    let mut stopped_at = None;
+    cluster.set_filter(move |sender, receiver, message| {
+        if sender == 0 && matches!(message, Message::Request { request: Request::ListFragments(_), .. }) {
+            stopped_at.get_or_insert_with(Instant::now);
+        }
+        (sender != 5 && receiver != 5) || stopped_at.is_none_or(|time| time.elapsed().as_secs() >= 20)
+    });
+    let disk = cluster.stop_relay(0);
+    cluster.start_relay(0, disk).await;
+    sleep_seconds(120).await;
+    cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repairs_within_two_minutes_after_the_latest_detection_and_a_takeover() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(20).await;
+    cluster.relays[&5].disk.set_capacity(Some(0));
+    cluster.stop_relay(0);
+    let detection = CancellationToken::new();
+    let first_request = detection.clone();
+    cluster.set_filter(move |_, receiver, _| {
+        if receiver == 0 {
+            first_request.cancel();
+        }
+        true
+    });
+    // At worst, the holders' rounds coincide and the first one starts 60 s after the departure.
+    detection.cancelled().await;
+    sleep_seconds(60).await;
+    cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 6]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_relay_with_an_old_empty_or_damaged_disk_is_current_before_it_answers() {
     let (mut cluster, old_envelopes) = Cluster::start_with_envelopes(20).await;
     let old_disk = cluster.relays[&2].disk.copy_disk();
@@ -185,7 +228,7 @@ async fn anti_entropy_traffic_follows_the_difference_and_not_the_store() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "a measurement: see docs/storage.md"]
+#[ignore = "a measurement: see docs/replication.md"]
 async fn measure_repair_of_a_fleet_sized_group() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(12_000).await;
     let names = ["repair_sent_bytes", "anti_entropy_sent_bytes", "replication_sent_packets", "repaired_fragments"];
@@ -214,24 +257,4 @@ async fn measure_repair_of_a_fleet_sized_group() {
             .for_each(|(name, initial)| print!(" {name}={}", cluster.read_counter(name) - initial));
         println!();
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn messages_survive_seven_days_of_permanent_departures() {
-    let (mut cluster, envelopes) = Cluster::start_with_envelopes(3).await;
-    let (mut rng, mut deactivations) = (StdRng::seed_from_u64(0), Vec::new());
-    // In each step of 30 s, a relay leaves with the probability of 5% per hour.
-    for step in 0..7 * 24 * 120 {
-        for rank in Vec::from_iter(cluster.relays.keys().copied().filter(|_| rng.random_bool(0.05 / 120.0))) {
-            cluster.stop_relay(rank);
-            deactivations.push((step + 3, rank));
-        }
-        for &(_, rank) in deactivations.iter().filter(|(due_step, _)| *due_step == step) {
-            cluster.toggle_activity(rank).await;
-        }
-        sleep_seconds(30).await;
-    }
-    sleep_seconds(120).await;
-    assert!(deactivations.len() > 60);
-    assert!(envelopes.iter().all(|envelope| cluster.count_indexes(envelope, &[]) == 5));
 }
