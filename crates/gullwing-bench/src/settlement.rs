@@ -175,7 +175,7 @@ fn replace_relays(network: &mut ProvisionedNetwork, relay_count: usize) -> anyho
 
 fn count_opened_leaves(transaction: &Transaction) -> usize {
     let Action::Audit(response) = &transaction.action else { return 0 };
-    response.proof.nodes.iter().filter(|node| matches!(node, ProofNode::Leaf(_))).count()
+    response.proof.iter().filter(|node| matches!(node, ProofNode::Leaf(_))).count()
 }
 
 fn is_paid_in_full(state: Option<&ClaimState>, leaf_count: u32, payout_percent: u8) -> bool {

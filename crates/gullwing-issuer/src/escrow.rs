@@ -78,8 +78,8 @@ impl EscrowWorker {
             actions.push(Action::UpdateNode { node: self.node.clone(), sequence: report.next_sequence });
         }
         for (epoch, token_count) in self.plan_top_ups(report.balance / token_cost) {
-            let key = self.service.credentials.create_signer(epoch).await?.public_key().clone();
-            actions.push(Action::FundKey { key, total_escrow: token_count * token_cost });
+            let token_signer = self.service.credentials.create_signer(epoch).await?;
+            actions.push(Action::build_funding(&token_signer, &self.node.id, token_count * token_cost));
         }
         if actions.is_empty() {
             return Ok(report.balance / token_cost);

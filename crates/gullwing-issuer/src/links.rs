@@ -5,19 +5,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt as _;
 use futures::stream::BoxStream;
+use gullwing_protocol::directory::DirectoryView;
 use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure};
 use gullwing_transport::link::{FrameStream, Link, write_frames};
+use gullwing_transport::link_tasks::LinkTasks;
 use gullwing_transport::onion::{DestinationLayer, OnionError, OnionSecret, ServerChannel};
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Duration, timeout};
 
 use crate::service::Service;
 
-/// Bounds the links' memory to about 150 MB. Further links are closed at once.
-const MAX_LINK_COUNT: usize = 8192;
+/// About 75 MB. It holds a link of every relay, in case the issuer starts while the validators are unreachable and
+/// knows only the genesis directory.
+const MAX_UNREGISTERED_LINK_COUNT: usize = 4096;
 /// A link without a frame for this long is closed. Relays reopen links on demand.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The requests in progress: 2 MB, or 1.5 core-seconds of signing. Further requests are refused unopened.
@@ -31,16 +34,27 @@ struct Endpoint {
 
 /// Serves each of `links` until the future is dropped. Each request is a task, so a multi-thread runtime signs
 /// on all its workers.
-pub(crate) async fn serve_links(service: Arc<Service>, mut links: BoxStream<'static, Link>, mut rng: StdRng) {
+pub(crate) async fn serve_links(
+    service: Arc<Service>,
+    mut links: BoxStream<'static, Link>,
+    directory: watch::Receiver<Arc<DirectoryView>>,
+    mut rng: StdRng,
+) {
     let onion_secret = OnionSecret::derive(&service.identity);
     let endpoint =
         Arc::new(Endpoint { service, onion_secret, request_permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)) });
-    let mut tasks = JoinSet::new();
-    while let Some(link) = links.next().await {
-        while tasks.try_join_next().is_some() {}
+    let mut tasks = LinkTasks::new(MAX_UNREGISTERED_LINK_COUNT);
+    loop {
+        let link = tokio::select! {
+            biased;
+            Some(()) = tasks.join_next() => continue,
+            Some(link) = links.next() => link,
+            else => return,
+        };
         // A link without an identity is a client's, and clients reach an issuer only through a circuit.
-        if link.peer.is_some() && tasks.len() < MAX_LINK_COUNT {
-            tasks.spawn(Arc::clone(&endpoint).serve_link(link, StdRng::from_rng(&mut rng)));
+        if let Some(peer) = link.peer {
+            let relay = directory.borrow().find_relay(&peer).map(|relay| relay.node.id);
+            tasks.spawn_task(relay, Arc::clone(&endpoint).serve_link(link, StdRng::from_rng(&mut rng)));
         }
     }
 }

@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use gullwing_ledger::api::get_heartbeat_interval;
+use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_runtime::clock::Clock;
@@ -17,6 +19,7 @@ use gullwing_transport::socket::bind_listener;
 use gullwing_transport::tls::TlsNetwork;
 use rand::rngs::StdRng;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -76,15 +79,22 @@ pub async fn run_node(mut inputs: IssuerInputs, shutdown: CancellationToken) -> 
     let links = inputs.network.listen(address, LinkProtocol::Cells, None).await.map_err(IssuerError::Listen)?;
     tracing::info!(address, "the issuer is listening");
 
+    let (directory_sender, directory) = watch::channel(DirectoryView::from_genesis(&inputs.genesis));
+    let retry_delay = get_heartbeat_interval(&inputs.genesis.parameters);
+    let ledger = LedgerClient::new(inputs.genesis, inputs.network, &mut inputs.rng);
     let escrow_worker = EscrowWorker {
         service: Arc::clone(&service),
-        ledger: LedgerClient::new(inputs.genesis, inputs.network, &mut inputs.rng),
+        ledger: ledger.clone(),
         node: build_descriptor(&inputs.identity, &inputs.config.advertised_address),
         reserve_token_count: inputs.config.reserve_token_count,
     };
     let mut tasks = JoinSet::new();
     tasks.spawn(escrow_worker.run());
-    tasks.spawn(serve_links(Arc::clone(&service), links, inputs.rng));
+    tasks.spawn(serve_links(Arc::clone(&service), links, directory, inputs.rng));
+    tasks.spawn(async move {
+        let log_error = |error| tracing::debug!(%error, "cannot update the directory");
+        ledger.follow_directory(&directory_sender, retry_delay, log_error).await
+    });
     if let Some(listener) = inputs.monitoring_listener {
         tasks.spawn(serve_monitoring(listener, service));
     }

@@ -1,10 +1,17 @@
 //! Redeems vouchers at an issuer with real files and TLS links, while no validator runs.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use futures::channel::mpsc;
+use futures::stream::BoxStream;
 use futures::{SinkExt as _, StreamExt as _};
-use gullwing_issuer::{IssuerError, create_token_key, create_voucher, init_issuer, revoke_voucher, run_issuer};
+use gullwing_issuer::{
+    Credentials, IssuerError, IssuerInputs, VoucherId, create_token_key, create_voucher, init_issuer, revoke_voucher,
+    run_issuer, run_node,
+};
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::genesis::{
     FoundingIssuer, FoundingRelay, GenesisPlan, GroupKey, Parameters, ValidatorEntry, build_genesis,
@@ -13,14 +20,17 @@ use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch};
 use gullwing_protocol::token::{BlindedToken, IssuerKeyId, PendingToken, TokenVerifier};
+use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_protocol::voucher::Voucher;
 use gullwing_runtime::config::NodeAddresses;
-use gullwing_runtime::files::NETWORK_FILE_NAME;
+use gullwing_runtime::files::{CONFIG_FILE_NAME, NETWORK_FILE_NAME, read_genesis, read_identity, read_toml};
+use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::cell::{Cell, CircuitTag};
 use gullwing_transport::host::Host;
-use gullwing_transport::link::{LinkProtocol, Network as _};
+use gullwing_transport::link::{Greeting, Handshake, Link, LinkProtocol, Network};
 use gullwing_transport::onion::{ClientChannel, DestinationLayer};
 use gullwing_transport::tls::TlsNetwork;
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -186,4 +196,79 @@ async fn refuses_invalid_requests_without_a_debit() {
     assert!(matches!(revoke_voucher(issuer.directory.path(), &voucher), Err(IssuerError::UnknownVoucher)));
     assert_eq!(issuer.redeem_voucher(voucher, &[]).await, Err(Refusal::UnknownVoucher));
     assert!(matches!(create_voucher(issuer.directory.path(), 0), Err(IssuerError::EmptyVoucher)));
+}
+
+/// Accepts the links of a queue, and opens none.
+struct QueuedLinks(Mutex<Option<mpsc::UnboundedReceiver<Link>>>);
+
+#[async_trait]
+impl Network for QueuedLinks {
+    async fn dial(&self, _: NodeId, _: &str, _: LinkProtocol) -> io::Result<Handshake> {
+        Err(io::ErrorKind::ConnectionRefused.into())
+    }
+
+    async fn listen(&self, _: &str, _: LinkProtocol, _: Option<Greeting>) -> io::Result<BoxStream<'static, Link>> {
+        Ok(self.0.lock().take().unwrap().boxed())
+    }
+}
+
+struct EmptyCredentials;
+
+#[async_trait]
+impl Credentials for EmptyCredentials {
+    fn find_quota(&self, _: &VoucherId) -> Result<Option<u64>, IssuerError> {
+        Ok(None)
+    }
+
+    fn find_signer(&self, _: Epoch) -> Result<Option<Arc<TokenSigner>>, IssuerError> {
+        Ok(None)
+    }
+
+    async fn create_signer(&self, epoch: Epoch) -> Result<Arc<TokenSigner>, IssuerError> {
+        Ok(Arc::new(TokenSigner::generate(epoch)))
+    }
+
+    fn remove_signer(&self, _: Epoch) -> Result<(), IssuerError> {
+        Ok(())
+    }
+}
+
+fn open_link(listener: &mpsc::UnboundedSender<Link>, peer: NodeId) -> Link {
+    let build_link = |sender: mpsc::UnboundedSender<_>, receiver: mpsc::UnboundedReceiver<_>| Link {
+        peer: Some(peer),
+        sink: Box::pin(sender.sink_map_err(io::Error::other)),
+        stream: receiver.map(Ok).boxed(),
+    };
+    let ((request_sender, requests), (response_sender, responses)) = (mpsc::unbounded(), mpsc::unbounded());
+    listener.unbounded_send(build_link(response_sender, requests)).unwrap();
+    build_link(request_sender, responses)
+}
+
+async fn is_link_served(link: &mut Link) -> bool {
+    link.sink.send(Cell::StatusRequest.encode()).await.is_ok() && link.stream.next().await.is_some()
+}
+
+#[tokio::test]
+async fn serves_relays_while_unregistered_identities_exceed_the_link_limit() {
+    let issuer = TestIssuer::new();
+    let (path, (listener, links)) = (issuer.directory.path(), mpsc::unbounded());
+    let inputs = IssuerInputs {
+        genesis: Arc::new(read_genesis(&path.join(NETWORK_FILE_NAME)).unwrap()),
+        identity: read_identity(path).unwrap(),
+        config: read_toml(&path.join(CONFIG_FILE_NAME)).unwrap(),
+        clock: Host::default().clock,
+        network: Arc::new(QueuedLinks(Mutex::new(Some(links)))),
+        disk: Arc::new(MemoryDisk::default()),
+        credentials: Arc::new(EmptyCredentials),
+        rng: rand::make_rng(),
+        monitoring_listener: None,
+    };
+    let _node = AbortOnDropHandle::new(tokio::spawn(run_node(inputs, CancellationToken::new())));
+    let mut earlier_relay_link = open_link(&listener, NodeId([1; 32]));
+    let mut unregistered_links: Vec<_> = (0..10_000).map(|_| open_link(&listener, NodeId(rand::random()))).collect();
+    assert!(is_link_served(&mut open_link(&listener, NodeId([2; 32]))).await);
+    assert!(is_link_served(&mut earlier_relay_link).await);
+    // A relay that registered after the issuer's newest directory version is served too.
+    assert!(is_link_served(unregistered_links.last_mut().unwrap()).await);
+    assert!(!is_link_served(&mut unregistered_links[0]).await);
 }

@@ -10,6 +10,7 @@ use gullwing_protocol::genesis::{Genesis, NetworkId};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::token::TokenVerifier;
 
 use crate::executor::{Executor, map_items};
 use crate::rejection::{Rejection, require_condition};
@@ -69,6 +70,11 @@ impl Ledger {
         self.recheck_transaction(transaction)?;
         let network_id = self.view.network_id();
         transaction.verify_signatures(network_id).map_err(|_| Rejection::InvalidSignature)?;
+        if let Action::FundKey { key, possession_proof, .. } = &transaction.action {
+            let verifier = TokenVerifier::new(key).map_err(|_| Rejection::InvalidIssuerKey)?;
+            let is_proven = verifier.is_possession_proven(&NodeId(transaction.signer), possession_proof);
+            require_condition(is_proven, Rejection::InvalidSignature)?;
+        }
         if let Action::Beacon { round, signature } = transaction.action {
             let result = Statement::Beacon { round }.verify(network_id, self.view.group_key(), &signature);
             result.map_err(|_| Rejection::InvalidSignature)?;

@@ -265,7 +265,7 @@ impl StateReport {
             header: self.header.clone(),
             signature,
             balances: Vec::new(),
-            relays: Proof { nodes: Vec::new() },
+            relays: Proof::from_iter([]),
         };
         match query {
             Query::Summary => {}

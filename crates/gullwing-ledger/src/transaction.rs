@@ -6,7 +6,8 @@ use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::genesis::{GroupSignature, NetworkId};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::signature::{AccountId, NodeId, Signature, SignatureError, SigningKey, verify_signature};
-use gullwing_protocol::token::{IssuerKey, IssuerKeyId};
+use gullwing_protocol::token::{IssuerKey, IssuerKeyId, PossessionProof};
+use gullwing_protocol::token_signer::TokenSigner;
 
 use crate::audit::AuditResponse;
 use crate::trie::Commitment;
@@ -83,10 +84,12 @@ pub enum Action {
         /// The validators' signature of the round.
         signature: GroupSignature,
     },
-    /// An issuer publishes a token key, or raises its escrow.
+    /// An issuer publishes a token key, or raises its escrow. See [`Action::build_funding`].
     FundKey {
         /// The key.
         key: IssuerKey,
+        /// Prevents another issuer from copying `key` out of a pending transaction and publishing it first.
+        possession_proof: Box<PossessionProof>,
         /// The key's escrow after this transaction.
         total_escrow: u64,
     },
@@ -111,6 +114,12 @@ impl Action {
     ) -> Self {
         let node_signature = identity_key.sign_value(REGISTRATION_LABEL, &(network_id, &node, operator));
         Self::RegisterRelay { node, node_signature }
+    }
+
+    /// Returns the funding of the key of `token_signer`, for `issuer` to sign.
+    pub fn build_funding(token_signer: &TokenSigner, issuer: &NodeId, total_escrow: u64) -> Self {
+        let possession_proof = Box::new(token_signer.prove_possession(issuer));
+        Self::FundKey { key: token_signer.public_key().clone(), possession_proof, total_escrow }
     }
 }
 

@@ -4,6 +4,7 @@
 //! next key bit. Each branch commits to its children's hashes and leaf counts. A key therefore has one valid
 //! position, and a leaf has one *rank*: the number of leaves to its left.
 
+mod nodes;
 mod proof;
 
 use std::ops::Range;
@@ -13,7 +14,8 @@ use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::hash::compute_hash;
 use serde::{Deserialize, Serialize};
 
-pub use self::proof::{Opening, Proof, ProofError, ProofNode};
+pub use self::nodes::{Proof, ProofNode};
+pub use self::proof::{Opening, ProofError};
 
 /// A leaf's key. Bit 0 is the most significant bit of the first byte.
 pub type Key = [u8; 32];
@@ -228,7 +230,7 @@ impl<V> Trie<V> {
             let has_opened_leaf = next_rank.is_some_and(|rank| rank - start < commitment.leaf_count);
             match node {
                 Node::Leaf(index) if has_opened_leaf => {
-                    nodes.push(ProofNode::Leaf(Box::new(load_leaf(&self.leaves[index as usize].value)?)));
+                    nodes.push(ProofNode::Leaf(load_leaf(&self.leaves[index as usize].value)?));
                 }
                 Node::Branch(index) if has_opened_leaf || is_above(&path, prefix) => {
                     let [left, right] = self.branches[index as usize];
@@ -241,7 +243,7 @@ impl<V> Trie<V> {
                 Node::Leaf(_) | Node::Branch(_) => nodes.push(ProofNode::Pruned(commitment)),
             }
         }
-        Ok(Proof { nodes })
+        Ok(Proof::from_iter(nodes))
     }
 }
 

@@ -11,7 +11,7 @@ use crate::define_bytes_type;
 use crate::genesis::Parameters;
 use crate::hash::compute_hash;
 use crate::secret::Secret;
-use crate::signature::{Signature, SigningKey};
+use crate::signature::{NodeId, Signature, SigningKey};
 use crate::time::Epoch;
 use crate::verification::{VerifyError, check_condition};
 
@@ -42,6 +42,10 @@ define_bytes_type!(
     redacted BlindSignature, MODULUS_LENGTH
 );
 define_bytes_type!(
+    /// An [`IssuerKey`]'s RSASSA-PSS signature of its own id and its issuer's identity.
+    public PossessionProof, MODULUS_LENGTH
+);
+define_bytes_type!(
     /// The bearer secret that an issuer exchanges for tokens.
     redacted VoucherSecret, 16
 );
@@ -62,6 +66,12 @@ impl IssuerKey {
         let hash = compute_hash("gullwing/v1/issuer-key-id", self);
         IssuerKeyId(std::array::from_fn(|index| hash[index]))
     }
+}
+
+/// Returns the message of a [`PossessionProof`]. Blind signing would sign it for any identity, so an issuer signs no
+/// token before the ledger has its key.
+pub(crate) fn compute_possession_message(key_id: IssuerKeyId, issuer: &NodeId) -> [u8; 32] {
+    compute_hash("gullwing/v1/key-possession", &(key_id, issuer))
 }
 
 /// An issuer's signature of a one-time Ed25519 key.
@@ -219,6 +229,11 @@ impl TokenVerifier {
             .finalize(&signature.0.to_vec().into(), &blinding, pending.unsigned.token.compute_id().0)
             .map_err(|_| TokenError::InvalidSignature)?;
         Ok(pending.unsigned.clone().with_signature(convert_residue(&signature.0)))
+    }
+
+    /// Returns whether `proof` shows that the holder of this key's private half assigned it to `issuer`.
+    pub fn is_possession_proven(&self, issuer: &NodeId, proof: &PossessionProof) -> bool {
+        self.verification_key.verify_sig(&compute_possession_message(self.id, issuer), &proof.0).is_ok()
     }
 
     /// Verifies that this key signed `token`, and that the token pays for an envelope of `epoch`.

@@ -17,9 +17,11 @@ use aws_lc_sys as sys;
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
+use crate::signature::NodeId;
 use crate::time::Epoch;
 use crate::token::{
-    BlindSignature, BlindedToken, IssuerKey, MODULUS_LENGTH, Modulus, PUBLIC_EXPONENT, SpendableToken, TokenError,
+    BlindSignature, BlindedToken, IssuerKey, MODULUS_LENGTH, Modulus, PUBLIC_EXPONENT, PossessionProof, SpendableToken, TokenError,
+    compute_possession_message,
 };
 use crate::verification::check_condition;
 
@@ -148,11 +150,21 @@ impl TokenSigner {
     /// comes from the operating system.
     pub fn mint_token(&self, rng: &mut impl CryptoRng) -> SpendableToken {
         let unsigned = SpendableToken::generate_unsigned(self.public_key.compute_id(), self.public_key.epoch, rng);
+        let signature = self.sign_message(&unsigned.token().compute_id().0);
+        unsigned.with_signature(signature)
+    }
+
+    /// Returns the proof with which `issuer`, and no other, can publish this key.
+    pub fn prove_possession(&self, issuer: &NodeId) -> PossessionProof {
+        PossessionProof(self.sign_message(&compute_possession_message(self.public_key.compute_id(), issuer)))
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Residue {
         let mut signature = [0; MODULUS_LENGTH];
         self.key_pair
-            .sign(&RSA_PSS_SHA384, &SystemRandom::new(), &unsigned.token().compute_id().0, &mut signature)
+            .sign(&RSA_PSS_SHA384, &SystemRandom::new(), message, &mut signature)
             .expect("the signature buffer has the modulus length");
-        unsigned.with_signature(signature)
+        signature
     }
 }
 

@@ -9,6 +9,7 @@ pub mod datagram;
 pub mod host;
 pub mod ledger_client;
 pub mod link;
+pub mod link_tasks;
 pub mod onion;
 pub mod socket;
 pub mod tls;

@@ -1,12 +1,11 @@
 //! Serves the ledger API.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::BoxStream;
-use futures::{SinkExt as _, StreamExt as _, TryStreamExt as _};
+use futures::{FutureExt as _, SinkExt as _, StreamExt as _, TryStreamExt as _};
 use gullwing_ledger::api::{
     Frame, LINK_IDLE_TIMEOUT, MAX_CONCURRENT_REQUESTS, Request, Response, get_directory_poll_timeout,
 };
@@ -17,16 +16,15 @@ use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::link::Link;
-use tokio::task::{AbortHandle, JoinSet};
+use gullwing_transport::link_tasks::LinkTasks;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::certification::CertifiedState;
 use crate::mempool::Outcome;
 use crate::service::Service;
 
-/// A new link beyond either limit closes the oldest of its group, so strangers cannot displace a registered node.
-const MAX_LINKS_PER_NODE: usize = 4;
-const MAX_ANONYMOUS_LINKS: usize = 512;
+const MAX_UNREGISTERED_LINK_COUNT: usize = 512;
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long, and for how many blocks, a query waits for its height before it gets the newest certified state.
 const QUERY_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -53,27 +51,18 @@ impl Reply {
 }
 
 pub(crate) async fn serve_links(service: Arc<Service>, mut links: BoxStream<'static, Link>) {
-    let mut tasks = JoinSet::new();
-    let mut groups = BTreeMap::<Option<NodeId>, VecDeque<AbortHandle>>::new();
+    let mut tasks = LinkTasks::new(MAX_UNREGISTERED_LINK_COUNT);
     loop {
         tokio::select! {
             biased;
-            Some(_) = tasks.join_next() => {}
+            Some(()) = tasks.join_next() => {}
             Some(link) = links.next() => {
                 let node = link.peer.filter(|id| service.is_registered(id));
-                let group = groups.entry(node).or_default();
-                group.retain(|task| !task.is_finished());
-                if group.len() >= node.map_or(MAX_ANONYMOUS_LINKS, |_| MAX_LINKS_PER_NODE) {
-                    group.pop_front().inspect(AbortHandle::abort);
-                }
-                group.push_back(tasks.spawn(serve_link(Arc::clone(&service), link)));
+                tasks.spawn_task(node, serve_link(Arc::clone(&service), link).map(drop));
             }
             else => return,
         }
-        if groups.len() > 2 * tasks.len() {
-            groups.retain(|_, group| !group.iter().all(AbortHandle::is_finished));
-        }
-        service.metrics.links.set(tasks.len() as i64);
+        service.metrics.links.set(tasks.count_links() as i64);
     }
 }
 

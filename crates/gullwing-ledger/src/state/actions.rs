@@ -3,7 +3,7 @@
 use gullwing_protocol::directory::{IssuerIndex, NodeDescriptor, validate_address};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::signature::{AccountId, NodeId};
-use gullwing_protocol::token::{IssuerKey, IssuerKeyId, TokenVerifier};
+use gullwing_protocol::token::{IssuerKey, IssuerKeyId};
 
 use super::State;
 use super::accounts::require_balance;
@@ -51,7 +51,7 @@ impl State {
                 }
             }
             Action::Beacon { round, .. } => self.beacon.check_round(*round),
-            Action::FundKey { key, total_escrow } => self.check_funding(&signer, key, *total_escrow, parameters),
+            Action::FundKey { key, total_escrow, .. } => self.check_funding(&signer, key, *total_escrow, parameters),
             Action::Claim { key_id, root } => {
                 self.registry.relays.get(&signer).and_then(|relay| relay.index).ok_or(Rejection::UnknownRelay)?;
                 self.get_settlement(key_id)?.check_claim(&signer, root)
@@ -124,8 +124,7 @@ impl State {
         let is_in_range = (first_epoch..=last_epoch).contains(&epoch);
         require_condition(is_in_range, Rejection::KeyEpochOutOfRange { epoch, first_epoch, last_epoch })?;
         let is_used = self.settlements.values().any(|other| other.issuer == issuer && other.key.epoch == epoch);
-        require_condition(!is_used, Rejection::KeyEpochInUse { epoch })?;
-        require_condition(TokenVerifier::new(key).is_ok(), Rejection::InvalidIssuerKey)
+        require_condition(!is_used, Rejection::KeyEpochInUse { epoch })
     }
 
     /// Applies a transaction that passed [`Self::check_action`]. An audit response comes with its `verdict`.
@@ -168,7 +167,7 @@ impl State {
                     .values_mut()
                     .for_each(|settlement| settlement.apply_beacon(*round, *signature, parameters));
             }
-            Action::FundKey { key, total_escrow } => {
+            Action::FundKey { key, total_escrow, .. } => {
                 let unfunded = Settlement::new(self.find_issuer(&signer).expect(CHECKED), key.clone(), 0);
                 let settlement = self.settlements.entry(key.compute_id()).or_insert(unfunded);
                 self.accounts.remove_units(account, total_escrow - settlement.escrow);

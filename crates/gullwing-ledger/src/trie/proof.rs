@@ -5,28 +5,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Commitment, KeyPrefix, TrieLeaf, is_above};
-
-/// One node of a [`Proof`].
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum ProofNode<L> {
-    /// A subtree without leaves.
-    Empty,
-    /// A subtree that is not opened.
-    Pruned(Commitment),
-    /// An opened leaf.
-    Leaf(#[borsh(bound(deserialize = "L: BorshDeserialize + Clone"))] Box<L>),
-    /// A branch, followed by its left and right subtrees.
-    Branch,
-}
-
-/// A trie in which some subtrees are replaced by their commitments.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Proof<L> {
-    /// The nodes in preorder.
-    #[borsh(bound(deserialize = "L: BorshDeserialize + Clone"))]
-    pub nodes: Vec<ProofNode<L>>,
-}
+use super::{Commitment, KeyPrefix, Proof, ProofNode, TrieLeaf, is_above};
 
 /// The reason that a proof is invalid.
 #[derive(
@@ -64,13 +43,8 @@ impl<L> Opening<'_, L> {
 impl<L: TrieLeaf> Proof<L> {
     /// Verifies the proof against `root`, and locates `prefix` in it.
     pub fn verify(&self, root: &Commitment, prefix: &KeyPrefix) -> Result<Opening<'_, L>, ProofError> {
-        let mut reader = ProofReader {
-            nodes: self.nodes.iter(),
-            prefix: *prefix,
-            next_rank: 0,
-            prefix_ranks: None,
-            leaves: Vec::new(),
-        };
+        let mut reader =
+            ProofReader { nodes: self.iter(), prefix: *prefix, next_rank: 0, prefix_ranks: None, leaves: Vec::new() };
         if reader.read_subtree(KeyPrefix::ALL)? != *root {
             return Err(ProofError::WrongRoot);
         }
@@ -81,15 +55,15 @@ impl<L: TrieLeaf> Proof<L> {
     }
 }
 
-struct ProofReader<'a, L> {
-    nodes: std::slice::Iter<'a, ProofNode<L>>,
+struct ProofReader<'a, L, I> {
+    nodes: I,
     prefix: KeyPrefix,
     next_rank: u32,
     prefix_ranks: Option<Range<u32>>,
     leaves: Vec<(u32, &'a L)>,
 }
 
-impl<L: TrieLeaf> ProofReader<'_, L> {
+impl<'a, L: TrieLeaf, I: Iterator<Item = ProofNode<&'a L>>> ProofReader<'a, L, I> {
     /// The recursion is at most 257 calls deep, because `path` cannot grow past a whole key.
     fn read_subtree(&mut self, path: KeyPrefix) -> Result<Commitment, ProofError> {
         let start = self.next_rank;
@@ -98,11 +72,11 @@ impl<L: TrieLeaf> ProofReader<'_, L> {
             ProofNode::Pruned(commitment) if commitment.leaf_count > 1 && is_above(&path, &self.prefix) => {
                 return Err(ProofError::WrongLeaves);
             }
-            ProofNode::Pruned(commitment) => *commitment,
+            ProofNode::Pruned(commitment) => commitment,
             ProofNode::Leaf(leaf) if !path.contains(&leaf.compute_key()) => return Err(ProofError::MisplacedLeaf),
             ProofNode::Leaf(leaf) => {
                 self.leaves.push((start, leaf));
-                Commitment::from_leaf(&**leaf)
+                Commitment::from_leaf(leaf)
             }
             ProofNode::Branch => {
                 let left = self.read_subtree(path.append_bit(0).ok_or(ProofError::Malformed)?)?;

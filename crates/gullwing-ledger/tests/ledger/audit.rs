@@ -7,7 +7,7 @@ use gullwing_ledger::Rejection;
 use gullwing_ledger::audit::{AuditFailure, AuditResponse, Challenge};
 use gullwing_ledger::report::ClaimState;
 use gullwing_ledger::transaction::Action;
-use gullwing_ledger::trie::{Commitment, ProofError, ProofNode, SubtreeHash, TrieLeaf as _, get_key_bit};
+use gullwing_ledger::trie::{Commitment, Proof, ProofError, ProofNode, SubtreeHash, TrieLeaf as _, get_key_bit};
 
 use crate::network::{Party, SIGNERS};
 use crate::receipts::{Claimant, Delivery, Leaf, Settlement, create_deliveries, get_storage_relay};
@@ -156,14 +156,12 @@ fn fails_a_count_inflated_by_a_subtree_without_leaves() {
     let claimant = Claimant::new(RELAY, &DELIVERIES[..1], 0);
     let (key, record) = &claimant.leaves[0];
     let padding = Commitment { hash: SubtreeHash([1; 32]), leaf_count: 1_000 };
-    let mut children = [
-        (Commitment::from_leaf(record), ProofNode::Leaf(Box::new(record.clone()))),
-        (padding, ProofNode::Pruned(padding)),
-    ];
+    let mut children =
+        [(Commitment::from_leaf(record), ProofNode::Leaf(record.clone())), (padding, ProofNode::Pruned(padding))];
     children.rotate_left(get_key_bit(key, 0));
     let root = Commitment::from_children(children[0].0, children[1].0).unwrap();
     assert_response_fails(&claimant, root, ProofError::WrongLeaves, |response| {
-        response.proof.nodes = vec![ProofNode::Branch, children[0].1.clone(), children[1].1.clone()];
+        response.proof = Proof::from_iter([ProofNode::Branch, children[0].1.clone(), children[1].1.clone()]);
     });
 }
 
@@ -171,12 +169,15 @@ fn fails_a_count_inflated_by_a_subtree_without_leaves() {
 fn fails_a_response_that_withholds_one_sampled_leaf() {
     let claimant = build_honest_claimant(RELAY, 0);
     assert_response_fails(&claimant, claimant.build_trie().root(), ProofError::WrongLeaves, |response| {
-        for node in &mut response.proof.nodes {
-            if let ProofNode::Leaf(record) = node {
-                *node = ProofNode::Pruned(Commitment::from_leaf(&**record));
-                break;
+        let mut is_first_leaf = true;
+        let prune_first_leaf = |node| match node {
+            ProofNode::Leaf(record) if std::mem::take(&mut is_first_leaf) => {
+                ProofNode::Pruned(Commitment::from_leaf(record))
             }
-        }
+            node => node,
+        };
+        let nodes: Vec<_> = response.proof.iter().map(prune_first_leaf).collect();
+        response.proof = borsh::from_slice(&borsh::to_vec(&nodes).unwrap()).unwrap();
     });
 }
 
@@ -231,17 +232,13 @@ fn does_not_pay_a_receipt_in_a_second_settlement() {
         let claimants = [build_honest_claimant(RELAY, 0)];
         let mut first = Settlement::new(ESCROW, bucket_bit_count, 0);
         let key = SIGNERS[1].public_key().clone();
-        first
-            .network
-            .apply_action(Party::Issuer(0), Action::FundKey { key: key.clone(), total_escrow: ESCROW })
-            .unwrap();
+        first.network.fund_key(Party::Issuer(0), &SIGNERS[1], ESCROW).unwrap();
         first.settle_claims(&claimants);
         let credit = first.network.sum_balances([Party::Operator(0)]);
 
         let repeated_claim = Action::Claim { key_id: first.key_id, root: claimants[0].build_trie().root() };
         assert_eq!(first.network.apply_action(RELAY, repeated_claim), Err(Rejection::UnknownIssuerKey));
-        let republication =
-            first.network.apply_action(Party::Issuer(0), Action::FundKey { key: first.key, total_escrow: ESCROW });
+        let republication = first.network.fund_key(Party::Issuer(0), &SIGNERS[0], ESCROW);
         assert!(matches!(republication, Err(Rejection::KeyEpochOutOfRange { .. })));
 
         let mut second = Settlement { network: first.network, key_id: key.compute_id(), key };
@@ -258,7 +255,7 @@ fn nobody_else_can_fail_an_honest_claim() {
     settlement.publish_claims(slice::from_ref(&claimant));
     let challenge = settlement.draw_challenge();
     let mut invalid_response = settlement.build_responses(&claimant, challenge).remove(0);
-    invalid_response.proof.nodes.clear();
+    invalid_response.proof = Proof::from_iter([]);
     let mut forged = settlement.network.sign_action(OTHER_RELAY, Action::Audit(invalid_response));
     assert_eq!(settlement.network.ledger.check_transaction(&forged), Err(Rejection::WrongAuditSubject));
     forged.signer = RELAY.derive_id().0;

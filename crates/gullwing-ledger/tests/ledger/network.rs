@@ -142,6 +142,10 @@ impl Network {
         }
     }
 
+    pub fn fund_key(&mut self, issuer: Party, signer: &TokenSigner, total_escrow: u64) -> Result<(), Rejection> {
+        self.apply_action(issuer, Action::build_funding(signer, &issuer.derive_id(), total_escrow))
+    }
+
     pub fn approve_decision(&mut self, decision: Decision) {
         let proposal = Proposal { nonce: self.ledger.height(), decision };
         (0..3).for_each(|index| self.apply_action(Party::Validator(index), Action::Vote(proposal.clone())).unwrap());

@@ -108,7 +108,7 @@ impl Settlement {
         plan.parameters.audit_budget = escrow.div_ceil(1 << bucket_bit_count);
         plan.treasury += beacon_seed;
         let (mut network, key) = (Network::new(plan), SIGNERS[0].public_key().clone());
-        network.apply_action(Party::Issuer(0), Action::FundKey { key: key.clone(), total_escrow: escrow }).unwrap();
+        network.fund_key(Party::Issuer(0), &SIGNERS[0], escrow).unwrap();
         Self { network, key_id: key.compute_id(), key }
     }
 

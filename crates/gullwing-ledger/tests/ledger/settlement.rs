@@ -9,7 +9,8 @@ use gullwing_ledger::trie::Commitment;
 use gullwing_protocol::certificate::Statement;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::time::Epoch;
-use gullwing_protocol::token::{IssuerKey, Modulus};
+use gullwing_protocol::token::{IssuerKey, Modulus, PossessionProof};
+use gullwing_protocol::token_signer::TokenSigner;
 
 use crate::network::{EPOCH, ISSUER_BALANCE, MINUTE, Network, Party, SIGNERS, TREASURY, build_plan};
 use crate::receipts::{Claimant, Settlement, create_deliveries, get_storage_relay};
@@ -85,23 +86,32 @@ fn keeps_both_windows_open_through_an_outage() {
 #[test]
 fn lists_the_funded_keys_of_admitted_issuers_only() {
     let (mut network, issuer) = (Network::new(build_plan(24)), Party::Issuer(1));
-    let key = IssuerKey { epoch: Epoch(3), ..SIGNERS[0].public_key().clone() };
-    let fund_key = |network: &mut Network, key: &IssuerKey, total_escrow| {
-        network.apply_action(issuer, Action::FundKey { key: key.clone(), total_escrow })
-    };
-    assert_eq!(fund_key(&mut network, &key, 0), Err(Rejection::Unauthorized));
+    let signer = TokenSigner::generate(Epoch(3));
+    assert_eq!(network.fund_key(issuer, &signer, 0), Err(Rejection::Unauthorized));
     network.approve_decision(Decision::AdmitIssuer(issuer.describe_node()));
     network.approve_decision(Decision::Grant { account: issuer.derive_account(), amount: 100 });
-    fund_key(&mut network, &key, 30).unwrap();
-    fund_key(&mut network, &key, 70).unwrap();
-    assert_eq!(fund_key(&mut network, &key, 30), Err(Rejection::AlreadyApplied));
-    assert_eq!(fund_key(&mut network, &key, 101), Err(Rejection::InsufficientBalance { balance: 30, amount: 31 }));
-    assert_eq!(fund_key(&mut network, SIGNERS[0].public_key(), 1), Err(Rejection::Unauthorized));
-    let build_invalid_key = |epoch| IssuerKey { epoch: Epoch(epoch), modulus: Modulus([0; 256]) };
-    assert_eq!(fund_key(&mut network, &build_invalid_key(3), 1), Err(Rejection::KeyEpochInUse { epoch: Epoch(3) }));
-    assert_eq!(fund_key(&mut network, &build_invalid_key(4), 1), Err(Rejection::InvalidIssuerKey));
+    network.fund_key(issuer, &signer, 30).unwrap();
+    network.fund_key(issuer, &signer, 70).unwrap();
+    assert_eq!(network.fund_key(issuer, &signer, 30), Err(Rejection::AlreadyApplied));
+    assert_eq!(network.fund_key(issuer, &signer, 101), Err(Rejection::InsufficientBalance { balance: 30, amount: 31 }));
+    assert_eq!(network.fund_key(issuer, &SIGNERS[0], 1), Err(Rejection::Unauthorized));
+    let mut fund_invalid_key = |epoch| {
+        let (key, possession_proof) = (IssuerKey { epoch, modulus: Modulus([0; _]) }, PossessionProof([0; _]).into());
+        network.apply_action(issuer, Action::FundKey { key, possession_proof, total_escrow: 1 })
+    };
+    assert_eq!(fund_invalid_key(Epoch(3)), Err(Rejection::KeyEpochInUse { epoch: Epoch(3) }));
+    assert_eq!(fund_invalid_key(Epoch(4)), Err(Rejection::InvalidIssuerKey));
 
     network.advance_time(MINUTE / 4);
     let entry = network.ledger.directory().find_issuer(&issuer.derive_id()).unwrap();
-    assert_eq!((entry.keys.as_slice(), entry.escrow), (slice::from_ref(&key), 70));
+    assert_eq!((entry.keys.as_slice(), entry.escrow), (slice::from_ref(signer.public_key()), 70));
+}
+
+#[test]
+fn refuses_a_key_that_another_issuer_copies_from_a_pending_transaction() {
+    let (mut network, owner, other_issuer) = (Network::new(build_plan(24)), Party::Issuer(0), Party::Issuer(1));
+    network.approve_decision(Decision::AdmitIssuer(other_issuer.describe_node()));
+    let funding = Action::build_funding(&TokenSigner::generate(Epoch(3)), &owner.derive_id(), 0);
+    assert_eq!(network.apply_action(other_issuer, funding.clone()), Err(Rejection::InvalidSignature));
+    assert_eq!(network.apply_action(owner, funding), Ok(()));
 }

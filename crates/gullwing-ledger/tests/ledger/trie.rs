@@ -79,6 +79,18 @@ fn rejects_unbounded_depth_and_overflowing_counts() {
     let oversized = ProofNode::Pruned(Commitment { leaf_count: u32::MAX, ..Commitment::EMPTY });
     for nodes in [vec![ProofNode::<SparseKey>::Branch; 1 << 20], vec![ProofNode::Branch, oversized.clone(), oversized]]
     {
-        assert_eq!(Proof { nodes }.verify(&Commitment::EMPTY, &KeyPrefix::ALL).unwrap_err(), ProofError::Malformed);
+        assert_eq!(
+            Proof::from_iter(nodes).verify(&Commitment::EMPTY, &KeyPrefix::ALL).unwrap_err(),
+            ProofError::Malformed
+        );
     }
+}
+
+#[test]
+fn decodes_a_proof_of_one_byte_nodes_into_no_more_memory_than_its_encoding() {
+    let bytes = encode_value(&vec![ProofNode::<SparseKey>::Empty; 1_000_000]);
+    let mut proof = None;
+    let allocations = allocation_counter::measure(|| proof = borsh::from_slice::<Proof<SparseKey>>(&bytes).ok());
+    assert!(proof.is_some());
+    assert!(allocations.bytes_current as usize <= bytes.len(), "{allocations:?}");
 }
