@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::fragment::Manifest;
 use gullwing_protocol::repair::{PairwiseKey, RepairError, RepairSession, compute_masked_term};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use parking_lot::Mutex;
@@ -133,4 +134,17 @@ pub(super) async fn compute_term(
     }
     node.store.commit().await.ok()?;
     Some(term)
+}
+
+/// Returns a token's manifest if the operator of `requester` has a grant for it. The manifest has the address, which
+/// a member that is no holder must not relate to the token.
+pub(super) fn read_granted_manifest(
+    node: &Node,
+    requester: RelayIndex,
+    group: GroupId,
+    prefix: TokenPrefix,
+) -> Option<Box<Manifest>> {
+    let operator = node.get_directory().get_relay(requester)?.operator;
+    let HeldFragment { fragment, grants } = node.replica().read_held_fragment(group, prefix).ok()??;
+    grants.iter().any(|grant| *grant == Grant::new(prefix, &operator, grant.index)).then(|| Box::new(fragment.manifest))
 }

@@ -177,10 +177,11 @@ impl RepairBatch<'_> {
             let helpers =
                 helper_sets.find(|set| set.iter().all(|holder| !unavailable_helpers.contains(&holder.relay)))?;
             let manifest_source = helpers[probe.prefix.0 as usize % helpers.len()].relay;
-            let (manifest, shard) = futures::join!(
-                node.rpc.call_peer(manifest_source, group, Request::GetManifest(probe.prefix)),
-                request_shard(node, group, probe.prefix, index, &helpers),
-            );
+            let shard = request_shard(node, group, probe.prefix, index, &helpers).await;
+            let manifest = match shard {
+                Ok(_) => node.rpc.call_peer(manifest_source, group, Request::GetManifest(probe.prefix)).await,
+                Err(_) => None,
+            };
             match (manifest, shard) {
                 (Some(Response::Manifest(manifest)), Ok(data)) => {
                     let fragment = Fragment { manifest: *manifest, index, data };

@@ -12,7 +12,7 @@ use gullwing_protocol::signature::NodeId;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::helper::compute_term;
+use super::helper::{compute_term, read_granted_manifest};
 use super::node::Node;
 use super::rpc::TrafficClass;
 use super::wire::{MAX_LISTED_FRAGMENTS, MAX_LISTED_TOMBSTONES, Message, Request, Response, decode_packet};
@@ -97,8 +97,14 @@ impl Server<'_> {
                 node.rpc.queue_message(peer, &Message::Response { id, response }, TrafficClass::Repair);
             })),
             request => {
-                let response =
-                    is_member.then(|| answer_query(node, group, &request).ok()).flatten().unwrap_or(Response::Refused);
+                let response = match request {
+                    _ if !is_member => None,
+                    Request::GetManifest(prefix) => {
+                        read_granted_manifest(node, peer, group, prefix).map(Response::Manifest)
+                    }
+                    _ => answer_query(node, group, &request).ok(),
+                };
+                let response = response.unwrap_or(Response::Refused);
                 if let Response::Digests(digests) = &response {
                     *spent_budget += digests.iter().map(|digest| digest.count / 64).sum::<u32>();
                 }
@@ -116,7 +122,7 @@ fn estimate_cost(request: &Request) -> u32 {
     }
 }
 
-/// Answers a request from the store alone. A term needs more, and is refused.
+/// Answers a request from the store alone. A manifest or term depends on the requester, and is refused.
 pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Result<Response, StoreError> {
     let replica = node.replica();
     Ok(match *request {
@@ -138,16 +144,12 @@ pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Re
             }
             None => find_tombstones(node, group, &[prefix])?,
         },
-        Request::GetManifest(prefix) => {
-            let held = replica.read_held_fragment(group, prefix)?;
-            held.map_or(Response::Refused, |held| Response::Manifest(Box::new(held.fragment.manifest)))
-        }
         Request::StartRound { is_exhaustive } => {
             *node.requested_rounds.lock().entry(group).or_default() |= is_exhaustive;
             node.round_requested.notify_one();
             Response::Accepted
         }
-        Request::GetTerm(_) => Response::Refused,
+        Request::GetManifest(_) | Request::GetTerm(_) => Response::Refused,
     })
 }
 

@@ -22,7 +22,7 @@ pub const MAX_GRANT_COUNT: usize = 25;
 /// The record that an operator has held, or was helped to, one index of a token. It is helped to no other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
-    /// A hash of the operator and the token. A collision can only cause a refusal, for one token.
+    /// A hash of the operator and the token. A collision causes a refusal or discloses a manifest, for one token.
     pub operator_tag: [u8; 3],
     /// The fragment index.
     pub index: u8,

@@ -85,6 +85,30 @@ async fn a_requester_obtains_only_one_index_and_only_a_missing_one() {
     assert!(obtain_shard(&cluster, 8, envelope, 1, helpers).await);
 }
 
+async fn obtain_manifest(cluster: &Cluster, rank: usize, holder_rank: usize, envelope: &Envelope) -> bool {
+    let has_manifest = Arc::new(Mutex::new(false));
+    let result = Arc::clone(&has_manifest);
+    cluster.set_filter(move |_, _, message| {
+        *result.lock() |= matches!(message, Message::Response { id: REQUEST_ID, response: Response::Manifest(_) });
+        !matches!(message, Message::Request { request: Request::GetTerm(_), .. })
+    });
+    let message =
+        Message::Request { id: REQUEST_ID, group: GROUP, request: Request::GetManifest((&envelope.id).into()) };
+    cluster.inject_packet(rank, holder_rank, pack_messages(Header::default(), &[message]).remove(0)).await;
+    sleep_seconds(1).await;
+    *has_manifest.lock()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_obtains_a_manifest_only_after_a_granted_repair() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    assert!(!obtain_manifest(&cluster, 9, 2, &envelopes[0]).await);
+    cluster.stop_relay(0);
+    assert!(obtain_shard(&cluster, 9, &envelopes[0], 0, [(2, 2), (3, 3), (4, 4)]).await);
+    assert!(obtain_manifest(&cluster, 9, 2, &envelopes[0]).await);
+    assert!(!obtain_manifest(&cluster, 8, 2, &envelopes[0]).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_grant_outlives_the_helpers_that_made_it() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
