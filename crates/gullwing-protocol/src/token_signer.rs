@@ -20,8 +20,8 @@ use zeroize::Zeroizing;
 use crate::signature::NodeId;
 use crate::time::Epoch;
 use crate::token::{
-    BlindSignature, BlindedToken, IssuerKey, MODULUS_LENGTH, Modulus, PUBLIC_EXPONENT, PossessionProof, SpendableToken, TokenError,
-    compute_possession_message,
+    BlindSignature, BlindedToken, IssuerKey, MODULUS_LENGTH, Modulus, PUBLIC_EXPONENT, PossessionProof, SpendableToken,
+    TokenError, compute_possession_message,
 };
 use crate::verification::check_condition;
 
