@@ -88,8 +88,13 @@ pub struct Token {
 impl Token {
     /// Returns the token's id, which does not depend on its signature.
     pub fn compute_id(&self) -> TokenId {
-        TokenId(compute_hash("gullwing/v1/token-id", &(self.issuer_key_id, self.one_time_key)))
+        compute_token_id(&self.issuer_key_id, &self.one_time_key)
     }
+}
+
+/// Returns the id of the token with these fields.
+pub fn compute_token_id(issuer_key_id: &IssuerKeyId, one_time_key: &[u8; 32]) -> TokenId {
+    TokenId(compute_hash("gullwing/v1/token-id", &(issuer_key_id, one_time_key)))
 }
 
 /// Returns whether a token whose key has `key_epoch` pays for an envelope of `epoch`.

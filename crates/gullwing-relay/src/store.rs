@@ -6,6 +6,7 @@ mod decorator;
 mod deletion;
 pub(crate) mod format;
 mod fragment_index;
+mod fragment_keys;
 mod inspection;
 mod inventory;
 mod metadata;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::time::Timestamp;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use super::node::Node;
 
@@ -46,6 +46,7 @@ pub(super) async fn maintain_store(node: &Node) {
             next_warning_at = Instant::now() + Duration::from_secs(60);
         }
         let is_idle = used_bytes.replace(node.store.get_statistics().used_bytes) == used_bytes;
-        sleep(calendar_interval.min(if is_idle { MAX_IDLE_INTERVAL } else { MAX_BUSY_INTERVAL })).await;
+        let interval = calendar_interval.min(if is_idle { MAX_IDLE_INTERVAL } else { MAX_BUSY_INTERVAL });
+        timeout(interval, node.maintenance_requested.notified()).await.ok();
     }
 }

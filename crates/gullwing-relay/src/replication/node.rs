@@ -73,6 +73,8 @@ pub(super) struct Node {
     /// The groups for which a peer has asked for a round, and whether for an exhaustive one.
     pub requested_rounds: Mutex<BTreeMap<GroupId, bool>>,
     pub round_requested: Notify,
+    /// Notified after an erasure that nothing else commits.
+    pub maintenance_requested: Notify,
     directory: watch::Receiver<Arc<DirectoryView>>,
 }
 
@@ -95,6 +97,7 @@ impl Node {
             suspicions: Mutex::default(),
             requested_rounds: Mutex::default(),
             round_requested: Notify::new(),
+            maintenance_requested: Notify::new(),
             directory: context.directory.clone(),
         }
     }

@@ -56,7 +56,7 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     });
     let responses =
         join_all(peers.iter().map(|peer| node.rpc.call_peer(peer.index, group, Request::ProbeToken(prefix)))).await;
-    let mut holders = Vec::new();
+    let (mut holders, had_fragment) = (Vec::new(), node.has_fragment(group, prefix));
     for (peer, response) in peers.into_iter().zip(responses) {
         match response {
             Some(Response::Holding { index, grants }) if index < node.fragment_count() => {
@@ -70,6 +70,9 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
             }
             response => _ = apply_tombstones(node, group, peer.index, response.as_ref()),
         }
+    }
+    if had_fragment && !node.has_fragment(group, prefix) {
+        node.maintenance_requested.notify_one();
     }
     Probe { prefix, holders, member_operators }
 }

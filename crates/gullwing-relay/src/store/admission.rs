@@ -8,6 +8,7 @@ use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::IssuerKeyId;
 
 use super::StoreError;
+use super::fragment_keys::FragmentKeys;
 use super::slot_file::SLOT_LENGTH;
 
 /// The percentage of the capacity from which shares are enforced. Below it, anyone may use idle space.
@@ -47,8 +48,8 @@ impl Admission {
         self.issuer_shares = issuers.iter().map(compute_share).collect();
     }
 
-    pub(crate) fn add_fragment(&mut self, manifest: &PublicManifest) {
-        *self.fragment_counts.entry((manifest.token.issuer_key_id, manifest.epoch)).or_default() += 1;
+    pub(crate) fn add_fragment(&mut self, keys: &FragmentKeys) {
+        *self.fragment_counts.entry((keys.issuer_key_id, keys.group.epoch)).or_default() += 1;
     }
 
     pub(crate) fn remove_fragment(&mut self, manifest: &PublicManifest) {

@@ -38,8 +38,13 @@ pub(crate) fn encode_record(value: &impl BorshSerialize, record: &mut [u8]) -> R
 
 /// Returns the value in `record`, or `None` if the record is empty, torn or damaged.
 pub(crate) fn decode_record<T: BorshDeserialize>(record: &[u8]) -> Option<T> {
-    let (checksum, mut payload) = record.split_first_chunk()?;
-    (u32::from_le_bytes(*checksum) == crc32fast::hash(payload)).then(|| T::deserialize(&mut payload).ok())?
+    T::deserialize(&mut verify_record(record)?).ok()
+}
+
+/// Returns the bytes that follow the checksum of `record`, if they match it.
+pub(super) fn verify_record(record: &[u8]) -> Option<&[u8]> {
+    let (checksum, payload) = record.split_first_chunk()?;
+    (u32::from_le_bytes(*checksum) == crc32fast::hash(payload)).then_some(payload)
 }
 
 /// Returns the record length in the header of the file `name`, or `None` if the header is missing or damaged.

@@ -5,13 +5,13 @@
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher as _, RandomState};
 
-use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::mailbox::MailboxAddress;
 use hashbrown::HashTable;
 use siphasher::sip::SipHasher13;
 use tokio::time::Instant;
 
 use super::InventoryEntry;
+use super::fragment_keys::FragmentKeys;
 use super::inventory::{Digest, Element, GroupId, KeyRange, OrderedSet, TokenPrefix};
 
 /// The fragment has no weight in its group's digest.
@@ -112,31 +112,32 @@ impl FragmentIndex {
         self.hasher.hash_one(address) as u32
     }
 
-    fn add_entry(&mut self, slot: u32, prefix: TokenPrefix, fragment: &Fragment, flags: u8, stored_at_s: u16) {
+    fn add_entry(&mut self, slot: u32, keys: &FragmentKeys, flags: u8, stored_at_s: u16) {
+        let prefix = TokenPrefix::from(&keys.token_id);
         // A relay counts for one index of a token.
-        let spare_flag = if self.find_token_slots(prefix).is_empty() { 0 } else { SPARE };
-        let flags = flags | spare_flag | (fragment.index.wrapping_add(1) % self.fragment_count);
-        let mailbox_tag = self.compute_mailbox_tag(&fragment.manifest.private.address);
+        let spare_flag = if self.list_token_slots(prefix).next().is_none() { 0 } else { SPARE };
+        let flags = flags | spare_flag | (keys.index.wrapping_add(1) % self.fragment_count);
+        let mailbox_tag = self.compute_mailbox_tag(&keys.address);
         if self.entries.len() <= slot as usize {
             self.entries.resize(slot as usize + 1, Entry::default());
         }
-        self.entries[slot as usize] = Entry { prefix, mailbox_tag, stored_at_s, index: fragment.index, flags };
+        self.entries[slot as usize] = Entry { prefix, mailbox_tag, stored_at_s, index: keys.index, flags };
         let hash_slot = |slot: &u32| self.hasher.hash_one(self.entries[*slot as usize].prefix);
         self.slots_by_token.insert_unique(hash_slot(&slot), slot, hash_slot);
     }
 
-    pub(crate) fn insert(&mut self, slot: u32, prefix: TokenPrefix, fragment: &Fragment) {
-        self.add_entry(slot, prefix, fragment, 0, self.get_uptime_s());
-        let group = self.groups.entry((&fragment.manifest.public).into()).or_default();
+    pub(crate) fn insert(&mut self, slot: u32, keys: &FragmentKeys) {
+        self.add_entry(slot, keys, 0, self.get_uptime_s());
+        let group = self.groups.entry(keys.group).or_default();
         group.by_token.insert(&self.entries, slot);
         let position = group.find_mailbox_position(&self.entries, self.entries[slot as usize].mailbox_key());
         group.by_mailbox.insert(position, slot);
     }
 
     /// Adds a fragment during recovery, which ends with [`Self::finish_loading`].
-    pub(crate) fn load_fragment(&mut self, slot: u32, prefix: TokenPrefix, fragment: &Fragment) {
-        self.add_entry(slot, prefix, fragment, RECOVERED, 0);
-        self.groups.entry((&fragment.manifest.public).into()).or_default().by_token.push_unsorted(&self.entries, slot);
+    pub(crate) fn load_fragment(&mut self, slot: u32, keys: &FragmentKeys) {
+        self.add_entry(slot, keys, RECOVERED, 0);
+        self.groups.entry(keys.group).or_default().by_token.push_unsorted(&self.entries, slot);
     }
 
     pub(crate) fn finish_loading(&mut self) {
@@ -180,10 +181,14 @@ impl FragmentIndex {
         self.groups.keys().copied()
     }
 
+    fn list_token_slots(&self, prefix: TokenPrefix) -> impl Iterator<Item = u32> {
+        let candidates = self.slots_by_token.iter_hash(self.hasher.hash_one(prefix)).copied();
+        candidates.filter(move |&slot| self.entries[slot as usize].prefix == prefix)
+    }
+
     /// Returns the slots of the tokens with `prefix`, in ascending order.
     pub(crate) fn find_token_slots(&self, prefix: TokenPrefix) -> Vec<u32> {
-        let candidates = self.slots_by_token.iter_hash(self.hasher.hash_one(prefix)).copied();
-        let mut slots: Vec<_> = candidates.filter(|&slot| self.entries[slot as usize].prefix == prefix).collect();
+        let mut slots: Vec<_> = self.list_token_slots(prefix).collect();
         slots.sort_unstable();
         slots.dedup();
         slots

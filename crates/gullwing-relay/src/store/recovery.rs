@@ -6,18 +6,23 @@ use std::io;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::token::TokenId;
 use gullwing_runtime::disk::Disk;
+use itertools::Itertools as _;
 
 use super::admission::Admission;
 use super::format::{RecordFile, read_header};
 use super::fragment_index::FragmentIndex;
+use super::fragment_keys::FragmentKeys;
 use super::metadata::Metadata;
 use super::record_log::{LogName, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
 use super::slot_file::{
-    JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, SlotFile, SlotRecord, decode_slot,
+    JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, SlotFile, SlotRecord, decode_fragment_keys,
+    decode_slot,
 };
 use super::state::State;
 use super::tombstone_table::{TombstoneRecord, TombstoneTable};
 use super::{StoreError, StoreLimits};
+
+const FRAGMENT_BATCH_LENGTH: usize = 256;
 
 fn get_record_length(name: LogName, parameters: &Parameters) -> usize {
     match name {
@@ -89,13 +94,7 @@ pub(super) async fn recover_state(
         damaged_record_count: 0,
     };
     state.load_logs(disk)?;
-    let mut result = Ok(());
-    file.scan_records(0..slot_count.into(), |slot_number, bytes| {
-        if result.is_ok() {
-            result = state.load_slot(slot_number as u32, bytes);
-        }
-    })?;
-    result?;
+    state.load_slots(&file, slot_count)?;
     state.fragments.finish_loading();
     state.durable_metadata = state.metadata.clone();
     for slot_number in state.journal_slots.clone() {
@@ -129,28 +128,55 @@ impl State {
         Ok(())
     }
 
-    fn load_slot(&mut self, slot_number: u32, bytes: &[u8]) -> io::Result<()> {
+    fn load_slots(&mut self, file: &RecordFile, slot_count: u32) -> io::Result<()> {
+        let (mut batch, mut result) = (Vec::new(), Ok(()));
+        file.scan_records(0..slot_count.into(), |slot_number, bytes| {
+            let slot_number = slot_number as u32;
+            match decode_fragment_keys(bytes).filter(|_| slot_number >= METADATA_SLOT_COUNT) {
+                Some(keys) => batch.push((slot_number, keys)),
+                None => self.load_other_slot(slot_number, bytes),
+            }
+            if batch.len() == FRAGMENT_BATCH_LENGTH {
+                if result.is_ok() {
+                    result = self.load_fragments(&batch);
+                }
+                batch.clear();
+            }
+        })?;
+        result.and_then(|()| self.load_fragments(&batch))
+    }
+
+    /// Each table has its own loop over `batch`, so that the cache misses of consecutive lookups overlap.
+    fn load_fragments(&mut self, batch: &[(u32, FragmentKeys)]) -> io::Result<()> {
+        let deletions: Vec<_> = batch.iter().map(|(_, keys)| self.has_logged_deletion(keys)).try_collect()?;
+        for ((slot_number, keys), is_deleted) in batch.iter().zip(deletions) {
+            if is_deleted {
+                self.slots.erase_slot(*slot_number);
+            } else {
+                self.fragments.load_fragment(*slot_number, keys);
+                self.admission.add_fragment(keys);
+            }
+        }
+        Ok(())
+    }
+
+    /// In a backup of a running relay, the slot file can be older than the logs.
+    fn has_logged_deletion(&self, keys: &FragmentKeys) -> io::Result<bool> {
+        let prefix = (&keys.token_id).into();
+        let Some(table) = self.tombstones.get(&keys.group.epoch).filter(|table| table.may_contain(prefix)) else {
+            return Ok(false);
+        };
+        Ok(table
+            .find_records(prefix)?
+            .iter()
+            .any(|record| record.token_id == keys.token_id && record.is_verified_deletion()))
+    }
+
+    fn load_other_slot(&mut self, slot_number: u32, bytes: &[u8]) {
         if bytes == [0; SLOT_LENGTH] {
-            self.slots.release_slot(slot_number);
-            return Ok(());
+            return self.slots.release_slot(slot_number);
         }
         match (decode_slot(bytes), slot_number < METADATA_SLOT_COUNT) {
-            (Some(SlotRecord::Fragment(fragment)), false) => {
-                let manifest = &fragment.manifest.public;
-                let token_id = manifest.token.compute_id();
-                // In a backup of a running relay, the slot file can be older than the logs.
-                let records = self
-                    .tombstones
-                    .get(&manifest.epoch)
-                    .map(|table| table.find_records((&token_id).into()))
-                    .transpose()?;
-                if records.iter().flatten().any(|record| record.token_id == token_id && record.is_verified_deletion()) {
-                    self.slots.erase_slot(slot_number);
-                } else {
-                    self.fragments.load_fragment(slot_number, (&token_id).into(), &fragment);
-                    self.admission.add_fragment(manifest);
-                }
-            }
             (Some(SlotRecord::Journal(_)), false) => self.journal_slots.push(slot_number),
             (Some(SlotRecord::Metadata(metadata)), true) => {
                 if metadata.sequence_number > self.metadata.sequence_number {
@@ -162,7 +188,6 @@ impl State {
                 self.slots.erase_slot(slot_number);
             }
         }
-        Ok(())
     }
 
     fn replay_journal_record(&mut self, slot_number: u32, record: JournalRecord) -> io::Result<()> {

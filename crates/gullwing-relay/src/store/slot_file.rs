@@ -11,7 +11,8 @@ use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::request::MAX_PAYLOAD_LENGTH;
 
-use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record, encode_record};
+use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record, encode_record, verify_record};
+use super::fragment_keys::FragmentKeys;
 use super::metadata::Metadata;
 use super::tombstone_table::TombstoneRecord;
 use super::{Grant, MAX_GRANT_COUNT, StoreError};
@@ -27,6 +28,8 @@ const RESERVED_SLOT_COUNT: usize = 16;
 /// The bounds of one extension of the file, in slots. The upper one bounds the delay that it adds to a commit.
 const MIN_GROWTH: u32 = 64;
 const MAX_GROWTH: u32 = 1024;
+/// The first byte of an encoded [`SlotRecord::Fragment`].
+const FRAGMENT_TAG: u8 = 0;
 
 /// The content of a slot. `F` is `&Fragment` when encoding.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -84,6 +87,18 @@ impl Slot {
 
 pub(super) fn decode_slot(bytes: &[u8]) -> Option<SlotRecord> {
     decode_record(bytes.get(..RECORD_LENGTH)?)
+}
+
+/// Returns `None` unless the slot holds an undamaged fragment.
+pub(super) fn decode_fragment_keys(bytes: &[u8]) -> Option<FragmentKeys> {
+    let [FRAGMENT_TAG, fragment @ ..] = verify_record(bytes.get(..RECORD_LENGTH)?)? else { return None };
+    let keys = FragmentKeys::decode(fragment).ok();
+    if cfg!(debug_assertions)
+        && let Some(SlotRecord::Fragment(fragment)) = decode_slot(bytes)
+    {
+        assert_eq!(keys, Some(FragmentKeys::new(fragment.manifest.public.token.compute_id(), &fragment)));
+    }
+    keys
 }
 
 /// New slot contents by slot number. `None` erases.

@@ -12,6 +12,7 @@ use gullwing_protocol::token::{IssuerKeyId, TokenId};
 
 use super::admission::Admission;
 use super::fragment_index::FragmentIndex;
+use super::fragment_keys::FragmentKeys;
 use super::metadata::Metadata;
 use super::record_log::{RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
 use super::slot_file::{SLOT_LENGTH, Slot, SlotFile, SlotRecord};
@@ -117,8 +118,9 @@ impl State {
         let slot = Slot::encode(&SlotRecord::Fragment(fragment))?;
         let slot_number = self.slots.allocate_slot()?;
         self.slots.write_slot(slot_number, slot);
-        self.fragments.insert(slot_number, (&token_id).into(), fragment);
-        self.admission.add_fragment(&fragment.manifest.public);
+        let keys = FragmentKeys::new(token_id, fragment);
+        self.fragments.insert(slot_number, &keys);
+        self.admission.add_fragment(&keys);
         Ok(PutOutcome::Stored)
     }
 

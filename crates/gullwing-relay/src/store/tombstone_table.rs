@@ -180,6 +180,11 @@ impl TombstoneTable {
         ids.iter().filter_map(|&id| self.read_record(id).transpose()).collect()
     }
 
+    /// Returns `false` only if no token with `prefix` has a record. It does not read the log.
+    pub(crate) fn may_contain(&self, prefix: TokenPrefix) -> bool {
+        self.find_ids(self.hasher.hash_one(prefix) as u32).next().is_some()
+    }
+
     /// Returns the records of the tokens with `prefix`, oldest first.
     pub(crate) fn find_records(&self, prefix: TokenPrefix) -> io::Result<Vec<TombstoneRecord>> {
         let mut ids: Vec<_> = self.find_ids(self.hasher.hash_one(prefix) as u32).collect();
