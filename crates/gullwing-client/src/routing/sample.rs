@@ -4,7 +4,7 @@
 //! reveals nothing about a mailbox and survives restarts. Guards are also listed explicitly, so that a relay that
 //! joins later cannot displace one. A relay that drops traffic moves the client only within a sample.
 
-use std::collections::BTreeSet;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +12,9 @@ use gullwing_protocol::directory::{DirectoryView, OperatorClass, RelayEntry, Rel
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
+use itertools::Itertools as _;
 use rand::rngs::StdRng;
+use siphasher::sip::SipHasher24;
 
 use super::{CircuitKey, RoutingOptions};
 use crate::store::{Store, StoreError, Table};
@@ -107,10 +109,8 @@ impl Samples {
             get_entries(directory, &sample.members).partition(|relay| relay.is_active());
         if guards.len() < length {
             let member_count = guards.len();
-            let mut additions =
-                rank_relays(directory, class, |relay| compute_hash("gullwing/v1/guard-rank", &(secret, relay.index)));
-            additions.retain(|relay| guards.iter().all(|guard| guard.operator != relay.operator));
-            guards.extend(additions.into_iter().take(length - member_count));
+            let ranking = rank_relays(directory, class, compute_hash("gullwing/v1/guard-rank", &secret));
+            guards = guards.into_iter().chain(ranking).unique_by(|relay| relay.operator).take(length).collect();
             sample.members.extend(guards[member_count..].iter().map(|relay| relay.index));
             self.is_modified |= guards.len() > member_count;
         }
@@ -148,13 +148,15 @@ impl Samples {
         let guard_operators: Vec<_> =
             get_entries(directory, &guards).take(PRIMARY_GUARD_COUNT).map(|guard| guard.operator).collect();
         let put_opening = directory.parameters().calendar.get_put_opening(key.epoch());
-        let circuit_secret = compute_hash("gullwing/v1/middle-secret", &(self.secret, key));
-        let middles = rank_relays(directory, key.get_class(), |relay| {
+        let ranking_key = compute_hash("gullwing/v1/middle-rank", &(self.secret, key));
+        let get_tier = &|relay: &RelayEntry| {
             let is_newer_than_address = relay.activity_changes.first().is_some_and(|&time| time > put_opening);
-            let rank = compute_hash("gullwing/v1/middle-rank", &(circuit_secret, relay.index));
-            (guard_operators.contains(&relay.operator), is_newer_than_address, rank)
+            (guard_operators.contains(&relay.operator), is_newer_than_address)
+        };
+        let middles = [(false, false), (false, true), (true, false), (true, true)].into_iter().flat_map(|tier| {
+            rank_relays(directory, key.get_class(), ranking_key).filter(move |relay| get_tier(relay) == tier)
         });
-        middles.iter().take(length).map(|relay| relay.index).collect()
+        middles.unique_by(|relay| relay.operator).take(length).map(|relay| relay.index).collect()
     }
 
     fn get_guard_sample(&mut self, class: OperatorClass) -> &mut GuardSample {
@@ -171,17 +173,13 @@ fn get_entries<'a>(directory: &'a DirectoryView, relays: &[RelayIndex]) -> impl 
     relays.iter().filter_map(|&index| directory.get_relay(index))
 }
 
-/// Returns each operator's best active relay of `class`, in ascending order of `compute_rank`.
-fn rank_relays<K: Ord>(
-    directory: &DirectoryView,
-    class: OperatorClass,
-    compute_rank: impl Fn(&RelayEntry) -> K,
-) -> Vec<&RelayEntry> {
-    let mut relays: Vec<_> = get_entries(directory, directory.get_active_relays(class)).collect();
-    relays.sort_by_cached_key(|relay| compute_rank(relay));
-    let mut operators = BTreeSet::new();
-    relays.retain(|relay| operators.insert(relay.operator));
-    relays
+/// Returns the active relays of `class` in a pseudorandom order that `key` determines. Callers need only the first few
+/// of about a thousand, so the order is produced lazily.
+fn rank_relays(directory: &DirectoryView, class: OperatorClass, key: [u8; 32]) -> impl Iterator<Item = &RelayEntry> {
+    let hasher = SipHasher24::new_with_key(&std::array::from_fn(|index| key[index]));
+    let relays = directory.get_active_relays(class).iter();
+    let mut heap: BinaryHeap<_> = relays.map(|&index| (hasher.hash(&index.0.to_le_bytes()), index)).collect();
+    std::iter::from_fn(move || heap.pop()).filter_map(|(_, index)| directory.get_relay(index))
 }
 
 #[cfg(test)]
