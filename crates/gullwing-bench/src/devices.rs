@@ -22,6 +22,7 @@ use crate::histogram::Histogram;
 use crate::plan::RunPlan;
 use crate::records::{Records, Usage};
 use crate::schedule::ScheduledMessage;
+use crate::time::{Time, split_interval};
 
 /// How often a worker sends its records to its agent.
 pub(crate) const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,7 +59,14 @@ struct Worker {
 }
 
 impl Worker {
-    fn take_records(&self, usage: &mut Usage) -> Records {
+    fn record_poll(&self) {
+        let mut records = self.records.lock();
+        records.poll_count += 1;
+        records.load_series.get_interval(self.emulator.clock.now()).poll_count += 1;
+    }
+
+    /// Returns the records since `previous_flush_time`, at which the process had `usage`.
+    fn take_records(&self, previous_flush_time: Time, usage: &mut Usage) -> Records {
         let drain_end = self.emulator.plan.workload.get_drain_end();
         let mut records = Records {
             lag_buckets: std::mem::take(&mut *self.lag.lock()).to_buckets(),
@@ -66,6 +74,7 @@ impl Worker {
             device_usage: Usage::read(std::process::id()).map(|reading| usage.advance_to(reading)).unwrap_or_default(),
             ..std::mem::take(&mut *self.records.lock())
         };
+        records.load_series.get_interval(previous_flush_time).device_cpu_s += records.device_usage.cpu_s;
         records.saves.retain(|(_, save)| save.time <= drain_end);
         records.deliveries.retain(|delivery| delivery.time <= drain_end);
         records
@@ -94,12 +103,11 @@ pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
 
     let (clock, drain_end) = (&worker.emulator.clock, worker.emulator.plan.workload.get_drain_end());
     clock.set_stages(channel.receive_message().await?);
+    clock.wait_until(Time::ZERO).await;
     let mut usage = Usage::read(std::process::id()).unwrap_or_default();
-    let mut flush_time = clock.now();
-    while flush_time < drain_end {
-        flush_time = drain_end.min(clock.now() + FLUSH_INTERVAL);
-        clock.wait_until(flush_time).await;
-        channel.send_message(&Some(worker.take_records(&mut usage))).await?;
+    for interval in split_interval(Time::ZERO..drain_end, FLUSH_INTERVAL) {
+        clock.wait_until(interval.end).await;
+        channel.send_message(&Some(worker.take_records(interval.start, &mut usage))).await?;
     }
     Ok(channel.send_message(&None::<Records>).await?)
 }

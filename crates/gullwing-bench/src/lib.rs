@@ -13,6 +13,7 @@ mod emulation;
 pub mod histogram;
 pub mod history;
 pub mod linkability;
+mod load_series;
 mod machine;
 mod node;
 mod plan;

@@ -23,17 +23,21 @@ pub use self::inspection::open_state_directory;
 use self::supervisor::{Supervisor, UsageMeter};
 use self::workers::start_workers;
 use crate::emulation::{Emulator, Stages};
+use crate::load_series::{self, CoreUsage, count_open_files};
 use crate::plan::NodePlacement;
 use crate::records::{Records, Usage};
-use crate::time::Time;
+use crate::time::{Time, split_interval};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(300);
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const USAGE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the monitoring address of `node` on a machine whose nodes listen on `listen_ip`.
 pub fn get_metrics_address(listen_ip: IpAddr, node: &NodePlacement) -> SocketAddr {
     SocketAddr::new(if listen_ip.is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { listen_ip }, node.metrics_port)
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, std::num::NonZero::get)
 }
 
 /// What the tasks of a [`Machine`] share.
@@ -71,6 +75,11 @@ impl MachineState {
     pub fn list_relay_metrics_addresses(&self) -> impl Iterator<Item = SocketAddr> {
         let relays = self.nodes.iter().filter(|(node, _)| node.role.to_relay().is_some());
         relays.map(|(node, _)| get_metrics_address(self.assignment.listen_ip, node))
+    }
+
+    fn count_relay_files(&self) -> u64 {
+        let relays = self.nodes.iter().filter(|(node, _)| node.role.to_relay().is_some());
+        relays.filter_map(|(_, meter)| meter.get_process_id()).map(count_open_files).sum()
     }
 
     /// Applies the coordinator's announcement, and forwards it to every child.
@@ -117,12 +126,18 @@ impl MachineState {
         let (clock, drain_end) = (&self.emulator.clock, self.emulator.plan.workload.get_drain_end());
         clock.wait_until(Time::ZERO).await;
         let [mut relay_usage, mut service_usage] = self.read_usage();
-        while clock.now() < drain_end {
-            clock.wait_until(drain_end.min(clock.now() + USAGE_INTERVAL)).await;
+        let mut core_usage = CoreUsage::read();
+        for interval in split_interval(clock.now()..drain_end, load_series::INTERVAL_DURATION) {
+            clock.wait_until(interval.end).await;
             let [relays, services] = self.read_usage();
+            let (relays, services) = (relay_usage.advance_to(relays), service_usage.advance_to(services));
+            let (utilization, file_count) = (core_usage.advance_to(CoreUsage::read()), self.count_relay_files());
             let mut records = self.records.lock();
-            records.relay_usage.merge(relay_usage.advance_to(relays));
-            records.service_usage.merge(service_usage.advance_to(services));
+            records.relay_usage.merge(relays);
+            records.service_usage.merge(services);
+            let load = records.load_series.get_interval(interval.start);
+            (load.relay_cpu_s, load.service_cpu_s, load.relay_file_count) = (relays.cpu_s, services.cpu_s, file_count);
+            load.machine_utilization.push(utilization);
         }
         let state = Arc::clone(&self);
         let inventories = spawn_blocking(move || state.list_inventories()).await??;

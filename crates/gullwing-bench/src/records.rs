@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::history::{Delivery, Digest, History, Inventory, Save, SentMessage};
+use crate::load_series::LoadSeries;
 use crate::schedule::{ScheduledMessage, build_payload};
 
 /// The observations since the previous batch.
@@ -32,6 +33,8 @@ pub(crate) struct Records {
     pub service_usage: Usage,
     /// The resources of the device workers.
     pub device_usage: Usage,
+    /// The operations and CPU time of each interval.
+    pub load_series: LoadSeries,
     /// Process exits and errors that the workload did not cause.
     pub failures: Vec<String>,
 }
@@ -71,6 +74,7 @@ impl Records {
         self.relay_usage.merge(batch.relay_usage);
         self.service_usage.merge(batch.service_usage);
         self.device_usage.merge(batch.device_usage);
+        self.load_series.merge(batch.load_series);
         self.failures.extend(batch.failures);
     }
 }

@@ -3,6 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) fn round_hundredths(value: f64) -> f64 {
+    (value * 100.0).round() / 100.0
+}
+
 /// The result of `gullwing-bench run`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Report {

@@ -52,6 +52,9 @@ pub struct RunOptions {
     /// Write the send-to-saved percentiles of each second to this file, as JSON lines.
     #[arg(long, value_name = "FILE")]
     series: Option<PathBuf>,
+    /// Write the operations and CPU time of each 5 seconds to this file, as JSON lines.
+    #[arg(long, value_name = "FILE")]
+    load_series: Option<PathBuf>,
     /// Inject a bug, to show that the checker detects it.
     #[arg(long)]
     defect: Option<Defect>,

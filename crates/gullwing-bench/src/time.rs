@@ -53,6 +53,13 @@ pub fn has_overlap(first: &Range<Time>, second: &Range<Time>) -> bool {
     first.start.max(second.start) < first.end.min(second.end)
 }
 
+/// Splits `interval` at each multiple of `period`.
+pub fn split_interval(interval: Range<Time>, period: Duration) -> impl Iterator<Item = Range<Time>> {
+    let period_us = (Time::ZERO + period).0;
+    (interval.start.0 / period_us..interval.end.0.div_ceil(period_us))
+        .map(move |index| interval.start.max(Time(index * period_us))..interval.end.min(Time((index + 1) * period_us)))
+}
+
 /// Returns the union of `intervals` as ascending intervals that neither overlap nor touch.
 pub fn merge_intervals(mut intervals: Vec<Range<Time>>) -> Vec<Range<Time>> {
     intervals.retain(|interval| !interval.is_empty());

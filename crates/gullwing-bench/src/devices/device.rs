@@ -120,6 +120,7 @@ impl Device {
 
     async fn send_message(self: Arc<Self>, message: ScheduledMessage) -> anyhow::Result<()> {
         let Emulator { plan, clock, .. } = &**self.emulator();
+        self.worker.records.lock().load_series.get_interval(clock.now()).send_count += 1;
         let recipient = derive_mailbox(plan.workload.seed, message.recipient);
         let payload = build_payload(plan.workload.seed, message.index, message.length);
         let is_saved_early = plan.defect == Some(Defect::SaveEarly);
@@ -136,7 +137,7 @@ impl Device {
     }
 
     async fn poll_mailbox(self: Arc<Self>, kind: PollKind) -> anyhow::Result<()> {
-        self.worker.records.lock().poll_count += 1;
+        self.worker.record_poll();
         let mode = if kind == PollKind::Drain { PollMode::Full } else { PollMode::Routine };
         if self.emulator().is_active(Endpoint::Device(self.index), EventKind::DuplicateReceipts) {
             tokio::spawn(Box::pin(self.prepare_duplicate_receipts()).await?);

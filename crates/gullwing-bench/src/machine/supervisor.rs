@@ -4,6 +4,7 @@
 //! kernel keeps its sockets open, so that its peers see a timeout and not a connection reset.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::anyhow;
 use gullwing_runtime::files::STATE_DIRECTORY_NAME;
@@ -12,7 +13,7 @@ use rustix::process::Signal;
 use tokio::process::Child;
 use tokio::sync::watch;
 
-use super::MachineState;
+use super::{MachineState, count_cores};
 use crate::channel::Channel;
 use crate::emulation::Stages;
 use crate::node::NodeSetup;
@@ -22,6 +23,9 @@ use crate::records::Usage;
 use crate::time::Time;
 use crate::timeline::Timeline;
 use crate::workload::EventKind;
+
+/// The CPU time that a relay's first start costs, for each relay of the network.
+const START_CPU_TIME_PER_PEER: Duration = Duration::from_micros(200);
 
 /// What the timeline requires of a node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -87,6 +91,7 @@ impl Supervisor {
         let (emulator, mut stages) = (Arc::clone(&self.machine.emulator), self.stages.clone());
         let is_founder = self.role.to_relay().is_none_or(|instance| instance.generation == 0);
         if is_founder && stages.borrow().is_none() {
+            tokio::time::sleep(self.get_start_delay()).await;
             self.enter_state(NodeState::Running).await?;
         }
         let (now, drain_end) = (emulator.clock.now(), emulator.plan.workload.get_drain_end());
@@ -104,6 +109,15 @@ impl Supervisor {
         self.enter_state(get_node_state(&emulator.timeline, self.role, drain_end)).await?;
         self.monitor_until(std::future::pending()).await;
         Ok(())
+    }
+
+    /// Spaces the first starts of a machine's relays. Each opens a link to every member of its groups, and thousands of
+    /// relays that start at once would time out and dial again.
+    fn get_start_delay(&self) -> Duration {
+        let MachineState { emulator, assignment, .. } = &*self.machine;
+        let first_relay = emulator.layout.machines[assignment.machine_index].relays.start;
+        let position = self.role.to_relay().map_or(0, |instance| instance.index - first_relay);
+        START_CPU_TIME_PER_PEER * emulator.plan.workload.relay_count * position / count_cores() as u32
     }
 
     /// Forwards stage announcements and records an exit of the process, until `condition` completes.

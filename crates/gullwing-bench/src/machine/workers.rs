@@ -1,13 +1,12 @@
 //! Divides a machine's devices among worker processes and gathers their records.
 
-use std::num::NonZero;
 use std::sync::Arc;
 
 use anyhow::Context as _;
 use futures::future::{join_all, try_join_all};
 use tokio::process::Child;
 
-use super::MachineState;
+use super::{MachineState, count_cores};
 use crate::channel::Channel;
 use crate::devices::{DeviceLoad, WorkerSetup};
 use crate::process::{ChildKind, spawn_child};
@@ -59,8 +58,7 @@ fn build_setups(machine: &MachineState) -> Vec<WorkerSetup> {
             loads[(message.recipient - devices.start) as usize].incoming_count += 1;
         }
     }
-    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let worker_size = devices.len().div_ceil(core_count).clamp(MIN_DEVICES_PER_WORKER, MAX_DEVICES_PER_WORKER);
+    let worker_size = devices.len().div_ceil(count_cores()).clamp(MIN_DEVICES_PER_WORKER, MAX_DEVICES_PER_WORKER);
     let build_setup = |(first_device, loads): (u32, &[DeviceLoad])| WorkerSetup {
         plan: emulator.plan.clone(),
         access: Arc::clone(&assignment.access),

@@ -107,6 +107,7 @@ async fn log_progress(emulator: &Emulator, collection: &Mutex<Collection>) {
             delivered = records.deliveries.len(),
             polls = records.poll_count,
             schedule_lag_p99_ms = lag.compute_percentiles().p99,
+            machine_utilization = %records.load_series.summarize_utilization_before(time),
         );
     }
 }

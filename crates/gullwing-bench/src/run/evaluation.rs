@@ -11,7 +11,7 @@ use crate::checker::{Conditions, CreditTally, Forwarder, Rules, Verdict, check_h
 use crate::emulation::Emulator;
 use crate::histogram::Histogram;
 use crate::history::{History, SentMessage};
-use crate::report::{Counts, Details, Report, Violations};
+use crate::report::{Counts, Details, Report, Violations, round_hundredths};
 use crate::schedule::{ScheduledMessage, draw_polls};
 use crate::time::Time;
 use crate::workload::Event;
@@ -19,21 +19,19 @@ use crate::workload::Event;
 /// The number of failures that a report lists.
 const MAX_FAILURE_COUNT: usize = 10;
 
-fn round_hundredths(value: f64) -> f64 {
-    (value * 100.0).round() / 100.0
-}
-
-fn write_series(path: &Path, messages: &[SentMessage]) -> anyhow::Result<()> {
+fn list_latency_rows(messages: &[SentMessage]) -> impl Iterator<Item = serde_json::Value> {
     let get_second = |message: &SentMessage| message.time.as_seconds() as u64;
-    let mut text = String::new();
-    for messages in messages.chunk_by(|first, second| get_second(first) == get_second(second)) {
+    messages.chunk_by(move |first, second| get_second(first) == get_second(second)).map(move |messages| {
         let mut histogram = Histogram::default();
         messages.iter().for_each(|message| histogram.record_latency(message.get_save_latency()));
-        let line =
-            serde_json::json!({"time_s": get_second(&messages[0]), "send_to_saved": histogram.compute_percentiles()});
-        text += &format!("{line}\n");
-    }
-    Ok(std::fs::write(path, text).with_path(path)?)
+        serde_json::json!({"time_s": get_second(&messages[0]), "send_to_saved": histogram.compute_percentiles()})
+    })
+}
+
+/// Writes `rows` as JSON lines, if there is a `path`.
+fn write_rows(path: Option<&Path>, rows: impl Iterator<Item = serde_json::Value>) -> anyhow::Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    Ok(std::fs::write(path, rows.map(|row| format!("{row}\n")).collect::<String>()).with_path(path)?)
 }
 
 impl Coordinator<'_> {
@@ -82,9 +80,11 @@ impl Coordinator<'_> {
         let Collection { mut records, lag, events, lost_machine_count, overloaded_machine_count } = collection;
         let history = records.take_history(workload.seed, messages);
         let verdict = self.compute_verdict(&history, events, directory);
-        if let Some(Err(error)) = self.options.series.as_ref().map(|path| write_series(path, &history.messages)) {
-            records.failures.push(format!("{error:#}"));
-        }
+        let results = [
+            write_rows(self.options.series.as_deref(), list_latency_rows(&history.messages)),
+            write_rows(self.options.load_series.as_deref(), records.load_series.list_rows()),
+        ];
+        records.failures.extend(results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
         records.failures.truncate(MAX_FAILURE_COUNT);
         Report {
             workload: self.options.workload.file_stem().unwrap_or_default().to_string_lossy().into_owned(),

@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::{DirectoryView, OperatorClass, RelayEntry, RelayIndex};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::time::Timestamp;
-use rand::RngExt as _;
 use itertools::Itertools as _;
+use rand::RngExt as _;
 use rand::rngs::StdRng;
 use siphasher::sip::SipHasher24;
 

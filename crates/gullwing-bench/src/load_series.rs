@@ -1,0 +1,143 @@
+//! The operations and CPU time of each interval of a run, summed over the machines.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde_json::{Value, json};
+
+use crate::report::round_hundredths;
+use crate::time::Time;
+
+/// The length of an interval.
+pub(crate) const INTERVAL_DURATION: Duration = Duration::from_secs(5);
+
+/// The load of one interval.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct IntervalLoad {
+    pub send_count: u64,
+    pub poll_count: u64,
+    pub relay_cpu_s: f64,
+    pub service_cpu_s: f64,
+    pub device_cpu_s: f64,
+    /// The relays' open files at the end of the interval. Nearly all are connections.
+    pub relay_file_count: u64,
+    /// The busy fraction of each machine's cores, other programs included.
+    pub machine_utilization: Vec<f64>,
+}
+
+impl IntervalLoad {
+    fn summarize_utilization(&self) -> Value {
+        let mut fractions = self.machine_utilization.clone();
+        fractions.sort_by(f64::total_cmp);
+        let get_percentile = |percent: usize| {
+            fractions.get((fractions.len() * percent).div_ceil(100).checked_sub(1)?).copied().map(round_hundredths)
+        };
+        json!({"p50": get_percentile(50), "p95": get_percentile(95), "max": get_percentile(100)})
+    }
+}
+
+/// The load of each interval, by interval index.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LoadSeries(BTreeMap<u64, IntervalLoad>);
+
+fn get_interval_index(time: Time) -> u64 {
+    (time - Time::ZERO).as_secs() / INTERVAL_DURATION.as_secs()
+}
+
+impl LoadSeries {
+    /// Returns the interval that contains `time`.
+    pub(crate) fn get_interval(&mut self, time: Time) -> &mut IntervalLoad {
+        self.0.entry(get_interval_index(time)).or_default()
+    }
+
+    /// Adds the load of other processes or machines.
+    pub(crate) fn merge(&mut self, other: Self) {
+        for (index, other) in other.0 {
+            let load = self.0.entry(index).or_default();
+            load.send_count += other.send_count;
+            load.poll_count += other.poll_count;
+            load.relay_cpu_s += other.relay_cpu_s;
+            load.service_cpu_s += other.service_cpu_s;
+            load.device_cpu_s += other.device_cpu_s;
+            load.relay_file_count += other.relay_file_count;
+            load.machine_utilization.extend(other.machine_utilization);
+        }
+    }
+
+    /// Returns the percentiles of the machines' utilization in the last interval that all have reported by `time`.
+    pub(crate) fn summarize_utilization_before(&self, time: Time) -> Value {
+        self.0.get(&get_interval_index(time).saturating_sub(2)).map_or(Value::Null, IntervalLoad::summarize_utilization)
+    }
+
+    /// Returns one JSON object per interval, in time order.
+    pub(crate) fn list_rows(&self) -> impl Iterator<Item = Value> {
+        self.0.iter().map(|(index, load)| {
+            json!({
+                "time_s": index * INTERVAL_DURATION.as_secs(),
+                "send_count": load.send_count,
+                "poll_count": load.poll_count,
+                "relay_cpu_s": round_hundredths(load.relay_cpu_s),
+                "service_cpu_s": round_hundredths(load.service_cpu_s),
+                "device_cpu_s": round_hundredths(load.device_cpu_s),
+                "relay_file_count": load.relay_file_count,
+                "machine_utilization": load.summarize_utilization(),
+            })
+        })
+    }
+}
+
+/// The cumulative clock ticks of all cores of this machine.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct CoreUsage {
+    idle_tick_count: f64,
+    tick_count: f64,
+}
+
+impl CoreUsage {
+    pub(crate) fn read() -> Self {
+        Self::parse(&std::fs::read_to_string("/proc/stat").unwrap_or_default())
+    }
+
+    /// The first line has the user, nice, system, idle, iowait, irq, softirq and steal ticks.
+    fn parse(stat: &str) -> Self {
+        let tick_counts = stat.split_whitespace().skip(1).take(8).filter_map(|field| field.parse::<f64>().ok());
+        Self { idle_tick_count: tick_counts.clone().skip(3).take(2).sum(), tick_count: tick_counts.sum() }
+    }
+
+    /// Replaces a reading by the `later` one, and returns the busy fraction between them.
+    pub(crate) fn advance_to(&mut self, later: Self) -> f64 {
+        let earlier = std::mem::replace(self, later);
+        1.0 - (later.idle_tick_count - earlier.idle_tick_count) / (later.tick_count - earlier.tick_count).max(1.0)
+    }
+}
+
+/// Returns the number of open files of a process. Linux before 6.2 reports 0.
+pub(crate) fn count_open_files(process_id: u32) -> u64 {
+    std::fs::metadata(format!("/proc/{process_id}/fd")).map_or(0, |metadata| metadata.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sums_the_machines_of_each_interval() {
+        let mut total = LoadSeries::default();
+        for (time_s, utilization) in [(4.9, 0.1), (5.0, 0.9), (9.9, 0.3)] {
+            let mut series = LoadSeries::default();
+            *series.get_interval(Time::from_seconds(time_s)) =
+                IntervalLoad { poll_count: 3, machine_utilization: vec![utilization], ..IntervalLoad::default() };
+            total.merge(series);
+        }
+        let row = total.list_rows().last().unwrap();
+        assert_eq!([&row["time_s"], &row["poll_count"]], [5, 6]);
+        assert_eq!(row["machine_utilization"], json!({"p50": 0.3, "p95": 0.9, "max": 0.9}));
+    }
+
+    #[test]
+    fn counts_disk_waits_as_idle_and_steal_as_busy() {
+        let later = CoreUsage::parse("cpu 11 1 11 61 16 1 1 6 0 0\ncpu0 1 2 3");
+        assert_eq!(CoreUsage::parse("cpu 1 1 1 1 1 1 1 1 0 0").advance_to(later), 0.25);
+    }
+}
