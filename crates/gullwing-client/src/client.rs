@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::cipher::run_key_derivation;
 use crate::mailboxes::{FIRST_MAILBOX_NAME, MAILBOXES, get_first_open_epoch, insert_mailbox};
 use crate::outbox::ActiveSends;
-use crate::receive::PollGate;
+use crate::receive::{KeyCache, PollGate};
 use crate::routing::{DirectoryCache, Environment, Router, RoutingOptions};
 use crate::send::Sender;
 use crate::store::{SqliteStore, Store, StoreError, Table};
@@ -52,6 +52,7 @@ struct ClientState {
     sender: Sender,
     active_sends: ActiveSends,
     poll_gate: PollGate,
+    key_cache: KeyCache,
     event_handler: Mutex<Option<EventHandler>>,
     refill_task: Mutex<Option<AbortOnDropHandle<()>>>,
 }
@@ -135,6 +136,7 @@ impl Client {
             wallet,
             active_sends: ActiveSends::default(),
             poll_gate: PollGate::default(),
+            key_cache: KeyCache::default(),
             event_handler: Mutex::default(),
             refill_task: Mutex::default(),
         })))
@@ -241,6 +243,10 @@ impl Client {
 
     pub(crate) fn active_sends(&self) -> &ActiveSends {
         &self.0.active_sends
+    }
+
+    pub(crate) fn key_cache(&self) -> &KeyCache {
+        &self.0.key_cache
     }
 
     pub(crate) fn poll_gate(&self) -> &PollGate {

@@ -9,6 +9,7 @@ mod assembler;
 mod catch_up;
 mod follow;
 mod inbox;
+mod key_cache;
 mod plan;
 mod poll_gate;
 mod progress;
@@ -24,6 +25,7 @@ use rand::RngExt as _;
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::inbox::BACKUP_TABLES;
+pub(crate) use self::key_cache::KeyCache;
 use self::plan::{Plan, Purpose, list_addresses};
 pub(crate) use self::poll_gate::PollGate;
 use self::session::Session;

@@ -1,9 +1,12 @@
 //! Mailbox keys, their per-epoch addresses, and the proof of holding one.
 
+use std::collections::VecDeque;
 use std::io;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
+use parking_lot::Mutex;
 use rand::CryptoRng;
 
 use crate::blinding::{BlindedSigningKey, BlindingFactor, derive_root_key};
@@ -13,7 +16,7 @@ use crate::genesis::NetworkId;
 use crate::hash::compute_hash;
 use crate::request::{ChannelBinding, MailboxAuthorization};
 use crate::secret::Secret;
-use crate::signature::NodeId;
+use crate::signature::{NodeId, Signature};
 use crate::time::Epoch;
 use crate::token::TokenId;
 use crate::tombstone::{DeletionProof, TOMBSTONE_LABEL, Tombstone};
@@ -90,8 +93,9 @@ impl std::fmt::Debug for MailboxKeys {
 #[derive(Debug, Clone, BorshSerialize)]
 pub struct MailboxSecret {
     seed: Secret,
+    /// Derived on first use, because most transactions that load a secret do not need it.
     #[borsh(skip)]
-    keys: MailboxKeys,
+    keys: OnceLock<MailboxKeys>,
 }
 
 impl MailboxSecret {
@@ -108,22 +112,22 @@ impl MailboxSecret {
     }
 
     fn from_seed(seed: Secret) -> Self {
-        let keys = MailboxKeys {
-            root_key: derive_root_key(&seed),
-            encryption_key: EncryptionKey::from_private_key(&seed.derive_secret(Self::ENCRYPTION_KEY_LABEL)),
-            blinding_seed: compute_hash("gullwing/v1/blinding-seed", &seed),
-        };
-        Self { seed, keys }
+        Self { seed, keys: OnceLock::new() }
     }
 
     /// Returns the public half.
     pub fn keys(&self) -> &MailboxKeys {
-        &self.keys
+        self.keys.get_or_init(|| MailboxKeys {
+            root_key: derive_root_key(&self.seed),
+            encryption_key: EncryptionKey::from_private_key(&self.derive_decryption_key()),
+            blinding_seed: compute_hash("gullwing/v1/blinding-seed", &self.seed),
+        })
     }
 
     /// Returns the key that signs for the mailbox's address in `epoch`.
     pub fn derive_epoch_key(&self, network_id: &NetworkId, epoch: Epoch) -> EpochKey {
-        EpochKey { epoch, key: self.blind_root_key(&self.keys.derive_address_factor(network_id, epoch)) }
+        let key = self.blind_root_key(&self.keys().derive_address_factor(network_id, epoch));
+        EpochKey { epoch, key, authorizations: Arc::default() }
     }
 
     pub(crate) fn blind_root_key(&self, factor: &BlindingFactor) -> BlindedSigningKey {
@@ -142,13 +146,24 @@ impl BorshDeserialize for MailboxSecret {
 }
 
 /// The private key of one [`MailboxAddress`].
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub struct EpochKey {
     epoch: Epoch,
     key: BlindedSigningKey,
+    /// The newest signatures first. Every request on a channel carries the same one.
+    authorizations: Arc<Mutex<VecDeque<(NodeId, ChannelBinding, Signature)>>>,
+}
+
+impl std::fmt::Debug for EpochKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("EpochKey(<redacted>)")
+    }
 }
 
 impl EpochKey {
+    /// Covers a poll of a whole preference list.
+    const MAX_CACHED_AUTHORIZATIONS: usize = 16;
+
     /// Returns the address.
     pub fn address(&self) -> MailboxAddress {
         MailboxAddress(self.key.public_key())
@@ -161,7 +176,14 @@ impl EpochKey {
 
     /// Authorizes the requests of the channel with `binding` to the relay with `relay_id`.
     pub fn sign_authorization(&self, relay_id: &NodeId, binding: &ChannelBinding) -> MailboxAuthorization {
-        let signature = self.key.sign_statement(build_authorization_statement(self.epoch, *relay_id, *binding));
+        let mut authorizations = self.authorizations.lock();
+        let cached = authorizations.iter().find(|entry| (&entry.0, &entry.1) == (relay_id, binding));
+        let signature = cached.map(|entry| entry.2).unwrap_or_else(|| {
+            let signature = self.key.sign_statement(build_authorization_statement(self.epoch, *relay_id, *binding));
+            authorizations.truncate(Self::MAX_CACHED_AUTHORIZATIONS - 1);
+            authorizations.push_front((*relay_id, *binding, signature));
+            signature
+        });
         MailboxAuthorization { epoch: self.epoch, address: self.address(), signature }
     }
 

@@ -87,8 +87,9 @@ impl Plan {
     pub(crate) fn load(client: &Client, address: AddressId, purpose: Purpose) -> Result<Option<Self>, StoreError> {
         let (directory, now) = (client.router().get_directory(), client.router().now());
         let is_explicit = purpose == Purpose::Poll(PollMode::Full);
-        let plan =
-            client.store().read(|transaction| Self::read_state(transaction, address, directory, now, is_explicit))?;
+        let plan = client
+            .store()
+            .read(|transaction| Self::read_state(client, transaction, address, directory, now, is_explicit))?;
         let Some(mut plan) = plan else { return Ok(None) };
         plan.is_subscription = purpose == Purpose::Follow && !plan.mailbox.is_published && !plan.is_past_cutoff();
         if purpose == Purpose::Poll(PollMode::Routine)
@@ -108,6 +109,7 @@ impl Plan {
     }
 
     fn read_state(
+        client: &Client,
         transaction: &mut dyn Transaction,
         address: AddressId,
         directory: Arc<DirectoryView>,
@@ -126,7 +128,9 @@ impl Plan {
         }
         let Some(mailbox) = MAILBOXES.get(transaction, &address.mailbox_id)? else { return Ok(None) };
         let Some(secrets) = MAILBOX_SECRETS.get(transaction, &address.mailbox_id)? else { return Ok(None) };
-        let key = Arc::new(secrets.secret.derive_epoch_key(directory.network_id(), address.epoch));
+        let oldest_epoch = directory.parameters().calendar.get_oldest_retained_epoch(now);
+        let derive_key = || secrets.secret.derive_epoch_key(directory.network_id(), address.epoch);
+        let key = client.key_cache().get_or_derive_key(address, oldest_epoch, derive_key);
         let group = compute_placement_group(address.epoch, &key.address(), directory.parameters().group_count);
         Ok(Some(Self {
             placement: directory.get_placement(address.epoch, group),

@@ -70,7 +70,8 @@ impl<'a> Scheduler<'a> {
     pub(crate) async fn run_rounds(mut self, mut directory: watch::Receiver<Arc<DirectoryView>>) {
         let node = self.node;
         let mut next_tick = Instant::now() + node.timers.round_interval.mul_f64(node.rng.lock().random());
-        let mut tick_count = 0_u64;
+        // Relays that start together would otherwise have their tombstone rounds in the same minute.
+        let mut tick_count = node.rng.lock().random_range(0..TOMBSTONE_ROUND_PERIOD);
         self.update_groups();
         while !self.hand_over_groups.as_ref().is_some_and(BTreeSet::is_empty) {
             let deadlines = [self.start_due_rounds(), self.catch_up.poll_completion()];
