@@ -55,7 +55,7 @@ pub(crate) struct EventLoop {
 impl EventLoop {
     pub(crate) fn new(mut context: RelayContext, sources: EventSources, mailboxes: MailboxService) -> Self {
         Self {
-            middle: Middle::new(&mut context.rng),
+            middle: Middle::new(context.directory.parameters().coding, &mut context.rng),
             context,
             sources,
             guard: Guard::default(),

@@ -2,7 +2,8 @@
 
 mod aggregation;
 
-use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::time::Parity;
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
 use gullwing_transport::onion::{DestinationLayer, Layer as _, MiddleLayer, pack_entries};
@@ -22,8 +23,8 @@ pub(crate) struct Middle {
 }
 
 impl Middle {
-    pub(crate) fn new(rng: &mut impl CryptoRng) -> Self {
-        Self { channels: Channels::new(Role::Middle, rng), replies: ReplyBuffer::default() }
+    pub(crate) fn new(coding: Coding, rng: &mut impl CryptoRng) -> Self {
+        Self { channels: Channels::new(Role::Middle, rng), replies: ReplyBuffer::new(coding.fragment_count.into()) }
     }
 
     /// Opens `request`, whose guard has this relay's class, and forwards its entries.
@@ -34,10 +35,7 @@ impl Middle {
         };
         // The minimum length also bounds the fan-out of one cell.
         forwards.retain(|forward| DestinationLayer::REQUEST_LENGTHS.contains(&forward.layer.len()));
-        // A sender hedges by the timing of each acknowledgement, so its replies never wait.
-        if guard.class.direction == Direction::Receive
-            && let Some(channel) = self.channels.get_mut(handle)
-        {
+        if let Some(channel) = self.channels.get_mut(handle) {
             channel.state.add_requests(forwards.len());
         }
         for Forward { destination, layer } in forwards {

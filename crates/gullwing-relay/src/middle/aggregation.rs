@@ -1,4 +1,5 @@
-//! Holds a circuit's short replies until all have arrived, so that a poll's answer is one packet on each later hop.
+//! Holds a circuit's short replies until all have arrived, and an envelope's pushes until n have, so that each later
+//! hop writes them together.
 
 use std::time::Duration;
 
@@ -23,21 +24,32 @@ impl AwaitedCount {
 }
 
 /// Replies by channel, in their order of arrival.
-#[derive(Default)]
 pub(super) struct ReplyBuffer {
+    /// The number of pushes per envelope.
+    fragment_count: usize,
     /// In order of deadline.
     held: LinkedHashMap<ChannelHandle, (Instant, Vec<Reply>)>,
     ready: LinkedHashMap<ChannelHandle, Vec<Reply>>,
 }
 
 impl ReplyBuffer {
-    /// Adds `reply`. A fragment or a failure is not held, because the client acts on it at once.
+    pub(super) fn new(fragment_count: usize) -> Self {
+        Self { fragment_count, held: LinkedHashMap::new(), ready: LinkedHashMap::new() }
+    }
+
+    /// Adds `reply`. A page's fragment or a failure is not held, because the client acts on it at once.
     pub(super) fn add_reply(&mut self, handle: ChannelHandle, awaited: &mut AwaitedCount, reply: Reply, now: Instant) {
         let is_short = reply.layer.as_ref().is_ok_and(|layer| layer.len() == DestinationLayer::RESPONSE_LENGTHS[0]);
         awaited.0 = awaited.0.saturating_sub((is_short || reply.layer.is_err()).into());
+        let is_push = !is_short && reply.layer.is_ok() && awaited.0 == 0;
+        let is_last = if is_push {
+            self.held.get(&handle).is_some_and(|(_, replies)| replies.len() + 1 >= self.fragment_count)
+        } else {
+            !is_short || awaited.0 == 0
+        };
         if let Some(replies) = self.ready.get_mut(&handle) {
             replies.push(reply);
-        } else if !is_short || awaited.0 == 0 {
+        } else if is_last {
             let mut replies = self.held.remove(&handle).map(|(_, replies)| replies).unwrap_or_default();
             replies.push(reply);
             self.ready.insert(handle, replies);
@@ -68,9 +80,9 @@ mod tests {
 
     use super::*;
 
-    /// Returns how many replies, with the length classes `length_indexes`, to three requests are due after `delay`.
-    fn count_due_replies(length_indexes: &[usize], delay: Duration) -> usize {
-        let (mut buffer, mut awaited, now) = (ReplyBuffer::default(), AwaitedCount(3), Instant::now());
+    /// Returns how many replies, with the length classes `length_indexes`, are due after `delay`.
+    fn count_due_replies(request_count: usize, length_indexes: &[usize], delay: Duration) -> usize {
+        let (mut buffer, mut awaited, now) = (ReplyBuffer::new(5), AwaitedCount(request_count), Instant::now());
         for &index in length_indexes {
             let layer = Ok(vec![0; DestinationLayer::RESPONSE_LENGTHS[index]].into());
             let reply = Reply { destination: Destination::Relay(RelayIndex(0)), layer };
@@ -81,9 +93,16 @@ mod tests {
 
     #[test]
     fn releases_replies_with_the_last_one_with_a_fragment_or_at_the_deadline() {
-        assert_eq!(count_due_replies(&[0, 0], Duration::ZERO), 0);
-        assert_eq!(count_due_replies(&[0, 0, 0], Duration::ZERO), 3);
-        assert_eq!(count_due_replies(&[0, 1], Duration::ZERO), 2);
-        assert_eq!(count_due_replies(&[0, 0], MAX_HOLD_TIME), 2);
+        assert_eq!(count_due_replies(3, &[0, 0], Duration::ZERO), 0);
+        assert_eq!(count_due_replies(3, &[0, 0, 0], Duration::ZERO), 3);
+        assert_eq!(count_due_replies(3, &[0, 1], Duration::ZERO), 2);
+        assert_eq!(count_due_replies(3, &[0, 0], MAX_HOLD_TIME), 2);
+    }
+
+    #[test]
+    fn releases_pushes_with_the_last_of_an_envelope_or_at_the_deadline() {
+        assert_eq!(count_due_replies(0, &[1; 4], Duration::ZERO), 0);
+        assert_eq!(count_due_replies(0, &[1; 5], Duration::ZERO), 5);
+        assert_eq!(count_due_replies(0, &[1; 4], MAX_HOLD_TIME), 4);
     }
 }
