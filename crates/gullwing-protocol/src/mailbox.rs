@@ -19,7 +19,7 @@ use crate::secret::Secret;
 use crate::signature::{NodeId, Signature};
 use crate::time::Epoch;
 use crate::token::TokenId;
-use crate::tombstone::{DeletionProof, TOMBSTONE_LABEL, Tombstone};
+use crate::tombstone::{Tombstone, build_tombstone_statement};
 use crate::verification::{Prepared, VerifyError, define_verified_type};
 
 define_bytes_type!(
@@ -187,9 +187,9 @@ impl EpochKey {
         MailboxAuthorization { epoch: self.epoch, address: self.address(), signature }
     }
 
-    /// Orders the deletion of the envelope with `token_id`, whether or not it opens.
+    /// Orders the deletion of the envelope with `token_id`.
     pub fn sign_tombstone(&self, token_id: TokenId) -> Tombstone {
-        Tombstone { token_id, proof: DeletionProof::Signature(self.key.sign_statement((TOMBSTONE_LABEL, token_id))) }
+        Tombstone { token_id, signature: self.key.sign_statement(build_tombstone_statement(token_id)) }
     }
 }
 

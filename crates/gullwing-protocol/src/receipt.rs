@@ -11,7 +11,6 @@ use crate::mailbox::{MailboxKeys, MailboxSecret};
 use crate::secret::Secret;
 use crate::signature::{NodeId, Signature};
 use crate::token::{TokenId, TokenVerifier};
-use crate::tombstone::{DeletionProof, Tombstone};
 use crate::verification::{Prepared, VerifyError, check_condition, define_verified_type};
 
 define_bytes_type!(
@@ -111,12 +110,6 @@ impl ReceiptSigner {
         let is_committed =
             manifest.receipt_hashes.iter().zip(expected_hashes).all(|(hash, expected)| *hash == expected);
         is_committed.then(|| Self { token_id: manifest.token.compute_id(), envelope_secret, key })
-    }
-
-    /// Orders the deletion of the envelope.
-    pub fn build_tombstone(&self) -> Tombstone {
-        let (preimage, key) = (derive_preimage(&self.envelope_secret, 0), ReceiptKey(self.key.public_key()));
-        Tombstone { token_id: self.token_id, proof: DeletionProof::Preimage(preimage, key) }
     }
 
     /// Pays the relay with `relay_id` for the fragment at `index`.

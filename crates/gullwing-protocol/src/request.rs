@@ -5,11 +5,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::define_bytes_type;
 use crate::fragment::Fragment;
 use crate::mailbox::MailboxAddress;
-use crate::receipt::{Receipt, ReceiptPreimage, ReceiptRecord};
+use crate::receipt::{Receipt, ReceiptRecord};
 use crate::signature::Signature;
 use crate::time::Epoch;
 use crate::token::{BlindSignature, BlindedToken, IssuerKeyId, TokenId, VoucherSecret};
-use crate::tombstone::{DeletionProof, Tombstone};
+use crate::tombstone::Tombstone;
 
 /// The longest encoding of a [`Request`] or [`Response`] that fits a cell, in bytes.
 pub const MAX_PAYLOAD_LENGTH: usize = 1240;
@@ -69,31 +69,9 @@ pub enum Request {
         /// At most [`MAX_TOKENS_PER_REQUEST`]. An empty list only reads the remaining quota.
         blinded_tokens: Vec<BlindedToken>,
     },
-    /// An [`Request::Acknowledge`] under the authorization that the relay last verified on this channel. Refused as
+    /// A [`Request::Acknowledge`] under the authorization that the relay last verified on this channel. Refused as
     /// [`Refusal::Unauthorized`] if the relay has none.
-    AcknowledgeCompact(CompactAcknowledgement),
-}
-
-/// A tombstone and a receipt without their common field, so that the acknowledgements of five relays fit one cell.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CompactAcknowledgement {
-    token_id: TokenId,
-    first_preimage: ReceiptPreimage,
-    receipt: Receipt,
-}
-
-impl CompactAcknowledgement {
-    /// Returns `None` unless the proof of `tombstone` is a preimage with the key of `receipt`.
-    pub fn new(tombstone: &Tombstone, receipt: &Receipt) -> Option<Self> {
-        let DeletionProof::Preimage(first_preimage, key) = tombstone.proof else { return None };
-        (key == receipt.key).then(|| Self { token_id: tombstone.token_id, first_preimage, receipt: receipt.clone() })
-    }
-
-    /// Returns the arguments of [`Self::new`].
-    pub fn into_parts(self) -> (Tombstone, Receipt) {
-        let proof = DeletionProof::Preimage(self.first_preimage, self.receipt.key);
-        (Tombstone { token_id: self.token_id, proof }, self.receipt)
-    }
+    AcknowledgeCompact(Tombstone, Box<Receipt>),
 }
 
 /// One answer to a [`Request`]. Responses may be lost, repeated or reordered.

@@ -50,9 +50,9 @@ pub enum VerifyError {
     /// The authorization was not signed for this relay and channel.
     #[error("the mailbox authorization's signature is invalid")]
     AuthorizationSignature,
-    /// The tombstone's proof is not valid for the manifest.
-    #[error("the tombstone's proof is invalid")]
-    DeletionProof,
+    /// The tombstone was not signed by the mailbox's key.
+    #[error("the tombstone's signature is invalid")]
+    TombstoneSignature,
 }
 
 impl From<VerifyError> for Refusal {

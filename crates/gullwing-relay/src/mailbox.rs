@@ -14,7 +14,7 @@ use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::receipt::VerifiedReceipt;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::token::TokenId;
-use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::tombstone::VerifiedTombstone;
 use gullwing_protocol::verification::{Prepared, SignatureBatch};
 use gullwing_transport::onion::{DestinationLayer, SequenceNumber};
 use rand::CryptoRng;
@@ -142,7 +142,7 @@ impl MailboxService {
             }
             Operation::Acknowledge { authorization, tombstone, receipt } => {
                 let mailbox = self.finish_authorization(id, authorization)?;
-                self.delete_envelope(context, &mailbox, &tombstone)?;
+                self.delete_envelope(context, &mailbox, &tombstone.finish()?)?;
                 receipt.map_or(Ok(()), |receipt| self.store_receipt(context, receipt?))
             }
             Operation::SubmitReceipt(receipt) => self.store_receipt(context, receipt),
@@ -212,7 +212,7 @@ impl MailboxService {
         &self,
         context: &RelayContext,
         mailbox: &VerifiedAuthorization,
-        tombstone: &Tombstone,
+        tombstone: &VerifiedTombstone,
     ) -> Result<(), Refusal> {
         let (group, source) = (compute_group(context, mailbox), TombstoneSource::Owner(mailbox.address));
         self.store.add_tombstone(mailbox.epoch, group, tombstone, source).map_err(|error| error.to_refusal())?;

@@ -50,7 +50,7 @@ pub enum StoreError {
     /// The store has accepted another manifest with the same token.
     #[error("the token was already used with another manifest")]
     TokenReused,
-    /// The tombstone is not valid for the stored fragment, or that belongs to another mailbox.
+    /// The stored fragment belongs to another mailbox.
     #[error("the tombstone is not from the fragment's mailbox")]
     ForeignTombstone,
     /// A value is longer than the network's parameters allow.
@@ -140,7 +140,7 @@ pub struct Page {
 pub enum TombstoneSource {
     /// A client that has proved that it owns this mailbox.
     Owner(MailboxAddress),
-    /// Another relay.
+    /// Another relay. The store verifies the signature if it has the fragment.
     Peer(RelayIndex),
 }
 

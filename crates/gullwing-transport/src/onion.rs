@@ -82,7 +82,7 @@ pub struct DestinationLayer;
 
 impl Layer for DestinationLayer {
     const LABEL: &'static str = "gullwing/v1/destination-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[200, 248, 416, MAX_DESTINATION_LAYER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[200, 280, 416, MAX_DESTINATION_LAYER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[80, MAX_DESTINATION_LAYER_LENGTH];
     type Request = Request;
     type Response = (SequenceNumber, Response);

@@ -104,7 +104,7 @@ impl StoreDecorator for SqliteStore {
         self.execute_statement("DELETE FROM fragments WHERE token = ?", [token])?;
         self.execute_statement(
             "INSERT INTO tombstones VALUES (?, ?, ?, ?)",
-            (token, epoch.0, group.0, gullwing_protocol::hash::encode_value(&tombstone.proof)),
+            (token, epoch.0, group.0, tombstone.signature.0),
         )?;
         self.database.lock().1 = true;
         Ok(Some(fragment.manifest.public))

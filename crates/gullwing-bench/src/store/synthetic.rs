@@ -4,11 +4,11 @@ use gullwing_protocol::fragment::{Fragment, FragmentHash, Manifest, PrivateManif
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::placement::compute_placement_group;
-use gullwing_protocol::receipt::{Receipt, ReceiptKey, ReceiptPreimage, ReceiptRecord, compute_receipt_hash};
+use gullwing_protocol::receipt::{Receipt, ReceiptHash, ReceiptKey, ReceiptPreimage, ReceiptRecord};
 use gullwing_protocol::signature::Signature;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKeyId, Token};
-use gullwing_protocol::tombstone::{DeletionProof, Tombstone};
+use gullwing_protocol::tombstone::Tombstone;
 use gullwing_relay::store::{Store, StoreError, TombstoneSource};
 use rand::Rng as _;
 use rand::rngs::StdRng;
@@ -27,14 +27,12 @@ pub(super) fn generate_fragment(
     rng: &mut StdRng,
 ) -> Fragment {
     let indexes = 0..parameters.coding.fragment_count;
-    let [one_time_key, private_hash] = [(); 2].map(|()| generate_bytes(rng));
-    let receipt_hash = compute_receipt_hash(&ReceiptPreimage(private_hash), &ReceiptKey(one_time_key));
     let public = PublicManifest {
-        token: Token { issuer_key_id, one_time_key, signature: generate_bytes(rng) },
+        token: Token { issuer_key_id, one_time_key: generate_bytes(rng), signature: generate_bytes(rng) },
         epoch,
         group: compute_placement_group(epoch, &address, parameters.group_count),
-        receipt_hashes: vec![receipt_hash; indexes.len()],
-        private_hash,
+        receipt_hashes: indexes.clone().map(|_| ReceiptHash(generate_bytes(rng))).collect(),
+        private_hash: generate_bytes(rng),
         signature: Signature(generate_bytes(rng)),
     };
     let private =
@@ -57,8 +55,7 @@ pub(super) fn build_receipt(manifest: PublicManifest) -> ReceiptRecord {
 /// Does what a relay does on a recipient's acknowledgement of the stored `fragment`.
 pub(super) fn acknowledge_fragment(store: &dyn Store, fragment: &Fragment) -> Result<bool, StoreError> {
     let Manifest { public, private } = &fragment.manifest;
-    let proof = DeletionProof::Preimage(ReceiptPreimage(public.private_hash), ReceiptKey(public.token.one_time_key));
-    let tombstone = Tombstone { token_id: public.token.compute_id(), proof };
+    let tombstone = Tombstone { token_id: public.token.compute_id(), signature: public.signature };
     let manifest =
         store.add_tombstone(public.epoch, public.group, &tombstone, TombstoneSource::Owner(private.address))?;
     manifest.map_or(Ok(false), |manifest| store.add_receipt(&build_receipt(manifest)))

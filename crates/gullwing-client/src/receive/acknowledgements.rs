@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::receipt::ReceiptRecord;
-use gullwing_protocol::request::{CompactAcknowledgement, Refusal, Request, Response};
+use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_transport::cell::Destination;
@@ -43,9 +43,7 @@ impl Acknowledgement {
     /// Returns `None` if the relay has left the directory.
     fn submit_request(&self, exchange: &mut Exchange, plan: &Plan, form: Form) -> Option<RequestId> {
         let request_without_authorization = self.receipt.as_ref().and_then(|record| match form {
-            Form::Compact => {
-                CompactAcknowledgement::new(&self.tombstone, &record.receipt).map(Request::AcknowledgeCompact)
-            }
+            Form::Compact => Some(Request::AcknowledgeCompact(self.tombstone.clone(), record.receipt.clone().into())),
             Form::WithAuthorization => None,
             Form::WithManifest => Some(Request::SubmitReceipt(Box::new(record.clone()))),
         });

@@ -76,10 +76,7 @@ pub(crate) fn commit_assembly(
         None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(None),
         None => open_assembly(transaction, plan, assembly)?,
     };
-    let tombstone = match &record.receipt_signer {
-        Some(signer) => signer.build_tombstone(),
-        None => plan.key.sign_tombstone(assembly.token_id),
-    };
+    let tombstone = plan.key.sign_tombstone(assembly.token_id);
     for (fragment, &relay) in assembly.fragments.iter().zip(&assembly.relays).skip(assembly.committed_count) {
         let receipt = record.issue_receipt(plan, relay, fragment.index);
         let entry = Acknowledgement {

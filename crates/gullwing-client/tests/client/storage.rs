@@ -44,7 +44,7 @@ impl Nodes {
 
     pub fn handle_recipient_request(&mut self, relay: RelayIndex, request: Request, time: Timestamp) -> Vec<Response> {
         self.storage.acknowledgement_count +=
-            usize::from(matches!(request, Request::Acknowledge { .. } | Request::AcknowledgeCompact(_)));
+            usize::from(matches!(request, Request::Acknowledge { .. } | Request::AcknowledgeCompact(..)));
         match request {
             Request::Fetch { authorization, start, limit, .. } => {
                 self.read_page(relay, &authorization, start, limit.into(), time)
@@ -52,17 +52,17 @@ impl Nodes {
             _ if self.storage.faults.get(&relay) == Some(&StorageFault::RefusesAcknowledgements) => {
                 vec![Response::Refused(Refusal::Overloaded)]
             }
-            Request::Acknowledge { tombstone, receipt, .. } => {
+            Request::Acknowledge { authorization, tombstone, receipt } => {
+                let tombstone = verify_tombstone(tombstone, &authorization.address).unwrap();
                 vec![self.delete_envelope(relay, &tombstone, receipt.map(|receipt| *receipt))]
             }
-            Request::AcknowledgeCompact(_)
+            Request::AcknowledgeCompact(..)
                 if self.storage.faults.get(&relay) == Some(&StorageFault::EvictsChannels) =>
             {
                 vec![Response::Refused(Refusal::Unauthorized)]
             }
-            Request::AcknowledgeCompact(acknowledgement) => {
-                let (tombstone, receipt) = acknowledgement.into_parts();
-                vec![self.delete_envelope(relay, &tombstone, Some(receipt))]
+            Request::AcknowledgeCompact(tombstone, receipt) => {
+                vec![self.delete_envelope(relay, &tombstone, Some(*receipt))]
             }
             Request::SubmitReceipt(record) => vec![self.store_receipt(relay, *record)],
             other => panic!("a client sent {other:?}"),
@@ -72,7 +72,10 @@ impl Nodes {
     fn delete_envelope(&mut self, relay: RelayIndex, tombstone: &Tombstone, receipt: Option<Receipt>) -> Response {
         let fragments = self.fragments.entry(relay).or_default();
         let deleted = fragments.extract_if(.., |fragment| compute_token_id(fragment) == tombstone.token_id).last();
-        match (receipt, deleted.inspect(|fragment| verify_tombstone(tombstone, &fragment.manifest).unwrap())) {
+        if let Some(fragment) = &deleted {
+            verify_tombstone(tombstone.clone(), &fragment.manifest.private.address).unwrap();
+        }
+        match (receipt, deleted) {
             (Some(receipt), Some(fragment)) => {
                 self.store_receipt(relay, ReceiptRecord { manifest: fragment.manifest.public, receipt })
             }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::hash::encode_value;
-use gullwing_protocol::request::{ChannelBinding, CompactAcknowledgement, Refusal, Request, Response};
+use gullwing_protocol::request::{ChannelBinding, Refusal, Request, Response};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::token::{BlindSignature, IssuerKey, Modulus, TokenId, TokenVerifier};
 use gullwing_protocol::voucher::Voucher;
@@ -36,12 +36,10 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
     let voucher = Voucher::generate(&RELAY_ID, &mut create_rng());
     let (tombstone, receipt) = (epoch_key.sign_tombstone(token_id), Some(record.receipt.clone().into()));
     let (issuer_key_id, blinded_tokens) = (pending.issuer_key_id(), vec![pending.blinded_token()]);
-    let preimage_tombstone = fixture.open_fragments(&fragments).unwrap().receipt_signer.build_tombstone();
-    let acknowledgement = CompactAcknowledgement::new(&preimage_tombstone, &record.receipt).unwrap();
     vec![
-        build_sample(&Request::AcknowledgeCompact(acknowledgement)),
         build_sample(&Request::Put(fragments[0].clone().into())),
         build_sample(&Request::Fetch { authorization: authorization.clone(), start: token_id, limit: 8, lease_s: 60 }),
+        build_sample(&Request::AcknowledgeCompact(tombstone.clone(), record.receipt.clone().into())),
         build_sample(&Request::Acknowledge { authorization, tombstone, receipt }),
         build_sample(&Request::SubmitReceipt(record.into())),
         build_sample(&Request::IssueTokens { voucher: voucher.secret, issuer_key_id, blinded_tokens }),

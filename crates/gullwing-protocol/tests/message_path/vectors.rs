@@ -53,6 +53,5 @@ fn opens_the_specified_envelope() {
     assert_vector("issuer_key", fixture.signer.public_key());
     assert_vector("nullifier", &compute_nullifier(&token_id, 2));
     assert_vector("receipt", &opened.receipt_signer.sign_receipt(2, &RELAY_ID));
-    assert_vector("tombstone", &opened.receipt_signer.build_tombstone());
-    assert_vector("signed_tombstone", &fixture.recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_tombstone(token_id));
+    assert_vector("tombstone", &fixture.recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_tombstone(token_id));
 }

@@ -8,6 +8,7 @@ use gullwing_protocol::receipt::{
 };
 use gullwing_protocol::request::ChannelBinding;
 use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::verify_tombstone;
 use gullwing_protocol::verification::{SignatureBatch, VerifyError, verify_batch};
 
@@ -85,20 +86,15 @@ fn rejects_each_bit_flip_of_a_sibling_fragment() {
 
 #[test]
 fn binds_a_tombstone_to_its_envelope_mailbox_epoch_and_network() {
-    let fixture = Fixture::new();
-    let (Fixture { recipient, sender, .. }, fragments) = (&fixture, fixture.seal_part());
-    let (manifest, token_id) = (&fragments[0].manifest, fixture.token.token().compute_id());
-    let receipt_signer = fixture.open_fragments(&fragments).unwrap().receipt_signer;
-    for tombstone in
-        [recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_tombstone(token_id), receipt_signer.build_tombstone()]
-    {
-        assert_rejects_each_bit_flip(tombstone, |tombstone| verify_tombstone(&tombstone, manifest));
-    }
+    let Fixture { recipient, sender, .. } = Fixture::new();
+    let tombstone = recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_tombstone(TokenId([6; 32]));
+    let address = recipient.keys().derive_address(&NETWORK_ID, EPOCH);
+    assert_rejects_each_bit_flip(tombstone.clone(), |tombstone| verify_tombstone(tombstone, &address));
     for (mailbox, network_id, epoch) in
-        [(sender, NETWORK_ID, EPOCH), (recipient, NetworkId([0; 32]), EPOCH), (recipient, NETWORK_ID, EPOCH + 1)]
+        [(&sender, NETWORK_ID, EPOCH), (&recipient, NetworkId([0; 32]), EPOCH), (&recipient, NETWORK_ID, EPOCH + 1)]
     {
-        let result = verify_tombstone(&mailbox.derive_epoch_key(&network_id, epoch).sign_tombstone(token_id), manifest);
-        assert_eq!(result, Err(VerifyError::DeletionProof));
+        let result = verify_tombstone(tombstone.clone(), &mailbox.keys().derive_address(&network_id, epoch));
+        assert_eq!(result, Err(VerifyError::TombstoneSignature));
     }
 }
 

@@ -10,7 +10,7 @@ use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepar
 use gullwing_protocol::request::{ChannelBinding, MailboxAuthorization, Refusal, Request};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::{TokenId, TokenVerifier};
-use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::tombstone::{Tombstone, VerifiedTombstone, prepare_tombstone};
 use gullwing_protocol::verification::{Prepared, SignatureBatch};
 
 use crate::store::Store;
@@ -36,8 +36,7 @@ pub(super) enum Operation {
     },
     Acknowledge {
         authorization: Authorization,
-        /// The store verifies it against the fragment.
-        tombstone: Tombstone,
+        tombstone: Prepared<VerifiedTombstone>,
         /// Absent if the request has none or it is already stored. A refused receipt does not prevent the deletion.
         receipt: Option<Result<Prepared<VerifiedReceipt>, Refusal>>,
     },
@@ -57,8 +56,9 @@ impl Operation {
         match self {
             Self::Put(fragment) => batch.add(fragment),
             Self::Fetch { authorization, .. } => authorization.add_signatures(batch),
-            Self::Acknowledge { authorization, receipt, .. } => {
+            Self::Acknowledge { authorization, tombstone, receipt } => {
                 authorization.add_signatures(batch);
+                batch.add(tombstone);
                 receipt.iter_mut().flatten().for_each(|receipt| batch.add(receipt));
             }
             Self::SubmitReceipt(receipt) => batch.add(receipt),
@@ -89,14 +89,11 @@ impl RequestChecker<'_> {
                 lease_s,
             }),
             Request::Acknowledge { authorization, tombstone, receipt } => {
-                let authorization = self.prepare_authorization(&authorization)?;
-                Ok(self.prepare_acknowledgement(authorization, tombstone, receipt.map(|receipt| *receipt)))
+                self.prepare_acknowledgement(&authorization, tombstone, receipt)
             }
-            Request::AcknowledgeCompact(acknowledgement) => {
-                let authorization =
-                    self.prepare_authorization(self.cached_authorization.ok_or(Refusal::Unauthorized)?)?;
-                let (tombstone, receipt) = acknowledgement.into_parts();
-                Ok(self.prepare_acknowledgement(authorization, tombstone, Some(receipt)))
+            Request::AcknowledgeCompact(tombstone, receipt) => {
+                let authorization = self.cached_authorization.ok_or(Refusal::Unauthorized)?;
+                self.prepare_acknowledgement(authorization, tombstone, Some(receipt))
             }
             Request::SubmitReceipt(record) => {
                 let verifier = self.check_eligibility(&record.manifest)?;
@@ -109,13 +106,17 @@ impl RequestChecker<'_> {
 
     fn prepare_acknowledgement(
         &self,
-        authorization: Authorization,
+        authorization: &MailboxAuthorization,
         tombstone: Tombstone,
-        receipt: Option<Receipt>,
-    ) -> Operation {
-        let new_receipt = receipt.filter(|_| !self.store.has_receipt(&tombstone.token_id));
-        let receipt = new_receipt.map(|receipt| self.prepare_stored_receipt(&tombstone.token_id, receipt));
-        Operation::Acknowledge { authorization, tombstone, receipt }
+        receipt: Option<Box<Receipt>>,
+    ) -> Result<Operation, Refusal> {
+        Ok(Operation::Acknowledge {
+            authorization: self.prepare_authorization(authorization)?,
+            receipt: receipt
+                .filter(|_| !self.store.has_receipt(&tombstone.token_id))
+                .map(|receipt| self.prepare_stored_receipt(&tombstone.token_id, *receipt)),
+            tombstone: prepare_tombstone(tombstone, &authorization.address)?,
+        })
     }
 
     /// Checks that this relay stores for `epoch`, and that the middle forwards in `direction` for it.

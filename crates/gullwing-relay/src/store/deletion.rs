@@ -79,7 +79,7 @@ impl State {
         if let Some(record) = records.iter().find(|record| matches!(record.evidence, Evidence::Verified(_))) {
             return if record.evidence == evidence { Ok(true) } else { Err(StoreError::TokenReused) };
         }
-        let is_valid = |tombstone| verify_tombstone(&tombstone, manifest).is_ok();
+        let is_valid = |tombstone| verify_tombstone(tombstone, &manifest.private.address).is_ok();
         let Some(record) = records.into_iter().find(|record| record.to_tombstone().is_some_and(is_valid)) else {
             return Ok(false);
         };
@@ -102,12 +102,14 @@ impl State {
                 (Err(error), _) => Err(error),
             };
         };
-        let is_other_mailbox =
-            matches!(source, TombstoneSource::Owner(address) if address != fragment.manifest.private.address);
-        if is_other_mailbox || verify_tombstone(tombstone, &fragment.manifest).is_err() {
+        let Manifest { public, private } = fragment.manifest;
+        let is_authorized = match source {
+            TombstoneSource::Owner(address) => address == private.address,
+            TombstoneSource::Peer(_) => verify_tombstone(tombstone.clone(), &private.address).is_ok(),
+        };
+        if !is_authorized {
             return Err(StoreError::ForeignTombstone);
         }
-        let public = fragment.manifest.public;
         let record = build_record((&public).into(), tombstone, Evidence::Verified((&public).into()));
         self.get_tombstone_table(public.epoch)?.write_record(&record)?;
         self.write_journal_record(slot_number, record)?;
@@ -174,7 +176,7 @@ impl State {
             Some(record) => TombstoneRecord { has_receipt: true, ..record },
             None => {
                 let evidence = Evidence::Verified(manifest.into());
-                TombstoneRecord { group: manifest.into(), token_id, proof: None, evidence, has_receipt: true }
+                TombstoneRecord { group: manifest.into(), token_id, signature: None, evidence, has_receipt: true }
             }
         };
         let max_length = get_receipt_record_length(self.parameters.coding);
@@ -198,7 +200,13 @@ impl State {
 }
 
 fn build_record(group: GroupId, tombstone: &Tombstone, evidence: Evidence) -> TombstoneRecord {
-    TombstoneRecord { group, token_id: tombstone.token_id, proof: Some(tombstone.proof), evidence, has_receipt: false }
+    TombstoneRecord {
+        group,
+        token_id: tombstone.token_id,
+        signature: Some(tombstone.signature),
+        evidence,
+        has_receipt: false,
+    }
 }
 
 fn encode_journal_record(tombstone: TombstoneRecord, receipt: Option<ReceiptRecord>) -> Result<Slot, StoreError> {

@@ -202,7 +202,7 @@ impl State {
         // Slots are not in write order, so the most advanced version is kept. It is appended even if the log has
         // it, because the log's last append may not be durable.
         let is_same_tombstone =
-            |record: &TombstoneRecord| (record.group, record.proof) == (tombstone.group, tombstone.proof);
+            |record: &TombstoneRecord| (record.group, record.signature) == (tombstone.group, tombstone.signature);
         let newest = records
             .into_iter()
             .filter(is_same_tombstone)

@@ -11,8 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::PublicManifest;
 use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::signature::Signature;
 use gullwing_protocol::token::TokenId;
-use gullwing_protocol::tombstone::{DeletionProof, Tombstone};
+use gullwing_protocol::tombstone::Tombstone;
 use hashbrown::HashTable;
 
 use super::format::{decode_record, encode_record};
@@ -47,19 +48,19 @@ pub(super) struct TombstoneRecord {
     pub group: GroupId,
     pub token_id: TokenId,
     /// `None` in the record of a receipt whose token has no verified tombstone.
-    pub proof: Option<DeletionProof>,
+    pub signature: Option<Signature>,
     pub evidence: Evidence,
     pub has_receipt: bool,
 }
 
 impl TombstoneRecord {
     pub(crate) fn to_tombstone(&self) -> Option<Tombstone> {
-        Some(Tombstone { token_id: self.token_id, proof: self.proof? })
+        Some(Tombstone { token_id: self.token_id, signature: self.signature? })
     }
 
     /// Returns whether the relay has verified an order to erase the token's fragments.
     pub(crate) fn is_verified_deletion(&self) -> bool {
-        self.proof.is_some() && matches!(self.evidence, Evidence::Verified(_))
+        self.signature.is_some() && matches!(self.evidence, Evidence::Verified(_))
     }
 
     /// Returns whether anti-entropy passes the tombstone on. If one peer's word were enough, its forgeries would
@@ -69,7 +70,7 @@ impl TombstoneRecord {
     }
 
     fn compute_fingerprint(&self) -> u64 {
-        let hash = compute_hash("gullwing/v1/tombstone-fingerprint", &(self.group, self.token_id, self.proof));
+        let hash = compute_hash("gullwing/v1/tombstone-fingerprint", &(self.group, self.token_id, self.signature));
         u64::from_be_bytes(truncate_hash(hash))
     }
 }

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use gullwing_protocol::directory::Direction;
-use gullwing_protocol::receipt::{ReceiptRecord, ReceiptSigner};
-use gullwing_protocol::request::{CompactAcknowledgement, Refusal, Request, Response};
-use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::request::{Refusal, Request, Response};
 
 use crate::circuit::{FIRST_TOKEN_ID, build_fetch, wait_until};
 use crate::network::TestNetwork;
@@ -72,24 +71,20 @@ async fn acknowledges_idempotently_and_does_not_restore_a_deleted_fragment() {
 }
 
 #[tokio::test]
-async fn accepts_a_compact_acknowledgement_only_with_the_preimage_and_on_the_owner_channel() {
+async fn accepts_a_compact_acknowledgement_only_with_a_valid_tombstone_and_on_the_owner_channel() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     let mailbox = target.create_mailbox();
     let envelope = target.store_envelope(&mailbox).await;
-    let build_request = |signer: &ReceiptSigner| {
-        let tombstone = Tombstone { token_id: envelope.id, ..signer.build_tombstone() };
-        let receipt = signer.sign_receipt(0, &mailbox.storage.node.id);
-        Request::AcknowledgeCompact(CompactAcknowledgement::new(&tombstone, &receipt).unwrap())
-    };
-    let request = build_request(&envelope.receipt_signer);
+    let receipt = Box::new(envelope.receipt_signer.sign_receipt(0, &mailbox.storage.node.id));
+    let [request, forged_request] = [&mailbox.key, &target.create_mailbox().key]
+        .map(|key| Request::AcknowledgeCompact(key.sign_tombstone(envelope.id), receipt.clone()));
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
     assert_refused(&mut circuit, request.clone(), Refusal::Unauthorized).await;
     circuit.fetch_fragments(&target.create_mailbox().key).await;
     assert_refused(&mut circuit, request.clone(), Refusal::Unauthorized).await;
 
     circuit.fetch_fragments(&mailbox.key).await;
-    let forged_request = build_request(&target.seal_envelope(&mailbox).receipt_signer);
-    assert_refused(&mut circuit, forged_request, Refusal::Unauthorized).await;
+    assert_refused(&mut circuit, forged_request, Refusal::Invalid).await;
     assert_eq!(circuit.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
     for _ in 0..2 {
         assert_eq!(circuit.exchange_request(&request).await, Ok(Response::Saved));

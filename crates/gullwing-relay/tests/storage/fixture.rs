@@ -16,7 +16,7 @@ use gullwing_protocol::signature::{AccountId, Signature, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token::{IssuerKeyId, SpendableToken, TokenId};
 use gullwing_protocol::token_signer::TokenSigner;
-use gullwing_protocol::tombstone::{DeletionProof, Tombstone};
+use gullwing_protocol::tombstone::Tombstone;
 use gullwing_relay::store::{GroupId, Page, PutOutcome, SlotStore, Store, StoreError, StoreLimits, TombstoneSource};
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::onion::build_descriptor;
@@ -106,7 +106,7 @@ impl Envelope {
     }
 
     pub fn forge_tombstone(&self, signature_byte: u8) -> Tombstone {
-        Tombstone { token_id: self.id, proof: DeletionProof::Signature(Signature([signature_byte; 64])) }
+        Tombstone { token_id: self.id, signature: Signature([signature_byte; 64]) }
     }
 
     /// Adds the recipient's tombstone and receipt, without a commit.

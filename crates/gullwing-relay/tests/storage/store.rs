@@ -5,7 +5,7 @@ use gullwing_protocol::request::Refusal;
 use gullwing_protocol::signature::Signature;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
-use gullwing_protocol::tombstone::{DeletionProof, Tombstone};
+use gullwing_protocol::tombstone::Tombstone;
 use gullwing_relay::store::{
     KeyRange, PutOutcome, Replica as _, Store as _, StoreError, TombstoneSource, list_stored_receipts,
     list_stored_tokens,
@@ -79,8 +79,7 @@ async fn erases_fragments_and_tombstones_at_expiry_and_keeps_receipts_until_remo
     let (disk, store) = create_store(&envelopes).await;
     envelopes[0].acknowledge_at(&store).unwrap();
     assert_eq!(store.flush_receipts(&get_issuer_key_id()).await.unwrap(), 1);
-    let proof = borsh::to_vec(&envelopes[0].tombstone.proof).unwrap();
-    let secrets = [&proof[..], &envelopes[1].fragments[0].data, &envelopes[1].address.0];
+    let secrets = [&envelopes[0].tombstone.signature.0[..], &envelopes[1].fragments[0].data, &envelopes[1].address.0];
     let expiry = GENESIS.parameters.calendar.get_expiry(EPOCH);
     for (now, is_retained) in [(expiry - Duration::from_millis(1), true), (expiry, false)] {
         store.run_maintenance(now).await.unwrap();
@@ -186,11 +185,9 @@ async fn forged_tombstones_delete_block_and_evict_nothing() {
         .iter()
         .for_each(|envelope| assert_eq!(add_tombstone(&envelope.forge_tombstone(1), 9).unwrap(), None));
     let mut rng = StdRng::seed_from_u64(0);
-    let mut forgeries = std::iter::repeat_with(|| Tombstone {
-        token_id: TokenId(rng.random()),
-        proof: DeletionProof::Signature(Signature([0; 64])),
-    })
-    .take(100_000);
+    let mut forgeries =
+        std::iter::repeat_with(|| Tombstone { token_id: TokenId(rng.random()), signature: Signature([0; 64]) })
+            .take(100_000);
     assert_eq!(forgeries.find_map(|forgery| get_refusal(add_tombstone(&forgery, 9))), Some(Refusal::StorageFull));
 
     add_tombstone(&envelopes[2].tombstone, 1).unwrap();

@@ -1,3 +1,5 @@
+use gullwing_relay::store::TombstoneSource;
+
 use crate::cluster::*;
 use crate::fixture::*;
 
@@ -24,6 +26,20 @@ async fn a_tombstone_at_one_holder_erases_every_copy() {
     sleep_seconds(120).await;
     cluster.assert_holders(&envelopes, &[]);
     assert_eq!(cluster.read_counter("repaired_fragments"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_tombstone_at_other_members_erases_no_copy() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    // The sender spends the same token on its own mailbox, and deletes that envelope.
+    let own_envelope = Envelope::seal(2, envelopes[0].token.clone(), &mut rand::make_rng());
+    for rank in 5..10 {
+        let source = TombstoneSource::Owner(own_envelope.address);
+        cluster.relays[&rank].store.add_tombstone(EPOCH, GROUP.group, &own_envelope.tombstone, source).unwrap();
+    }
+    sleep_seconds(300).await;
+    cluster.remove_relay(0).await;
+    cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 5]);
 }
 
 #[tokio::test(start_paused = true)]
