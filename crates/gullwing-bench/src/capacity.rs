@@ -43,7 +43,7 @@ pub struct CapacityOptions {
     /// The number of sending devices.
     #[arg(long, default_value_t = 128, value_parser = value_parser!(u32).range(1..))]
     sender_count: u32,
-    /// The number of undelivered messages in the closed loop.
+    /// The number of messages in the closed loop that are not yet both saved and delivered.
     #[arg(long, default_value_t = 512, value_parser = value_parser!(u32).range(1..))]
     window: u32,
     /// The length of the closed loop in seconds. The open loop at half its rate is half as long.
@@ -59,7 +59,7 @@ pub struct CapacityOptions {
     /// at most 3. With 0 they share all cores.
     #[arg(long)]
     server_core_count: Option<usize>,
-    /// Keeps counting server CPU for this many seconds after the last delivery, to include periodic work.
+    /// Keeps counting server CPU for this many seconds after the acknowledgements, to include periodic work.
     #[arg(long, default_value_t = 1)]
     min_tail_s: u16,
     /// Relays exchange cells over UDP instead of TLS.
@@ -142,7 +142,6 @@ async fn measure_population(population: Arc<Population>, options: &CapacityOptio
     let idle_server_cores = (population.read_server_cpu_s() - idle_start_s) / IDLE_DURATION.as_secs_f64();
     tracing::info!(first_empty_poll_cpu_us, empty_poll_cpu_us, idle_server_cores);
 
-    let mut receivers = population.start_receivers().await;
     affinity::partition_cores(&population.machine.list_process_ids(), options.server_core_count)?;
     let duration = Duration::from_secs(options.duration_s);
     let saturated = population.measure_traffic(0..options.max_message_count, Pacing::ClosedLoop { duration }).await?;
@@ -151,7 +150,6 @@ async fn measure_population(population: Arc<Population>, options: &CapacityOptio
     let message_count = ((messages_per_s * duration.as_secs_f64() / 2.0) as u32).min(options.max_message_count);
     let indexes = options.max_message_count..options.max_message_count + message_count;
     let half_rate = population.measure_traffic(indexes, Pacing::OpenLoop { messages_per_s }).await?;
-    receivers.try_join_next().transpose()?.transpose()?;
     Ok(CapacityReport {
         idle_server_cores,
         first_empty_poll_cpu_us,

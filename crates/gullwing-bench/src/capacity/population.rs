@@ -24,7 +24,7 @@ const CONCURRENT_POLL_COUNT: usize = 8;
 /// Recipients subscribe in batches of this size, one batch per millisecond.
 const SUBSCRIPTION_BATCH_SIZE: usize = 4;
 /// The time for the last subscriptions and their first polls to complete.
-const SUBSCRIPTION_DELAY: Duration = Duration::from_secs(3);
+const SUBSCRIPTION_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Population {
     pub(super) options: CapacityOptions,
@@ -33,8 +33,8 @@ pub(super) struct Population {
     /// The recipients, then the senders.
     pub(super) devices: Vec<(Client, MailboxKeys)>,
     pub(super) records: Arc<Mutex<Records>>,
-    /// Notified after each delivery.
-    pub(super) deliveries: Arc<Notify>,
+    /// Notified after each save and each delivery.
+    pub(super) progress: Arc<Notify>,
 }
 
 impl Population {
@@ -45,25 +45,25 @@ impl Population {
     ) -> anyhow::Result<Arc<Self>> {
         let directory_cache = DirectoryCache::new(Arc::clone(&access.genesis));
         let host = machine.emulator().build_server_host(Endpoint::Service);
-        let (records, deliveries) = (Arc::<Mutex<Records>>::default(), Arc::new(Notify::new()));
+        let (records, progress) = (Arc::<Mutex<Records>>::default(), Arc::new(Notify::new()));
         let create_device = |index| {
             let secret = derive_mailbox(options.seed, index);
             let keys = *secret.keys();
             let client = Client::with_mailbox(build_environment(host.clone(), &directory_cache), secret)?;
-            let (emulator, records, deliveries) =
-                (Arc::clone(machine.emulator()), Arc::clone(&records), Arc::clone(&deliveries));
+            let (emulator, records, progress) =
+                (Arc::clone(machine.emulator()), Arc::clone(&records), Arc::clone(&progress));
             client.set_event_handler(move |event| {
                 if let Event::Delivered(delivery) = event {
                     let record = Delivery::new(emulator.clock.now(), index, &delivery);
                     records.lock().deliveries.push(record);
-                    deliveries.notify_one();
+                    progress.notify_one();
                 }
             });
             Ok((client, keys))
         };
         let devices =
             (0..options.mailbox_count + options.sender_count).map(create_device).collect::<anyhow::Result<_>>()?;
-        Ok(Arc::new(Self { options: options.clone(), machine, access, devices, records, deliveries }))
+        Ok(Arc::new(Self { options: options.clone(), machine, access, devices, records, progress }))
     }
 
     pub(super) fn get_sender_indexes(&self) -> Range<u32> {

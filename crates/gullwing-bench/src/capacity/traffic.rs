@@ -17,18 +17,21 @@ use crate::checker::{Conditions, Rules, Verdict, check_history};
 use crate::devices::{TokenMint, send_payload};
 use crate::history::Save;
 use crate::random::{Stream, derive_rng};
-use crate::records::Usage;
+use crate::records::{Records, Usage};
 use crate::report::{Counts, Percentiles, Violations};
 use crate::schedule::{Ranking, ScheduledMessage, build_payload};
 use crate::time::Time;
 
 const RECIPIENT_ZIPF_EXPONENT: f64 = 1.0;
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long recipients stay connected for their acknowledgements. A copy that they have not seen waits up to a minute
+/// for anti-entropy, and their lease renewals during that minute are not a cost of the messages.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// When the next message is sent.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Pacing {
-    /// As soon as fewer than `window` messages are undelivered.
+    /// As soon as fewer than `window` messages are unsaved, and fewer are undelivered.
     ClosedLoop { duration: Duration },
     /// At fixed intervals.
     OpenLoop { messages_per_s: f64 },
@@ -76,6 +79,7 @@ impl Population {
         pacing: Pacing,
     ) -> anyhow::Result<TrafficResult> {
         self.mint_tokens(indexes.len()).await?;
+        let mut receivers = self.start_receivers().await;
         let clock = &self.machine.emulator().clock;
         let read_device_cpu_s = || Usage::read(std::process::id()).unwrap_or_default().cpu_s;
         let read_meters = || [clock.now().as_seconds(), self.read_server_cpu_s(), read_device_cpu_s()];
@@ -83,10 +87,13 @@ impl Population {
         let start = read_meters();
         let schedule = self.send_messages(indexes, pacing).await?;
         // After a timeout, the result counts what is left.
-        timeout(OPERATION_TIMEOUT, self.wait_for_deliveries(schedule.len())).await.ok();
+        timeout(OPERATION_TIMEOUT, self.wait_for_messages(schedule.len())).await.ok();
         let end = read_meters();
         let [elapsed_s, server_cpu_s, device_cpu_s] = std::array::from_fn(|index| end[index] - start[index]);
 
+        timeout(ACKNOWLEDGEMENT_TIMEOUT, self.wait_for_deletions()).await.unwrap_or(Ok(()))?;
+        receivers.try_join_next().transpose()?.transpose()?;
+        receivers.shutdown().await;
         tokio::time::sleep(Duration::from_secs(self.options.min_tail_s.into())).await;
         let deletion_deadline = self.machine.emulator().plan.workload.get_deletion_deadline();
         timeout(deletion_deadline, self.wait_for_deletions()).await.unwrap_or(Ok(()))?;
@@ -155,10 +162,8 @@ impl Population {
         let clock = &self.machine.emulator().clock;
         match pacing {
             Pacing::ClosedLoop { duration } => {
-                let delivery_count = (position + 1).saturating_sub(self.options.window);
-                timeout(start + duration - clock.now(), self.wait_for_deliveries(delivery_count as usize))
-                    .await
-                    .ok()?;
+                let message_count = (position + 1).saturating_sub(self.options.window);
+                timeout(start + duration - clock.now(), self.wait_for_messages(message_count as usize)).await.ok()?;
                 Some(clock.now()).filter(|now| *now < start + duration)
             }
             Pacing::OpenLoop { messages_per_s } => {
@@ -176,13 +181,16 @@ impl Population {
         if report.status == SendStatus::Saved {
             let save = Save::new(self.machine.emulator().clock.now(), &report, &self.access.relays);
             self.records.lock().saves.push((position, save));
+            self.progress.notify_one();
         }
         Ok(())
     }
 
-    async fn wait_for_deliveries(&self, delivery_count: usize) {
-        while self.records.lock().deliveries.len() < delivery_count {
-            self.deliveries.notified().await;
+    /// Waits for `message_count` saves and as many deliveries.
+    async fn wait_for_messages(&self, message_count: usize) {
+        let count_messages = |records: &Records| records.saves.len().min(records.deliveries.len());
+        while count_messages(&self.records.lock()) < message_count {
+            self.progress.notified().await;
         }
     }
 
