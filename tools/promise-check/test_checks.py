@@ -19,7 +19,7 @@ NETWORK = Network(
     preference_list_length=10,
     payout_percent=90,
     supply=1000,
-    relay_parities=dict.fromkeys(RELAYS, "even"),
+    relay_phases=dict.fromkeys(RELAYS, "zero"),
 )
 # The load ends at 100, the erasure deadline is 130, and the histories are due at 140.
 SCHEDULE = Schedule(

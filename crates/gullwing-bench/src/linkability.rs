@@ -52,20 +52,23 @@ pub struct LinkabilityOptions {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Rule {
-    /// Removed by giving one operator the records of relays in all four classes.
+    /// Removed by giving one operator the records of relays in all six classes.
     OneClassPerOperator,
     /// Removed by adding an identifier of the client to each of its requests.
     NothingSharedBetweenCircuits,
-    /// Removed by the clients' routing options.
+    /// Removed by the clients' routing options: a poll then visits all epochs, each through the guards of its own day.
     AvoidOverlaps,
 }
 
 impl Rule {
-    /// Returns whether the removal of this rule must let `method` reach `goal`.
-    fn prevents(self, goal: Goal, method: Method) -> bool {
+    /// Returns whether the removal of this rule must let `method` reach `goal` against `population`.
+    fn prevents(self, population: Population, goal: Goal, method: Method) -> bool {
         match self {
-            Self::OneClassPerOperator => method != Method::FirstAndLast,
+            Self::OneClassPerOperator => matches!(method, Method::EqualBytes | Method::Coincidence),
             Self::NothingSharedBetweenCircuits => (goal, method) == (Goal::AddressToAddress, Method::EqualBytes),
+            Self::AvoidOverlaps if !population.has_absence() => {
+                goal == Goal::AddressToRecipient && matches!(method, Method::Coincidence | Method::FirstAndLast)
+            }
             Self::AvoidOverlaps => {
                 matches!(goal, Goal::AddressToAddress | Goal::AddressToRecipient) && method != Method::EqualBytes
             }
@@ -99,7 +102,7 @@ pub struct Finding {
 impl Finding {
     fn new(experiment: Experiment, goal: Goal, method: Method, outcome: Outcome) -> Self {
         let is_violation = match experiment.removed_rule {
-            Some(rule) => rule.prevents(goal, method) && !outcome.is_above_chance,
+            Some(rule) => rule.prevents(experiment.population, goal, method) && !outcome.is_above_chance,
             None if method == Method::EqualBytes => outcome.trial_count > 0,
             // No rule hides a conversation's rhythm from a shared guard, or the days on which someone is offline.
             None if goal == Goal::SenderToRecipient || experiment.population == Population::Intermittent => false,
@@ -132,11 +135,17 @@ fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {
         (None, Population::Following, false),
         (None, Population::Following, true),
         (None, Population::Intermittent, false),
+        (None, Population::Explicit, false),
+        (None, Population::Absent, false),
+        (None, Population::Absent, true),
+        (None, Population::AbsentExplicit, false),
         (Some(Rule::OneClassPerOperator), Population::Polling, false),
         (Some(Rule::OneClassPerOperator), Population::Polling, true),
         (Some(Rule::NothingSharedBetweenCircuits), Population::Polling, false),
         (Some(Rule::AvoidOverlaps), Population::Polling, false),
         (Some(Rule::AvoidOverlaps), Population::Polling, true),
+        (Some(Rule::AvoidOverlaps), Population::Absent, false),
+        (Some(Rule::AvoidOverlaps), Population::Absent, true),
     ];
     experiments
         .map(|(removed_rule, population, is_active)| Experiment { removed_rule, population, is_active })

@@ -24,6 +24,7 @@ use gullwing_protocol::time::Epoch;
 use rand::RngExt as _;
 use tokio::time::{Instant, timeout_at};
 
+use self::catch_up::PollScheduler;
 pub(crate) use self::inbox::BACKUP_TABLES;
 pub(crate) use self::key_cache::KeyCache;
 use self::plan::{Plan, Purpose, list_addresses};
@@ -43,8 +44,8 @@ const OLDEST_EPOCH: Table<(), Epoch> = Table::new("oldest_epoch");
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum PollMode {
     /// As few as reveal a saved message, in one cell per address. The poll widens by itself when it finds a
-    /// fragment, after a long gap, and a few times per epoch. After several epochs offline, it may leave part of
-    /// the past epochs to the next polls.
+    /// fragment, after a long gap, and a few times per epoch. After more than an epoch offline, a device that
+    /// normally polls several times per epoch catches up over several polls, which report that they are incomplete.
     Routine,
     /// Every relay that may hold a fragment, after updating the clock and the directory.
     Full,
@@ -98,10 +99,11 @@ impl Client {
                 if mode == PollMode::Full {
                     self.synchronize_router(deadline).await;
                 }
-                let is_stale = self.poll_addresses(mode, deadline, &mut report).await?;
+                let mut scheduler = PollScheduler::new(self, mode)?;
+                let is_stale = self.poll_addresses(mode, &mut scheduler, deadline, &mut report).await?;
                 if is_stale {
                     self.synchronize_router(deadline).await;
-                    self.poll_addresses(mode, deadline, &mut report).await?;
+                    self.poll_addresses(mode, &mut scheduler, deadline, &mut report).await?;
                 }
                 if report.is_complete {
                     permit.record_completion();
@@ -127,6 +129,7 @@ impl Client {
     async fn poll_addresses(
         &self,
         mode: PollMode,
+        scheduler: &mut PollScheduler<'_>,
         deadline: Instant,
         report: &mut PollReport,
     ) -> Result<bool, StoreError> {
@@ -137,9 +140,7 @@ impl Client {
             plans.extend(Plan::load(self, *address, purpose)?);
         }
         let plan_count = plans.len();
-        if self.router().options().avoids_overlaps {
-            plans = catch_up::schedule_plans(plans, &mut self.router().fork_rng());
-        }
+        let plans = scheduler.select_plans(plans)?;
         // Every session is opened before the first one runs, so that each knows the relays that the others meet.
         let mut sessions: Vec<_> = plans.into_iter().map(|plan| Session::open(self, plan)).collect();
         let deliveries = try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline))).await?;

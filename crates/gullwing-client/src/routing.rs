@@ -20,9 +20,9 @@ mod synchronization;
 
 use std::sync::Arc;
 
-use gullwing_protocol::directory::{DirectoryError, DirectoryView};
+use gullwing_protocol::directory::{Direction, DirectoryError, DirectoryView, OperatorClass};
 use gullwing_protocol::genesis::{Genesis, NetworkId};
-use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::time::{Epoch, Phase, Timestamp};
 use gullwing_runtime::clock::Clock;
 use gullwing_transport::cell::ForwardFailure;
 use gullwing_transport::link::Network;
@@ -34,7 +34,7 @@ use tokio::sync::watch;
 
 pub use self::backoff::Backoff;
 pub use self::circuit::CircuitKey;
-use self::circuit::CircuitTable;
+use self::circuit::{CircuitId, CircuitTable};
 use self::clock::ClockOffset;
 pub use self::directory::DirectoryCache;
 pub use self::exchange::{Event, EventKind, Exchange, RequestId};
@@ -216,6 +216,17 @@ impl Router {
 
     /// Starts an exchange on the circuit `key`. Nothing is sent before [`Exchange::next_event`].
     pub fn open_exchange(&self, key: CircuitKey) -> Exchange {
-        Exchange::new(self.clone(), key)
+        let phase = self.genesis().parameters.calendar.select_forwarding_phase(self.now(), &[key.epoch()]);
+        self.open_exchange_in_phase(key, phase.expect("one epoch excludes only one phase"))
+    }
+
+    /// Like [`Self::open_exchange`], through the guards and middles of `phase`, which must not store the epoch of `key`.
+    pub(crate) fn open_exchange_in_phase(&self, key: CircuitKey, phase: Phase) -> Exchange {
+        Exchange::new(self.clone(), CircuitId { subject: key, phase })
+    }
+
+    /// Returns the class of the guards that carry the current epoch's requests in `direction`.
+    pub(crate) fn get_current_class(&self, direction: Direction) -> OperatorClass {
+        OperatorClass { phase: self.genesis().parameters.calendar.get_forwarding_phase(self.now()), direction }
     }
 }

@@ -8,7 +8,7 @@ mod upload;
 
 use std::sync::Arc;
 
-use gullwing_protocol::directory::{Direction, OperatorClass};
+use gullwing_protocol::directory::Direction;
 use gullwing_protocol::envelope::SealError;
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::message::MessageId;
@@ -140,7 +140,7 @@ impl Sender {
             self.wallet.prefetch(message.envelope_count).await?;
             // Without a guard link nothing is sealed: an offline client would otherwise spend tokens in every epoch.
             let epoch = self.router.get_current_epoch();
-            self.router.connect(OperatorClass::for_circuit(epoch, Direction::Send)).await?;
+            self.router.connect(self.router.get_current_class(Direction::Send)).await?;
             if self.is_accepting_puts(epoch)
                 && let Some(progress) = self.try_seal_message(message, epoch)?
             {

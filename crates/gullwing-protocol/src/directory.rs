@@ -3,6 +3,7 @@
 mod update;
 mod view;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,10 +12,10 @@ use serde::{Deserialize, Serialize};
 pub use self::view::{DirectoryError, DirectoryView, ListedIssuerKey};
 use crate::certificate::Statement;
 use crate::define_bytes_type;
-use crate::genesis::GroupSignature;
+use crate::genesis::{GroupSignature, MIN_CLASS_OPERATOR_COUNT};
 use crate::hash::compute_hash;
 use crate::signature::{AccountId, NodeId};
-use crate::time::{Epoch, Parity, Timestamp};
+use crate::time::{Epoch, Phase, Timestamp};
 use crate::token::IssuerKey;
 
 define_bytes_type!(
@@ -62,36 +63,44 @@ pub enum Direction {
 )]
 pub struct OperatorClass {
     /// The epochs in which it stores.
-    pub parity: Parity,
-    /// The side on which it forwards in the other epochs.
+    pub phase: Phase,
+    /// The side on which it forwards for the other epochs.
     pub direction: Direction,
 }
 
 impl OperatorClass {
     /// Every class.
-    pub const ALL: [Self; 4] = [
-        Self { parity: Parity::Even, direction: Direction::Receive },
-        Self { parity: Parity::Odd, direction: Direction::Receive },
-        Self { parity: Parity::Even, direction: Direction::Send },
-        Self { parity: Parity::Odd, direction: Direction::Send },
+    pub const ALL: [Self; 6] = [
+        Self { phase: Phase::Zero, direction: Direction::Receive },
+        Self { phase: Phase::One, direction: Direction::Receive },
+        Self { phase: Phase::Two, direction: Direction::Receive },
+        Self { phase: Phase::Zero, direction: Direction::Send },
+        Self { phase: Phase::One, direction: Direction::Send },
+        Self { phase: Phase::Two, direction: Direction::Send },
     ];
 
-    /// Returns the class for a new operator: the one with the fewest active `relays` for its weight, counting
-    /// the new relay. A send class has weight 1.
+    /// Returns the class for a new operator. Classes with fewer than [`MIN_CLASS_OPERATOR_COUNT`] active operators
+    /// are filled first, and then the one with the fewest active `relays` for its weight, counting the new relay. A
+    /// send class has weight 1.
     pub fn select_shortest(relays: &[RelayEntry], receive_class_weight: u8) -> Self {
-        let compute_load = |class: &Self| {
-            let active_count = relays.iter().filter(|relay| relay.class == *class && relay.is_active()).count();
-            match class.direction {
-                Direction::Send => (active_count + 1) * usize::from(receive_class_weight),
-                Direction::Receive => active_count + 1,
-            }
+        let compute_size = |class: &Self| {
+            let members = relays.iter().filter(|relay| relay.class == *class && relay.is_active());
+            let mut operators = BTreeSet::new();
+            let distinct_members = members.clone().filter(|relay| operators.insert(relay.operator));
+            let factor = if class.direction == Direction::Send { receive_class_weight.into() } else { 1 };
+            (distinct_members.take(MIN_CLASS_OPERATOR_COUNT).count(), (members.count() + 1) * factor)
         };
-        Self::ALL.into_iter().min_by_key(compute_load).expect("there are four classes")
+        Self::ALL.into_iter().min_by_key(compute_size).expect("there are six classes")
     }
 
-    /// Returns the class of the guards and middles for the mailboxes of `epoch`.
+    /// Returns the class of the guards and middles at the start of `epoch`.
     pub fn for_circuit(epoch: Epoch, direction: Direction) -> Self {
-        Self { parity: !epoch.parity(), direction }
+        Self { phase: (epoch + 1).phase(), direction }
+    }
+
+    /// Returns whether this class may forward in `direction` for the mailboxes of `epoch`.
+    pub fn can_forward(self, epoch: Epoch, direction: Direction) -> bool {
+        self.phase != epoch.phase() && self.direction == direction
     }
 }
 

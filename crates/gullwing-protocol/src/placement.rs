@@ -120,7 +120,7 @@ impl PlacementCache {
         epoch: Epoch,
         index: RelayIndex,
     ) -> Arc<[PlacementGroup]> {
-        let Some(relay) = view.get_relay(index).filter(|relay| relay.class.parity == epoch.parity()) else {
+        let Some(relay) = view.get_relay(index).filter(|relay| relay.class.phase == epoch.phase()) else {
             return Arc::default();
         };
         self.relay_groups.get_or_compute((epoch, index), || {

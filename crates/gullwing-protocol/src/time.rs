@@ -67,9 +67,9 @@ impl Sub<Duration> for Timestamp {
 pub struct Epoch(pub u32);
 
 impl Epoch {
-    /// Returns the parity of the operators that store this epoch's mailboxes.
-    pub fn parity(self) -> Parity {
-        if self.0.is_multiple_of(2) { Parity::Even } else { Parity::Odd }
+    /// Returns the phase of the operators that store this epoch's mailboxes.
+    pub fn phase(self) -> Phase {
+        Phase::ALL[(self.0 % Phase::COUNT) as usize]
     }
 }
 
@@ -95,27 +95,27 @@ impl fmt::Display for Epoch {
     }
 }
 
-/// An operator stores the mailboxes of epochs with its parity, and forwards for the others.
+/// An epoch number modulo three. An operator stores the mailboxes of the epochs with its phase.
+///
+/// Three phases leave one that stores neither of two consecutive epochs, and can forward for both.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
-pub enum Parity {
-    /// Stores in even epochs.
-    Even,
-    /// Stores in odd epochs.
-    Odd,
+pub enum Phase {
+    /// Stores epochs 0, 3, 6 and so on.
+    Zero,
+    /// Stores epochs 1, 4, 7 and so on.
+    One,
+    /// Stores epochs 2, 5, 8 and so on.
+    Two,
 }
 
-impl std::ops::Not for Parity {
-    type Output = Self;
-
-    fn not(self) -> Self {
-        match self {
-            Self::Even => Self::Odd,
-            Self::Odd => Self::Even,
-        }
-    }
+impl Phase {
+    /// The number of epochs after which a phase stores again.
+    pub const COUNT: u32 = 3;
+    /// Every phase, in the order of its epochs.
+    pub const ALL: [Self; Self::COUNT as usize] = [Self::Zero, Self::One, Self::Two];
 }
 
 /// The mapping between time and epochs.
@@ -151,6 +151,25 @@ impl Calendar {
     /// Returns the epoch that contains `time`, or epoch 0 before the origin.
     pub fn get_epoch(&self, time: Timestamp) -> Epoch {
         Epoch((time.0.saturating_sub(self.origin.0) / self.epoch_ms).try_into().unwrap_or(u32::MAX))
+    }
+
+    /// Returns the newest epoch that has started to accept puts at `time`.
+    pub fn get_newest_open_epoch(&self, time: Timestamp) -> Epoch {
+        self.get_epoch(time + self.grace())
+    }
+
+    /// Returns the phase of the guards and middles at `time`. It stores neither the newest open epoch nor the one
+    /// before, so it changes one grace period before each rollover.
+    pub fn get_forwarding_phase(&self, time: Timestamp) -> Phase {
+        (self.get_newest_open_epoch(time) + 1).phase()
+    }
+
+    /// Returns the best phase to forward at `time` for all of `epochs`, or `None` if each phase stores one of them.
+    /// The storage of the current epoch is the last choice, because it sees most of a client's requests.
+    pub fn select_forwarding_phase(&self, time: Timestamp, epochs: &[Epoch]) -> Option<Phase> {
+        let candidates = Phase::ALL.into_iter().filter(|&phase| epochs.iter().all(|epoch| epoch.phase() != phase));
+        candidates
+            .min_by_key(|&phase| (phase != self.get_forwarding_phase(time), phase == self.get_epoch(time).phase()))
     }
 
     /// Returns the first instant of `epoch`.
@@ -190,6 +209,26 @@ mod tests {
         assert_eq!(expiry, Timestamp(5_000 + 11 * 24_000 + 1_000));
         assert_eq!(calendar.get_oldest_retained_epoch(expiry - Duration::from_millis(1)), Epoch(3));
         assert_eq!(calendar.get_oldest_retained_epoch(expiry), Epoch(4));
+    }
+
+    #[test]
+    fn the_forwarding_phase_stores_no_epoch_that_accepts_puts() {
+        let calendar = Calendar::new(Timestamp(5_000), 24_000);
+        for epoch in (1..7).map(Epoch) {
+            for time in (calendar.get_put_opening(epoch).0..calendar.get_put_opening(epoch + 2).0).map(Timestamp) {
+                assert_ne!(calendar.get_forwarding_phase(time), epoch.phase());
+            }
+        }
+    }
+
+    #[test]
+    fn selects_a_forwarding_phase_outside_the_storage_of_the_given_epochs() {
+        let calendar = Calendar::new(Timestamp(0), 24_000);
+        let select_phase = |epochs: &[Epoch]| calendar.select_forwarding_phase(calendar.get_start(Epoch(6)), epochs);
+        assert_eq!(select_phase(&[Epoch(6), Epoch(5)]), Some(Phase::One));
+        assert_eq!(select_phase(&[Epoch(4)]), Some(Phase::Two));
+        assert_eq!(select_phase(&[Epoch(5), Epoch(4)]), Some(Phase::Zero));
+        assert_eq!(select_phase(&[Epoch(6), Epoch(5), Epoch(4)]), None);
     }
 
     #[test]

@@ -128,7 +128,7 @@ impl EventLoop {
         links.handle_tick(directory, now);
         if let Some(entry) = directory.find_relay(id) {
             links.warm_up_links(entry, directory, clock.now());
-            status_source.set_silent_relays(links.list_silent_relays(entry, directory));
+            status_source.set_silent_relays(links.list_silent_relays(entry, directory, clock.now()));
         }
         self.middle.remove_expired(now);
         self.mailboxes.remove_expired(now);

@@ -4,7 +4,7 @@ mod aggregation;
 
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
 use gullwing_protocol::genesis::Coding;
-use gullwing_protocol::time::Parity;
+use gullwing_protocol::time::Phase;
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
 use gullwing_transport::onion::{DestinationLayer, Layer as _, MiddleLayer, pack_entries};
 use rand::CryptoRng;
@@ -40,7 +40,7 @@ impl Middle {
         }
         for Forward { destination, layer } in forwards {
             let cell = Cell::ToDestination { tag: CircuitTag(handle.0), layer };
-            let result = find_destination(&context.directory, destination, guard.class.parity)
+            let result = find_destination(&context.directory, destination, guard.class.phase)
                 .ok_or(ForwardFailure::Unreachable)
                 .and_then(|node| context.links.send_request(node, &cell));
             if let Err(failure) = result {
@@ -80,15 +80,15 @@ impl Middle {
     }
 }
 
-/// Returns the node of `destination`, unless it stores the same epochs as a middle of `middle_parity`.
+/// Returns the node of `destination`, unless it stores the same epochs as a middle of `middle_phase`.
 fn find_destination(
     directory: &DirectoryView,
     destination: Destination,
-    middle_parity: Parity,
+    middle_phase: Phase,
 ) -> Option<&NodeDescriptor> {
     match destination {
         Destination::Relay(index) => {
-            directory.get_relay(index).filter(|relay| relay.class.parity != middle_parity).map(|relay| &relay.node)
+            directory.get_relay(index).filter(|relay| relay.class.phase != middle_phase).map(|relay| &relay.node)
         }
         Destination::Issuer(index) => directory.get_issuer(index).map(|issuer| &issuer.node),
     }

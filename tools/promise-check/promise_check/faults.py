@@ -65,10 +65,10 @@ class Fault:
 
 
 def plan_faults(nodes: list[Node], network: Network) -> Iterator[Fault]:
-    """Yields faults of random nodes. Two relays of each parity lose data, which is the n - k that P1 allows."""
+    """Yields faults of random nodes. Two relays of each phase lose data, which is the n - k that P1 allows."""
     nodes = random.sample(nodes, len(nodes))
-    for parity in set(network.relay_parities.values()):
-        relays = (node for node in nodes if network.relay_parities.get(node.id) == parity)
+    for phase in set(network.relay_phases.values()):
+        relays = (node for node in nodes if network.relay_phases.get(node.id) == phase)
         yield Fault("kill", next(relays), 0.5, 2)
         yield Fault("kill", next(relays), 1, 1.3)
         yield Fault("pause", next(relays), 1.5, 3.5)
@@ -110,14 +110,14 @@ async def inject_fault(fault: Fault, schedule: Schedule, recorder: Recorder) -> 
 
 
 async def inject_last_faults(nodes: list[Node], network: Network, schedule: Schedule, recorder: Recorder) -> None:
-    """Until the end of the load, stops the two relays of each parity that store the most fragments."""
+    """Until the end of the load, stops the two relays of each phase that store the most fragments."""
     await sleep_until(schedule.load_start + LAST_FAULT_START * schedule.epoch_s)
     statuses = read_json_lines(recorder.path.parent.glob("status-*.jsonl"))
     counts = {status["relay"]: status["fragment_count"] for status in statuses if status["event"] == "relay_status"}
     nodes = sorted(nodes, key=lambda node: counts.get(node.id, 0), reverse=True)
     async with asyncio.TaskGroup() as tasks:
-        for parity in set(network.relay_parities.values()):
-            relays = (node for node in nodes if network.relay_parities.get(node.id) == parity)
+        for phase in set(network.relay_phases.values()):
+            relays = (node for node in nodes if network.relay_phases.get(node.id) == phase)
             for kind in ("pause", "kill"):
                 fault = Fault(kind, next(relays), LAST_FAULT_START, LOAD_EPOCH_COUNT)
                 tasks.create_task(inject_fault(fault, schedule, recorder))

@@ -13,7 +13,7 @@ from .run import Run
 def check_acknowledgements(run: Run) -> Iterator[str]:
     """A saved message names n distinct relays of the directory."""
     for report in run.list_results("send_result", "saved_notification"):
-        relay_count = len(set(report["relays"]) & run.network.relay_parities.keys())
+        relay_count = len(set(report["relays"]) & run.network.relay_phases.keys())
         if report["status"] == "saved" and relay_count < run.network.fragment_count:
             yield f"message {report['id']} is saved on {relay_count} distinct known relays"
 

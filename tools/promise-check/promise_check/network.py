@@ -15,7 +15,7 @@ class Network:
     preference_list_length: int
     payout_percent: int
     supply: int
-    relay_parities: dict[str, str]
+    relay_phases: dict[str, str]
 
     def get_epoch(self, unix_time: float) -> int:
         return int((unix_time - self.origin_s) // self.epoch_s)
@@ -36,5 +36,5 @@ def read_network(path: Path) -> Network:
         + sum(account["balance"] for account in genesis["balances"])
         + sum(issuer["escrow"] for issuer in directory["issuers"])
         + parameters["relay_bond"] * len(directory["relays"]),
-        relay_parities={relay["node"]["id"]: relay["class"]["parity"] for relay in directory["relays"]},
+        relay_phases={relay["node"]["id"]: relay["class"]["phase"] for relay in directory["relays"]},
     )

@@ -97,7 +97,7 @@ class Run:
 
     @cached_property
     def surviving_relays(self) -> set[str]:
-        return self.network.relay_parities.keys() - self.get_fault_times("destroy").keys()
+        return self.network.relay_phases.keys() - self.get_fault_times("destroy").keys()
 
     @cached_property
     def oldest_unexpired_epoch(self) -> int:

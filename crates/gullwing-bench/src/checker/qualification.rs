@@ -99,10 +99,12 @@ impl<'a> Qualifier<'a> {
     }
 
     fn has_circuit(&self, envelope: &SavedEnvelope, device: u32, window: &Range<Time>) -> bool {
-        let class = OperatorClass::for_circuit(envelope.epoch, Direction::Receive);
-        let mut forwarders = self.forwarders_by_class.get(&class).into_iter().flatten().filter(|forwarder| {
-            forwarder.lifetime.contains(&window.start) && self.is_available(forwarder.relay, device, window)
-        });
-        forwarders.next().is_some_and(|guard| forwarders.any(|middle| middle.operator != guard.operator))
+        self.forwarders_by_class.iter().any(|(class, forwarders)| {
+            let mut forwarders = forwarders.iter().filter(|forwarder| {
+                forwarder.lifetime.contains(&window.start) && self.is_available(forwarder.relay, device, window)
+            });
+            class.can_forward(envelope.epoch, Direction::Receive)
+                && forwarders.next().is_some_and(|guard| forwarders.any(|middle| middle.operator != guard.operator))
+        })
     }
 }

@@ -18,6 +18,8 @@ const TIMING_RESOLUTION_MS: f64 = 100.0;
 const TIMING_SCALE_MS: f64 = 5_000.0;
 /// How much slower a reply follows a message than one request of a poll follows another.
 const CONVERSATION_TIME_FACTOR: f64 = 200.0;
+/// Five mean poll intervals, which an online client exceeds once in 150 polls.
+const MIN_SILENCE_MS: u64 = 900_000;
 
 /// What an operator tries to pair.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -43,6 +45,8 @@ pub(super) enum Method {
     Coincidence,
     /// By the event nearest to the first or last one, which follows a rollover or a reconnection.
     FirstAndLast,
+    /// By the ends of long silences, which show a return to the network even if its requests are minutes apart.
+    Reappearance,
 }
 
 pub(super) type Tallies = BTreeMap<(Goal, Method), Tally>;
@@ -87,7 +91,7 @@ pub(super) fn run_attempts(records: &[Record], seed: u64) -> Tallies {
     for record in records {
         let analysis = Analysis::new(record);
         for goal in Goal::ALL {
-            for method in [Method::EqualBytes, Method::Coincidence, Method::FirstAndLast] {
+            for method in [Method::EqualBytes, Method::Coincidence, Method::FirstAndLast, Method::Reappearance] {
                 let tally = tallies.entry((goal, method)).or_default();
                 (0..record.len()).for_each(|query| analysis.make_guess(goal, method, query, tally, &mut rng));
             }
@@ -151,8 +155,18 @@ impl<'a> Analysis<'a> {
             Method::EqualBytes => self.components.equiv(query, candidate).into(),
             Method::Coincidence => query_times.iter().map(score_event).sum(),
             Method::FirstAndLast => query_times.first().into_iter().chain(query_times.last()).map(score_event).sum(),
+            Method::Reappearance => {
+                let candidate_times: Vec<_> = list_reappearances(candidate_times).collect();
+                list_reappearances(query_times).map(|time| compute_proximity(time, &candidate_times, time_factor)).sum()
+            }
         }
     }
+}
+
+/// Returns the first of the ascending `times_ms`, and each that follows a silence of [`MIN_SILENCE_MS`].
+fn list_reappearances(times_ms: &[u64]) -> impl Iterator<Item = u64> {
+    let later_times = times_ms.array_windows().filter(|[earlier, later]| later - earlier >= MIN_SILENCE_MS);
+    times_ms.first().into_iter().chain(later_times.map(|[_, later]| later)).copied()
 }
 
 /// Returns a positive score that falls with the distance from `time_ms` to the nearest of the ascending `times_ms`.

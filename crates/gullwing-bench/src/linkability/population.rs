@@ -31,6 +31,8 @@ const REPLY_PROBABILITY: f64 = 0.75;
 const CONVERSATIONS_PER_EPOCH: f64 = 1.0;
 /// The common outages, in epochs: one across a rollover, and one that leaves three epochs to catch up on.
 const OUTAGES: [Range<f64>; 2] = [1.8..2.2, 3.7..5.3];
+/// The common absence, in epochs before the end of a run. It ends in the last epoch that retains the first one.
+const ABSENCE: Range<f64> = 0.95..7.5;
 /// The workloads' pattern: offline a quarter of the time, for a third of an epoch on average.
 const MEAN_OFFLINE_EPOCHS: f64 = 1.0 / 3.0;
 const MEAN_ONLINE_EPOCHS: f64 = 1.0;
@@ -45,6 +47,12 @@ pub enum Population {
     Following,
     /// Like `polling`, but each phone has its own offline periods.
     Intermittent,
+    /// Like `polling`, but every poll is a full one, as `gullwing receive` makes it.
+    Explicit,
+    /// Phones that all stop polling for a week while messages keep arriving, and then catch up with routine polls.
+    Absent,
+    /// Like `absent`, with full polls.
+    AbsentExplicit,
 }
 
 impl Population {
@@ -53,8 +61,20 @@ impl Population {
         Duration::from_mins(if self == Self::Following { 16 } else { 48 })
     }
 
+    fn get_poll_mode(self) -> PollMode {
+        if matches!(self, Self::Explicit | Self::AbsentExplicit) { PollMode::Full } else { PollMode::Routine }
+    }
+
+    /// Returns whether the clients make no poll during [`ABSENCE`]. They still send, so that no one else is needed to.
+    pub(super) fn has_absence(self) -> bool {
+        matches!(self, Self::Absent | Self::AbsentExplicit)
+    }
+
     /// Returns a client's offline periods, in epochs.
     fn draw_offline_periods(self, epoch_count: u32, rng: &mut StdRng) -> Vec<Range<f64>> {
+        if self.has_absence() {
+            return Vec::new();
+        }
         if self != Self::Intermittent {
             return OUTAGES.to_vec();
         }
@@ -96,16 +116,20 @@ pub(super) async fn record_population(
     });
     world.start_all_machines();
 
+    let run_end = Instant::now() + epoch_duration * options.epoch_count;
     let delivery_count = Arc::new(AtomicU32::new(0));
     for index in 0..plan.client_count {
-        let mut user = User::new(&mut world, index, experiment.population, Arc::clone(&delivery_count))?;
+        let mut user = User::new(&mut world, index, experiment.population, run_end, Arc::clone(&delivery_count))?;
         let offline_periods = experiment.population.draw_offline_periods(options.epoch_count, &mut user.rng);
         world.spawn_task(Machine::Client(index), user.run(offline_periods));
     }
-    sleep(epoch_duration * options.epoch_count).await;
+    sleep_until(run_end).await;
     ensure!(world.list_node_failures().is_empty(), "{:?}", world.list_node_failures());
     let delivery_count = delivery_count.load(Ordering::Relaxed);
-    ensure!(delivery_count >= plan.client_count * options.epoch_count, "only {delivery_count} messages were delivered");
+    // Without replies, a client sends one message per epoch on average.
+    let min_delivery_count =
+        plan.client_count * options.epoch_count / if experiment.population.has_absence() { 2 } else { 1 };
+    ensure!(delivery_count >= min_delivery_count, "only {delivery_count} messages were delivered");
     Ok(observer.lock().take_records())
 }
 
@@ -113,6 +137,7 @@ struct User {
     client: Client,
     population: Population,
     deliveries: Arc<Notify>,
+    run_end: Instant,
     rng: StdRng,
 }
 
@@ -121,6 +146,7 @@ impl User {
         world: &mut World,
         index: u32,
         population: Population,
+        run_end: Instant,
         delivery_count: Arc<AtomicU32>,
     ) -> anyhow::Result<Self> {
         let client = world.get_client(index).context("a client did not start")?;
@@ -134,7 +160,7 @@ impl User {
                 notifier.notify_one();
             }
         });
-        Ok(Self { client, population, deliveries, rng: world.fork_rng() })
+        Ok(Self { client, population, deliveries, run_end, rng: world.fork_rng() })
     }
 
     async fn run(mut self, offline_periods: Vec<Range<f64>>) {
@@ -176,7 +202,9 @@ impl User {
                     send_time = self.draw_time(conversation_gap_s);
                 }
                 () = sleep_until(poll_time), if is_polling => {
-                    let _report = self.client.poll(PollMode::Routine, TIMEOUT).await;
+                    if !self.is_absent() {
+                        let _report = self.client.poll(self.population.get_poll_mode(), TIMEOUT).await;
+                    }
                     poll_time = self.draw_time(MEAN_POLL_INTERVAL_S);
                 }
             }
@@ -184,6 +212,11 @@ impl User {
                 self.client.suspend();
             }
         }
+    }
+
+    fn is_absent(&self) -> bool {
+        let remaining_epochs = (self.run_end - Instant::now()).div_duration_f64(self.population.get_epoch_duration());
+        self.population.has_absence() && ABSENCE.contains(&remaining_epochs)
     }
 
     fn draw_time(&mut self, mean_delay_s: f64) -> Instant {

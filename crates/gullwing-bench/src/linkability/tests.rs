@@ -34,14 +34,8 @@ fn equal_bytes_link_nothing_until_a_rule_is_removed() {
 }
 
 #[test]
-fn skipping_overlaps_removes_most_of_the_timing_advantage() {
-    let rules = [None, Some(Rule::AvoidOverlaps)];
-    let findings = run_small_experiments(Population::Polling, 60, &rules);
-    for goal in [Goal::AddressToAddress, Goal::AddressToRecipient] {
-        let [default, control] = rules.map(|rule| find_outcome(&findings, rule, goal, Method::Coincidence));
-        assert!(control.is_above_chance, "{goal:?}: {control:?}");
-        let [default_advantage, control_advantage] =
-            [default, control].map(|outcome| outcome.success_rate - outcome.chance_rate);
-        assert!(default_advantage < control_advantage / 2.0, "{goal:?}: {default:?}, {control:?}");
-    }
+fn timing_links_a_catch_up_only_if_clients_do_not_avoid_overlaps() {
+    let findings = run_small_experiments(Population::Absent, 24, &[None, Some(Rule::AvoidOverlaps)]);
+    let violations: Vec<_> = findings.iter().filter(|finding| finding.is_violation).collect();
+    assert!(violations.is_empty(), "{violations:?}");
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::time::Phase;
 use gullwing_relay::store::{StoreError, list_stored_receipts};
 use gullwing_transport::link::LinkProtocol;
 use rand::RngExt as _;
@@ -185,9 +186,10 @@ impl StoreFaults for RelayFaults {
         self.defect == Some(defect)
     }
 
-    /// Founding relays alternate in parity, so the relay two indexes away stores the same epochs.
+    /// Founding relays cycle through the phases, so the relay three indexes away stores the same epochs.
     fn copy_receipts(&self) -> Result<Vec<ReceiptRecord>, StoreError> {
-        match self.disks.lock().get(&Machine::Relay(self.relay ^ 2)) {
+        let source = ((self.relay / Phase::COUNT) ^ 1) * Phase::COUNT + self.relay % Phase::COUNT;
+        match self.disks.lock().get(&Machine::Relay(source)) {
             Some(disk) if self.is_active(EventKind::DuplicateClaims) => list_stored_receipts(disk),
             _ => Ok(Vec::new()),
         }

@@ -100,14 +100,16 @@ async fn fill_store(state_directory: &Path, genesis: &Genesis, options: &FullSto
     )
     .await?;
     let current_epoch = parameters.calendar.get_epoch(SystemClock.now());
-    let newest_epoch = current_epoch - u32::from(current_epoch.parity() != genesis.directory.relays[0].class.parity);
+    let retained_epochs = (0..=parameters.calendar.retention_epochs).map(|age| current_epoch - age);
+    let epochs: Vec<_> =
+        retained_epochs.filter(|epoch| epoch.phase() == genesis.directory.relays[0].class.phase).collect();
     let expired_count = (ISSUER_KEY_COUNT * options.receipts_per_key).saturating_sub(options.fragment_count);
     let (mut rng, mut address): (StdRng, _) = (rand::make_rng(), MailboxAddress([0; 32]));
     for number in 0..expired_count + 2 * options.fragment_count {
         if number.is_multiple_of(FRAGMENTS_PER_MAILBOX) {
             address = MailboxAddress(generate_bytes(&mut rng));
         }
-        let epoch = if number < expired_count { Epoch(0) } else { newest_epoch - 2 * (u32::from(address.0[0]) % 4) };
+        let epoch = if number < expired_count { Epoch(0) } else { epochs[usize::from(address.0[0]) % epochs.len()] };
         let fragment = generate_fragment(
             parameters,
             epoch,

@@ -1,56 +1,150 @@
-//! Spreads the epochs that a client has missed over several routine polls, so that no operator is asked about two
-//! of them at once.
+//! Decides which epochs one poll visits, and through which phase of guards.
+//!
+//! Two consecutive epochs can always be visited together, through the phase that stores neither. Further epochs are
+//! postponed to later routine polls, so that no operator has two roles in one poll.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use gullwing_protocol::signature::AccountId;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::placement::Placement;
+use gullwing_protocol::time::{Epoch, Phase};
 use rand::RngExt as _;
-use rand::rngs::StdRng;
+use rand::seq::IteratorRandom as _;
 
-use super::plan::{Deferral, Plan, Scope};
+use super::PollMode;
+use super::plan::Plan;
+use crate::Client;
+use crate::store::{StoreError, Table};
 
-/// Returns those of `plans` that this poll runs, in the order in which they choose their relays.
-pub(super) fn schedule_plans(mut plans: Vec<Plan>, rng: &mut StdRng) -> Vec<Plan> {
-    // The newest messages come first after a gap. Later the order is random, so that no epoch can starve another.
-    let is_after_gap = plans.iter().any(|plan| !plan.is_past_cutoff() && plan.scope == Scope::All);
-    if rng.random_bool(if is_after_gap { 0.1 } else { 0.75 }) {
-        plans.sort_by_key(|plan| !is_unvisited(plan));
+const POLL_HISTORY: Table<(), PollHistory> = Table::new("poll_history");
+
+/// An epoch that expires within this many epochs is never postponed. That many fit in one poll.
+const EXPIRY_MARGIN_EPOCHS: u32 = 2;
+/// After this many consecutive polls that were each the first of their epoch, nothing is postponed. Such a device may
+/// not poll again before an epoch expires.
+const MAX_ISOLATED_POLL_COUNT: u8 = 3;
+/// The share of polls in which an older epoch that was already visited may displace the newest ones.
+const REVISIT_PROBABILITY: f64 = 0.5;
+
+/// What routine polls remember of each other. It changes about twice per epoch.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct PollHistory {
+    /// The epoch of the last poll.
+    epoch: Epoch,
+    /// The number of consecutive polls that were each the first of their epoch.
+    isolated_poll_count: u8,
+    /// Whether the last poll postponed the current epoch, which the next one then must visit.
+    has_postponed_current_epoch: bool,
+}
+
+impl PollHistory {
+    /// Returns `previous` with the start of a poll in `epoch` added.
+    fn add_poll(previous: Option<Self>, epoch: Epoch) -> Self {
+        let Some(previous) = previous else {
+            return Self { epoch, isolated_poll_count: MAX_ISOLATED_POLL_COUNT, has_postponed_current_epoch: false };
+        };
+        let isolated_poll_count =
+            if previous.epoch == epoch { 0 } else { previous.isolated_poll_count.saturating_add(1) };
+        Self { epoch, isolated_poll_count, ..previous }
     }
-    let mut selected: Vec<Plan> = Vec::new();
-    for plan in plans {
-        let is_urgent = plan.is_past_cutoff() && plan.deferral == Deferral::Never;
-        if is_urgent || !selected.iter().any(|other| must_be_separated(other, &plan)) {
-            selected.push(plan);
+}
+
+/// Selects the plans of one poll, including its repetition after a directory update.
+pub(super) struct PollScheduler<'a> {
+    client: &'a Client,
+    stored_history: Option<PollHistory>,
+    /// Absent in a full poll, which postpones nothing.
+    history: Option<PollHistory>,
+    visits: Vec<(Epoch, Arc<Placement>)>,
+}
+
+impl<'a> PollScheduler<'a> {
+    pub(super) fn new(client: &'a Client, mode: PollMode) -> Result<Self, StoreError> {
+        let stored_history = client.store().read(|transaction| POLL_HISTORY.get(transaction, &()))?;
+        let history = (mode == PollMode::Routine)
+            .then(|| PollHistory::add_poll(stored_history, client.router().get_current_epoch()));
+        Ok(Self { client, stored_history, history, visits: Vec::new() })
+    }
+
+    /// Returns those of `plans` that run now, with their forwarding phase.
+    pub(super) fn select_plans(&mut self, mut plans: Vec<Plan>) -> Result<Vec<Plan>, StoreError> {
+        if !self.client.router().options().avoids_overlaps {
+            plans.iter_mut().for_each(|plan| plan.forwarding_phase = Some((plan.address.epoch + 1).phase()));
+            return Ok(plans);
         }
+        let current_epoch = self.client.router().get_current_epoch();
+        let mut has_postponed_current_epoch = false;
+        self.sort_by_priority(&mut plans, current_epoch);
+        plans.retain(|plan| {
+            let is_current = plan.address.epoch == current_epoch;
+            let is_postponed = self.may_postpone(plan, is_current) && self.has_conflict(plan);
+            self.visits.extend((!is_postponed).then(|| (plan.address.epoch, Arc::clone(&plan.placement))));
+            has_postponed_current_epoch |= is_postponed && is_current;
+            !is_postponed
+        });
+        let forwarding_phase = self.select_phase(None);
+        plans.iter_mut().for_each(|plan| plan.forwarding_phase = forwarding_phase);
+        self.save_history(has_postponed_current_epoch)?;
+        Ok(plans)
     }
-    prioritize_unfinished_epoch(&mut selected);
-    selected
-}
 
-fn is_deferrable(plan: &Plan) -> bool {
-    plan.deferral != Deferral::Never && plan.scope == Scope::All
-}
-
-fn is_unvisited(plan: &Plan) -> bool {
-    is_deferrable(plan) && plan.progress.final_relays.is_empty()
-}
-
-/// The first visit to a past epoch may need any of its relays, so skipping single relays does not protect it.
-fn must_be_separated(first: &Plan, second: &Plan) -> bool {
-    (is_unvisited(first) || is_unvisited(second))
-        && first.address.epoch != second.address.epoch
-        && !list_operators(first).is_disjoint(&list_operators(second))
-}
-
-fn list_operators(plan: &Plan) -> BTreeSet<AccountId> {
-    plan.placement.preference_list.iter().filter_map(|&relay| Some(plan.directory.get_relay(relay)?.operator)).collect()
-}
-
-/// Moves the oldest past epoch that an earlier poll left unfinished to the front of `plans`, where it chooses its
-/// relays first. Otherwise the current epoch would take the same ones in every poll, until they had to overlap.
-pub(crate) fn prioritize_unfinished_epoch(plans: &mut [Plan]) {
-    if let Some(index) = plans.iter().rposition(|plan| is_deferrable(plan) && !is_unvisited(plan)) {
-        plans[..=index].rotate_right(1);
-        plans[1..].iter_mut().filter(|plan| is_deferrable(plan)).for_each(|plan| plan.deferral = Deferral::Always);
+    /// Orders `plans` as: those near expiry, one random older epoch, and the rest from the newest. The first poll
+    /// after a gap gives no older epoch priority, and one whose relays keep it unfinished has it less often.
+    fn sort_by_priority(&self, plans: &mut [Plan], current_epoch: Epoch) {
+        let is_catching_up = self
+            .history
+            .is_some_and(|history| history.isolated_poll_count == 0 && !history.has_postponed_current_epoch);
+        let mut rng = self.client.router().fork_rng();
+        let includes_visited = rng.random_bool(REVISIT_PROBABILITY);
+        let older_plans = plans.iter().filter(|plan| {
+            is_catching_up && plan.address.epoch < current_epoch && (includes_visited || plan.is_unvisited())
+        });
+        let preferred_epoch = older_plans.map(|plan| plan.address.epoch).choose(&mut rng);
+        plans.sort_by_key(|plan| {
+            Reverse((is_near_expiry(plan), Some(plan.address.epoch) == preferred_epoch, plan.address.epoch))
+        });
     }
+
+    fn may_postpone(&self, plan: &Plan, is_current: bool) -> bool {
+        self.history.is_some_and(|history| {
+            let is_required = is_near_expiry(plan) || (is_current && history.has_postponed_current_epoch);
+            history.isolated_poll_count < MAX_ISOLATED_POLL_COUNT && !is_required
+        })
+    }
+
+    /// Returns whether adding the epoch of `plan` leaves no phase to forward, or shows one operator two epochs.
+    fn has_conflict(&self, plan: &Plan) -> bool {
+        let epoch = plan.address.epoch;
+        let list_operators = |placement: &Placement| -> BTreeSet<_> {
+            placement.members.iter().filter_map(|&relay| Some(plan.directory.get_relay(relay)?.operator)).collect()
+        };
+        let shares_operator = |(other_epoch, placement): &(Epoch, Arc<Placement>)| {
+            other_epoch.phase() == epoch.phase()
+                && !list_operators(placement).is_disjoint(&list_operators(&plan.placement))
+        };
+        self.visits.iter().all(|(other_epoch, _)| *other_epoch != epoch)
+            && (self.select_phase(Some(epoch)).is_none() || self.visits.iter().any(shares_operator))
+    }
+
+    /// Returns a phase that stores neither a visited epoch nor `additional_epoch`.
+    fn select_phase(&self, additional_epoch: Option<Epoch>) -> Option<Phase> {
+        let epochs: Vec<_> = self.visits.iter().map(|(epoch, _)| *epoch).chain(additional_epoch).collect();
+        self.client.parameters().calendar.select_forwarding_phase(self.client.router().now(), &epochs)
+    }
+
+    fn save_history(&mut self, has_postponed_current_epoch: bool) -> Result<(), StoreError> {
+        let Some(history) = self.history else { return Ok(()) };
+        let history = PollHistory { has_postponed_current_epoch, ..history };
+        if self.stored_history.replace(history) != Some(history) {
+            self.client.store().write(|transaction| POLL_HISTORY.put(transaction, &(), &history))?;
+        }
+        Ok(())
+    }
+}
+
+fn is_near_expiry(plan: &Plan) -> bool {
+    let calendar = &plan.directory.parameters().calendar;
+    plan.now + calendar.epoch_duration() * EXPIRY_MARGIN_EPOCHS >= calendar.get_expiry(plan.address.epoch)
 }

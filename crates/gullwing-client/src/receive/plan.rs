@@ -6,7 +6,7 @@ use gullwing_protocol::directory::{DirectoryView, PlacementGroup, RelayEntry, Re
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::placement::{Placement, compute_placement_group};
-use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::time::{Epoch, Phase, Timestamp};
 use rand::RngExt as _;
 
 use super::PollMode;
@@ -35,22 +35,12 @@ pub(crate) enum Scope {
     All,
 }
 
-/// When overlapping relays are left to a later poll, which spreads a catch-up over several polls.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Deferral {
-    Never,
-    /// While this poll has other relays to ask.
-    WhileOthersRemain,
-    /// Because another past epoch has priority in this poll.
-    Always,
-}
-
 /// Returns the addresses that can hold a message now, newest first for each mailbox.
 pub(crate) fn list_addresses(client: &Client, purpose: Purpose) -> Result<Vec<AddressId>, StoreError> {
     let (calendar, now) = (client.parameters().calendar, client.router().now());
     // Before its start, an epoch gets puts only from senders whose clock is ahead. Routine polls leave those for later.
     let is_routine = purpose == Purpose::Poll(PollMode::Routine);
-    let newest_epoch = calendar.get_epoch(if is_routine { now } else { now + calendar.grace() });
+    let newest_epoch = if is_routine { calendar.get_epoch(now) } else { calendar.get_newest_open_epoch(now) };
     let mailboxes = client.store().read(|transaction| MAILBOXES.list_values(transaction))?;
     let addresses = mailboxes.iter().flat_map(|mailbox| {
         let first_epoch = mailbox.first_epoch.max(calendar.get_oldest_retained_epoch(now));
@@ -79,7 +69,8 @@ pub(crate) struct Plan {
     pub is_subscription: bool,
     /// Whether the caller requested a full poll.
     pub is_explicit: bool,
-    pub deferral: Deferral,
+    /// The phase of the guard and the middle, if the poll has chosen one for all its addresses.
+    pub forwarding_phase: Option<Phase>,
 }
 
 impl Plan {
@@ -92,13 +83,6 @@ impl Plan {
             .read(|transaction| Self::read_state(client, transaction, address, directory, now, is_explicit))?;
         let Some(mut plan) = plan else { return Ok(None) };
         plan.is_subscription = purpose == Purpose::Follow && !plan.mailbox.is_published && !plan.is_past_cutoff();
-        if purpose == Purpose::Poll(PollMode::Routine)
-            && plan.is_past_cutoff()
-            && !plan.is_near_expiry()
-            && !plan.is_retrying_pending
-        {
-            plan.deferral = Deferral::WhileOthersRemain;
-        }
         plan.scope = plan.select_scope(client.router().fork_rng().random_range(FULL_POLL_INTERVAL));
         if plan.scope == Scope::Top(0) && plan.acknowledgements.is_empty() {
             // A newer directory may be all that closing the epoch was waiting for.
@@ -137,7 +121,7 @@ impl Plan {
             is_retrying_pending: !progress.pending.is_empty() && (is_explicit || progress.pending_retry.is_due(now)),
             is_subscription: false,
             is_explicit,
-            deferral: Deferral::Never,
+            forwarding_phase: None,
             scope: Scope::Top(0),
             address,
             mailbox,
@@ -191,11 +175,9 @@ impl Plan {
         self.now >= self.get_put_cutoff()
     }
 
-    /// Returns whether less than half of the retention remains. A device may then not poll again in time.
-    fn is_near_expiry(&self) -> bool {
-        let calendar = self.directory.parameters().calendar;
-        self.now + calendar.epoch_duration() * (calendar.retention_epochs / 2).max(1)
-            >= calendar.get_expiry(self.address.epoch)
+    /// Returns whether the address is open and has no final answer yet.
+    pub(crate) fn is_unvisited(&self) -> bool {
+        !self.progress.is_closed && self.progress.final_relays.is_empty()
     }
 
     /// Returns whether `relay` belongs to [`Scope::All`].

@@ -54,10 +54,14 @@ impl<'a> Session<'a> {
             direction: Direction::Receive,
             address: plan.key.address(),
         };
+        let exchange = match plan.forwarding_phase {
+            Some(phase) => client.router().open_exchange_in_phase(circuit_key, phase),
+            None => client.router().open_exchange(circuit_key),
+        };
         Self {
             client,
             plan,
-            exchange: client.router().open_exchange(circuit_key),
+            exchange,
             sources: Vec::new(),
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementQueue::default(),

@@ -9,7 +9,7 @@ use gullwing_transport::cell::Destination;
 
 use super::assembler::Assembly;
 use super::plan::Plan;
-use crate::routing::{EventKind, Exchange, RequestId};
+use crate::routing::{EventKind, Exchange, Overlap, RequestId};
 
 /// The number of fragments requested per page.
 pub(crate) const PAGE_LENGTH: u16 = 32;
@@ -60,8 +60,12 @@ pub(crate) struct Source {
     pub state: SourceState,
     /// Whether a full poll asks it.
     pub is_candidate: bool,
-    /// Whether its operator has just met the client for another address.
-    pub is_overlapping: bool,
+    /// The role in which its operator has just met the client for another address.
+    pub overlap: Option<Overlap>,
+    /// Whether it is among the first n relays, which hold every envelope that was not hedged.
+    pub is_first_choice: bool,
+    /// Whether it was recently late or unreachable.
+    pub is_silent: bool,
     /// Whether it is worth asking only to give it a receipt and a tombstone.
     pub is_likely_holder: bool,
     /// Whether it has sent a page or a refusal.
@@ -76,23 +80,24 @@ pub(crate) struct Source {
     is_final: bool,
 }
 
-/// Returns the sources of `plan` in the order in which to ask them.
+/// Returns the sources of `plan`, the most likely holders first.
 pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
-    let relays = plan.list_relays();
-    let likely_holders = &relays[..relays.len().min(usize::from(plan.coding().fragment_count) + HEDGE_DEPTH)];
-    let build_source = |relay| Source {
+    let fragment_count = usize::from(plan.coding().fragment_count);
+    let build_source = |(rank, relay)| Source {
         relay,
         state: SourceState::Unasked,
         is_candidate: plan.is_candidate(relay),
-        is_overlapping: false,
-        is_likely_holder: likely_holders.contains(&relay) && !exchange.is_silent(relay),
+        overlap: None,
+        is_first_choice: rank < fragment_count,
+        is_silent: exchange.is_silent(relay),
+        is_likely_holder: rank < fragment_count + HEDGE_DEPTH && !exchange.is_silent(relay),
         has_answered: false,
         cursor: TokenId([0; 32]),
         lowest_token_id: None,
         invalid_page_count: 0,
         is_final: true,
     };
-    exchange.rank_relays(&relays).into_iter().map(build_source).collect()
+    plan.list_relays().into_iter().enumerate().map(build_source).collect()
 }
 
 impl Source {

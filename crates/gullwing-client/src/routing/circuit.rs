@@ -10,7 +10,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayIndex};
 use gullwing_protocol::mailbox::MailboxAddress;
-use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::time::{Epoch, Phase, Timestamp};
 use gullwing_transport::cell::{CircuitTag, Destination, ForwardFailure};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -41,7 +41,7 @@ pub enum CircuitKey {
     },
     /// The redemption of one voucher during one epoch.
     Voucher {
-        /// The epoch whose send guards the circuit uses.
+        /// The epoch of the redemption.
         epoch: Epoch,
         /// A hash of the voucher, so that an issuer cannot relate two vouchers by their circuit.
         voucher_hash: [u8; 32],
@@ -60,9 +60,27 @@ impl CircuitKey {
             Self::Voucher { .. } => Direction::Send,
         }
     }
+}
+
+/// Identifies a circuit. An address that is reached through two phases has an unrelated circuit in each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
+pub(super) struct CircuitId {
+    pub subject: CircuitKey,
+    /// The phase of the guards and middles.
+    pub phase: Phase,
+}
+
+impl CircuitId {
+    pub(super) fn epoch(self) -> Epoch {
+        self.subject.epoch()
+    }
+
+    pub(super) fn direction(self) -> Direction {
+        self.subject.direction()
+    }
 
     pub(super) fn get_class(self) -> OperatorClass {
-        OperatorClass::for_circuit(self.epoch(), self.direction())
+        OperatorClass { phase: self.phase, direction: self.direction() }
     }
 }
 
@@ -110,7 +128,7 @@ impl SilentHops {
 }
 
 pub(super) struct Circuit {
-    pub key: CircuitKey,
+    pub key: CircuitId,
     exchange_count: usize,
     paths: Vec<Path>,
     middles: Vec<RelayIndex>,
@@ -171,7 +189,7 @@ pub(super) struct CircuitTable(Vec<Circuit>);
 
 impl CircuitTable {
     /// Creates the circuit `key` if necessary, and keeps it until the matching [`Self::release_circuit`].
-    pub(crate) fn acquire_circuit(&mut self, key: CircuitKey) {
+    pub(crate) fn acquire_circuit(&mut self, key: CircuitId) {
         let mut circuit = match self.0.iter().position(|circuit| circuit.key == key) {
             Some(index) => self.0.remove(index),
             None => Circuit {
@@ -190,7 +208,7 @@ impl CircuitTable {
         self.0.push(circuit);
     }
 
-    pub(crate) fn release_circuit(&mut self, key: CircuitKey) {
+    pub(crate) fn release_circuit(&mut self, key: CircuitId) {
         self.get_circuit(key).exchange_count -= 1;
         let mut idle_indexes = (0..self.0.len()).filter(|&index| self.0[index].exchange_count == 0);
         if let Some(oldest_index) = idle_indexes.next()
@@ -206,7 +224,7 @@ impl CircuitTable {
     }
 
     /// Returns a circuit that the caller has acquired.
-    pub(crate) fn get_circuit(&mut self, key: CircuitKey) -> &mut Circuit {
+    pub(crate) fn get_circuit(&mut self, key: CircuitId) -> &mut Circuit {
         self.0.iter_mut().rfind(|circuit| circuit.key == key).expect("an acquired circuit is never evicted")
     }
 

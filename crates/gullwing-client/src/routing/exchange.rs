@@ -18,9 +18,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use self::request::PendingRequest;
-use super::circuit::{Delivery, Hop};
+use super::circuit::{CircuitId, Delivery, Hop};
 use super::overlap::{Contact, Overlap};
-use super::{CircuitKey, Router, RoutingError, State};
+use super::{Router, RoutingError, State};
 
 /// The most responses queued for one exchange, about 3 MB. Further ones are dropped and requested again.
 const INBOX_CAPACITY: usize = 2048;
@@ -58,7 +58,7 @@ pub enum EventKind {
 /// It makes progress only within [`Self::next_event`] and [`Self::wait_for_push`]. Dropping it cancels its requests.
 pub struct Exchange {
     router: Router,
-    key: CircuitKey,
+    key: CircuitId,
     next_request_id: u64,
     requests: BTreeMap<RequestId, PendingRequest>,
     /// Completed fetches with a lease, at most one per destination.
@@ -72,7 +72,7 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    pub(super) fn new(router: Router, key: CircuitKey) -> Self {
+    pub(super) fn new(router: Router, key: CircuitId) -> Self {
         let core = router.core();
         {
             let state = &mut *core.state.lock();
@@ -87,7 +87,8 @@ impl Exchange {
             let next_guard = guards.iter().find(|&&guard| state.links.get_failure_time(guard).is_none());
             let expected_guards = connected_guard.or(guards.first()).into_iter().chain(connected_guard.or(next_guard));
             let guard_contacts = expected_guards.map(|&guard| (guard, Contact::Guard));
-            for (relay, contact) in guard_contacts.chain(middles.first().map(|&middle| (middle, Contact::Middle(key))))
+            for (relay, contact) in
+                guard_contacts.chain(middles.first().map(|&middle| (middle, Contact::Middle(key.subject))))
             {
                 state.contacts.record_contact(relay, contact, Instant::now());
             }
@@ -108,7 +109,7 @@ impl Exchange {
     }
 
     /// Queues a request. `build_request` is called for each attempt, with the binding of that attempt's channel.
-    /// Requests submitted together share cells. One for which [`Self::has_overlap`] holds is delayed at random.
+    /// Requests submitted together share cells. One with an [`Overlap`] is delayed at random.
     pub fn submit(
         &mut self,
         destination: Destination,
@@ -116,12 +117,12 @@ impl Exchange {
     ) -> RequestId {
         let mut start_time = Instant::now();
         if let Destination::Relay(relay) = destination {
-            let (core, has_overlap) = (self.router.core(), self.has_overlap(relay));
+            let (core, has_overlap) = (self.router.core(), self.get_overlap(relay).is_some());
             let state = &mut *core.state.lock();
             if has_overlap {
                 start_time += state.rng.random_range(Duration::ZERO..=core.options.max_overlap_delay);
             }
-            state.contacts.record_contact(relay, Contact::Storage(self.key), start_time);
+            state.contacts.record_contact(relay, Contact::Storage(self.key.subject), start_time);
         }
         let id = RequestId(self.next_request_id);
         self.next_request_id += 1;
@@ -137,18 +138,11 @@ impl Exchange {
         }
     }
 
-    /// Returns whether the operator of `relay` knows this client in a role that it must not link to this circuit.
-    pub fn has_overlap(&self, relay: RelayIndex) -> bool {
-        self.get_overlap(relay).is_some()
-    }
-
     /// Returns the most harmful role in which the operator of `relay` knows this client.
     pub fn get_overlap(&self, relay: RelayIndex) -> Option<Overlap> {
         let core = self.router.core();
-        let State { contacts, samples, directory, .. } = &mut *core.state.lock();
-        let entry = directory.get_relay(relay).filter(|_| core.options.avoids_overlaps)?;
-        let is_idle_guard = samples.is_primary_guard(directory, &core.options, entry);
-        contacts.get_overlap(directory, self.key, relay).max(is_idle_guard.then_some(Overlap::IdleGuard))
+        let state = core.state.lock();
+        state.contacts.get_overlap(&state.directory, self.key.subject, relay).filter(|_| core.options.avoids_overlaps)
     }
 
     /// Returns whether `relay` was recently late or unreachable on this circuit.
@@ -157,22 +151,11 @@ impl Exchange {
         self.router.core().state.lock().circuits.get_circuit(self.key).silent_hops.contains(hop, Instant::now())
     }
 
-    /// Returns `relays` in their order, except that overlapping relays and then silent relays come last.
+    /// Returns `relays` in their order, except that those that the guard reports and then silent ones come last.
     pub fn rank_relays(&self, relays: &[RelayIndex]) -> Vec<RelayIndex> {
-        let reported_relays = self.list_reported_relays(relays);
-        let get_penalty = |relay| (self.is_silent(relay), self.get_overlap(relay), reported_relays.contains(&relay));
-        let mut ranking: Vec<_> = relays.iter().map(|&relay| (get_penalty(relay), relay)).collect();
-        // A routine poll asks the top n-k+1, so one of those keeps its rank unless it failed or would be delayed.
-        let coding = self.router.genesis().parameters.coding;
-        let polled = ranking.iter_mut().take(usize::from(coding.fragment_count - coding.required_count) + 1);
-        if self.key.direction() == Direction::Send
-            && let Some(penalty) = polled.map(|(penalty, _)| penalty).min()
-            && matches!(penalty, (false, None | Some(Overlap::IdleGuard), _))
-        {
-            *penalty = (false, None, false);
-        }
-        ranking.sort_by_key(|&(penalty, _)| penalty);
-        ranking.into_iter().map(|(_, relay)| relay).collect()
+        let (reported_relays, mut ranking) = (self.list_reported_relays(relays), relays.to_vec());
+        ranking.sort_by_cached_key(|&relay| (self.is_silent(relay), reported_relays.contains(&relay)));
+        ranking
     }
 
     /// Returns those of `relays` that the guard reports as silent, if the circuit carries puts. At most n-k of the top

@@ -29,8 +29,8 @@ pub struct RoutingOptions {
     /// Whether the directory is written to the store. Without it a reopened client starts from genesis, which
     /// suits only simulated devices whose stores are in memory.
     pub persist_directory: bool,
-    /// Whether to avoid operators that have just met this client in another role. Without it one operator can link
-    /// addresses by timing, so it is turned off only to measure that.
+    /// Whether a poll keeps each operator to one role. Without it a poll visits all epochs at once, each through the
+    /// guards of its own day. One operator can then link addresses by timing, so it is turned off only to measure that.
     pub avoids_overlaps: bool,
     /// The upper bound of the random delay before a request to an operator that has just met this client on the
     /// circuit of another address. A longer one slows delivery and hides little more (`journal/linkability.md`).

@@ -1,7 +1,8 @@
 //! The record of which operators have just met this client, and on which circuit.
 //!
 //! An operator that sees two of a client's circuits at nearly the same time can link them by timing: as the storage
-//! of two addresses, or as one epoch's storage and the next epoch's guard or middle.
+//! of two addresses, or as the storage of one and the guard or middle of another. The phases exclude that, except for
+//! two mailboxes of one epoch and for a poll that has to visit epochs more than one apart.
 
 use std::time::Duration;
 
@@ -18,9 +19,6 @@ const OVERLAP_WINDOW: Duration = Duration::from_secs(4);
 pub enum Overlap {
     /// It could link the address to the guard and the storage relays of another.
     Middle,
-    /// It is a primary guard that is not in use now. It could link the address to a connection minutes earlier or
-    /// later, such as that of a reply, or to the hours at which the client is online.
-    IdleGuard,
     /// It could link two addresses.
     Storage,
     /// It could link the address to the client's IP address.

@@ -16,7 +16,7 @@ use rand::RngExt as _;
 use rand::rngs::StdRng;
 use siphasher::sip::SipHasher24;
 
-use super::{CircuitKey, RoutingOptions};
+use super::circuit::CircuitId;
 use crate::store::{Store, StoreError, Table};
 
 pub(super) const SAMPLES: Table<(), Samples> = Table::new("relay_samples");
@@ -117,18 +117,6 @@ impl Samples {
         guards.into_iter().chain(inactive_members).take(length).map(|relay| relay.index).collect()
     }
 
-    /// Returns whether the operator of `relay` runs a guard that the client contacts when nothing fails.
-    pub(crate) fn is_primary_guard(
-        &mut self,
-        directory: &DirectoryView,
-        options: &RoutingOptions,
-        relay: &RelayEntry,
-    ) -> bool {
-        let guards = self.get_guards(directory, relay.class);
-        let mut primary_guards = get_entries(directory, &guards).take(options.get_dial_count(relay.class.direction));
-        primary_guards.any(|guard| guard.operator == relay.operator)
-    }
-
     /// Adds a guard to the sample of `class` if the rate limit allows, and returns whether it did.
     pub(crate) fn try_grow_guards(&mut self, class: OperatorClass, time: Timestamp) -> bool {
         let has_grown = self.get_guard_sample(class).growth.try_grow(time);
@@ -143,7 +131,7 @@ impl Samples {
     }
 
     /// Returns the first `length` middles of the circuit `key`, in order of preference.
-    pub(crate) fn get_middles(&mut self, directory: &DirectoryView, key: CircuitKey, length: usize) -> Vec<RelayIndex> {
+    pub(crate) fn get_middles(&mut self, directory: &DirectoryView, key: CircuitId, length: usize) -> Vec<RelayIndex> {
         let guards = self.get_guards(directory, key.get_class());
         let guard_operators: Vec<_> =
             get_entries(directory, &guards).take(PRIMARY_GUARD_COUNT).map(|guard| guard.operator).collect();

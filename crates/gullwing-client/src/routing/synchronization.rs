@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use gullwing_protocol::directory::{Direction, OperatorClass};
-use gullwing_protocol::time::Parity;
 use gullwing_transport::cell::Cell;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -61,8 +60,7 @@ impl Router {
     /// Like [`Self::synchronize`], through the current epoch's guard for `direction`.
     pub(crate) async fn synchronize_through(&self, direction: Direction) -> Result<(), RoutingError> {
         let (core, parameters) = (self.core(), &self.genesis().parameters);
-        let class = OperatorClass::for_circuit(parameters.calendar.get_epoch(self.now()), direction);
-        if let Ok(status) = core.query_status(class).await
+        if let Ok(status) = core.query_status(self.get_current_class(direction)).await
             && agrees_with_clock(&core.state.lock(), &status)
             && core.update_directory(status).await.is_ok()
         {
@@ -72,7 +70,7 @@ impl Router {
                 return Ok(());
             }
         }
-        core.synchronize_with_all_classes().await
+        core.synchronize_with_four_guards().await
     }
 }
 
@@ -103,7 +101,7 @@ impl Core {
         let core = self.clone();
         state.synchronization.task = Some(AbortOnDropHandle::new(tokio::spawn(async move {
             let result = if is_clock_disputed {
-                Box::pin(core.synchronize_with_all_classes()).await
+                Box::pin(core.synchronize_with_four_guards()).await
             } else {
                 core.update_directory(status).await
             };
@@ -126,11 +124,12 @@ impl Core {
     }
 
     /// Sets the clock to the median of one guard per class, which have distinct operators, and takes the newest
-    /// directory that one of them serves.
-    async fn synchronize_with_all_classes(self: &Arc<Self>) -> Result<(), RoutingError> {
-        let classes = [Parity::Even, Parity::Odd]
-            .map(|parity| [Direction::Send, Direction::Receive].map(|direction| OperatorClass { parity, direction }));
-        let queries = classes.as_flattened().iter().map(|&class| self.query_status(class));
+    /// directory that one of them serves. The current epoch's storage is left out, because a request follows.
+    async fn synchronize_with_four_guards(self: &Arc<Self>) -> Result<(), RoutingError> {
+        let time = self.get_time(&self.state.lock());
+        let storage_phase = self.directory_cache.genesis().parameters.calendar.get_epoch(time).phase();
+        let classes = OperatorClass::ALL.into_iter().filter(|class| class.phase != storage_phase);
+        let queries = classes.map(|class| self.query_status(class));
         let statuses: Vec<GuardStatus> = join_all(queries).await.into_iter().flatten().collect();
         self.correct_clock(&statuses)?;
         let mut result = Err(RoutingError::NoGuard);

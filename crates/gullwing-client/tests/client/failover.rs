@@ -49,8 +49,7 @@ async fn a_false_report_leaves_a_fragment_where_a_routine_poll_asks() {
 async fn a_report_displaces_at_most_two_of_the_top_three_relays_and_two_of_the_rest() {
     let (route, network) = (find_route().await, TestNetwork::new());
     network.lock().faults.reported_relays = route.preference_list[..6].to_vec();
-    let options = RoutingOptions { avoids_overlaps: false, ..RoutingOptions::default() };
-    Device::new(&network, 1).restart_with(options).save_message(0).await;
+    Device::new(&network, 1).save_message(0).await;
     let holders: BTreeSet<_> = network.lock().nodes.fragments.keys().copied().collect();
     assert_eq!(holders, [2, 5, 6, 7, 8].map(|rank| route.preference_list[rank]).into());
 }

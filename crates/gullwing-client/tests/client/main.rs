@@ -1,5 +1,6 @@
 //! The client against a scripted network, on simulated time.
 
+mod catch_up;
 mod device;
 mod failover;
 mod fixtures;

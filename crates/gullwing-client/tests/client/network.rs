@@ -73,8 +73,6 @@ pub struct NetworkState {
 #[derive(Clone)]
 pub struct TestNetwork {
     pub genesis: Arc<Genesis>,
-    /// The routing option of the users that are opened on it.
-    pub avoids_overlaps: bool,
     state: Arc<Mutex<NetworkState>>,
     started_at: Instant,
 }
@@ -119,7 +117,7 @@ impl TestNetwork {
             open_link_count: 0,
             rng: StdRng::seed_from_u64(0),
         };
-        Self { genesis, avoids_overlaps: true, state: Arc::new(Mutex::new(state)), started_at: Instant::now() }
+        Self { genesis, state: Arc::new(Mutex::new(state)), started_at: Instant::now() }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, NetworkState> {

@@ -89,7 +89,7 @@ async fn a_guard_or_middle_overlaps_with_the_storage_of_the_next_epoch_for_a_sho
         [Some(Overlap::Guard), Some(Overlap::Middle)]
     );
     sleep(Duration::from_secs(60)).await;
-    assert!(!exchange.has_overlap(route.middle));
+    assert_eq!(exchange.get_overlap(route.middle), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -98,7 +98,7 @@ async fn a_guard_that_was_only_asked_for_its_status_overlaps() {
     let device = Device::new(&network, 0);
     device.router.synchronize().await.unwrap();
     let key =
-        CircuitKey::Mailbox { epoch: FIRST_EPOCH - 1, direction: Direction::Receive, address: MailboxAddress([1; 32]) };
+        CircuitKey::Mailbox { epoch: FIRST_EPOCH - 2, direction: Direction::Receive, address: MailboxAddress([1; 32]) };
     let guard = network.lock().connections[0];
     assert_eq!(device.router.open_exchange(key).get_overlap(guard), Some(Overlap::Guard));
 }

@@ -1,6 +1,5 @@
 //! Polls under silent and lying relays, crashes and long gaps.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, Ordering};
 use std::time::Duration;
@@ -8,21 +7,31 @@ use std::time::Duration;
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::store::{AccessMode, Store, StoreError, Transaction};
 use gullwing_client::{Event, PollReport};
-use gullwing_transport::cell::Destination;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::network::{DAY, HOUR, TestNetwork};
 use crate::storage::StorageFault;
-use crate::user::{TIMEOUT, User, create_conversation, create_conversation_with_avoidance};
+use crate::user::{TIMEOUT, User, create_conversation};
 
 fn list_pending_counts(report: &PollReport) -> Vec<(usize, usize)> {
     report.pending.iter().map(|pending| (pending.available_count, pending.required_count)).collect()
 }
 
-fn assert_acknowledged(network: &TestNetwork, envelope_count: usize) {
+pub fn assert_acknowledged(network: &TestNetwork, envelope_count: usize) {
     let nodes = &network.lock().nodes;
     assert_eq!((nodes.count_fragments(), nodes.storage.receipts.len()), (0, 5 * envelope_count));
+}
+
+/// Saves one text for Bob at the start of each of `day_count` days.
+pub async fn save_daily_texts(alice: &User, day_count: usize) -> Vec<String> {
+    let texts: Vec<_> = (0..day_count).map(|day| format!("day {day}")).collect();
+    for text in &texts {
+        alice.save_text("bob", text).await;
+        alice.suspend();
+        sleep(DAY).await;
+    }
+    texts
 }
 
 async fn count_routine_fetches(network: &TestNetwork, user: &User) -> usize {
@@ -33,7 +42,7 @@ async fn count_routine_fetches(network: &TestNetwork, user: &User) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn sends_one_cell_for_an_empty_routine_poll_and_widens_after_a_gap() {
-    let (network, _, bob) = create_conversation_with_avoidance(false);
+    let (network, _, bob) = create_conversation();
     assert_eq!(count_routine_fetches(&network, &bob).await, 3);
     assert_eq!(network.lock().nodes.observations.len(), 1);
     sleep(12 * HOUR - TIMEOUT).await;
@@ -51,7 +60,7 @@ async fn asks_no_substitutes_for_overloaded_relays() {
 
 #[tokio::test(start_paused = true)]
 async fn sends_each_holder_one_fetch_and_one_acknowledgement() {
-    let (network, alice, bob) = create_conversation_with_avoidance(false);
+    let (network, alice, bob) = create_conversation();
     alice.save_text("bob", "hello").await;
     assert_eq!(count_routine_fetches(&network, &bob).await, 5);
     assert_eq!(network.lock().nodes.storage.acknowledgement_count, 5);
@@ -81,13 +90,14 @@ async fn delivers_within_the_simulated_latency_target_whichever_relay_is_silent(
 }
 
 #[tokio::test(start_paused = true)]
-async fn delivers_despite_any_two_lying_holders() {
-    for fault in [StorageFault::AnswersEmpty, StorageFault::CorruptsFragments, StorageFault::PagesEndlessly] {
-        for first_index in 0..4 {
-            let (network, alice, bob) = create_conversation_with_avoidance(false);
+async fn one_poll_delivers_despite_any_two_lying_holders() {
+    let faults = [StorageFault::AnswersEmpty, StorageFault::CorruptsFragments, StorageFault::PagesEndlessly];
+    for (mode, fault) in [Routine, Full].into_iter().flat_map(|mode| faults.map(|fault| (mode, fault))) {
+        for indexes in (0..5).flat_map(|second| (0..second).map(move |first| [first, second])) {
+            let (network, alice, bob) = create_conversation();
             let holders = alice.save_text("bob", "hello").await;
-            network.set_storage_fault(&holders[first_index..][..2], fault);
-            assert_eq!(bob.receive_texts(Routine).await, ["hello"], "{fault:?}");
+            network.set_storage_fault(&indexes.map(|index| holders[index]), fault);
+            assert_eq!(bob.receive_texts(mode).await, ["hello"], "{mode:?}, {fault:?}, indexes={indexes:?}");
             let storage = &network.lock().nodes.storage;
             assert_eq!(storage.receipts.len(), if fault == StorageFault::PagesEndlessly { 5 } else { 3 });
             assert!(storage.fetch_count <= 16, "{fault:?}: fetch_count={}", storage.fetch_count);
@@ -138,34 +148,15 @@ async fn does_not_accept_a_corrupt_answer_as_final() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn receives_seven_epochs_and_then_asks_only_for_the_current_one() {
+async fn receives_seven_epochs_in_one_poll_and_then_asks_only_for_the_current_one() {
     for (has_validators, mode) in [(true, Routine), (false, Routine), (true, Full)] {
         let (network, alice, bob) = create_conversation();
-        let texts: Vec<_> = (0..7).map(|day| format!("day {day}")).collect();
-        for text in &texts {
-            alice.save_text("bob", text).await;
-            alice.suspend();
-            sleep(DAY).await;
-        }
+        let texts = save_daily_texts(&alice, 7).await;
         if has_validators {
             network.publish_directory(&[]);
         }
-        for poll_count in 1.. {
-            let is_complete = bob.run_poll(mode).await.is_complete;
-            assert_eq!(bob.list_received_texts()[0], texts[0], "the epoch that expires next must not be deferred");
-            bob.suspend();
-            sleep(TIMEOUT).await;
-            if is_complete {
-                break;
-            }
-            // A poll defers only after a new final answer, and an epoch needs eight.
-            assert!(mode == Routine && poll_count < 8, "{mode:?}: poll_count={poll_count}");
-        }
-        assert_eq!(bob.list_received_texts(), texts);
-        // Each holder was either paid or skipped for an overlap.
-        let skipped_count = network.lock().nodes.count_fragments();
-        assert!(skipped_count <= if mode == Full { 0 } else { 2 * texts.len() });
-        assert_eq!(network.lock().nodes.storage.receipts.len() + skipped_count, 5 * texts.len());
+        assert_eq!(bob.receive_texts(mode).await, texts);
+        assert_acknowledged(&network, texts.len());
         assert_eq!(count_routine_fetches(&network, &bob).await, 3);
     }
 }
@@ -185,7 +176,7 @@ async fn pages_a_backlog_with_a_silent_holder_and_lost_cells() {
 
 #[tokio::test(start_paused = true)]
 async fn continues_a_backlog_over_polls_with_short_timeouts() {
-    let (_network, alice, bob) = create_conversation_with_avoidance(false);
+    let (_network, alice, bob) = create_conversation();
     let text = "x".repeat(64 << 10);
     alice.save_text("bob", &text).await;
     let timeout = Duration::from_millis(1200);
@@ -204,7 +195,7 @@ async fn continues_a_backlog_over_polls_with_short_timeouts() {
 
 #[tokio::test(start_paused = true)]
 async fn neither_delivers_nor_pays_twice_for_stale_and_copied_fragments() {
-    let (network, alice, bob) = create_conversation_with_avoidance(false);
+    let (network, alice, bob) = create_conversation();
     let holders = alice.save_text("bob", "hello").await;
     let fragments = network.lock().nodes.fragments.clone();
     bob.delete_message(bob.run_poll(Full).await.delivered[0].message.id).unwrap();
@@ -226,7 +217,7 @@ async fn repeats_an_acknowledgement_with_the_authorization_that_a_holder_lacks()
 
 #[tokio::test(start_paused = true)]
 async fn pays_a_holder_after_a_restart_even_if_it_has_deleted_the_fragment() {
-    let (network, alice, bob) = create_conversation_with_avoidance(false);
+    let (network, alice, bob) = create_conversation();
     let holders = alice.save_text("bob", "hello").await;
     network.set_storage_fault(&holders[..1], StorageFault::RefusesAcknowledgements);
     assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
@@ -240,8 +231,8 @@ async fn pays_a_holder_after_a_restart_even_if_it_has_deleted_the_fragment() {
 
 #[tokio::test(start_paused = true)]
 async fn delivers_once_to_overlapping_polls_of_two_clients_on_one_store() {
-    for (avoids_overlaps, mode) in [(false, Routine), (true, Full)] {
-        let (network, alice, bob) = create_conversation_with_avoidance(avoids_overlaps);
+    for mode in [Routine, Full] {
+        let (network, alice, bob) = create_conversation();
         alice.save_text("bob", "hello").await;
         let second_process = User::open(&network, bob.store.clone(), 3);
         let polls = [&bob, &bob, &bob, &second_process].map(|user| user.receive_texts(mode));
@@ -267,14 +258,9 @@ impl Store for FailingStore {
 
 #[tokio::test(start_paused = true)]
 async fn stores_each_message_once_after_a_crash_at_any_transaction() {
-    check_crash_at_each_transaction(false).await;
-    check_crash_at_each_transaction(true).await;
-}
-
-async fn check_crash_at_each_transaction(avoids_overlaps: bool) {
     let texts = ["short".to_owned(), "long ".repeat(400)];
     for write_count in 1.. {
-        let (network, alice, bob) = create_conversation_with_avoidance(avoids_overlaps);
+        let (network, alice, bob) = create_conversation();
         for text in &texts {
             alice.save_text("bob", text).await;
         }
@@ -288,78 +274,10 @@ async fn check_crash_at_each_transaction(avoids_overlaps: bool) {
         assert_eq!(bob.list_received_texts(), texts, "write_count={write_count}");
         let capacity = network.genesis.parameters.coding.body_capacity();
         let envelope_count: usize = texts.iter().map(|text| text.len().div_ceil(capacity)).sum();
-        // Up to n-k holders are skipped as Bob's guards, and only their peers would delete their fragments.
-        let nodes = &network.lock().nodes;
-        assert!(nodes.count_fragments() <= 2 * usize::from(avoids_overlaps) * envelope_count);
-        assert_eq!(nodes.storage.receipts.len(), 5 * envelope_count - nodes.count_fragments());
+        assert_acknowledged(&network, envelope_count);
         if has_finished {
             assert!(write_count > 3, "the poll made only {write_count} writes");
             break;
         }
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn skips_its_own_guards_as_storage_through_a_week_of_routine_polls() {
-    let (network, _, bob) = create_conversation();
-    let (mut all_guards, mut polls) = (BTreeSet::new(), Vec::new());
-    for _ in 0..6 * 24 {
-        bob.run_poll(Routine).await;
-        let observations = std::mem::take(&mut network.lock().nodes.observations);
-        let guards: BTreeSet<_> =
-            observations.iter().map(|observation| Destination::Relay(observation.guard)).collect();
-        let storage: BTreeSet<_> = observations.into_iter().flat_map(|observation| observation.destinations).collect();
-        assert!(guards.is_disjoint(&storage));
-        all_guards.extend(guards);
-        polls.push(storage);
-        sleep(HOUR).await;
-        network.publish_directory(&[]);
-    }
-    // Only a poll that widens may need a guard of another day.
-    assert!(polls.iter().filter(|storage| storage.len() == 3).count() > 100);
-    assert!(polls.iter().all(|storage| storage.len() > 6 || storage.is_disjoint(&all_guards)));
-}
-
-#[tokio::test(start_paused = true)]
-async fn delivers_despite_two_lying_holders_and_skipped_guards() {
-    for first_index in 0..4 {
-        let (network, alice, bob) = create_conversation();
-        let holders = alice.save_text("bob", "hello").await;
-        network.set_storage_fault(&holders[first_index..][..2], StorageFault::AnswersEmpty);
-        // If Alice skipped a relay that Bob's first poll asks, the message waits for the next poll that widens.
-        let mut texts = bob.receive_texts(Routine).await;
-        sleep(12 * HOUR - TIMEOUT).await;
-        texts.extend(bob.receive_texts(Routine).await);
-        assert_eq!(texts, ["hello"]);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn one_full_poll_delivers_despite_any_two_lying_holders_and_skipped_guards() {
-    for fault in [StorageFault::AnswersEmpty, StorageFault::CorruptsFragments, StorageFault::PagesEndlessly] {
-        for indexes in (0..5).flat_map(|second| (0..second).map(move |first| [first, second])) {
-            let (network, alice, bob) = create_conversation();
-            let holders = alice.save_text("bob", "hello").await;
-            network.set_storage_fault(&indexes.map(|index| holders[index]), fault);
-            assert_eq!(bob.receive_texts(Full).await, ["hello"], "{fault:?}, indexes={indexes:?}");
-            let expected_count = if fault == StorageFault::PagesEndlessly { 5 } else { 3 };
-            assert_eq!(network.lock().nodes.storage.receipts.len(), expected_count, "{fault:?}, indexes={indexes:?}");
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn leaves_the_day_before_yesterday_to_a_later_routine_poll_if_it_shares_relays_with_today() {
-    let (_network, alice, bob) = create_conversation();
-    alice.save_text("bob", "Monday").await;
-    sleep(2 * DAY).await;
-    alice.save_text("bob", "Wednesday").await;
-    let mut deliveries = Vec::new();
-    for _ in 0..10 {
-        deliveries.push(bob.receive_texts(Routine).await);
-        sleep(TIMEOUT).await;
-    }
-    deliveries.retain(|texts| !texts.is_empty());
-    deliveries.sort();
-    assert_eq!(deliveries, [["Monday"], ["Wednesday"]]);
 }

@@ -6,7 +6,7 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, verify_stored_receipt};
 use gullwing_protocol::request::{MailboxAuthorization, Refusal, Request, Response};
-use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::{Tombstone, verify_tombstone};
 
@@ -30,6 +30,7 @@ pub struct StorageState {
     /// The verified receipts, with their fragment indexes.
     pub receipts: BTreeSet<(TokenId, u8, RelayIndex)>,
     pub fetch_count: usize,
+    pub fetched_epochs: BTreeMap<RelayIndex, BTreeSet<Epoch>>,
     pub acknowledgement_count: usize,
 }
 
@@ -99,6 +100,7 @@ impl Nodes {
         time: Timestamp,
     ) -> Vec<Response> {
         self.storage.fetch_count += 1;
+        self.storage.fetched_epochs.entry(relay).or_default().insert(mailbox.epoch);
         let stored = self
             .fragments
             .entry(relay)

@@ -51,13 +51,7 @@ impl Deref for User {
 
 /// Returns a network with Alice, who has the contact `bob`, and Bob.
 pub fn create_conversation() -> (TestNetwork, User, User) {
-    create_conversation_with_avoidance(true)
-}
-
-/// Without `avoids_overlaps`, Bob does not skip a holder that is one of his guards, so request counts are exact.
-pub fn create_conversation_with_avoidance(avoids_overlaps: bool) -> (TestNetwork, User, User) {
-    let mut network = TestNetwork::new();
-    network.avoids_overlaps = avoids_overlaps;
+    let network = TestNetwork::new();
     let (alice, bob) = (User::new(&network, 1), User::new(&network, 2));
     alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
     (network, alice, bob)
@@ -75,7 +69,7 @@ impl User {
             store: store.clone(),
             rng: StdRng::seed_from_u64(seed),
             directory_cache: DirectoryCache::new(network.genesis.clone()),
-            routing_options: RoutingOptions { avoids_overlaps: network.avoids_overlaps, ..RoutingOptions::default() },
+            routing_options: RoutingOptions::default(),
         };
         Self { client: Client::new(environment).unwrap(), store, network: network.clone() }
     }

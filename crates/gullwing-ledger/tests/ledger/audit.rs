@@ -10,7 +10,9 @@ use gullwing_ledger::transaction::Action;
 use gullwing_ledger::trie::{Commitment, Proof, ProofError, ProofNode, SubtreeHash, TrieLeaf as _, get_key_bit};
 
 use crate::network::{Party, SIGNERS};
-use crate::receipts::{Claimant, Delivery, Leaf, Settlement, create_deliveries, get_storage_relay};
+use crate::receipts::{
+    Claimant, Delivery, Leaf, Settlement, create_deliveries, get_storage_operator, get_storage_relay,
+};
 
 const ESCROW: u64 = 8_000;
 const HONEST_COUNT: usize = 100;
@@ -56,7 +58,7 @@ fn assert_padding_earns_nothing(padding: Leaf, reason: AuditFailure) {
                 .any(|rank| rank == padding_rank);
         if is_sampled {
             assert_eq!(settlement.query_claim(RELAY), ClaimState::Failed { reason });
-            assert_eq!(settlement.network.sum_balances([Party::Operator(0)]), 0);
+            assert_eq!(settlement.network.sum_balances([get_storage_operator(0)]), 0);
         } else {
             assert_paid_for(
                 settlement.query_claim(RELAY),
@@ -234,7 +236,7 @@ fn does_not_pay_a_receipt_in_a_second_settlement() {
         let key = SIGNERS[1].public_key().clone();
         first.network.fund_key(Party::Issuer(0), &SIGNERS[1], ESCROW).unwrap();
         first.settle_claims(&claimants);
-        let credit = first.network.sum_balances([Party::Operator(0)]);
+        let credit = first.network.sum_balances([get_storage_operator(0)]);
 
         let repeated_claim = Action::Claim { key_id: first.key_id, root: claimants[0].build_trie().root() };
         assert_eq!(first.network.apply_action(RELAY, repeated_claim), Err(Rejection::UnknownIssuerKey));
@@ -244,7 +246,7 @@ fn does_not_pay_a_receipt_in_a_second_settlement() {
         let mut second = Settlement { network: first.network, key_id: key.compute_id(), key };
         second.settle_claims(&claimants);
         assert_eq!(second.query_claim(RELAY), ClaimState::Failed { reason: AuditFailure::InvalidToken });
-        assert_eq!(second.network.sum_balances([Party::Operator(0)]), credit);
+        assert_eq!(second.network.sum_balances([get_storage_operator(0)]), credit);
     }
 }
 

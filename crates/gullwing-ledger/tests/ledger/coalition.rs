@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use gullwing_ledger::audit::Challenge;
 
 use crate::network::{ISSUER_BALANCE, Party};
-use crate::receipts::{Claimant, Settlement, create_deliveries, get_storage_relay};
+use crate::receipts::{Claimant, Settlement, create_deliveries, get_storage_operator, get_storage_relay};
 
 const RELAY_COUNT: u32 = 30;
 const TOKEN_COUNT: usize = 60;
@@ -26,7 +26,7 @@ fn compute_mean_return(claimants: &[Claimant], answer_count: usize, bucket_bit_c
         returns.entry(get_bucket_number(&challenge)).or_insert_with(|| {
             claimants[..answer_count].iter().for_each(|claimant| settlement.answer_audit(claimant, challenge));
             settlement.close_window();
-            let members = (0..2 * RELAY_COUNT).map(Party::Operator).chain([Party::Issuer(0)]);
+            let members = (0..RELAY_COUNT).map(get_storage_operator).chain([Party::Issuer(0)]);
             settlement.network.sum_balances(members) - (ISSUER_BALANCE - ESCROW)
         });
         if returns.len() == 1 << bucket_bit_count {

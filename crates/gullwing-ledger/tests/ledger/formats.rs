@@ -1,5 +1,6 @@
 //! Stored samples of each format, and decoders under damaged input.
 
+use std::path::Path;
 use std::sync::LazyLock;
 
 use gullwing_ledger::audit::AuditFailure;
@@ -16,18 +17,38 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use crate::network::{Network, Party};
+use crate::network::{Network, Party, build_plan};
+use crate::receipts::{Claimant, Settlement, create_deliveries, get_storage_relay};
 
 /// A ledger whose one claim, of ten receipts by `RELAY`, awaits `AUDIT_TRANSACTION`.
 const SNAPSHOT: &[u8] = include_bytes!("../fixtures/snapshot-v1.bin");
 const AUDIT_TRANSACTION: &[u8] = include_bytes!("../fixtures/audit-transaction-v1.bin");
 const DIRECTORY_FILE: &[u8] = include_bytes!("../fixtures/directory-v1.bin");
-const RELAY: Party = Party::Relay(0);
+const RELAY: Party = get_storage_relay(0);
 
 static NETWORK: LazyLock<Network> = LazyLock::new(|| {
     let genesis = Genesis::from_toml(include_str!("../fixtures/network-v1.toml")).unwrap();
     Network { ledger: Ledger::decode_snapshot(&genesis, SNAPSHOT).unwrap(), genesis }
 });
+
+#[test]
+#[ignore = "overwrites the fixtures, which is only right before their format version is released"]
+fn writes_the_fixtures() {
+    let mut settlement = Settlement::from_plan(build_plan(24), 50);
+    let claimants = [Claimant::new(RELAY, &create_deliveries(10, 0), 0)];
+    settlement.publish_claims(&claimants);
+    let challenge = settlement.draw_challenge();
+    let action = Action::Audit(settlement.build_responses(&claimants[0], challenge).remove(0));
+    let network = settlement.network;
+    for (name, bytes) in [
+        ("network-v1.toml", network.genesis.to_toml().into_bytes()),
+        ("snapshot-v1.bin", network.ledger.encode_snapshot()),
+        ("directory-v1.bin", network.certify_directory().encode_file()),
+        ("audit-transaction-v1.bin", encode_value(&network.sign_action(RELAY, action))),
+    ] {
+        std::fs::write(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name), bytes).unwrap();
+    }
+}
 
 #[test]
 fn settles_from_the_stored_samples() {

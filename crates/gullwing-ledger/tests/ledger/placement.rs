@@ -50,7 +50,7 @@ fn derives_candidates_and_members_from_the_history_of_the_list() {
     for group in (0..GROUP_COUNT).map(PlacementGroup) {
         let placement = last_view.get_placement(epoch, group);
         let listed = placement.preference_list.iter().map(|index| last_view.get_relay(*index).unwrap());
-        assert!(listed.clone().all(|relay| relay.is_active() && relay.class.parity == epoch.parity()));
+        assert!(listed.clone().all(|relay| relay.is_active() && relay.class.phase == epoch.phase()));
         assert_eq!(listed.map(|relay| relay.operator).collect::<BTreeSet<_>>().len(), 10);
 
         let candidates: BTreeSet<_> = placement.put_candidates.iter().copied().collect();
@@ -96,7 +96,7 @@ fn keeps_relays_that_were_partitioned_across_a_rollover_as_put_candidates() {
 
 #[test]
 fn spreads_groups_evenly_and_redraws_each_epoch() {
-    let mut plan = build_plan(24);
+    let mut plan = build_plan(36);
     (plan.parameters.group_count, plan.timestamp) = (12_000, ORIGIN + HOUR);
     let view = Arc::clone(Network::new(plan).ledger.directory());
     let (mut first_rank_counts, mut repeat_count) = (BTreeMap::<_, u32>::new(), 0);
@@ -105,7 +105,7 @@ fn spreads_groups_evenly_and_redraws_each_epoch() {
         assert_eq!(placement.members, placement.preference_list);
         *first_rank_counts.entry(placement.preference_list[0]).or_default() += 1;
         repeat_count +=
-            u32::from(view.get_placement(Epoch(2), group).preference_list[0] == placement.preference_list[0]);
+            u32::from(view.get_placement(Epoch(3), group).preference_list[0] == placement.preference_list[0]);
     }
     assert_eq!(first_rank_counts.len(), 12);
     assert!(first_rank_counts.values().chain([&repeat_count]).all(|count| (800..1_200).contains(count)));

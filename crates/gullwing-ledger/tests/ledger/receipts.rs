@@ -10,7 +10,7 @@ use gullwing_ledger::trie::{Key, Trie, TrieBuilder, TrieLeaf as _};
 use gullwing_protocol::directory::PlacementGroup;
 use gullwing_protocol::envelope::{SealInput, open_envelope, seal_envelope};
 use gullwing_protocol::fragment::{PublicManifest, verify_fragment};
-use gullwing_protocol::genesis::{Coding, NetworkId};
+use gullwing_protocol::genesis::{Coding, GenesisPlan, NetworkId};
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::message::{MessageId, MessageKind, split_message};
@@ -69,9 +69,14 @@ pub fn create_deliveries(token_count: usize, seed: u64) -> Vec<Delivery> {
 /// A record and the key at which a relay inserts it.
 pub type Leaf = (Key, ReceiptRecord);
 
-/// Returns the founding relay with `rank` among those that store even epochs.
+/// Returns the founding relay with `rank` among those that store epoch 2.
 pub const fn get_storage_relay(rank: u32) -> Party {
-    Party::Relay(2 * rank)
+    Party::Relay(3 * rank + 2)
+}
+
+/// Returns the operator of [`get_storage_relay`].
+pub const fn get_storage_operator(rank: u32) -> Party {
+    Party::Operator(3 * rank + 2)
 }
 
 #[derive(Clone)]
@@ -103,10 +108,14 @@ pub struct Settlement {
 impl Settlement {
     /// Escrows `escrow` for the key of epoch 0. Each `beacon_seed` gives other beacon values.
     pub fn new(escrow: u64, bucket_bit_count: u8, beacon_seed: u64) -> Self {
-        let mut plan = build_plan(60);
+        let mut plan = build_plan(90);
         plan.parameters.preference_list_length = 30;
         plan.parameters.audit_budget = escrow.div_ceil(1 << bucket_bit_count);
         plan.treasury += beacon_seed;
+        Self::from_plan(plan, escrow)
+    }
+
+    pub fn from_plan(plan: GenesisPlan, escrow: u64) -> Self {
         let (mut network, key) = (Network::new(plan), SIGNERS[0].public_key().clone());
         network.fund_key(Party::Issuer(0), &SIGNERS[0], escrow).unwrap();
         Self { network, key_id: key.compute_id(), key }

@@ -65,7 +65,10 @@ fn assigns_new_operators_to_the_shortest_class_and_keeps_existing_classes() {
             network.query_relay(Party::Relay(expected_peer)).class
         );
     }
-    assert_eq!(OperatorClass::ALL.map(|class| network.ledger.directory().get_active_relays(class).len()), [9, 8, 4, 4]);
+    assert_eq!(
+        OperatorClass::ALL.map(|class| network.ledger.directory().get_active_relays(class).len()),
+        [5, 4, 4, 4, 4, 4]
+    );
 }
 
 #[test]

@@ -13,7 +13,7 @@ use gullwing_protocol::token::{IssuerKey, Modulus, PossessionProof};
 use gullwing_protocol::token_signer::TokenSigner;
 
 use crate::network::{EPOCH, ISSUER_BALANCE, MINUTE, Network, Party, SIGNERS, TREASURY, build_plan};
-use crate::receipts::{Claimant, Settlement, create_deliveries, get_storage_relay};
+use crate::receipts::{Claimant, Settlement, create_deliveries, get_storage_operator, get_storage_relay};
 
 const RELAY: Party = get_storage_relay(0);
 
@@ -22,7 +22,7 @@ fn pays_from_escrow_and_gives_the_rest_to_the_treasury() {
     let mut settlement = Settlement::new(500, 0, 0);
     settlement.settle_claims(&[Claimant::new(RELAY, &create_deliveries(20, 0), 0)]);
     assert_eq!(settlement.network.query_relay(RELAY).settled_credit, 18);
-    assert_eq!(settlement.network.sum_balances([Party::Operator(0)]), 18);
+    assert_eq!(settlement.network.sum_balances([get_storage_operator(0)]), 18);
     assert_eq!(settlement.network.sum_balances([Party::Issuer(0)]), ISSUER_BALANCE - 500);
     assert_eq!(settlement.network.query_state(Query::Summary).summary.treasury, TREASURY + 482);
 }
@@ -34,7 +34,7 @@ fn pays_for_a_single_message_despite_rounding() {
         (0..5).map(|index| Claimant::new(get_storage_relay(index), &deliveries, index as u8)).collect();
     let mut settlement = Settlement::new(5, 0, 0);
     settlement.settle_claims(&claimants);
-    assert!((4..=5).contains(&settlement.network.sum_balances((0..10).map(Party::Operator))));
+    assert!((4..=5).contains(&settlement.network.sum_balances((0..5).map(get_storage_operator))));
 }
 
 #[test]

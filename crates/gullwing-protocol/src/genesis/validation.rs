@@ -40,7 +40,7 @@ pub enum GenesisError {
     InvalidActivity(NodeId),
     #[error(
         "class {:?}/{:?} has operator_count={operator_count}, expected at least {MIN_CLASS_OPERATOR_COUNT}: \
-         with default parameters a network needs 24 relay operators", class.parity, class.direction
+         a network needs 24 relay operators", class.phase, class.direction
     )]
     TooFewOperators { class: OperatorClass, operator_count: usize },
     #[error("issuer {0} needs at least one token key, and each must be a valid RSA-2048 key")]
@@ -140,7 +140,7 @@ fn validate_relays(directory: &Directory, parameters: &Parameters) -> Result<(),
         }
     }
     OperatorClass::ALL.iter().try_for_each(|class| {
-        let storage_operator_count = classes.values().filter(|other| other.parity == class.parity).count();
+        let storage_operator_count = classes.values().filter(|other| other.phase == class.phase).count();
         require_range("fragment_count", parameters.coding.fragment_count, 1..=storage_operator_count as u64)
     })
 }

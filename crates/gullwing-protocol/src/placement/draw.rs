@@ -44,7 +44,7 @@ impl EpochDraw {
         let start = get_candidacy_start(parameters, epoch).max(first_activation.unwrap_or_default());
         let window = start..parameters.calendar.get_expiry(epoch);
         let positions: Vec<_> =
-            (0..relays.len()).filter(|&position| relays[position].class.parity == epoch.parity()).collect();
+            (0..relays.len()).filter(|&position| relays[position].class.phase == epoch.phase()).collect();
         let mut operator_masks = HashMap::<_, u64>::new();
         let compute_mask = |&position: &usize| {
             let operator_mask = operator_masks.entry(relays[position].operator).or_default();

@@ -4,31 +4,50 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayEntry, RelayIndex};
-use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::time::{Calendar, Phase, Timestamp};
 use gullwing_transport::cell::Cell;
 
 use super::Links;
 
 /// The age, in directory intervals, of the directory of a phone that has missed one 15-minute poll.
 const RECENT_INTERVAL_COUNT: u32 = 30;
-/// How long before an epoch in which it forwards a relay starts to probe its next hops.
+/// How long before its next hops change a relay starts to probe them.
 const WARM_UP_PERIOD: Duration = Duration::from_secs(40);
 /// Covers 2,500 next hops within [`WARM_UP_PERIOD`].
 const PROBES_PER_TICK: usize = 16;
 /// A warm-up probes at most this many relays per current peer, so an idle relay of a large network opens few links.
 const PROBES_PER_PEER: usize = 4;
 
-/// The next hops that remain to be probed before `epoch`.
+/// The phases that carry the requests of the current epoch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct PhaseRoles {
+    forwarding: Phase,
+    storage: Phase,
+}
+
+impl PhaseRoles {
+    fn new(calendar: &Calendar, time: Timestamp) -> Self {
+        Self { forwarding: calendar.get_forwarding_phase(time), storage: calendar.get_epoch(time).phase() }
+    }
+}
+
+/// The next hops that remain to be probed before `roles` take effect.
 #[derive(Default)]
 pub(super) struct WarmUp {
-    epoch: Epoch,
+    roles: Option<PhaseRoles>,
     relays: Vec<RelayIndex>,
 }
 
-/// Returns whether `other` can follow `relay` on a circuit, as its middle or as storage.
-fn is_next_hop(relay: &RelayEntry, other: &RelayEntry) -> bool {
+/// Returns whether `other` can follow `relay` on a circuit, as its middle or as storage in one of `storage_phases`.
+fn is_next_hop(relay: &RelayEntry, other: &RelayEntry, storage_phases: &[Phase]) -> bool {
     let is_middle = other.class == relay.class && other.operator != relay.operator;
-    is_middle || other.class.parity != relay.class.parity
+    is_middle || (other.class.phase != relay.class.phase && storage_phases.contains(&other.class.phase))
+}
+
+/// Returns the roles at `time`, and those at the end of a warm-up that starts at `time`.
+fn list_current_and_next_roles(directory: &DirectoryView, time: Timestamp) -> [PhaseRoles; 2] {
+    let calendar = &directory.parameters().calendar;
+    [time, time + WARM_UP_PERIOD.min(calendar.epoch_duration() / 4)].map(|time| PhaseRoles::new(calendar, time))
 }
 
 impl Links {
@@ -38,7 +57,9 @@ impl Links {
         &self,
         relay: &RelayEntry,
         directory: &DirectoryView,
+        time: Timestamp,
     ) -> impl Iterator<Item = RelayIndex> {
+        let storage_phases = list_current_and_next_roles(directory, time).map(|roles| roles.storage);
         let interval = Duration::from_millis(directory.parameters().directory_interval_ms);
         let period_start = directory.timestamp() - interval * RECENT_INTERVAL_COUNT;
         let candidates =
@@ -49,22 +70,24 @@ impl Links {
         let silent_peers = self.peers.iter().filter(|(_, peer)| peer.is_silent());
         let silent_relays = silent_peers.filter_map(|(id, _)| directory.find_relay(id));
         let mut listed_relays = BTreeSet::new();
-        let next_hops = silent_relays.chain(deactivated).filter(|other| is_next_hop(relay, other));
+        let next_hops =
+            silent_relays.chain(deactivated).filter(move |other| is_next_hop(relay, other, &storage_phases));
         next_hops.map(|other| other.index).filter(move |&index| listed_relays.insert(index))
     }
 
-    /// Probes some next hops if `relay` is about to start forwarding. At the rollover its links are then open, and it
-    /// knows which relays are silent. Called once per tick.
+    /// Probes some next hops if `relay` is about to start forwarding, or to forward to the next epoch's storage. Its
+    /// links are then open in time, and it knows which relays are silent. Called once per tick.
     pub(crate) fn warm_up_links(&mut self, relay: &RelayEntry, directory: &DirectoryView, time: Timestamp) {
-        let calendar = &directory.parameters().calendar;
-        let epoch = calendar.get_epoch(time + WARM_UP_PERIOD.min(calendar.epoch_duration() / 4));
-        if epoch.parity() != relay.class.parity && epoch != self.warm_up.epoch && time < calendar.get_start(epoch) {
+        let [current, next] = list_current_and_next_roles(directory, time);
+        if next != current && self.warm_up.roles.replace(next) != Some(next) && next.forwarding == relay.class.phase {
             // Each relay starts after its own index, so that the probes of a class are spread evenly.
             let relays = &directory.directory().relays;
             let (earlier, later) = relays.split_at(relays.partition_point(|other| other.index < relay.index));
-            let next_hops = later.iter().chain(earlier).filter(|other| other.is_active() && is_next_hop(relay, other));
-            let relays = next_hops.map(|other| other.index).take(PROBES_PER_PEER * self.peers.len()).collect();
-            self.warm_up = WarmUp { epoch, relays };
+            let next_hops = later
+                .iter()
+                .chain(earlier)
+                .filter(|other| other.is_active() && is_next_hop(relay, other, &[next.storage]));
+            self.warm_up.relays = next_hops.map(|other| other.index).take(PROBES_PER_PEER * self.peers.len()).collect();
         }
         for index in self.warm_up.relays.split_off(self.warm_up.relays.len().saturating_sub(PROBES_PER_TICK)) {
             // A refusal means that the relay is already known to be unreachable.

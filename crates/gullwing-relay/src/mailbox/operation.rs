@@ -121,8 +121,7 @@ impl RequestChecker<'_> {
 
     /// Checks that this relay stores for `epoch`, and that the middle forwards in `direction` for it.
     fn check_roles(&self, epoch: Epoch, direction: Direction) -> Result<(), Refusal> {
-        let has_roles = self.own_entry.class.parity == epoch.parity()
-            && self.middle_class == OperatorClass::for_circuit(epoch, direction);
+        let has_roles = self.own_entry.class.phase == epoch.phase() && self.middle_class.can_forward(epoch, direction);
         if has_roles { Ok(()) } else { Err(Refusal::NotCandidate) }
     }
 

@@ -47,7 +47,7 @@ async fn refuses_a_corrupt_fragment_and_a_put_outside_the_preference_list() {
     let mut fragment = Box::new(target.seal_envelope(&mailbox).fragments.remove(0));
     let members = &target.directory.get_placement(target.epoch, mailbox.group).members;
     let mut relays = target.directory.directory().relays.iter();
-    let unlisted = relays.find(|relay| relay.class.parity == target.epoch.parity() && !members.contains(&relay.index));
+    let unlisted = relays.find(|relay| relay.class.phase == target.epoch.phase() && !members.contains(&relay.index));
     let mut circuit = target.open_circuit(Direction::Send, unlisted.unwrap()).await;
     assert_refused(&mut circuit, Request::Put(fragment.clone()), Refusal::NotCandidate).await;
     fragment.data[0] ^= 1;

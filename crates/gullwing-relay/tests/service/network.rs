@@ -87,7 +87,7 @@ impl TestNetwork {
         let keys = vec![expired_signer.public_key().clone(), signer.public_key().clone()];
         let nodes = (0..RELAY_COUNT).map(describe_node);
         let plan = GenesisPlan {
-            parameters: Parameters { group_count: 16, ..Parameters::new(calendar) },
+            parameters: Parameters { group_count: 16, preference_list_length: 7, ..Parameters::new(calendar) },
             timestamp: calendar.get_start(EPOCH),
             group_key: GroupKey([0; 96]),
             validators: Vec::new(),

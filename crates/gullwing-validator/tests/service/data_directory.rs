@@ -8,24 +8,29 @@ use futures::future::try_join;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_ledger::api::{Frame, Request, Response};
 use gullwing_ledger::report::{BalanceReport, Query};
+use gullwing_ledger::transaction::{Decision, Proposal};
 use gullwing_protocol::genesis::{Genesis, GroupKey};
 use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::signature::AccountId;
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::{CONFIG_FILE_NAME, NETWORK_FILE_NAME, create_file, read_genesis, write_toml};
 use gullwing_transport::host::Host;
 use gullwing_transport::link::{LinkProtocol, Network as _};
 use gullwing_transport::tls::TlsNetwork;
-use gullwing_validator::{ValidatorAddresses, init_validator, read_group_key, run_key_generation, run_validator};
+use gullwing_validator::{
+    ValidatorAddresses, cast_vote, init_validator, read_group_key, run_key_generation, run_validator,
+};
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 
 use crate::{allocate_address, build_test_genesis};
 
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1");
+
 async fn found_single_validator() -> (TempDir, Genesis) {
     let directory = tempfile::tempdir().unwrap();
-    let consensus_address = allocate_address();
-    let node =
-        NodeAddresses { listen: allocate_address(), advertised: allocate_address(), metrics: allocate_address() };
+    let (api_address, consensus_address) = (allocate_address(), allocate_address());
+    let node = NodeAddresses { listen: api_address.clone(), advertised: api_address, metrics: allocate_address() };
     let addresses = ValidatorAddresses {
         node,
         consensus_listen: consensus_address.clone(),
@@ -99,11 +104,40 @@ async fn fetch_balances(genesis: &Genesis, address: &str) -> Option<Vec<BalanceR
     Some(answer.verify(&Query::Balances, &genesis.compute_network_id(), &genesis.group_key).unwrap().balances)
 }
 
+#[tokio::test]
+#[ignore = "overwrites the fixtures, which is only right before their format version is released"]
+async fn writes_the_fixtures() {
+    let (directory, _) = found_single_validator().await;
+    let shutdown = CancellationToken::new();
+    let grant_units = async |nonce, account_byte, amount| {
+        let decision = Decision::Grant { account: AccountId([account_byte; 32]), amount };
+        while cast_vote(directory.path(), Host::default(), Proposal { nonce, decision: decision.clone() })
+            .await
+            .is_err()
+        {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let grant_around_snapshot = async {
+        let _stop_on_drop = shutdown.drop_guard_ref();
+        grant_units(0, 7, 10).await;
+        for nonce in (1..).take_while(|_| !directory.path().join("state/snapshot").exists()) {
+            grant_units(nonce, 8, 1).await;
+        }
+        grant_units(u64::MAX, 7, 5).await;
+        Ok(())
+    };
+    try_join(run_validator(directory.path(), Host::default(), shutdown.clone()), grant_around_snapshot).await.unwrap();
+    fs::remove_file(directory.path().join(CONFIG_FILE_NAME)).unwrap();
+    fs::remove_dir_all(FIXTURE_DIRECTORY).unwrap();
+    copy_privately(directory.path(), FIXTURE_DIRECTORY.as_ref());
+}
+
 /// The fixture is a committee of one that granted 10 units before its snapshot and 5 units after it.
 #[tokio::test]
 async fn resumes_from_a_version_1_data_directory() {
     let directory = tempfile::tempdir().unwrap();
-    copy_privately(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1").as_ref(), directory.path());
+    copy_privately(FIXTURE_DIRECTORY.as_ref(), directory.path());
     let api_address = allocate_address();
     let unused_addresses = ["advertised", "consensus_listen", "consensus_advertised", "metrics"]
         .map(|name| format!("{name}_address = \"127.0.0.1:0\"\n"));

@@ -21,6 +21,8 @@ use crate::process::watch_termination_signals;
 use crate::provision::Role;
 
 const MESSAGE: &str = "The convoy reached the clinic.";
+/// The smallest network, which starts fastest.
+const RELAY_COUNT: u16 = 24;
 const PASSPHRASE: &str = "demo";
 /// Credit settles about 18 epochs after a token's issue.
 const EPOCH_SECONDS: u32 = 2;
@@ -32,7 +34,11 @@ pub(super) async fn run_demo(output: Output) -> anyhow::Result<()> {
     let shutdown = watch_termination_signals()?;
     let directory = tempfile::Builder::new().prefix("gullwing-demo-").tempdir()?;
     let progress = show_progress("Starting a local network");
-    let options = LocalNetworkOptions { epoch_seconds: Some(EPOCH_SECONDS), ..Default::default() };
+    let options = LocalNetworkOptions {
+        relay_count: Some(RELAY_COUNT),
+        epoch_seconds: Some(EPOCH_SECONDS),
+        ..Default::default()
+    };
     let mut network = LocalNetwork::start(directory.path(), &options).await?;
     let steps = async {
         network.wait_until_ready().await?;

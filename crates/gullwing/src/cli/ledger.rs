@@ -130,7 +130,7 @@ impl LedgerReader {
                 "state": state, "reachable_vote_count": reachable_vote_count, "settled_credit": settled_credit,
             });
             let class = class.map_or("-".to_owned(), |class| {
-                format!("{}/{}", format_variant(class.parity), format_variant(class.direction))
+                format!("{}/{}", format_variant(class.phase), format_variant(class.direction))
             });
             let text = format!(
                 "{}  {:8}  {class:12}  credit {settled_credit:<10}  {}",

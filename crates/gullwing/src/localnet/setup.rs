@@ -14,7 +14,8 @@ use super::{LocalNode, NODES_FILE_NAME, VOUCHER_FILE_NAME, read_nodes, write_nod
 use crate::ports::PortAllocator;
 use crate::provision::{GROUPS_PER_RELAY, NetworkPlan, RelayPlan, provision_network};
 
-const DEFAULT_RELAY_COUNT: u16 = 24;
+/// Twelve relays then store each epoch, so that all five holders of a message can be replaced.
+const DEFAULT_RELAY_COUNT: u16 = 36;
 const DEFAULT_EPOCH_SECONDS: u32 = 86_400;
 const VALIDATOR_COUNT: usize = 4;
 const ESCROWED_TOKEN_COUNT: u64 = 50_000;
@@ -22,7 +23,7 @@ const ESCROWED_TOKEN_COUNT: u64 = 50_000;
 /// The settings of a local network. They are fixed at its creation, so a later start must omit or repeat them.
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct LocalNetworkOptions {
-    /// The number of relays [default: 24]
+    /// The number of relays [default: 36]
     #[arg(long = "relays", value_name = "N", value_parser = value_parser!(u16).range(24..=5000))]
     pub relay_count: Option<u16>,
     /// The length of an epoch [default: 86400]

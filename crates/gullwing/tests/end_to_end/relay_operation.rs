@@ -46,7 +46,7 @@ fn serves_its_fragments_at_a_new_address() {
 
 #[test]
 fn keeps_a_message_whose_holders_all_retire() {
-    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let mut network = TestNetwork::start(&["--relays", "36", "--epoch-seconds", "1200"]);
     let (alice, bob) = network.create_contacts();
     let holders = alice.send_text("bob", "text");
     for &id in &holders {

@@ -50,7 +50,7 @@ fn delivers_a_pending_send_once_after_a_restart_and_a_rollover() {
     let mut network = TestNetwork::start(&["--epoch-seconds", "20"]);
     let (alice, bob) = network.create_contacts();
     network.kill_nodes(&network.list_ids(Role::Validator));
-    // The four send relays of each parity remain: enough for a circuit, too few for n acknowledgements.
+    // The four send relays of each phase remain: enough for a circuit, too few for n acknowledgements.
     let relays = &network.genesis.directory.relays;
     let dead: Vec<_> =
         relays.iter().filter(|relay| relay.class.direction == Direction::Receive).map(|relay| relay.node.id).collect();

@@ -25,8 +25,8 @@ use crate::harness::{TestNetwork, wait_until};
 type Files = BTreeMap<PathBuf, Vec<u8>>;
 
 /// Starts a network with the longest epoch that has the shortest repair timers.
-fn start_network() -> TestNetwork {
-    let network = TestNetwork::start(&["--epoch-seconds", "1440"]);
+fn start_network(relay_count: u16) -> TestNetwork {
+    let network = TestNetwork::start(&["--epoch-seconds", "1440", "--relays", &relay_count.to_string()]);
     // A rollover during a test would move the mailbox to other relays.
     network.wait_for_epoch(network.genesis.parameters.calendar.get_epoch(SystemClock.now() + Duration::from_secs(60)));
     network
@@ -79,7 +79,7 @@ fn read_fragments(network: &TestNetwork, id: NodeId) -> Vec<Fragment> {
 
 #[test]
 fn delivers_after_every_original_holder_has_left_and_erases_their_copies_when_they_return() {
-    let mut network = start_network();
+    let mut network = start_network(36);
     let (alice, bob) = network.create_contacts();
     let holders = alice.send_text("bob", "hello");
     for departed_count in 1..=holders.len() {
@@ -100,7 +100,7 @@ fn delivers_after_every_original_holder_has_left_and_erases_their_copies_when_th
 
 #[test]
 fn recovers_from_an_old_backup_damaged_files_and_an_empty_disk() {
-    let mut network = start_network();
+    let mut network = start_network(24);
     let (alice, bob) = network.create_contacts();
     let holders = alice.send_text("bob", "old");
     let backup = read_files(&get_state_directory(&network, holders[0]));
@@ -128,7 +128,7 @@ fn recovers_from_an_old_backup_damaged_files_and_an_empty_disk() {
 
 #[test]
 fn a_relay_whose_files_cannot_grow_refuses_puts_and_still_serves_and_erases() {
-    let mut network = start_network();
+    let mut network = start_network(24);
     let (alice, bob) = network.create_contacts();
     let id = alice.send_text("bob", "first")[0];
     network.kill_nodes(&[id]);
@@ -175,7 +175,7 @@ fn contains_secret(contents: &[Vec<u8>], secret: &[u8]) -> bool {
 #[test]
 fn relays_keep_no_client_address_no_plaintext_and_nothing_of_a_delivered_message() {
     const TEXT: &str = "the source's name";
-    let network = start_network();
+    let network = start_network(24);
     let (alice, bob) = network.create_contacts();
     let fragments: Vec<_> =
         alice.send_text("bob", TEXT).into_iter().flat_map(|id| read_fragments(&network, id)).collect();

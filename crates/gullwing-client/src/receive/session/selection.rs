@@ -1,20 +1,21 @@
 //! Which relays a session asks next.
 //!
 //! An *overlapping* relay has just met the client for another address, and could link the two by timing. A short
-//! delay does not hide that among polls that are minutes apart, so such a relay is asked only if delivery needs it,
-//! or if an explicit full poll has found a message and not yet all of its n holders.
+//! delay does not hide that among polls that are minutes apart, so such a relay is asked last. A holder of a fragment
+//! is never left out: it has earned a receipt, and its peers would tell it the time of the deletion anyway.
 
 use tokio::time::Instant;
 
 use super::Session;
 use crate::receive::assembler::Assembly;
-use crate::receive::plan::{Deferral, Scope};
+use crate::receive::plan::Scope;
 use crate::receive::sources::{Source, SourceState};
+use crate::routing::Overlap;
 
 impl Session<'_> {
     pub(super) fn select_sources(&mut self, now: Instant) {
         for source in self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked) {
-            source.is_overlapping |= self.exchange.has_overlap(source.relay);
+            source.overlap = source.overlap.max(self.exchange.get_overlap(source.relay));
         }
         match self.plan.scope {
             Scope::All => self.ask_all_candidates(),
@@ -29,19 +30,11 @@ impl Session<'_> {
 
     /// Leaves out up to k-1 overlapping candidates, since the others then include an honest holder of each envelope.
     fn ask_all_candidates(&mut self) {
-        self.ask_sources(usize::MAX, |source| source.is_candidate && !source.is_overlapping);
-        let is_deferred = match self.plan.deferral {
-            Deferral::Never => false,
-            // A late relay counts, or it could force a request to the client's own guard by not answering.
-            Deferral::WhileOthersRemain => self.sources.iter().any(|source| {
-                !source.is_overlapping && (source.is_responsive() || source.is_late() || source.has_final_answer())
-            }),
-            Deferral::Always => true,
-        };
-        if !is_deferred {
+        self.ask_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());
+        for overlap in [Overlap::Middle, Overlap::Storage, Overlap::Guard] {
             let unanswered_count = self.count_sources(|source| source.is_candidate && !source.is_usable());
             let excess_count = (unanswered_count + 1).saturating_sub(self.plan.coding().required_count.into());
-            self.ask_sources(excess_count, |source| source.is_candidate);
+            self.ask_sources(excess_count, |source| source.is_candidate && source.overlap == Some(overlap));
         }
     }
 
@@ -52,22 +45,27 @@ impl Session<'_> {
         let ended_count = self.count_sources(|source| source.state != SourceState::Unasked && !source.is_responsive());
         let has_miss = |assembly: &Assembly| is_unopened(assembly) && assembly.count_indexes() < ended_count;
         if self.count_missing_holders(now, coding.fragment_count, has_miss) > 0 {
-            self.ask_sources(usize::MAX, |source| source.is_candidate && !source.is_overlapping);
+            self.ask_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());
         }
         self.ask_sources(self.count_missing_holders(now, coding.fragment_count, is_unopened), |source| {
-            !source.is_overlapping
+            source.is_first_choice || source.overlap.is_none()
         });
         self.ask_sources(self.count_missing_holders(now, coding.required_count, is_unopened), |_| true);
         self.ask_sources(self.count_missing_holders(now, coding.fragment_count, Assembly::is_opened), |source| {
-            if is_explicit { source.is_candidate } else { source.is_likely_holder && !source.is_overlapping }
+            if is_explicit { source.is_candidate } else { source.is_likely_holder }
         });
     }
 
-    /// Starts fetching from the first `count` unasked sources that satisfy `predicate`.
+    /// Starts fetching from the best `count` unasked sources that satisfy `predicate`. An overlap does not move a source
+    /// out of the first n, so n-k+1 sources include an honest holder.
     fn ask_sources(&mut self, count: usize, predicate: impl Fn(&Source) -> bool) {
-        let unasked =
-            self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked && predicate(source));
-        unasked.take(count).for_each(|source| source.request_page(&mut self.exchange, &self.plan));
+        for _ in 0..count {
+            let unasked =
+                self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked && predicate(source));
+            let best = unasked.min_by_key(|source| (source.is_silent, !source.is_first_choice, source.overlap));
+            let Some(source) = best else { break };
+            source.request_page(&mut self.exchange, &self.plan);
+        }
     }
 
     /// Returns how many more relays must be asked for each envelope that satisfies `predicate` to reach `index_count`.

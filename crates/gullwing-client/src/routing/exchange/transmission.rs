@@ -178,7 +178,7 @@ impl Exchange {
         request.transmit_time = None;
         let page = Page::default();
         request.attempts.push(Attempt { id, link_id, sent_at: now, state: AttemptState::Sent, timeout_factor, page });
-        state.contacts.record_contact(path_id.middle, Contact::Middle(self.key), now);
+        state.contacts.record_contact(path_id.middle, Contact::Middle(self.key.subject), now);
         Ok((path_id, forward))
     }
 }

@@ -44,7 +44,8 @@ impl TestNetwork {
         let directory = tempfile::tempdir().unwrap();
         // With its own loopback address, a network cannot take the port of another's stopped node.
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random()).to_string();
-        let supervisor = start_supervisor(directory.path(), &[options, &["--host", &host]].concat());
+        let size: &[_] = if options.contains(&"--relays") { &[] } else { &["--relays", "24"] };
+        let supervisor = start_supervisor(directory.path(), &[options, size, &["--host", &host]].concat());
         let genesis = read_genesis(&directory.path().join(NETWORK_FILE_NAME)).unwrap();
         let nodes = read_nodes(directory.path()).unwrap();
         Self { supervisor, directory, genesis, nodes, restarted: BTreeMap::new(), killed: BTreeSet::new() }

@@ -1,0 +1,82 @@
+//! Polls that have more than one epoch to visit.
+
+use std::collections::BTreeSet;
+
+use gullwing_client::PollMode::{self, Full, Routine};
+use gullwing_client::PollReport;
+use gullwing_transport::cell::Destination;
+use tokio::time::sleep;
+
+use crate::network::{HOUR, TestNetwork};
+use crate::receive::{assert_acknowledged, save_daily_texts};
+use crate::user::{TIMEOUT, User, create_conversation};
+
+/// Polls on a new connection, and checks that there is only one, and that no relay has two roles or two addresses.
+async fn run_checked_poll(network: &TestNetwork, user: &User, mode: PollMode) -> PollReport {
+    user.suspend();
+    network.lock().nodes.observations.clear();
+    network.lock().connections.clear();
+    network.lock().nodes.storage.fetched_epochs.clear();
+    let report = user.run_poll(mode).await;
+    let state = network.lock();
+    assert_eq!(state.connections.len(), 1);
+    let observations = state.nodes.observations.iter();
+    let forwarders: BTreeSet<_> = observations
+        .clone()
+        .flat_map(|observation| [observation.guard, observation.middle].map(Destination::Relay))
+        .collect();
+    assert!(observations.flat_map(|observation| &observation.destinations).all(|relay| !forwarders.contains(relay)));
+    assert!(state.nodes.storage.fetched_epochs.values().all(|epochs| epochs.len() == 1));
+    report
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_guard_serves_each_poll_across_rollovers_and_grace_periods() {
+    for mode in [Routine, Full] {
+        let (network, alice, bob) = create_conversation();
+        for poll_count in 1..=90 {
+            alice.save_text("bob", "hello").await;
+            sleep(HOUR * 3 / 4).await;
+            network.publish_directory(&[]);
+            let report = run_checked_poll(&network, &bob, mode).await;
+            assert!(report.is_complete && report.delivered.len() == 1, "{mode:?}: poll_count={poll_count}");
+            assert_acknowledged(&network, poll_count);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn routine_polls_catch_up_on_any_gap_without_giving_a_relay_two_roles() {
+    for day_count in 1..=7 {
+        let (network, alice, bob) = create_conversation();
+        for _ in 0..2 {
+            bob.run_poll(Routine).await;
+        }
+        let texts = save_daily_texts(&alice, day_count).await;
+        network.publish_directory(&[]);
+        for poll_count in 1.. {
+            let is_complete = run_checked_poll(&network, &bob, Routine).await.is_complete;
+            let expiring_texts = &texts[..day_count.saturating_sub(5)];
+            assert!(bob.list_received_texts().starts_with(expiring_texts), "an epoch near expiry was postponed");
+            if is_complete {
+                break;
+            }
+            assert!(poll_count <= day_count, "day_count={day_count}");
+            sleep(TIMEOUT).await;
+        }
+        assert_eq!(bob.list_received_texts(), texts);
+        assert_acknowledged(&network, day_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_has_stopped_polling_often_postpones_nothing() {
+    let (_network, alice, bob) = create_conversation();
+    for gap_hours in [0, 0, 24, 24] {
+        sleep(HOUR * gap_hours).await;
+        bob.run_poll(Routine).await;
+        bob.suspend();
+    }
+    let texts = save_daily_texts(&alice, 4).await;
+    assert_eq!(bob.receive_texts(Routine).await, texts);
+}
