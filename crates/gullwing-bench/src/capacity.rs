@@ -62,9 +62,9 @@ pub struct CapacityOptions {
     /// Keeps counting server CPU for this many seconds after the acknowledgements, to include periodic work.
     #[arg(long, default_value_t = 1)]
     min_tail_s: u16,
-    /// Relays exchange cells over UDP instead of TLS.
+    /// Relays exchange cells over TCP only.
     #[arg(long)]
-    datagram_links: bool,
+    no_datagram_links: bool,
     /// Seeds the recipients and the payloads.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -109,8 +109,8 @@ pub async fn measure_capacity(options: &CapacityOptions) -> anyhow::Result<Capac
     let token_counts = BTreeMap::from([(emulator.plan.get_epoch(Time::ZERO), 2 * options.max_message_count as usize)]);
     let assignment = provision_machines(&emulator, &[address.ip()], &token_counts).await?.remove(0);
     assignment.install_nodes(run_directory.path())?;
-    if options.datagram_links {
-        enable_datagram_links(&emulator, run_directory.path())?;
+    if options.no_datagram_links {
+        disable_datagram_links(&emulator, run_directory.path())?;
     }
 
     let access = Arc::clone(&assignment.access);
@@ -125,10 +125,10 @@ pub async fn measure_capacity(options: &CapacityOptions) -> anyhow::Result<Capac
     result
 }
 
-fn enable_datagram_links(emulator: &Emulator, run_directory: &Path) -> anyhow::Result<()> {
+fn disable_datagram_links(emulator: &Emulator, run_directory: &Path) -> anyhow::Result<()> {
     for node in emulator.layout.nodes.iter().filter(|node| matches!(node.role, NodeRole::Relay(_))) {
         let data_directory = run_directory.join(node.role.format_name());
-        let config = RelayConfig { datagram_links: true, ..read_config(&data_directory)? };
+        let config = RelayConfig { datagram_links: false, ..read_config(&data_directory)? };
         replace_file(&data_directory.join(CONFIG_FILE_NAME), config.to_commented_toml().as_bytes())?;
     }
     Ok(())

@@ -1,5 +1,6 @@
 //! The calendar and the network of a workload, as one node or device sees them.
 
+mod datagrams;
 mod sockets;
 mod stages;
 

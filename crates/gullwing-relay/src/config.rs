@@ -29,10 +29,8 @@ pub struct RelayConfig {
     pub bandwidth_limit_per_second: ByteSize,
     /// The number of links at which a new one replaces the one that has been idle for longest.
     pub connection_limit: usize,
-    /// Whether cells to relays with the same setting use UDP, so that a lost packet delays no other cell. Off,
-    /// because it costs 10% more CPU on busy links and has no congestion control. Turn it on only to measure a
-    /// private network with many quiet or lossy links. See `journal/relay-links.md`.
-    #[serde(default)]
+    /// Whether the relay exchanges cells with other relays over UDP where it can. Without it each peer costs a TCP
+    /// connection, and waits about half a second at first contact. See `journal/relay-links.md`.
     pub datagram_links: bool,
 }
 
@@ -46,7 +44,7 @@ impl RelayConfig {
             disk_limit: DEFAULT_DISK_LIMIT,
             bandwidth_limit_per_second: DEFAULT_BANDWIDTH_LIMIT,
             connection_limit: DEFAULT_CONNECTION_LIMIT,
-            datagram_links: false,
+            datagram_links: true,
         }
     }
 

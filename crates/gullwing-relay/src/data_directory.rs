@@ -13,7 +13,6 @@ use gullwing_runtime::files::{
     create_key_file, create_node_directory, lock_directory, read_genesis, read_identity, read_key_file,
     read_secret_file, read_toml, replace_file,
 };
-use gullwing_transport::datagram::DatagramEndpoint;
 use gullwing_transport::host::Host;
 use gullwing_transport::onion::build_descriptor;
 use gullwing_transport::socket::bind_listener;
@@ -85,15 +84,11 @@ pub async fn open_relay(data_directory: &Path, host: Host) -> Result<RelayInputs
     let config = read_config(data_directory)?;
     let lock = lock_directory(data_directory)?;
     let identity = read_identity(data_directory)?;
-    let mut network = TlsNetwork::for_node(host.sockets, &identity);
-    if config.datagram_links {
-        network = network.with_datagrams(DatagramEndpoint::bind(&config.listen_address).await?);
-    }
     Ok(RelayInputs {
         genesis: Arc::new(read_genesis(&data_directory.join(NETWORK_FILE_NAME))?),
         operator_key: read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?,
         clock: host.clock,
-        network: Arc::new(network),
+        network: Arc::new(TlsNetwork::for_node(host.sockets, &identity)),
         disk: Arc::new(SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?),
         wrap_store: Box::new(|store| store),
         rng: rand::make_rng(),

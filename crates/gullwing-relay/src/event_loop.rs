@@ -3,23 +3,27 @@
 //! Each iteration takes all the input that has arrived. An idle relay therefore answers at once, and a busy one
 //! batches its signature verification, commits and link writes.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt as _;
 use futures::future::OptionFuture;
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, ForwardFailure, Reply};
 use tokio::sync::{mpsc, watch};
+use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::context::RelayContext;
 use crate::directory_server::{DirectoryServer, MAX_CHUNKS_PER_REQUEST};
 use crate::guard::Guard;
-use crate::links::{EVENT_QUEUE_LENGTH, LinkEvent, LinkId, TICK_INTERVAL};
+use crate::links::{LinkEvent, LinkId, TICK_INTERVAL};
 use crate::mailbox::MailboxService;
+use crate::metrics::Metrics;
 use crate::middle::Middle;
 use crate::request_queue::{RequestQueue, Role, SealedRequest};
 
@@ -33,7 +37,6 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The event loop's ends of its queues to the other tasks.
 pub(crate) struct EventSources {
-    pub(crate) link_events: mpsc::Receiver<LinkEvent>,
     pub(crate) directory: watch::Receiver<Arc<DirectoryView>>,
     pub(crate) to_replication: mpsc::Sender<(NodeId, Bytes)>,
     pub(crate) from_replication: mpsc::Receiver<(RelayIndex, Bytes)>,
@@ -74,8 +77,8 @@ impl EventLoop {
         let mut events = Vec::new();
         loop {
             let has_backlog = !(self.send_requests.is_empty() && self.receive_requests.is_empty());
-            if has_backlog {
-                // Lets the links write their cells and read new ones.
+            if has_backlog || self.context.links.has_unread_input() {
+                // Lets the other tasks run, and the runtime poll the sockets.
                 tokio::task::yield_now().await;
             }
             let flush_deadline = self.middle.get_flush_deadline();
@@ -85,17 +88,21 @@ impl EventLoop {
                 _ = ticks.tick() => self.handle_tick(),
                 result = self.mailboxes.wait_for_commit() => self.mailboxes.finish_commit(&mut self.context, result),
                 Some(message) = self.sources.from_replication.recv() => self.send_peer_cell(message),
-                Some(event) = self.sources.link_events.recv() => events.push(event),
+                () = receive_events(&mut self.context, &mut events) => {}
                 Some(()) = OptionFuture::from(flush_deadline.map(sleep_until)) => {}
                 () = std::future::ready(()), if has_backlog => {}
             }
             self.refresh_context();
-            events.extend(std::iter::from_fn(|| self.sources.link_events.try_recv().ok()).take(EVENT_QUEUE_LENGTH));
+            if events.is_empty() {
+                // Another branch that is always ready must not starve the links.
+                receive_events(&mut self.context, &mut events).now_or_never();
+            }
             events.drain(..).for_each(|event| self.handle_link_event(event));
             self.serve_requests();
             while let Ok(message) = self.sources.from_replication.try_recv() {
                 self.send_peer_cell(message);
             }
+            self.context.links.flush_cells(&self.context.directory, self.context.now);
         }
         self.stop().await;
     }
@@ -108,7 +115,7 @@ impl EventLoop {
                 let result = mailboxes.wait_for_commit().await;
                 mailboxes.finish_commit(&mut context, result);
             }
-            context.links.flush_and_close().await;
+            context.links.flush_and_close(&context.directory).await;
         };
         if tokio::time::timeout(SHUTDOWN_TIMEOUT, flush).await.is_err() {
             tracing::debug!(timeout = ?SHUTDOWN_TIMEOUT, "stopped with unsent cells");
@@ -136,8 +143,7 @@ impl EventLoop {
 
     fn send_peer_cell(&mut self, (index, bytes): (RelayIndex, Bytes)) {
         let RelayContext { directory, links, metrics, .. } = &mut self.context;
-        let cell = Cell::Peer(bytes);
-        if directory.get_relay(index).is_none_or(|relay| links.send_request(&relay.node, &cell).is_err()) {
+        if directory.get_relay(index).is_none_or(|relay| links.send_replication(&relay.node, bytes).is_err()) {
             metrics.dropped_cells.inc();
         }
     }
@@ -145,9 +151,13 @@ impl EventLoop {
     fn handle_link_event(&mut self, event: LinkEvent) {
         let RelayContext { directory, links, now, .. } = &mut self.context;
         match event {
-            LinkEvent::Accepted(link) => links.accept_link(*link),
             LinkEvent::Connected(link) => _ = links.record_activity(link, directory, *now),
             LinkEvent::Received(link, frame) => self.handle_frame(link, &frame),
+            LinkEvent::Datagram(peer, cell, length) => {
+                links.record_datagram(peer);
+                self.context.metrics.count_received_cell(length);
+                self.handle_node_cell(peer, cell, length);
+            }
             LinkEvent::ConnectFailed(link, frames) => self.handle_connect_failure(link, &frames),
             LinkEvent::Closed(link) => links.close_link(link),
         }
@@ -157,28 +167,22 @@ impl EventLoop {
     fn handle_connect_failure(&mut self, link: LinkId, frames: &[Bytes]) {
         let peer = self.context.links.get_peer(link);
         self.context.links.close_link(link);
-        for frame in frames {
-            let (role, tag) = match Cell::decode(frame) {
-                Ok(Cell::ToMiddle { tag, .. }) => (Role::Middle, tag),
-                Ok(Cell::ToDestination { tag, .. }) => (Role::Storage, tag),
-                _ => continue,
-            };
-            self.context.metrics.count_refusal(ForwardFailure::Unreachable);
-            self.handle_response(peer, role.build_response(tag, Err(ForwardFailure::Unreachable)));
+        let Some(peer) = peer else { return };
+        for cell in frames.iter().flat_map(|frame| Cell::decode(frame)) {
+            if let Some(refusal) = refuse_as_unreachable(&self.context.metrics, cell) {
+                self.handle_response(peer, refusal);
+            }
         }
     }
 
     fn handle_frame(&mut self, link: LinkId, frame: &[u8]) {
         let RelayContext { directory, links, now, metrics, .. } = &mut self.context;
         let peer = links.record_activity(link, directory, *now);
-        metrics.received_cells.inc();
-        metrics.received_bytes.inc_by(frame.len() as u64);
-        match Cell::decode(frame) {
-            Ok(Cell::ToMiddle { tag, layer }) => self.admit_request(link, peer, Role::Middle, tag, layer),
-            Ok(Cell::ToDestination { tag, layer }) => self.admit_request(link, peer, Role::Storage, tag, layer),
-            Ok(Cell::ToGuard { tag, middle, layer }) => self.handle_client_request(link, tag, middle, layer),
-            Ok(Cell::StatusRequest) => self.send_status(link),
-            Ok(Cell::DirectoryRequest { since, first_chunk_index }) => {
+        metrics.count_received_cell(frame.len());
+        match (Cell::decode(frame), peer) {
+            (Ok(Cell::ToGuard { tag, middle, layer }), _) => self.handle_client_request(link, tag, middle, layer),
+            (Ok(Cell::StatusRequest), _) => self.send_status(link),
+            (Ok(Cell::DirectoryRequest { since, first_chunk_index }), _) => {
                 if links.admit_client_cells(link, MAX_CHUNKS_PER_REQUEST, *now)
                     && links.admit_request_bytes(frame.len(), *now)
                 {
@@ -186,15 +190,29 @@ impl EventLoop {
                     chunks.for_each(|cell| links.send_on_link(link, &cell));
                 }
             }
-            Ok(cell) if peer.is_some() => {
-                links.charge_bytes(frame.len());
-                self.handle_response(peer, cell);
-            }
+            (Ok(cell), Some(peer)) => self.handle_node_cell(peer, cell, frame.len()),
             // A new relay sends a few such cells before this relay's directory lists it.
-            Ok(_) if links.admit_client_cells(link, 1, *now) => {}
+            (Ok(cell), None) if links.admit_client_cells(link, 1, *now) => {
+                if let Some(refusal) = refuse_as_unreachable(metrics, cell) {
+                    links.send_on_link(link, &refusal);
+                }
+            }
             _ => {
                 metrics.invalid_cells.inc();
                 links.close_link(link);
+            }
+        }
+    }
+
+    /// Handles a cell of `length` bytes from a node in the directory.
+    fn handle_node_cell(&mut self, peer: NodeId, cell: Cell, length: usize) {
+        match cell {
+            Cell::ToMiddle { tag, layer } => self.admit_request(peer, Role::Middle, tag, layer),
+            Cell::ToDestination { tag, layer } => self.admit_request(peer, Role::Storage, tag, layer),
+            Cell::StatusRequest => self.context.send_response(&peer, &self.context.status_source.build_status()),
+            cell => {
+                self.context.links.charge_bytes(length);
+                self.handle_response(peer, cell);
             }
         }
     }
@@ -219,9 +237,8 @@ impl EventLoop {
         }
     }
 
-    /// Handles a cell that needs no admission, if a node in the directory sent it.
-    fn handle_response(&mut self, peer: Option<NodeId>, cell: Cell) {
-        let Some(peer) = peer else { return };
+    /// Handles a cell that needs no admission.
+    fn handle_response(&mut self, peer: NodeId, cell: Cell) {
         let directory = &self.context.directory;
         let relay = directory.find_relay(&peer).map(|relay| Destination::Relay(relay.index));
         let source = relay.or_else(|| Some(Destination::Issuer(directory.find_issuer(&peer)?.index)));
@@ -233,6 +250,7 @@ impl EventLoop {
                 self.middle.queue_reply(tag, Reply { destination, layer }, self.context.now);
             }
             (Cell::Peer(bytes), Some(Destination::Relay(_))) => {
+                self.context.links.record_replication(peer);
                 let is_dropped = self.sources.to_replication.try_send((peer, bytes)).is_err();
                 self.context.metrics.dropped_cells.inc_by(is_dropped.into());
             }
@@ -240,23 +258,18 @@ impl EventLoop {
         }
     }
 
-    fn admit_request(&mut self, link: LinkId, peer: Option<NodeId>, role: Role, tag: CircuitTag, layer: Bytes) {
+    fn admit_request(&mut self, peer: NodeId, role: Role, tag: CircuitTag, layer: Bytes) {
         if let Err(failure) = self.queue_request(peer, role, tag, layer) {
             self.context.metrics.count_refusal(failure);
-            self.context.links.send_on_link(link, &role.build_response(tag, Err(failure)));
+            self.context.send_response(&peer, &role.build_response(tag, Err(failure)));
         }
     }
 
-    fn queue_request(
-        &mut self,
-        peer: Option<NodeId>,
-        role: Role,
-        tag: CircuitTag,
-        layer: Bytes,
-    ) -> Result<(), ForwardFailure> {
+    fn queue_request(&mut self, peer: NodeId, role: Role, tag: CircuitTag, layer: Bytes) -> Result<(), ForwardFailure> {
         let context = &mut self.context;
-        let relay = peer
-            .and_then(|peer| context.directory.find_relay(&peer))
+        let relay = context
+            .directory
+            .find_relay(&peer)
             .filter(|relay| role == Role::Storage || context.can_share_circuit(relay))
             .ok_or(ForwardFailure::Unreachable)?;
         if !context.links.admit_request_bytes(layer.len(), context.now) {
@@ -291,6 +304,22 @@ impl EventLoop {
         self.middle.flush_replies(context);
         context.links.drain_closed_links().for_each(|link| self.guard.remove_client(link));
     }
+}
+
+/// Waits for the input of the links. They have their own limits, so Tokio's budget does not apply.
+fn receive_events(context: &mut RelayContext, events: &mut Vec<LinkEvent>) -> impl Future<Output = ()> {
+    unconstrained(poll_fn(|task| context.links.poll_events(task, &context.directory, events)))
+}
+
+/// Returns the refusal of `cell`, if it is a request between relays.
+fn refuse_as_unreachable(metrics: &Metrics, cell: Cell) -> Option<Cell> {
+    let (role, tag) = match cell {
+        Cell::ToMiddle { tag, .. } => (Role::Middle, tag),
+        Cell::ToDestination { tag, .. } => (Role::Storage, tag),
+        _ => return None,
+    };
+    metrics.count_refusal(ForwardFailure::Unreachable);
+    Some(role.build_response(tag, Err(ForwardFailure::Unreachable)))
 }
 
 fn refuse_late_request(context: &mut RelayContext, request: &SealedRequest) {

@@ -1,29 +1,36 @@
-//! The relay's links to clients, relays and issuers.
+//! The relay's links to clients, relays and issuers, and its datagram sessions with relays.
 //!
-//! Sending never waits: a cell is queued, or refused at once. Retries are end to end, so a link may drop cells.
+//! Retries are end to end, so either may drop cells.
 
+mod connection;
 mod next_hops;
 mod peer;
-mod task;
+mod ready_queue;
+mod receive;
+mod send;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream::BoxStream;
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
 use gullwing_protocol::signature::NodeId;
-use gullwing_transport::cell::{Cell, ForwardFailure};
-use gullwing_transport::link::{Link, Network};
+use gullwing_transport::cell::Cell;
+use gullwing_transport::datagram::DatagramEndpoint;
+use gullwing_transport::link::{Link, LinkProtocol, Network};
 use hashlink::LinkedHashMap;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::connection::{Connection, ConnectionState};
 use self::next_hops::WarmUp;
 use self::peer::{Peer, PeerAction};
-pub(crate) use self::task::LinkEvent;
-use self::task::{LinkTask, QueuedFrame, accept_links};
+use self::ready_queue::ReadyQueue;
+pub(crate) use self::receive::LinkEvent;
+use self::receive::accept_links;
 use crate::config::RelayConfig;
 use crate::metrics::Metrics;
 use crate::rate_limit::TokenBucket;
@@ -32,14 +39,8 @@ use crate::rate_limit::TokenBucket;
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// A link that receives nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// Events that wait for the event loop, about 6 MB. When the queue is full, links stop reading.
-pub(crate) const EVENT_QUEUE_LENGTH: usize = 4096;
-/// Cells in one link's send queue. Further cells are refused.
-const SEND_QUEUE_LENGTH: usize = 4096;
-/// Cells that a link can queue whatever the other links hold.
-const RESERVED_CELL_COUNT: usize = 8;
-/// Cells in all send queues beyond their reserves, about 45 MB.
-const SHARED_CELL_COUNT: usize = 32_768;
+/// Finished handshakes that wait for the event loop.
+const ACCEPT_QUEUE_LENGTH: usize = 1024;
 /// The sustained rate and the burst of cells from one client connection.
 const CLIENT_CELLS_PER_SECOND: u64 = 2_000;
 const CLIENT_BURST_CELL_COUNT: u64 = 8_000;
@@ -51,30 +52,33 @@ pub(crate) struct LinkId(pub(crate) u64);
 struct LinkEntry {
     /// The authenticated identity. Anyone can generate one, so it means nothing unless the directory lists it.
     peer: Option<NodeId>,
-    queue: mpsc::Sender<QueuedFrame>,
+    connection: Connection,
     received_at: Instant,
     client_budget: TokenBucket,
-    task: AbortOnDropHandle<()>,
 }
 
-impl LinkEntry {
-    fn count_queued_cells(&self) -> usize {
-        SEND_QUEUE_LENGTH - self.queue.capacity()
-    }
-}
-
-/// The table of links. Dropping it aborts their tasks.
+/// The table of links. Dropping it closes them.
 pub(crate) struct Links {
     network: Arc<dyn Network>,
-    events: mpsc::Sender<LinkEvent>,
+    datagrams: Option<DatagramEndpoint>,
+    has_unread_datagrams: bool,
+    accepted_links: mpsc::Receiver<Link>,
+    ready_links: Arc<ReadyQueue>,
     /// In order of `received_at`.
     entries: LinkedHashMap<LinkId, LinkEntry>,
+    /// The nodes that have a link, owe an answer or have failed.
     peers: BTreeMap<NodeId, Peer>,
+    /// The relays that have sent a replication message since the last tick.
+    replicating_peers: BTreeSet<NodeId>,
+    /// The cells for each node since the last flush, unless they are in its link's queue.
+    staged_frames: BTreeMap<NodeId, Vec<Bytes>>,
+    unflushed_links: Vec<LinkId>,
     closed_links: Vec<LinkId>,
     warm_up: WarmUp,
     next_id: u64,
     max_link_count: usize,
-    shared_cells: Arc<Semaphore>,
+    /// The cells in all send queues beyond their reserves.
+    shared_cell_count: usize,
     bandwidth: TokenBucket,
     metrics: Arc<Metrics>,
     listener: AbortOnDropHandle<()>,
@@ -86,57 +90,55 @@ fn find_node<'a>(directory: &'a DirectoryView, id: &NodeId) -> Option<&'a NodeDe
 }
 
 impl Links {
-    /// Starts accepting the links of `incoming`, and returns the table with the queue of its events.
+    /// Starts accepting the links of `incoming`.
     pub(crate) fn new(
         network: Arc<dyn Network>,
         incoming: BoxStream<'static, Link>,
+        datagrams: Option<DatagramEndpoint>,
         config: &RelayConfig,
         metrics: Arc<Metrics>,
-    ) -> (Self, mpsc::Receiver<LinkEvent>) {
-        let (events, receiver) = mpsc::channel(EVENT_QUEUE_LENGTH);
+    ) -> Self {
+        let (link_sender, accepted_links) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
         let bytes_per_second = config.bandwidth_limit_per_second.as_u64();
-        let links = Self {
-            listener: AbortOnDropHandle::new(tokio::spawn(accept_links(incoming, events.clone()))),
+        Self {
+            listener: AbortOnDropHandle::new(tokio::spawn(accept_links(incoming, link_sender))),
             network,
-            events,
+            datagrams,
+            has_unread_datagrams: false,
+            accepted_links,
+            ready_links: Arc::default(),
             entries: LinkedHashMap::new(),
             peers: BTreeMap::new(),
+            replicating_peers: BTreeSet::new(),
+            staged_frames: BTreeMap::new(),
+            unflushed_links: Vec::new(),
             closed_links: Vec::new(),
             warm_up: WarmUp::default(),
             next_id: 0,
             max_link_count: config.connection_limit,
-            shared_cells: Arc::new(Semaphore::new(SHARED_CELL_COUNT)),
+            shared_cell_count: 0,
             bandwidth: TokenBucket::new(bytes_per_second, bytes_per_second),
             metrics,
-        };
-        (links, receiver)
-    }
-
-    pub(crate) fn accept_link(&mut self, link: Link) {
-        self.spawn_link(link.peer, |task| task.serve_link(link));
+        }
     }
 
     fn open_link(&mut self, node: &NodeDescriptor) -> LinkId {
-        let network = Arc::clone(&self.network);
-        let id = self.spawn_link(Some(node.id), |task| task.connect_link(network, node.id, node.address.clone()));
-        self.peers.entry(node.id).or_default().link = Some(id);
+        let (network, peer, address) = (Arc::clone(&self.network), node.id, node.address.clone());
+        let handshake = Box::pin(async move { network.connect(peer, &address, LinkProtocol::Cells).await });
+        let id = self.insert_link(Some(peer), ConnectionState::Connecting(handshake));
+        self.peers.entry(peer).or_default().link = Some(id);
         id
     }
 
-    fn spawn_link<F>(&mut self, peer: Option<NodeId>, run_task: impl FnOnce(LinkTask) -> F) -> LinkId
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
+    fn insert_link(&mut self, peer: Option<NodeId>, state: ConnectionState) -> LinkId {
         if self.entries.len() >= self.max_link_count {
             self.evict_link();
         }
         let id = LinkId(self.next_id);
         self.next_id += 1;
-        let (queue, receiver) = mpsc::channel(SEND_QUEUE_LENGTH);
-        let task = tokio::spawn(run_task(LinkTask { id, queue: receiver, events: self.events.clone() }));
+        let connection = Connection::new(state, self.ready_links.create_waker(id));
         let client_budget = TokenBucket::new(CLIENT_CELLS_PER_SECOND, CLIENT_BURST_CELL_COUNT);
-        let task = AbortOnDropHandle::new(task);
-        self.entries.insert(id, LinkEntry { peer, queue, received_at: Instant::now(), client_budget, task });
+        self.entries.insert(id, LinkEntry { peer, connection, received_at: Instant::now(), client_budget });
         id
     }
 
@@ -164,8 +166,10 @@ impl Links {
     }
 
     fn remove_entry(&mut self, id: LinkId) {
-        self.entries.remove(&id);
-        self.closed_links.push(id);
+        if let Some(entry) = self.entries.remove(&id) {
+            self.shared_cell_count -= entry.connection.count_shared_cells();
+            self.closed_links.push(id);
+        }
     }
 
     pub(crate) fn close_link(&mut self, id: LinkId) {
@@ -180,8 +184,23 @@ impl Links {
         let entry = self.entries.to_back(&id)?;
         entry.received_at = now;
         let node = entry.peer.filter(|node| find_node(directory, node).is_some())?;
-        self.peers.entry(node).or_default().record_activity(id);
+        self.peers.entry(node).or_default().record_activity(Some(id));
         Some(node)
+    }
+
+    /// Records a cell in a datagram from `node`.
+    pub(crate) fn record_datagram(&mut self, node: NodeId) {
+        self.peers.entry(node).and_modify(|peer| peer.record_activity(None));
+    }
+
+    /// Records a replication message from `node`.
+    pub(crate) fn record_replication(&mut self, node: NodeId) {
+        self.replicating_peers.insert(node);
+    }
+
+    /// Returns about how many nodes this relay exchanges cells with.
+    fn count_peers(&self) -> usize {
+        self.peers.len().max(self.datagrams.as_ref().map_or(0, DatagramEndpoint::count_peers))
     }
 
     /// Charges `cell_count` cells to the rate limit of the client on link `id`, or returns false at that limit.
@@ -200,85 +219,48 @@ impl Links {
         self.bandwidth.spend_tokens(length);
     }
 
-    /// Sends `cell` to `node`, opening a link if there is none, and expects some cell in return.
-    pub(crate) fn send_request(&mut self, node: &NodeDescriptor, cell: &Cell) -> Result<(), ForwardFailure> {
-        let peer = self.peers.entry(node.id).or_default();
-        if !peer.admit_request() {
-            return Err(ForwardFailure::Unreachable);
-        }
-        let id = peer.link.unwrap_or_else(|| self.open_link(node));
-        self.enqueue_cell(id, cell)
-    }
-
-    /// Sends `cell` to the relay `node`, or drops it. A push can outlive its link, so this may open one.
-    pub(crate) fn send_response(&mut self, node: &NodeId, directory: &DirectoryView, cell: &Cell) {
-        if let Some(id) = self.peers.get(node).and_then(|peer| peer.link) {
-            self.send_on_link(id, cell);
-        } else if find_node(directory, node).is_none_or(|node| self.send_request(node, cell).is_err()) {
-            self.metrics.dropped_cells.inc();
-        }
-    }
-
-    /// Returns the number of further cells that the send queue for `node` can take.
-    pub(crate) fn get_queue_capacity(&self, node: &NodeId) -> usize {
-        let entry = self.peers.get(node).and_then(|peer| self.entries.get(&peer.link?));
-        entry.map_or(SEND_QUEUE_LENGTH, |entry| entry.queue.capacity()).min(self.shared_cells.available_permits())
-    }
-
-    /// Sends `cell` on link `id`, or drops it.
-    pub(crate) fn send_on_link(&mut self, id: LinkId, cell: &Cell) {
-        if self.enqueue_cell(id, cell).is_err() {
-            self.metrics.dropped_cells.inc();
-        }
-    }
-
-    fn enqueue_cell(&mut self, id: LinkId, cell: &Cell) -> Result<(), ForwardFailure> {
-        let entry = self.entries.get(&id).ok_or(ForwardFailure::Unreachable)?;
-        let permit = (entry.count_queued_cells() >= RESERVED_CELL_COUNT)
-            .then(|| Arc::clone(&self.shared_cells).try_acquire_owned().map_err(|_| ForwardFailure::Overloaded))
-            .transpose()?;
-        let frame = cell.encode();
-        let length = frame.len();
-        entry.queue.try_send(QueuedFrame { frame, _permit: permit }).map_err(|error| match error {
-            mpsc::error::TrySendError::Full(_) => ForwardFailure::Overloaded,
-            mpsc::error::TrySendError::Closed(_) => ForwardFailure::Unreachable,
-        })?;
-        self.charge_bytes(length);
-        self.metrics.sent_bytes.inc_by(length as u64);
-        Ok(())
-    }
-
     /// Closes idle and stalled links, and probes or replaces silent ones.
     pub(crate) fn handle_tick(&mut self, directory: &DirectoryView, now: Instant) {
         while let Some((&id, _)) = self.entries.front().filter(|(_, entry)| now - entry.received_at >= IDLE_TIMEOUT) {
             self.close_link(id);
         }
-        // Peers that request pages and never read them would otherwise keep the shared budget.
-        if self.shared_cells.available_permits() < SEND_QUEUE_LENGTH
-            && let Some((&id, _)) = self.entries.iter().max_by_key(|(_, entry)| entry.count_queued_cells())
-        {
-            self.close_link(id);
+        self.close_stalled_link();
+        self.replicating_peers.clear();
+        if let Some(endpoint) = &mut self.datagrams {
+            endpoint.handle_tick(now);
         }
         let actions: Vec<_> =
             self.peers.iter_mut().filter_map(|(&node, peer)| Some((node, peer.link, peer.handle_tick()?))).collect();
         for (node, link, action) in actions {
-            if action == PeerAction::Probe {
-                link.inspect(|&id| self.send_on_link(id, &Cell::StatusRequest));
-                continue;
-            }
-            link.inspect(|&id| self.remove_entry(id));
-            match find_node(directory, &node).filter(|_| action == PeerAction::Reconnect) {
-                Some(descriptor) => _ = self.open_link(descriptor),
-                None => _ = self.peers.remove(&node),
+            match find_node(directory, &node).map(|descriptor| (descriptor, action)) {
+                Some((descriptor, PeerAction::Probe)) => self.probe_peer(descriptor, link),
+                Some((descriptor, PeerAction::Reconnect)) => {
+                    link.inspect(|&id| self.remove_entry(id));
+                    self.suspend_sessions(&node);
+                    self.open_link(descriptor);
+                }
+                _ => {
+                    link.inspect(|&id| self.remove_entry(id));
+                    self.peers.remove(&node);
+                }
             }
         }
         self.metrics.open_links.set(self.entries.len() as i64);
     }
 
-    /// Stops listening, and closes every link once its queued cells are written.
-    pub(crate) async fn flush_and_close(self) {
-        drop(self.listener);
-        let tasks: Vec<_> = self.entries.into_iter().map(|(_, entry)| entry.task).collect();
-        futures::future::join_all(tasks).await;
+    /// Asks `node` for its status. An answer on `link` says nothing about datagrams, so they are then suspended.
+    fn probe_peer(&mut self, node: &NodeDescriptor, link: Option<LinkId>) {
+        if let Some(id) = link {
+            self.suspend_sessions(&node.id);
+            self.send_on_link(id, &Cell::StatusRequest);
+        } else if self.send_to_node(node, &Cell::StatusRequest).is_err() {
+            self.metrics.dropped_cells.inc();
+        }
+    }
+
+    fn suspend_sessions(&mut self, node: &NodeId) {
+        if let Some(endpoint) = &mut self.datagrams {
+            endpoint.suspend_sessions(node);
+        }
     }
 }

@@ -19,6 +19,7 @@ define_metrics! {
         received_cells: Counter = "Cells received",
         received_bytes: Counter = "Bytes in received cells",
         sent_bytes: Counter = "Bytes in sent cells",
+        datagram_cells: Counter = "Cells sent to relays over UDP",
         dropped_cells: Counter = "Cells dropped at a full queue or for lack of a route",
         invalid_cells: Counter = "Cells that were malformed, unauthentic or replayed",
         key_agreements: Counter = "Requests whose channel was not cached",
@@ -33,6 +34,11 @@ define_metrics! {
 }
 
 impl Metrics {
+    pub(crate) fn count_received_cell(&self, length: usize) {
+        self.received_cells.inc();
+        self.received_bytes.inc_by(length as u64);
+    }
+
     /// Counts a refusal under the name of the enum variant `reason`.
     pub(crate) fn count_refusal(&self, reason: impl Debug) {
         self.refusals.get_or_create(&[("reason", format!("{reason:?}"))]).inc();

@@ -143,7 +143,10 @@ impl Node {
         let greeting = Some(status_source.clone().into_greeting());
         let incoming = network.listen(&self.inputs.config.listen_address, LinkProtocol::Cells, greeting).await?;
         let metrics = Arc::new(Metrics::register(&mut self.registry));
-        let (links, link_events) = Links::new(network, incoming, &self.inputs.config, Arc::clone(&metrics));
+        let config = &self.inputs.config;
+        let datagrams =
+            if config.datagram_links { network.bind_datagrams(&config.listen_address).await? } else { None };
+        let links = Links::new(network, incoming, datagrams, config, Arc::clone(&metrics));
         let (to_replication, inbound) = mpsc::channel(REPLICATION_QUEUE_LENGTH);
         let (outbound, from_replication) = mpsc::channel(REPLICATION_QUEUE_LENGTH);
         self.spawn_replication(inbound, outbound, shutdown.clone());
@@ -160,8 +163,7 @@ impl Node {
         };
         let (store, retirement) = (Arc::clone(&self.store), self.inputs.retirement.clone());
         let mailboxes = MailboxService::new(store, self.catch_up.clone(), retirement, &mut context.rng);
-        let sources =
-            EventSources { link_events, directory: self.directory.subscribe(), to_replication, from_replication };
+        let sources = EventSources { directory: self.directory.subscribe(), to_replication, from_replication };
         Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes).run(shutdown)).id())
     }
 

@@ -1,175 +1,178 @@
-//! Moves the cells of a TLS link between two nodes to UDP, under keys exported from the TLS session.
+//! Cells between relays over UDP.
 //!
-//! The listener sends an empty TLS frame once it can receive datagrams, and the dialer sends the first one.
-//! Packet 0 of each direction is a random challenge of the largest length, which the peer echoes over TLS. A
-//! direction uses TLS until then, so a link works where UDP is blocked, and a forged source address receives one
-//! datagram only. The TLS connection also reports the end of the link. There is no congestion control.
+//! A relay has thousands of peers and sends each a cell now and then. A datagram *session* does that without TCP's
+//! acknowledgement packets, file descriptor and buffers, and starts in one round trip. Its keys are exported from a
+//! mutually authenticated TLS handshake.
+//!
+//! Nothing is retransmitted, since requests are retried end to end. What exceeds a session's small window is left to
+//! the caller's TLS link, as is everything for a peer whose datagrams do not arrive.
 
-mod cipher;
+mod handshake;
+mod packet;
+mod peer;
+mod receive;
+mod session;
 
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{SinkExt as _, StreamExt as _, TryStreamExt as _, future, sink, stream};
-use parking_lot::Mutex;
-use tokio::net::UdpSocket;
-use tokio::sync::mpsc;
-use tokio_util::task::AbortOnDropHandle;
+use futures::FutureExt as _;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_protocol::signature::NodeId;
+use rustls::sign::CertifiedKey;
+use tokio::time::Instant;
 
-use self::cipher::{Flow, FlowId};
-use crate::cell::MAX_CELL_LENGTH;
-use crate::link::{FrameSink, Link};
+use self::handshake::Handshakes;
+pub use self::packet::MAX_DATAGRAM_LENGTH;
+use self::packet::{SessionId, group_frames};
+use self::peer::Peer;
+pub use self::session::WINDOW_PACKET_COUNT;
+use self::session::{SESSION_LIFETIME, Session};
+use crate::socket::DatagramSocket;
 
-/// The ALPN identifier with which both ends agree to use datagrams.
-pub(crate) const PROTOCOL_NAME: &[u8] = b"gullwing-datagram-cells/1";
-/// The TLS exporter label of a link's secret.
-pub(crate) const EXPORTER_LABEL: &[u8] = b"EXPORTER-gullwing/v1/datagram-link";
+/// For how long frames wait for a handshake.
+const FALLBACK_DELAY: Duration = Duration::from_millis(400);
+/// A session that cannot send is replaced once it has received nothing for this long. Until then, answers may be
+/// in flight.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The interval between the removals of expired sessions.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 
-const MAX_DATAGRAM_LENGTH: usize = 1400;
-/// Received datagrams that wait for one link's reader. Further ones are dropped.
-const RECEIVE_QUEUE_LENGTH: usize = 1024;
-/// The requested kernel buffer, which must hold what arrives while the relay verifies a batch.
-const SOCKET_BUFFER_LENGTH: usize = 8 << 20;
-
-/// An authentic datagram's packet number, payload and source.
-type Packet = (u32, Bytes, SocketAddr);
-type Flows = Mutex<HashMap<FlowId, (Flow, mpsc::Sender<Packet>)>>;
-
-/// The UDP socket that all datagram links of one node share.
+/// One relay's UDP socket and sessions. It has no task: its owner calls [`Self::poll_receive`] and
+/// [`Self::handle_tick`], and sends the frames of [`Self::take_returned_frames`] again.
 pub struct DatagramEndpoint {
-    socket: Arc<UdpSocket>,
-    incoming_flows: Arc<Flows>,
-    _receiver: AbortOnDropHandle<()>,
+    socket: Box<dyn DatagramSocket>,
+    sessions: HashMap<SessionId, Box<Session>>,
+    peers: HashMap<NodeId, Peer>,
+    handshakes: Handshakes,
+    lookups: FuturesUnordered<BoxFuture<'static, (SessionId, io::Result<SocketAddr>)>>,
+    returned_frames: Vec<(NodeId, Vec<Bytes>)>,
+    /// The datagram that is being built.
+    send_buffer: Vec<u8>,
+    swept_at: Instant,
 }
 
 impl DatagramEndpoint {
-    /// Binds UDP `address`, which must be the address of the node's TCP listener.
-    pub async fn bind(address: &str) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address).await;
-        let socket =
-            socket.map_err(|error| io::Error::new(error.kind(), format!("cannot bind UDP {address}: {error}")))?;
-        socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_LENGTH)?;
-        let (socket, incoming_flows) = (Arc::new(socket), Arc::default());
-        let receiver = tokio::spawn(receive_datagrams(Arc::clone(&socket), Arc::clone(&incoming_flows)));
-        Ok(Self { socket, incoming_flows, _receiver: AbortOnDropHandle::new(receiver) })
-    }
-
-    /// Returns a link that starts on `tls_link` and moves to UDP. Only the dialer has a `peer_address`.
-    pub(crate) async fn upgrade_link(
-        &self,
-        tls_link: Link,
-        secret: &[u8; 32],
-        peer_address: Option<&str>,
-    ) -> io::Result<Link> {
-        let dialed_address = match peer_address {
-            Some(address) => tokio::net::lookup_host(address).await?.next(),
-            None => None,
-        };
-        let is_dialer = peer_address.is_some();
-        let incoming_flow = Flow::derive(secret, !is_dialer);
-        let state = Arc::new(LinkState {
-            socket: Arc::clone(&self.socket),
-            outgoing_flow: Mutex::new(Flow::derive(secret, is_dialer)),
-            tls_sink: tls_link.sink.into(),
-            challenge: rand::random_iter().take(MAX_CELL_LENGTH).collect(),
-            dialed_address,
-            challenged_address: OnceLock::new(),
-            validated_address: OnceLock::new(),
-            registration: (Arc::downgrade(&self.incoming_flows), incoming_flow.id),
-        });
-        let (sender, mut packets) = mpsc::channel(RECEIVE_QUEUE_LENGTH);
-        self.incoming_flows.lock().insert(incoming_flow.id, (incoming_flow, sender));
-        if !is_dialer {
-            state.send_frame(Bytes::new()).await?;
+    pub(crate) fn new(socket: Box<dyn DatagramSocket>, identity: Arc<CertifiedKey>) -> Self {
+        Self {
+            socket,
+            sessions: HashMap::new(),
+            peers: HashMap::new(),
+            handshakes: Handshakes::new(identity),
+            lookups: FuturesUnordered::new(),
+            returned_frames: Vec::new(),
+            send_buffer: Vec::new(),
+            swept_at: Instant::now(),
         }
-
-        let [udp_state, tls_state] = [Arc::clone(&state), Arc::clone(&state)];
-        let udp_frames = stream::poll_fn(move |context| packets.poll_recv(context))
-            .map(Ok)
-            .try_filter_map(move |packet| Arc::clone(&udp_state).handle_packet(packet));
-        let tls_frames = tls_link
-            .stream
-            .try_filter_map(move |frame| Arc::clone(&tls_state).handle_tls_frame(frame))
-            .chain(stream::once(future::ready(Err(io::ErrorKind::UnexpectedEof.into()))));
-        let sink = sink::unfold(state, |state, frame| async { state.send_frame(frame).await.map(|()| state) });
-        Ok(Link { peer: tls_link.peer, sink: Box::pin(sink), stream: stream::select(udp_frames, tls_frames).boxed() })
     }
-}
 
-async fn receive_datagrams(socket: Arc<UdpSocket>, flows: Arc<Flows>) {
-    let mut buffer = [0; MAX_DATAGRAM_LENGTH];
-    loop {
-        if let Ok((length, source)) = socket.recv_from(&mut buffer).await
-            && let Some((flow_id, body)) = buffer[..length].split_first_chunk_mut()
-            && let Some((flow, packets)) = flows.lock().get_mut::<FlowId>(flow_id)
-            && let Some((number, payload)) = flow.open_datagram(body)
+    /// Sends the encoded cells `frames` to `relay`, or keeps them for its handshake. Returns false if the caller must
+    /// use a TLS link. If that link is open, it is preferred to a wait and to several packets.
+    pub fn try_send(&mut self, relay: &NodeDescriptor, frames: &[Bytes], has_open_link: bool, now: Instant) -> bool {
+        let packet_count = group_frames(frames).count();
+        if packet_count > if has_open_link { 1 } else { WINDOW_PACKET_COUNT } {
+            return false;
+        }
+        // An answer uses the session of its request, whose window it opens.
+        let usable_sessions = self.list_sessions(&relay.id).filter(|(_, session)| session.can_send(packet_count, now));
+        if let Some((id, _)) = usable_sessions.max_by_key(|(_, session)| session.received_at) {
+            self.send_packets(id, frames);
+            return true;
+        }
+        self.dial_if_due(relay, now);
+        let awaited_dial =
+            self.peers.get(&relay.id).and_then(|peer| self.handshakes.dials.get_mut(&peer.awaited_dial?));
+        awaited_dial
+            .filter(|dial| !has_open_link && dial.frames.len() + frames.len() <= WINDOW_PACKET_COUNT)
+            .map(|dial| dial.frames.extend_from_slice(frames))
+            .is_some()
+    }
+
+    fn list_sessions(&self, peer: &NodeId) -> impl Iterator<Item = (SessionId, &Session)> {
+        let ids = self.peers.get(peer).into_iter().flat_map(|peer| peer.sessions).flatten();
+        // Another relay can reuse the id of a session that has ended.
+        ids.filter_map(|id| Some((id, &**self.sessions.get(&id)?))).filter(move |(_, session)| session.peer == *peer)
+    }
+
+    /// Sends `frames` in session `id`. The first datagram starts with what `send_buffer` holds.
+    fn send_packets(&mut self, id: SessionId, frames: &[Bytes]) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        for group in group_frames(frames) {
+            let prefix_length = self.send_buffer.len();
+            session.seal_packet(id, group, &mut self.send_buffer);
+            if self.send_buffer.len() > MAX_DATAGRAM_LENGTH {
+                self.socket.send_to(self.send_buffer.drain(..prefix_length).as_slice(), session.address);
+            }
+            self.socket.send_to(self.send_buffer.drain(..).as_slice(), session.address);
+        }
+        if !self.send_buffer.is_empty() {
+            self.socket.send_to(self.send_buffer.drain(..).as_slice(), session.address);
+        }
+    }
+
+    fn is_id_used(&self, id: SessionId) -> bool {
+        self.sessions.contains_key(&id) || self.handshakes.contains(id)
+    }
+
+    fn dial_if_due(&mut self, relay: &NodeDescriptor, now: Instant) {
+        if self.list_sessions(&relay.id).any(|(_, session)| now < session.received_at + STALL_TIMEOUT)
+            || self.peers.get(&relay.id).is_some_and(|peer| now < peer.next_dial_at)
         {
-            // A link may drop cells.
-            let _ = packets.try_send((number, Bytes::copy_from_slice(payload), source));
+            return;
         }
-    }
-}
-
-/// What the two halves of a link share.
-struct LinkState {
-    socket: Arc<UdpSocket>,
-    outgoing_flow: Mutex<Flow>,
-    tls_sink: tokio::sync::Mutex<FrameSink>,
-    challenge: Bytes,
-    dialed_address: Option<SocketAddr>,
-    challenged_address: OnceLock<SocketAddr>,
-    validated_address: OnceLock<SocketAddr>,
-    registration: (Weak<Flows>, FlowId),
-}
-
-impl LinkState {
-    async fn send_datagram(&self, payload: &[u8], address: SocketAddr) -> io::Result<()> {
-        let datagram = self.outgoing_flow.lock().seal_datagram(payload);
-        let datagram = datagram.ok_or_else(|| io::Error::other("the link's packet numbers are exhausted"))?;
-        self.socket.send_to(&datagram, address).await.map(drop)
+        let id =
+            std::iter::repeat_with(rand::random).find(|&id| !self.is_id_used(id)).expect("the iterator is endless");
+        self.peers.entry(relay.id).or_insert_with(|| Peer::new(now)).record_dial(id, now);
+        self.handshakes.add_dial(id, relay.id, now);
+        self.lookups.push(self.socket.resolve_address(&relay.address).map(move |result| (id, result)).boxed());
     }
 
-    /// Sends packet 0, unless it was sent. If it fails, the link stays on TLS.
-    async fn send_challenge(&self, address: SocketAddr) {
-        if self.challenged_address.set(address).is_ok() {
-            let _ = self.send_datagram(&self.challenge, address).await;
+    /// Stops sending datagrams to `peer` until one arrives from it, or a new handshake succeeds.
+    pub fn suspend_sessions(&mut self, peer: &NodeId) {
+        for id in self.list_sessions(peer).map(|(id, _)| id).collect::<Vec<_>>() {
+            self.sessions.entry(id).and_modify(|session| session.is_suspended = true);
         }
+        self.peers.entry(*peer).and_modify(Peer::record_failure);
     }
 
-    /// Returns `frame`, unless it is the listener's empty frame or the echo of the challenge.
-    async fn handle_tls_frame(self: Arc<Self>, frame: Bytes) -> io::Result<Option<Bytes>> {
-        match (self.dialed_address, self.challenged_address.get()) {
-            (Some(address), _) if frame.is_empty() => self.send_challenge(address).await,
-            (_, Some(&address)) if frame == self.challenge => _ = self.validated_address.set(address),
-            _ => return Ok(Some(frame)),
+    /// Returns the frames whose handshake has failed or is late, or whose session the peer has lost.
+    pub fn take_returned_frames(&mut self) -> Vec<(NodeId, Vec<Bytes>)> {
+        std::mem::take(&mut self.returned_frames)
+    }
+
+    /// Returns the number of relays that had a handshake within about the lifetime of a session.
+    pub fn count_peers(&self) -> usize {
+        self.peers.len()
+    }
+
+    /// Applies the timeouts. Call it several times a second.
+    pub fn handle_tick(&mut self, now: Instant) {
+        for dial in self.handshakes.dials.values_mut().filter(|dial| now >= dial.started_at + FALLBACK_DELAY) {
+            self.peers.entry(dial.peer).and_modify(Peer::record_failure);
+            self.returned_frames.push((dial.peer, std::mem::take(&mut dial.frames)));
         }
-        Ok(None)
-    }
-
-    async fn send_frame(&self, frame: Bytes) -> io::Result<()> {
-        match self.validated_address.get() {
-            Some(&address) => self.send_datagram(&frame, address).await,
-            None => self.tls_sink.lock().await.send(frame).await,
+        self.handshakes.remove_expired(now);
+        if now >= self.swept_at + SWEEP_INTERVAL {
+            self.remove_expired_sessions(now);
         }
     }
 
-    /// Returns the frame in `packet`, or answers it if it is the peer's challenge.
-    async fn handle_packet(self: Arc<Self>, (number, payload, source): Packet) -> io::Result<Option<Bytes>> {
-        if number > 0 {
-            return Ok(Some(payload));
-        }
-        self.send_challenge(source).await;
-        self.tls_sink.lock().await.send(payload).await?;
-        Ok(None)
-    }
-}
-
-impl Drop for LinkState {
-    fn drop(&mut self) {
-        let (flows, flow_id) = &self.registration;
-        flows.upgrade().map(|flows| flows.lock().remove(flow_id));
+    fn remove_expired_sessions(&mut self, now: Instant) {
+        // A session outlives its last request by one interval, for the answers.
+        let previous_time = std::mem::replace(&mut self.swept_at, now);
+        self.sessions.retain(|_, session| {
+            session.unanswered_frames = Vec::new();
+            previous_time < session.created_at + SESSION_LIFETIME
+        });
+        self.peers.retain(|_, peer| {
+            now < peer.next_dial_at + SESSION_LIFETIME
+                || peer.sessions.iter().flatten().any(|id| self.sessions.contains_key(id))
+        });
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! From the bottom up: [`socket`] provides byte streams, [`tls`] turns them into the authenticated frame
 //! [`link`]s of a [`link::Network`], each frame on the message path is a [`cell`], and cells carry the two
-//! [`onion`] layers of a circuit. The load generator substitutes the sockets; the simulator, the network.
+//! [`onion`] layers of a circuit. Relays send most cells to each other in [`datagram`] sessions instead of links.
+//! The load generator substitutes the sockets; the simulator, the network.
 
 pub mod cell;
 pub mod datagram;

@@ -14,6 +14,7 @@ use gullwing_protocol::signature::NodeId;
 use tokio::sync::mpsc;
 
 use crate::cell::MAX_CELL_LENGTH;
+use crate::datagram::DatagramEndpoint;
 
 /// What the frames of a link contain. Both ends must name the same protocol and version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,6 +93,11 @@ pub trait Network: Send + Sync + 'static {
         protocol: LinkProtocol,
         greeting: Option<Greeting>,
     ) -> io::Result<BoxStream<'static, Link>>;
+
+    /// Binds the endpoint of a relay's datagram sessions to `address`, or returns `None` if there are only links.
+    async fn bind_datagrams(&self, _address: &str) -> io::Result<Option<DatagramEndpoint>> {
+        Ok(None)
+    }
 }
 
 /// Writes the frames of `queue` to `sink`, flushing whenever the queue is empty, until either is closed.

@@ -1,10 +1,9 @@
 //! Links over TLS 1.3, authenticated by raw Ed25519 public keys (RFC 7250).
 
-mod config;
+pub(crate) mod config;
 
 use std::collections::VecDeque;
 use std::io::{self, Write as _};
-use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,17 +13,14 @@ use futures::future::AbortHandle;
 use futures::stream::BoxStream;
 use futures::{StreamExt as _, TryStreamExt as _, future};
 use gullwing_protocol::signature::{NodeId, SigningKey};
-use rustls::ConnectionCommon;
-use rustls::pki_types::ServerName;
 use rustls::server::Acceptor;
 use rustls::sign::CertifiedKey;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 use tokio_util::codec::{Encoder as _, FramedRead, FramedWrite, LengthDelimitedCodec};
-use zeroize::Zeroizing;
 
 use self::config::ServerConfigs;
 use crate::cell::MAX_CELL_LENGTH;
-use crate::datagram::{self, DatagramEndpoint};
+use crate::datagram::DatagramEndpoint;
 use crate::link::{Greeting, Handshake, Link, LinkProtocol, Network};
 use crate::socket::{ByteStream, Sockets};
 
@@ -41,29 +37,21 @@ const WRITE_BATCH_LENGTH: usize = 16 << 10;
 pub struct TlsNetwork {
     sockets: Arc<dyn Sockets>,
     identity: Option<Arc<CertifiedKey>>,
-    datagrams: Option<Arc<DatagramEndpoint>>,
 }
 
 impl TlsNetwork {
     /// Returns a network that presents no identity and cannot listen.
     pub fn for_client(sockets: Arc<dyn Sockets>) -> Self {
-        Self { sockets, identity: None, datagrams: None }
+        Self { sockets, identity: None }
     }
 
     /// Returns a network that proves `identity` on incoming and outgoing links.
     pub fn for_node(sockets: Arc<dyn Sockets>, identity: &SigningKey) -> Self {
-        Self { sockets, identity: Some(config::build_certified_key(identity)), datagrams: None }
+        Self { sockets, identity: Some(config::build_certified_key(identity)) }
     }
 
-    /// Returns a network whose cell links move to `endpoint` if their peer has one too.
-    pub fn with_datagrams(self, endpoint: DatagramEndpoint) -> Self {
-        Self { datagrams: Some(Arc::new(endpoint)), ..self }
-    }
-
-    /// Returns the ALPN identifiers for `protocol`, preferred first.
-    fn list_protocol_names(&self, protocol: LinkProtocol) -> Vec<Vec<u8>> {
-        let has_datagrams = self.datagrams.is_some() && protocol == LinkProtocol::Cells;
-        has_datagrams.then(|| datagram::PROTOCOL_NAME.into()).into_iter().chain([protocol.name().into()]).collect()
+    fn get_identity(&self) -> io::Result<Arc<CertifiedKey>> {
+        self.identity.clone().ok_or_else(|| io::Error::other("listening requires an identity"))
     }
 }
 
@@ -71,18 +59,11 @@ impl TlsNetwork {
 impl Network for TlsNetwork {
     async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
         let stream = self.sockets.connect(address).await?;
-        let (identity, names) = (self.identity.clone(), self.list_protocol_names(protocol));
-        let datagrams = self.datagrams.clone().map(|endpoint| (endpoint, address.to_owned()));
+        let identity = self.identity.clone();
         Ok(Box::pin(async move {
-            let connector = TlsConnector::from(config::build_client_config(identity, peer, names));
-            // The verifier ignores the name, and an IP address is never sent as SNI.
-            let stream = connector.connect(ServerName::from(Ipv4Addr::UNSPECIFIED), stream).await?;
-            let secret = export_datagram_secret(stream.get_ref().1);
-            let link = build_link(Some(peer), stream, protocol.max_response_length(), protocol.max_request_length());
-            match datagrams.zip(secret) {
-                Some(((endpoint, address), secret)) => endpoint.upgrade_link(link, &secret, Some(&address)).await,
-                None => Ok(link),
-            }
+            let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol.name()));
+            let stream = connector.connect(config::SERVER_NAME.into(), stream).await?;
+            Ok(build_link(Some(peer), stream, protocol.max_response_length(), protocol.max_request_length()))
         }))
     }
 
@@ -92,9 +73,8 @@ impl Network for TlsNetwork {
         protocol: LinkProtocol,
         greeting: Option<Greeting>,
     ) -> io::Result<BoxStream<'static, Link>> {
-        let identity = self.identity.clone().ok_or_else(|| io::Error::other("listening requires an identity"))?;
-        let configs = ServerConfigs::new(identity, &self.list_protocol_names(protocol));
-        let acceptor = LinkAcceptor { configs, protocol, greeting, datagrams: self.datagrams.clone() };
+        let acceptor =
+            LinkAcceptor { configs: ServerConfigs::new(self.get_identity()?, protocol.name()), protocol, greeting };
         let streams = self.sockets.listen(address).await?.filter_map(|accepted| async {
             if let Err(error) = &accepted {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -117,6 +97,11 @@ impl Network for TlsNetwork {
             .filter_map(|result| future::ready(result.ok().and_then(|result| result.ok()?.ok())))
             .boxed())
     }
+
+    async fn bind_datagrams(&self, address: &str) -> io::Result<Option<DatagramEndpoint>> {
+        let identity = self.get_identity()?;
+        Ok(self.sockets.bind_datagrams(address).await?.map(|socket| DatagramEndpoint::new(socket, identity)))
+    }
 }
 
 #[derive(Clone)]
@@ -124,7 +109,6 @@ struct LinkAcceptor {
     configs: ServerConfigs,
     protocol: LinkProtocol,
     greeting: Option<Greeting>,
-    datagrams: Option<Arc<DatagramEndpoint>>,
 }
 
 impl LinkAcceptor {
@@ -141,20 +125,9 @@ impl LinkAcceptor {
             handshake.into_stream_with(config, |connection| write_result = connection.writer().write_all(&early_bytes));
         write_result?;
         let stream = handshake.await?;
-        let peer = stream.get_ref().1.peer_certificates().and_then(|keys| config::parse_node_id(keys.first()?));
-        let secret = export_datagram_secret(stream.get_ref().1);
-        let link = build_link(peer, stream, self.protocol.max_request_length(), self.protocol.max_response_length());
-        match self.datagrams.zip(secret) {
-            Some((endpoint, secret)) => endpoint.upgrade_link(link, &secret, None).await,
-            None => Ok(link),
-        }
+        let peer = config::get_peer_identity(stream.get_ref().1);
+        Ok(build_link(peer, stream, self.protocol.max_request_length(), self.protocol.max_response_length()))
     }
-}
-
-/// Returns the secret of a datagram link, if the handshake negotiated one.
-fn export_datagram_secret<Side>(connection: &ConnectionCommon<Side>) -> Option<Zeroizing<[u8; 32]>> {
-    connection.alpn_protocol().filter(|&name| name == datagram::PROTOCOL_NAME)?;
-    connection.export_keying_material(Zeroizing::new([0; 32]), datagram::EXPORTER_LABEL, None).ok()
 }
 
 fn build_codec(max_frame_length: usize) -> LengthDelimitedCodec {

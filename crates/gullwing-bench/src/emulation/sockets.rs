@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{SinkExt as _, StreamExt as _, stream};
-use gullwing_transport::socket::{ByteStream, IncomingStreams, Sockets, TcpSockets};
+use gullwing_transport::socket::{ByteStream, DatagramSocket, IncomingStreams, Sockets, TcpSockets, resolve_address};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWriteExt as _, ReadBuf};
 use tokio::net::TcpStream;
@@ -21,6 +21,7 @@ use tokio_util::io::{CopyToBytes, SinkWriter, StreamReader};
 use tokio_util::sync::{CancellationToken, PollSender};
 
 use super::Emulator;
+use super::datagrams::EmulatedDatagramSocket;
 use crate::timeline::Endpoint;
 use crate::workload::EventKind;
 
@@ -37,7 +38,7 @@ type Segment = (Instant, Bytes);
 
 /// A node that can be dialed.
 pub(super) struct Server {
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
     /// Cached, because a name lookup per connection would dominate the cost of a simulated device.
     socket_address: OnceCell<std::net::SocketAddr>,
 }
@@ -47,18 +48,19 @@ impl Server {
         Self { endpoint, socket_address: OnceCell::new() }
     }
 
+    pub(super) async fn resolve_address(&self, address: &str) -> io::Result<std::net::SocketAddr> {
+        self.socket_address.get_or_try_init(|| resolve_address(address)).await.copied()
+    }
+
     async fn connect(&self, address: &str) -> io::Result<TcpStream> {
-        let resolve = || async {
-            tokio::net::lookup_host(address).await?.next().ok_or(io::Error::from(io::ErrorKind::AddrNotAvailable))
-        };
-        let stream = TcpStream::connect(self.socket_address.get_or_try_init(resolve).await?).await?;
+        let stream = TcpStream::connect(self.resolve_address(address).await?).await?;
         stream.set_nodelay(true)?;
         Ok(stream)
     }
 }
 
 /// One direction of a connection.
-struct Path {
+pub(super) struct Path {
     emulator: Arc<Emulator>,
     source: Endpoint,
     destination: Endpoint,
@@ -67,12 +69,16 @@ struct Path {
 }
 
 impl Path {
-    fn is_partitioned(&self, instant: Instant) -> bool {
+    pub(super) fn new(emulator: &Arc<Emulator>, source: Endpoint, destination: Endpoint) -> Self {
+        Self { emulator: Arc::clone(emulator), source, destination, last_transmission: Instant::now() }
+    }
+
+    pub(super) fn is_partitioned(&self, instant: Instant) -> bool {
         let mut partitions = self.emulator.timeline.list_partitions(self.source, self.destination);
         self.emulator.clock.get_time(instant).is_some_and(|time| partitions.any(|interval| interval.contains(&time)))
     }
 
-    fn get_delay(&self, instant: Instant) -> Duration {
+    pub(super) fn get_delay(&self, instant: Instant) -> Duration {
         let Emulator { plan, timeline, clock, .. } = &*self.emulator;
         let has_device = [self.source, self.destination].iter().any(|endpoint| matches!(endpoint, Endpoint::Device(_)));
         let round_trip_ms = if has_device { plan.workload.device_rtt_ms } else { plan.workload.relay_rtt_ms };
@@ -120,13 +126,8 @@ impl EmulatedSockets {
 
     async fn open_stream(&self, address: &str, connectivity: CancellationToken) -> io::Result<Box<dyn ByteStream>> {
         let server = self.emulator.servers_by_address.get(address).ok_or(io::ErrorKind::HostUnreachable)?;
-        let [mut outbound, mut inbound] =
-            [(self.endpoint, server.endpoint), (server.endpoint, self.endpoint)].map(|(source, destination)| Path {
-                emulator: Arc::clone(&self.emulator),
-                source,
-                destination,
-                last_transmission: Instant::now(),
-            });
+        let mut outbound = Path::new(&self.emulator, self.endpoint, server.endpoint);
+        let mut inbound = Path::new(&self.emulator, server.endpoint, self.endpoint);
         outbound.wait_for_arrival(Instant::now(), SYN_TIMEOUT).await;
         let mut socket = server.connect(address).await?;
         inbound.wait_for_arrival(Instant::now(), SYN_TIMEOUT).await;
@@ -163,6 +164,12 @@ impl Sockets for EmulatedSockets {
 
     async fn listen(&self, address: &str) -> io::Result<IncomingStreams> {
         TcpSockets::default().listen(address).await
+    }
+
+    async fn bind_datagrams(&self, address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
+        let Endpoint::Relay(index) = self.endpoint else { return Ok(None) };
+        let socket = TcpSockets::default().bind_datagrams(address).await?;
+        Ok(socket.map(|socket| Box::new(EmulatedDatagramSocket::new(socket, Arc::clone(&self.emulator), index)) as _))
     }
 }
 

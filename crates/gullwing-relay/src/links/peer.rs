@@ -7,6 +7,8 @@ use super::LinkId;
 
 /// Ticks without an answer before the link is probed.
 const PROBE_TICKS: u32 = 3;
+/// Ticks without an answer to datagrams before a link is opened.
+const DATAGRAM_TIMEOUT_TICKS: u32 = 5;
 /// Ticks without an answer before requests are refused, so that clients use another path at once.
 const UNREACHABLE_TICKS: u32 = 6;
 /// Ticks without an answer before a link, or the attempt to open one, is abandoned.
@@ -22,7 +24,7 @@ const DEMAND_TICKS: u32 = 480;
 pub(super) enum PeerAction {
     /// Send a status request.
     Probe,
-    /// Replace the link.
+    /// Open a link, in place of the current one or of datagrams.
     Reconnect,
     /// Close the link, if there is one, and forget the peer.
     Remove,
@@ -52,9 +54,9 @@ impl Peer {
         self.silent_ticks.is_some_and(|ticks| ticks > PROBE_TICKS) || self.failure_count > 1
     }
 
-    /// Records a handshake or cell from the peer on `link`.
-    pub(super) fn record_activity(&mut self, link: LinkId) {
-        *self = Self { link: Some(link), ..Self::default() };
+    /// Records a handshake or cell from the peer on `link`, or in a datagram.
+    pub(super) fn record_activity(&mut self, link: Option<LinkId>) {
+        *self = Self { link: link.or(self.link), ..Self::default() };
     }
 
     /// Records that the link was refused or closed. The next attempt fails just as quickly, so it is made on demand.
@@ -72,7 +74,9 @@ impl Peer {
             return (self.link.is_none() && self.demand_ticks == 0).then_some(PeerAction::Remove);
         };
         *silent_ticks += 1;
-        if silent_ticks.is_multiple_of(LINK_TIMEOUT_TICKS) {
+        if silent_ticks.is_multiple_of(LINK_TIMEOUT_TICKS)
+            || (self.link.is_none() && *silent_ticks == DATAGRAM_TIMEOUT_TICKS)
+        {
             return Some(if self.demand_ticks > 0 { PeerAction::Reconnect } else { PeerAction::Remove });
         }
         (*silent_ticks == PROBE_TICKS).then_some(PeerAction::Probe)
@@ -89,13 +93,21 @@ mod tests {
 
     #[test]
     fn refuses_requests_to_a_silent_peer_until_it_answers() {
-        let mut peer = Peer::default();
+        let mut peer = Peer { link: Some(LinkId(0)), ..Peer::default() };
         assert!(peer.admit_request());
         assert_eq!(run_ticks(&mut peer, UNREACHABLE_TICKS), [PeerAction::Probe]);
         assert!(!peer.admit_request());
         assert_eq!(run_ticks(&mut peer, LINK_TIMEOUT_TICKS), [PeerAction::Reconnect]);
         assert!(!peer.admit_request());
-        peer.record_activity(LinkId(1));
+        peer.record_activity(None);
+        assert!(peer.admit_request());
+    }
+
+    #[test]
+    fn opens_a_link_before_it_refuses_requests_to_a_peer_whose_datagrams_are_lost() {
+        let mut peer = Peer::default();
+        peer.admit_request();
+        assert_eq!(run_ticks(&mut peer, UNREACHABLE_TICKS - 1), [PeerAction::Probe, PeerAction::Reconnect]);
         assert!(peer.admit_request());
     }
 

@@ -1,5 +1,6 @@
 //! The rustls configuration of both ends of a link.
 
+use std::net::Ipv4Addr;
 use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
@@ -13,8 +14,8 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoClientAuth, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig,
-    SignatureScheme,
+    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
+    ServerConfig, SignatureScheme,
 };
 
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` (RFC 8410), without the key.
@@ -24,7 +25,15 @@ const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b,
 static PROVIDER: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| Arc::new(CryptoProvider { kx_groups: vec![kx_group::X25519], ..default_provider() }));
 
-pub(super) fn parse_node_id(public_key_info: &[u8]) -> Option<NodeId> {
+/// The verifier ignores the server's name, and an IP address is never sent as SNI.
+pub(crate) const SERVER_NAME: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
+
+/// Returns the identity that the other end proved in its finished handshake.
+pub(crate) fn get_peer_identity(connection: &CommonState) -> Option<NodeId> {
+    parse_node_id(connection.peer_certificates()?.first()?)
+}
+
+fn parse_node_id(public_key_info: &[u8]) -> Option<NodeId> {
     public_key_info.strip_prefix(&ED25519_SPKI_PREFIX)?.try_into().ok().map(NodeId)
 }
 
@@ -38,10 +47,10 @@ pub(super) fn build_certified_key(identity: &SigningKey) -> Arc<CertifiedKey> {
     Arc::new(CertifiedKey::new(vec![public_key_info.into()], key))
 }
 
-pub(super) fn build_client_config(
+pub(crate) fn build_client_config(
     identity: Option<Arc<CertifiedKey>>,
     peer: NodeId,
-    protocol_names: Vec<Vec<u8>>,
+    protocol_name: &str,
 ) -> Arc<ClientConfig> {
     let mut config = ClientConfig::builder_with_provider(Arc::clone(&PROVIDER))
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -49,7 +58,7 @@ pub(super) fn build_client_config(
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(ExpectedNode(peer)))
         .with_client_cert_resolver(Arc::new(OptionalIdentity(identity)));
-    config.alpn_protocols = protocol_names;
+    config.alpn_protocols = vec![protocol_name.into()];
     // A session ticket would identify a client across connections.
     config.resumption = Resumption::disabled();
     Arc::new(config)
@@ -57,21 +66,21 @@ pub(super) fn build_client_config(
 
 /// The configurations between which a listener chooses by whether the `ClientHello` offers an identity.
 #[derive(Clone)]
-pub(super) struct ServerConfigs {
+pub(crate) struct ServerConfigs {
     pub for_nodes: Arc<ServerConfig>,
     /// Requests no identity, which lets application data follow the server's first flight.
     pub for_clients: Arc<ServerConfig>,
 }
 
 impl ServerConfigs {
-    pub(crate) fn new(identity: Arc<CertifiedKey>, protocol_names: &[Vec<u8>]) -> Self {
+    pub(crate) fn new(identity: Arc<CertifiedKey>, protocol_name: &str) -> Self {
         let build_config = |verifier| {
             let mut config = ServerConfig::builder_with_provider(Arc::clone(&PROVIDER))
                 .with_protocol_versions(&[&rustls::version::TLS13])
                 .expect("the provider supports TLS 1.3")
                 .with_client_cert_verifier(verifier)
                 .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(Arc::clone(&identity))));
-            config.alpn_protocols = protocol_names.to_vec();
+            config.alpn_protocols = vec![protocol_name.into()];
             config.session_storage = Arc::new(NoServerSessionStorage {});
             config.send_tls13_tickets = 0;
             config.send_half_rtt_data = true;

@@ -1,0 +1,80 @@
+//! The input of all links and datagram sessions.
+
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures::StreamExt as _;
+use futures::stream::BoxStream;
+use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::signature::NodeId;
+use gullwing_transport::cell::Cell;
+use gullwing_transport::link::Link;
+use tokio::sync::mpsc;
+
+use super::connection::ConnectionState;
+use super::{LinkId, Links};
+
+/// The events after which one poll stops reading links, about 6 MB. The rest waits in the kernel.
+const MAX_EVENT_COUNT: usize = 4096;
+/// The datagrams that one poll reads.
+const MAX_DATAGRAM_COUNT: usize = 512;
+
+/// Input for the event loop.
+pub(crate) enum LinkEvent {
+    /// The handshake of an outgoing link has succeeded.
+    Connected(LinkId),
+    /// A frame has arrived on a link.
+    Received(LinkId, Bytes),
+    /// A cell of this encoded length has arrived in a relay's datagram.
+    Datagram(NodeId, Cell, usize),
+    /// An outgoing link could not be opened. Contains the frames that were queued for it.
+    ConnectFailed(LinkId, Vec<Bytes>),
+    /// An established link has ended.
+    Closed(LinkId),
+}
+
+impl Links {
+    /// Appends what has arrived to `events`. Ready if there are events, or cells for [`Self::flush_cells`].
+    pub(crate) fn poll_events(
+        &mut self,
+        context: &mut Context<'_>,
+        directory: &DirectoryView,
+        events: &mut Vec<LinkEvent>,
+    ) -> Poll<()> {
+        while let Poll::Ready(Some(link)) = self.accepted_links.poll_recv(context) {
+            self.insert_link(link.peer, ConnectionState::Open(link));
+        }
+        self.ready_links.task.register(context.waker());
+        for _ in 0..self.ready_links.len() {
+            if events.len() < MAX_EVENT_COUNT
+                && let Some(id) = self.ready_links.pop_link()
+            {
+                self.update_connection(id, |connection| connection.poll_events(id, events));
+            }
+        }
+        self.poll_datagrams(context, directory, events);
+        let is_ready = !events.is_empty() || !self.staged_frames.is_empty() || self.has_unread_input();
+        if is_ready { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Returns whether [`Self::poll_events`] has stopped at one of its limits, or a link has become ready since.
+    pub(crate) fn has_unread_input(&self) -> bool {
+        self.has_unread_datagrams || self.ready_links.len() > 0
+    }
+
+    fn poll_datagrams(&mut self, context: &mut Context<'_>, directory: &DirectoryView, events: &mut Vec<LinkEvent>) {
+        let Some(endpoint) = &mut self.datagrams else { return };
+        let is_relay = |id: &NodeId| directory.find_relay(id).is_some();
+        let mut add_event = |peer, cell, length| events.push(LinkEvent::Datagram(peer, cell, length));
+        self.has_unread_datagrams =
+            (0..MAX_DATAGRAM_COUNT).all(|_| endpoint.poll_receive(context, is_relay, &mut add_event).is_ready());
+        self.stage_returned_frames();
+    }
+}
+
+/// Runs the handshakes of `incoming`, and passes each link to the table.
+pub(super) async fn accept_links(mut incoming: BoxStream<'static, Link>, links: mpsc::Sender<Link>) {
+    while let Some(link) = incoming.next().await
+        && links.send(link).await.is_ok()
+    {}
+}

@@ -1,0 +1,184 @@
+//! The output of all links and datagram sessions.
+//!
+//! Sending never waits: a cell is queued, or refused at once. The cells of one iteration of the event loop are then
+//! written together, so a busy relay sends several in each packet.
+
+use std::task::Poll;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::signature::NodeId;
+use gullwing_transport::cell::{Cell, ForwardFailure};
+use gullwing_transport::datagram::{DatagramEndpoint, WINDOW_PACKET_COUNT};
+use tokio::time::Instant;
+
+use super::connection::{Connection, ConnectionState, RESERVED_CELL_COUNT};
+use super::{LinkId, Links, find_node};
+
+/// Cells in one link's send queue. Further cells are refused.
+const SEND_QUEUE_LENGTH: usize = 4096;
+/// Cells in all send queues beyond their reserves, about 45 MB.
+const SHARED_CELL_COUNT: usize = 32_768;
+
+impl Links {
+    /// Sends `cell` to `node`, and expects some cell in return.
+    pub(crate) fn send_request(&mut self, node: &NodeDescriptor, cell: &Cell) -> Result<(), ForwardFailure> {
+        if !self.peers.entry(node.id).or_default().admit_request() {
+            return Err(ForwardFailure::Unreachable);
+        }
+        self.send_to_node(node, cell)
+    }
+
+    /// Sends `cell` to the relay `node`, or drops it.
+    pub(crate) fn send_response(&mut self, node: &NodeId, directory: &DirectoryView, cell: &Cell) {
+        if find_node(directory, node).is_none_or(|node| self.send_to_node(node, cell).is_err()) {
+            self.metrics.dropped_cells.inc();
+        }
+    }
+
+    /// Sends a replication message to `node`. One that follows a message from `node` is probably an answer, so it
+    /// expects none. If it is a request and is lost, its retransmission does.
+    pub(crate) fn send_replication(&mut self, node: &NodeDescriptor, message: Bytes) -> Result<(), ForwardFailure> {
+        let cell = Cell::Peer(message);
+        if self.replicating_peers.contains(&node.id) {
+            self.send_to_node(node, &cell)
+        } else {
+            self.send_request(node, &cell)
+        }
+    }
+
+    /// Sends `cell` on link `id`, or drops it.
+    pub(crate) fn send_on_link(&mut self, id: LinkId, cell: &Cell) {
+        let frame = cell.encode();
+        let length = frame.len();
+        match self.enqueue_frame(id, frame) {
+            Ok(()) => self.count_sent_bytes(length),
+            Err(_) => _ = self.metrics.dropped_cells.inc(),
+        }
+    }
+
+    /// Returns the number of further cells that the send queue for `node` can take.
+    pub(crate) fn get_queue_capacity(&self, node: &NodeId) -> usize {
+        let queue_length = self.get_connection(node).map_or(0, |connection| connection.queue.len());
+        (SEND_QUEUE_LENGTH - queue_length).min(SHARED_CELL_COUNT - self.shared_cell_count)
+    }
+
+    fn get_connection(&self, node: &NodeId) -> Option<&Connection> {
+        Some(&self.entries.get(&self.peers.get(node)?.link?)?.connection)
+    }
+
+    fn count_sent_bytes(&mut self, length: usize) {
+        self.charge_bytes(length);
+        self.metrics.sent_bytes.inc_by(length as u64);
+    }
+
+    /// Stages `cell` for the choice between datagrams and the link. A burst goes to the link, and later cells do
+    /// not overtake it.
+    pub(super) fn send_to_node(&mut self, node: &NodeDescriptor, cell: &Cell) -> Result<(), ForwardFailure> {
+        let frame = cell.encode();
+        let length = frame.len();
+        if self.staged_frames.get(&node.id).is_some_and(|frames| frames.len() >= WINDOW_PACKET_COUNT) {
+            let frames = self.staged_frames.remove(&node.id).unwrap_or_default();
+            self.move_to_link(node, frames);
+        }
+        if self.get_connection(&node.id).is_some_and(Connection::is_backlogged) {
+            let id = self.get_or_open_link(node)?;
+            self.enqueue_frame(id, frame)?;
+        } else {
+            self.staged_frames.entry(node.id).or_default().push(frame);
+        }
+        self.count_sent_bytes(length);
+        Ok(())
+    }
+
+    pub(super) fn stage_returned_frames(&mut self) {
+        let returned_frames = self.datagrams.iter_mut().flat_map(DatagramEndpoint::take_returned_frames);
+        for (node, frames) in returned_frames.filter(|(_, frames)| !frames.is_empty()) {
+            self.staged_frames.entry(node).or_default().extend(frames);
+        }
+    }
+
+    fn get_or_open_link(&mut self, node: &NodeDescriptor) -> Result<LinkId, ForwardFailure> {
+        let peer = self.peers.entry(node.id).or_default();
+        if let Some(id) = peer.link {
+            return Ok(id);
+        }
+        peer.admit_request().then(|| self.open_link(node)).ok_or(ForwardFailure::Unreachable)
+    }
+
+    fn move_to_link(&mut self, node: &NodeDescriptor, frames: Vec<Bytes>) {
+        let link = self.get_or_open_link(node);
+        for frame in frames {
+            if link.and_then(|id| self.enqueue_frame(id, frame)).is_err() {
+                self.metrics.dropped_cells.inc();
+            }
+        }
+    }
+
+    fn enqueue_frame(&mut self, id: LinkId, frame: Bytes) -> Result<(), ForwardFailure> {
+        let connection = &mut self.entries.get_mut(&id).ok_or(ForwardFailure::Unreachable)?.connection;
+        if matches!(connection.state, ConnectionState::Failed) {
+            return Err(ForwardFailure::Unreachable);
+        }
+        let is_shared = connection.queue.len() >= RESERVED_CELL_COUNT;
+        if connection.queue.len() >= SEND_QUEUE_LENGTH || (is_shared && self.shared_cell_count >= SHARED_CELL_COUNT) {
+            return Err(ForwardFailure::Overloaded);
+        }
+        if connection.queue.is_empty() {
+            self.unflushed_links.push(id);
+        }
+        connection.queue.push_back(frame);
+        self.shared_cell_count += usize::from(is_shared);
+        Ok(())
+    }
+
+    /// Calls `update`, which may take cells from the queue of link `id`.
+    pub(super) fn update_connection(&mut self, id: LinkId, update: impl FnOnce(&mut Connection)) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            self.shared_cell_count -= entry.connection.count_shared_cells();
+            update(&mut entry.connection);
+            self.shared_cell_count += entry.connection.count_shared_cells();
+        }
+    }
+
+    /// Writes the cells that were sent since the last call.
+    pub(crate) fn flush_cells(&mut self, directory: &DirectoryView, now: Instant) {
+        while let Some((id, frames)) = self.staged_frames.pop_first() {
+            let is_open = self.get_connection(&id).is_some_and(|link| matches!(link.state, ConnectionState::Open(_)));
+            if let Some((endpoint, relay)) = self.datagrams.as_mut().zip(directory.find_relay(&id))
+                && endpoint.try_send(&relay.node, &frames, is_open, now)
+            {
+                self.metrics.datagram_cells.inc_by(frames.len() as u64);
+            } else if let Some(node) = find_node(directory, &id) {
+                self.move_to_link(node, frames);
+            }
+        }
+        while let Some(id) = self.unflushed_links.pop() {
+            self.update_connection(id, Connection::write_frames);
+        }
+    }
+
+    /// Closes the link with the longest queue if the shared budget is nearly spent. Peers that request pages and
+    /// never read them would otherwise keep it.
+    pub(super) fn close_stalled_link(&mut self) {
+        if SHARED_CELL_COUNT - self.shared_cell_count < SEND_QUEUE_LENGTH
+            && let Some((&id, _)) = self.entries.iter().max_by_key(|(_, entry)| entry.connection.queue.len())
+        {
+            self.close_link(id);
+        }
+    }
+
+    /// Stops listening, and closes the links once their queued cells are written. Input is discarded meanwhile.
+    pub(crate) async fn flush_and_close(mut self, directory: &DirectoryView) {
+        self.listener.abort();
+        std::future::poll_fn(|context| {
+            self.flush_cells(directory, Instant::now());
+            if self.poll_events(context, directory, &mut Vec::new()).is_ready() {
+                context.waker().wake_by_ref();
+            }
+            let has_unsent_cells = self.entries.values().any(|entry| entry.connection.has_unsent_cells());
+            if has_unsent_cells { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await;
+    }
+}

@@ -1,0 +1,48 @@
+//! One relay's sessions, and when the next may be started.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::packet::SessionId;
+
+/// The bounds on the time between two handshakes with one relay. Each failure doubles it.
+const MIN_DIAL_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_DIAL_INTERVAL: Duration = Duration::from_secs(600);
+
+pub(super) struct Peer {
+    /// The latest session of each [`super::session::Side`]. It may have ended.
+    pub sessions: [Option<SessionId>; 2],
+    /// The handshake for which frames wait.
+    pub awaited_dial: Option<SessionId>,
+    pub next_dial_at: Instant,
+    /// Whether the last handshake or session timed out. Frames then use TCP instead of waiting for a handshake.
+    has_failed: bool,
+    dial_interval: Duration,
+}
+
+impl Peer {
+    pub(super) fn new(next_dial_at: Instant) -> Self {
+        Self {
+            sessions: [None; 2],
+            awaited_dial: None,
+            next_dial_at,
+            has_failed: false,
+            dial_interval: MIN_DIAL_INTERVAL,
+        }
+    }
+
+    pub(super) fn record_dial(&mut self, id: SessionId, now: Instant) {
+        self.awaited_dial = (!self.has_failed).then_some(id);
+        self.next_dial_at = now + self.dial_interval;
+        self.dial_interval = MAX_DIAL_INTERVAL.min(self.dial_interval * 2);
+    }
+
+    pub(super) fn record_success(&mut self, now: Instant) {
+        *self = Self { sessions: self.sessions, ..Self::new(now + MIN_DIAL_INTERVAL) };
+    }
+
+    pub(super) fn record_failure(&mut self) {
+        (self.awaited_dial, self.has_failed) = (None, true);
+    }
+}

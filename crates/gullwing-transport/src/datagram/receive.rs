@@ -1,0 +1,139 @@
+//! What an endpoint does with each datagram that arrives.
+
+use std::mem::MaybeUninit;
+use std::net::SocketAddr;
+use std::task::{Context, Poll, ready};
+
+use borsh::BorshDeserialize as _;
+use futures::StreamExt as _;
+use gullwing_protocol::signature::NodeId;
+use tokio::io::ReadBuf;
+use tokio::time::Instant;
+
+use super::DatagramEndpoint;
+use super::handshake::Dial;
+use super::packet::{ControlMessage, MAX_DATAGRAM_LENGTH, Packet, SessionId};
+use super::peer::Peer;
+use super::session::Session;
+use crate::cell::Cell;
+
+impl DatagramEndpoint {
+    /// Handles one datagram, and passes each of its cells to `handle_cell` with the sender and the encoded length.
+    /// Only an identity for which `is_relay` holds can start a session.
+    pub fn poll_receive(
+        &mut self,
+        context: &mut Context<'_>,
+        is_relay: impl FnOnce(&NodeId) -> bool,
+        mut handle_cell: impl FnMut(NodeId, Cell, usize),
+    ) -> Poll<()> {
+        self.poll_lookups(context);
+        let mut storage = [MaybeUninit::uninit(); MAX_DATAGRAM_LENGTH];
+        let mut buffer = ReadBuf::uninit(&mut storage);
+        if let Ok(source) = ready!(self.socket.poll_receive(context, &mut buffer))
+            && let Some((peer, mut cells)) = self.handle_datagram(buffer.filled_mut(), source, is_relay)
+        {
+            let mut remaining_length = cells.len();
+            while !cells.is_empty()
+                && let Ok(cell) = Cell::deserialize(&mut cells)
+            {
+                handle_cell(peer, cell, std::mem::replace(&mut remaining_length, cells.len()) - cells.len());
+            }
+        }
+        Poll::Ready(())
+    }
+
+    /// Starts the handshakes whose address is resolved. A dial whose lookup fails times out.
+    fn poll_lookups(&mut self, context: &mut Context<'_>) {
+        while !self.lookups.is_empty()
+            && let Poll::Ready(Some((id, result))) = self.lookups.poll_next_unpin(context)
+        {
+            if let Ok(address) = result
+                && let Some(flight) = self.handshakes.build_hello(id, address)
+            {
+                self.socket.send_to(&ControlMessage::Hello(flight).encode(id), address);
+            }
+        }
+    }
+
+    /// Returns the sender and the encoded cells of `datagram`, if it has any.
+    fn handle_datagram<'a>(
+        &mut self,
+        datagram: &'a mut [u8],
+        source: SocketAddr,
+        is_relay: impl FnOnce(&NodeId) -> bool,
+    ) -> Option<(NodeId, &'a [u8])> {
+        let now = Instant::now();
+        match Packet::parse(datagram)? {
+            Packet::Data(id, body) => return self.handle_data(id, body, source, now),
+            Packet::Control(id, ControlMessage::Hello(flight), _) => self.handle_hello(id, &flight, source, now),
+            Packet::Control(id, ControlMessage::Accept(flight), _) => self.handle_accept(id, &flight, now),
+            Packet::Control(id, ControlMessage::Reset, _) => self.handle_reset(id),
+            Packet::Control(id, ControlMessage::Finish(flight), data_packet) => {
+                let session = self.handshakes.finish_accepted(id, &flight, now)?;
+                if is_relay(&session.peer) {
+                    self.insert_session(id, session);
+                }
+                return self.handle_data(id, data_packet.get_mut(size_of::<SessionId>()..)?, source, now);
+            }
+        }
+        None
+    }
+
+    fn handle_data<'a>(
+        &mut self,
+        id: SessionId,
+        body: &'a mut [u8],
+        source: SocketAddr,
+        now: Instant,
+    ) -> Option<(NodeId, &'a [u8])> {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            return Some((session.peer, session.open_packet(body, source, now)?));
+        }
+        let reset = ControlMessage::Reset.encode(id);
+        if reset.len() < body.len() {
+            self.socket.send_to(&reset, source);
+        }
+        None
+    }
+
+    fn handle_hello(&mut self, id: SessionId, flight: &[u8], source: SocketAddr, now: Instant) {
+        if !self.is_id_used(id) {
+            let answer = self.handshakes.accept_hello(id, flight, source, now);
+            self.socket.send_to(&answer.map_or(ControlMessage::Reset, ControlMessage::Accept).encode(id), source);
+        }
+    }
+
+    fn handle_accept(&mut self, id: SessionId, flight: &[u8], now: Instant) {
+        let Some(mut dial) = self.handshakes.dials.remove(&id) else { return };
+        let Some((session, last_flight)) = dial.finish(flight, now) else { return self.fail_dial(dial) };
+        self.insert_session(id, session).record_success(now);
+        self.send_buffer.extend(ControlMessage::Finish(last_flight).encode(id));
+        self.send_packets(id, &dial.frames);
+    }
+
+    /// A reset is not authenticated. As with TCP's, a forged one costs a new handshake.
+    fn handle_reset(&mut self, id: SessionId) {
+        if let Some(dial) = self.handshakes.dials.remove(&id) {
+            self.fail_dial(dial);
+        } else if let Some(session) = self.sessions.remove(&id) {
+            self.returned_frames.push((session.peer, session.unanswered_frames));
+        }
+    }
+
+    fn fail_dial(&mut self, dial: Dial) {
+        self.peers.entry(dial.peer).and_modify(Peer::record_failure);
+        self.returned_frames.push((dial.peer, dial.frames));
+    }
+
+    /// Replaces the peer's session of the same side.
+    fn insert_session(&mut self, id: SessionId, session: Session) -> &mut Peer {
+        let peer = self.peers.entry(session.peer).or_insert_with(|| Peer::new(session.created_at));
+        if let Some(previous_id) = peer.sessions[session.side as usize].replace(id)
+            && self.sessions.get(&previous_id).is_some_and(|previous| previous.peer == session.peer)
+        {
+            self.sessions.remove(&previous_id);
+        }
+        self.sessions.insert(id, Box::new(session));
+        peer
+    }
+}
