@@ -92,6 +92,7 @@ pub async fn open_relay(data_directory: &Path, host: Host) -> Result<RelayInputs
         disk: Arc::new(SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?),
         wrap_store: Box::new(|store| store),
         rng: rand::make_rng(),
+        sleep_thread: Some(std::thread::sleep),
         retirement: CancellationToken::new(),
         monitoring_listener: Some(bind_listener(&config.metrics_address).await?),
         lock: Some(lock),

@@ -25,6 +25,7 @@ use crate::links::{LinkEvent, LinkId, TICK_INTERVAL};
 use crate::mailbox::MailboxService;
 use crate::metrics::Metrics;
 use crate::middle::Middle;
+use crate::pacer::Pacer;
 use crate::request_queue::{RequestQueue, Role, SealedRequest};
 
 /// Requests taken from each queue per iteration. It bounds an iteration to about 20 ms.
@@ -70,14 +71,14 @@ impl EventLoop {
     }
 
     /// Serves until `shutdown`, then answers the requests whose writes have started.
-    pub(crate) async fn run(mut self, shutdown: CancellationToken) {
+    pub(crate) async fn run(mut self, mut pacer: Option<Pacer>, shutdown: CancellationToken) {
         let mut ticks = tokio::time::interval(TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut shutdown = std::pin::pin!(shutdown.cancelled());
         let mut events = Vec::new();
         loop {
-            let has_backlog = !(self.send_requests.is_empty() && self.receive_requests.is_empty());
-            if has_backlog || self.context.links.has_unread_input() {
+            let has_backlog = self.has_backlog();
+            if has_backlog {
                 // Lets the other tasks run, and the runtime poll the sockets.
                 tokio::task::yield_now().await;
             }
@@ -92,19 +93,49 @@ impl EventLoop {
                 Some(()) = OptionFuture::from(flush_deadline.map(sleep_until)) => {}
                 () = std::future::ready(()), if has_backlog => {}
             }
-            self.refresh_context();
-            if events.is_empty() {
-                // Another branch that is always ready must not starve the links.
-                receive_events(&mut self.context, &mut events).now_or_never();
+            self.run_iteration(&mut events, pacer.as_mut());
+            if let Some(pacer) = &pacer
+                && let Some(time) = pacer.get_next_iteration(self.context.now)
+                && !self.has_backlog()
+            {
+                self.pause_until(pacer, time).await;
             }
-            events.drain(..).for_each(|event| self.handle_link_event(event));
-            self.serve_requests();
-            while let Ok(message) = self.sources.from_replication.try_recv() {
-                self.send_peer_cell(message);
-            }
-            self.context.links.flush_cells(&self.context.directory, self.context.now);
         }
         self.stop().await;
+    }
+
+    fn has_backlog(&self) -> bool {
+        !self.send_requests.is_empty() || !self.receive_requests.is_empty() || self.context.links.has_unread_input()
+    }
+
+    /// Handles the input that has arrived, and writes the resulting cells.
+    fn run_iteration(&mut self, events: &mut Vec<LinkEvent>, pacer: Option<&mut Pacer>) {
+        self.refresh_context();
+        if events.is_empty() {
+            // Another source that is always ready must not starve the links.
+            receive_events(&mut self.context, events).now_or_never();
+        }
+        let event_count = events.len();
+        events.drain(..).for_each(|event| self.handle_link_event(event));
+        if let Some(pacer) = pacer {
+            pacer.record_input(event_count, !self.send_requests.is_empty(), self.context.now);
+        }
+        self.serve_requests();
+        while let Ok(message) = self.sources.from_replication.try_recv() {
+            self.send_peer_cell(message);
+        }
+        self.context.links.flush_cells(&self.context.directory, self.context.now);
+    }
+
+    /// Starts the next commit, sleeps until `time`, and lets the runtime poll the sockets.
+    async fn pause_until(&mut self, pacer: &Pacer, time: Instant) {
+        while let Some(responses) = self.mailboxes.wait_for_commit().now_or_never() {
+            self.mailboxes.finish_commit(&mut self.context, responses);
+            self.context.links.flush_cells(&self.context.directory, self.context.now);
+        }
+        tokio::task::yield_now().await;
+        (pacer.sleep_thread)(time - Instant::now());
+        tokio::task::yield_now().await;
     }
 
     async fn stop(self) {

@@ -23,6 +23,7 @@ pub mod membership;
 mod metrics;
 mod middle;
 mod node;
+mod pacer;
 mod rate_limit;
 pub mod replication;
 mod request_queue;
@@ -34,3 +35,4 @@ pub use self::data_directory::{
 };
 pub use self::error::RelayError;
 pub use self::node::{RelayInputs, StoreWrapper, claim_receipts, run_node};
+pub use self::pacer::ThreadSleep;

@@ -31,6 +31,7 @@ use crate::links::Links;
 use crate::mailbox::MailboxService;
 use crate::membership::{MembershipContext, MembershipStatus, Registration, load_directory, run_membership};
 use crate::metrics::{Metrics, StoreCollector};
+use crate::pacer::{Pacer, ThreadSleep};
 use crate::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics, run_replication};
 use crate::status::RelayMonitor;
 use crate::store::{SlotStore, Store, StoreLimits};
@@ -61,6 +62,8 @@ pub struct RelayInputs {
     pub wrap_store: StoreWrapper,
     /// The source of all randomness.
     pub rng: StdRng,
+    /// Lets a busy relay pause until a batch has arrived. `None` if the relay shares its thread.
+    pub sleep_thread: Option<ThreadSleep>,
     /// When cancelled, the relay leaves the directory, hands its fragments over and stops.
     pub retirement: CancellationToken,
     /// The socket for `/health`, `/metrics` and `/status`.
@@ -164,7 +167,8 @@ impl Node {
         let (store, retirement) = (Arc::clone(&self.store), self.inputs.retirement.clone());
         let mailboxes = MailboxService::new(store, self.catch_up.clone(), retirement, &mut context.rng);
         let sources = EventSources { directory: self.directory.subscribe(), to_replication, from_replication };
-        Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes).run(shutdown)).id())
+        let pacer = self.inputs.sleep_thread.map(Pacer::new);
+        Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes).run(pacer, shutdown)).id())
     }
 
     fn spawn_replication(

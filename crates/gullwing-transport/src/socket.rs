@@ -40,7 +40,7 @@ pub trait DatagramSocket: Send {
 pub trait Sockets: Send + Sync + 'static {
     /// Connects to `address`. The caller applies the timeout.
     async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>>;
-    /// Listens on `address`.
+    /// Listens on `address`, for a protocol in which the connecting end writes first.
     async fn listen(&self, address: &str) -> io::Result<IncomingStreams>;
     /// Binds a datagram socket to `address`, or returns `None` if this source has none.
     async fn bind_datagrams(&self, _address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
@@ -69,6 +69,8 @@ impl Sockets for TcpSockets {
 
     async fn listen(&self, address: &str) -> io::Result<IncomingStreams> {
         let listener = bind_listener(address).await?;
+        #[cfg(target_os = "linux")]
+        defer_accept(&listener);
         Ok(stream::poll_fn(move |context| listener.poll_accept(context).map(Some))
             .map(|accepted| configure_stream(accepted?.0))
             .boxed())
@@ -136,6 +138,19 @@ pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
         socket.listen(LISTEN_BACKLOG)
     };
     bind.await.map_err(|error: io::Error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+}
+
+/// Has the kernel report a connection together with its first bytes, which saves the listener a wake-up. The option
+/// is only an optimization, so a failure is ignored.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "TCP_DEFER_ACCEPT has no safe binding")]
+fn defer_accept(listener: &TcpListener) {
+    let (descriptor, timeout_s) = (std::os::fd::AsRawFd::as_raw_fd(listener), libc::c_int::from(10_u8));
+    let length = size_of_val(&timeout_s) as libc::socklen_t;
+    // SAFETY: `listener` keeps the descriptor open, and the pointer is valid for `length` bytes.
+    unsafe {
+        libc::setsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, (&raw const timeout_s).cast(), length)
+    };
 }
 
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn ByteStream>> {

@@ -1,6 +1,7 @@
 //! Links over TLS 1.3, authenticated by raw Ed25519 public keys (RFC 7250).
 
 pub(crate) mod config;
+mod last_flight;
 
 use std::collections::VecDeque;
 use std::io::{self, Write as _};
@@ -19,6 +20,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 use tokio_util::codec::{Encoder as _, FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use self::config::ServerConfigs;
+use self::last_flight::LastFlightBuffer;
 use crate::cell::MAX_CELL_LENGTH;
 use crate::datagram::DatagramEndpoint;
 use crate::link::{Greeting, Handshake, Link, LinkProtocol, Network};
@@ -60,9 +62,11 @@ impl Network for TlsNetwork {
     async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
         let stream = self.sockets.connect(address).await?;
         let identity = self.identity.clone();
+        let stream = LastFlightBuffer::new(stream, identity.is_none());
         Ok(Box::pin(async move {
             let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol.name()));
-            let stream = connector.connect(config::SERVER_NAME.into(), stream).await?;
+            let mut stream = connector.connect(config::SERVER_NAME.into(), stream).await?;
+            stream.get_mut().0.finish_handshake();
             Ok(build_link(Some(peer), stream, protocol.max_response_length(), protocol.max_request_length()))
         }))
     }

@@ -1,4 +1,4 @@
-//! Process-wide setup: logging, resource limits and termination signals.
+//! Process-wide setup: the allocator, logging, resource limits and termination signals.
 
 use std::io::{self, IsTerminal as _};
 
@@ -6,6 +6,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
+
+/// The system allocator takes 7% of a relay's CPU time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Sends log records to stderr, filtered by `GULLWING_LOG` or else by `default_filter`.
 pub fn init_logging(default_filter: &str) {

@@ -54,6 +54,7 @@ impl ServerEnvironment {
             wrap_store: Box::new(|store| store),
             rng,
             retirement: CancellationToken::new(),
+            sleep_thread: None,
             monitoring_listener: None,
             lock: None,
         }

@@ -30,11 +30,12 @@ pub async fn wait_until<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     tokio::time::timeout(TIMEOUT, attempts).await.expect("the condition did not hold within TIMEOUT")
 }
 
-/// Connects as a client, and reads the greeting.
+/// Connects as a client, reads the greeting and sends the end of the handshake.
 pub async fn connect_relay(network: &dyn Network, relay: &RelayEntry) -> Link {
     let mut link =
         wait_until(async || network.connect(relay.node.id, &relay.node.address, LinkProtocol::Cells).await.ok()).await;
     assert!(matches!(receive_cell(&mut link).await, Some(Cell::Status { .. })));
+    link.sink.flush().await.unwrap();
     link
 }
 

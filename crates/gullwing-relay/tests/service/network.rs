@@ -126,6 +126,7 @@ impl TestNetwork {
             wrap_store: Box::new(|store| store),
             rng: rand::make_rng(),
             retirement: CancellationToken::new(),
+            sleep_thread: None,
             monitoring_listener: None,
             lock: None,
             operator_key: identity.clone(),

@@ -7,7 +7,7 @@ use aws_lc_rs::signature::Ed25519KeyPair;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, Resumption};
-use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -22,8 +22,11 @@ use rustls::{
 const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 
 /// X25519 only, as in the onion layers. A hybrid ML-KEM exchange would add 2.3 kB to each of a phone's connections.
-static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(CryptoProvider { kx_groups: vec![kx_group::X25519], ..default_provider() }));
+/// The suites are those with SHA-256, for which processors have instructions.
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256, cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups: vec![kx_group::X25519], ..default_provider() })
+});
 
 /// The verifier ignores the server's name, and an IP address is never sent as SNI.
 pub(crate) const SERVER_NAME: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
