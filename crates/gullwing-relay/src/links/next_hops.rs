@@ -87,7 +87,8 @@ impl Links {
                 .iter()
                 .chain(earlier)
                 .filter(|other| other.is_active() && is_next_hop(relay, other, &[next.storage]));
-            self.warm_up.relays = next_hops.map(|other| other.index).take(PROBES_PER_PEER * self.count_peers()).collect();
+            self.warm_up.relays =
+                next_hops.map(|other| other.index).take(PROBES_PER_PEER * self.count_peers()).collect();
         }
         for index in self.warm_up.relays.split_off(self.warm_up.relays.len().saturating_sub(PROBES_PER_TICK)) {
             // A refusal means that the relay is already known to be unreachable.
