@@ -16,6 +16,11 @@ const CHECKSUM_LABEL: &str = "gullwing/v1/directory-cache";
 const FILE_NAME: &str = "directory";
 /// The file has about 500 kB at 3,000 relays, so a version without a changed entry is written only this often.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(600);
+/// The rate at which a large file is rewritten. Some entry of 3,000 changes in most versions, and writing each would
+/// cost a volunteer's disk 2 to 5 GB a day.
+const WRITE_BYTES_PER_SECOND: usize = 4096;
+/// The length of a file, about 400 relays, up to which every change is written at once.
+const UNLIMITED_FILE_LENGTH: usize = 64 << 10;
 
 /// Returns the cached directory, or the genesis directory if there is no valid one. Fails on a newer file format.
 pub fn load_directory(genesis: &Genesis, disk: &dyn Disk) -> io::Result<Arc<DirectoryView>> {
@@ -57,10 +62,14 @@ pub(super) async fn cache_directory(disk: &dyn Disk, mut directory: watch::Recei
     while directory.changed().await.is_ok() {
         let current = Arc::clone(&directory.borrow_and_update());
         if is_cache_outdated(&cached, &current) {
-            match replace_file(disk, FILE_NAME, &append_checksum(current.encode_file())).await {
+            let content = append_checksum(current.encode_file());
+            let pause_s = content.len().saturating_sub(UNLIMITED_FILE_LENGTH) / WRITE_BYTES_PER_SECOND;
+            match replace_file(disk, FILE_NAME, &content).await {
                 Ok(_) => cached = current,
                 Err(error) => tracing::warn!(%error, version = current.version(), "cannot cache the directory"),
             }
+            drop(content);
+            tokio::time::sleep(Duration::from_secs(pause_s as u64)).await;
         }
     }
 }
@@ -102,6 +111,24 @@ mod tests {
             treasury: 0,
         };
         build_genesis(plan).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn delays_the_next_write_of_a_large_directory() {
+        let (base, disk) = (DirectoryView::from_genesis(&build_test_genesis()), MemoryDisk::default());
+        let versions = [1, 2].map(|version| {
+            let mut directory = base.directory().clone();
+            directory.relays.resize(3000 + version, directory.relays[0].clone());
+            base.trust_successor(directory, None)
+        });
+        let (sender, receiver) = watch::channel(base);
+        let mut task = std::pin::pin!(cache_directory(&disk, receiver));
+        assert!(futures::poll!(&mut task).is_pending());
+        for (published, wait_s, expected) in [(Some(0), 1, 0), (Some(1), 60, 0), (None, 60, 1)] {
+            published.map(|index: usize| sender.send_replace(Arc::clone(&versions[index])));
+            tokio::time::timeout(Duration::from_secs(wait_s), &mut task).await.unwrap_err();
+            assert!(read_file(&disk, FILE_NAME).unwrap().starts_with(&versions[expected].encode_file()));
+        }
     }
 
     #[test]
