@@ -1,41 +1,61 @@
-//! What the fuzz targets share.
+//! The checks that the fuzzer and the property tests apply to each decoder.
 //!
-//! A target whose decoder is private compiles the decoder's source files as its own modules, with `#[path]`.
+//! The source files of private decoders are compiled as modules of this crate, so the shipped code needs no entry point
+//! for fuzzing. The imports below resolve the `crate::` paths in those files.
 
-pub mod client;
+mod client;
+mod environment;
+mod samples;
+pub mod targets;
 
-use std::sync::LazyLock;
+#[allow(dead_code)]
+#[path = "../../crates/gullwing/src/records.rs"]
+mod records;
+
+#[allow(dead_code)]
+#[path = "../../crates/gullwing-consensus/src"]
+mod consensus {
+    pub mod block;
+    pub mod gate;
+    pub mod key_share;
+    pub mod network;
+    pub mod progress;
+    pub mod scheme;
+    pub mod snapshot;
+    pub mod threshold;
+}
+
+#[allow(dead_code)]
+#[path = "../../crates/gullwing-issuer/src"]
+mod issuer {
+    pub mod accounts;
+    pub mod journal;
+}
+
+#[allow(dead_code)]
+#[path = "../../crates/gullwing-validator/src"]
+mod validator {
+    mod application;
+    pub mod certification;
+    pub mod mempool;
+    pub mod monitor;
+    pub mod reachability;
+    pub mod server;
+    pub mod service;
+}
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::genesis::Genesis;
+use gullwing_consensus::{MAX_PAYLOAD_LENGTH, Status, ThresholdSignature, ValidatorKey};
+use gullwing_issuer::VoucherId;
 use gullwing_protocol::hash::encode_value;
-use gullwing_protocol::time::Epoch;
-use gullwing_protocol::token_signer::TokenSigner;
-use rand::SeedableRng as _;
-use rand::rngs::StdRng;
+use gullwing_validator::ValidatorError;
 
-/// The network of the ledger's sample files.
-pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| {
-    Genesis::from_toml(include_str!("../../crates/gullwing-ledger/tests/fixtures/network-v1.toml")).unwrap()
-});
-
-/// The issuer key of the test vectors.
-pub static SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| {
-    let key = include_bytes!("../../crates/gullwing-protocol/tests/message_path/test-issuer-key.der");
-    TokenSigner::from_pkcs8(Epoch(20), key).unwrap()
-});
-
-/// Returns the same generator for each input, so that a failure is reproducible.
-pub fn create_rng() -> StdRng {
-    StdRng::seed_from_u64(0)
-}
+use self::consensus::*;
+use self::environment::{create_disk, create_rng, run_future};
+use self::issuer::*;
+use self::validator::*;
 
 /// Decodes `bytes`, and asserts that they are the value's only encoding.
-pub fn decode_canonical<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+fn decode_canonical<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
     borsh::from_slice(bytes).ok().inspect(|value| assert_eq!(encode_value(value), bytes))
-}
-
-/// Runs `future` on a new runtime with paused time, so that timeouts cost no real time.
-pub fn run_future<F: Future>(future: F) -> F::Output {
-    tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(future)
 }

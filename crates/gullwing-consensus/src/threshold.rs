@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_codec::{DecodeExt as _, Encode as _};
+use commonware_codec::{Copying, DecodeExt as _, Encode as _};
 use commonware_cryptography::bls12381::primitives::ops::{self, threshold};
 use commonware_cryptography::bls12381::primitives::variant::{MinSig, PartialSignature, Variant as _};
 use commonware_cryptography::ed25519::PublicKey;
@@ -63,16 +63,22 @@ impl ThresholdSigner {
 
     pub(crate) async fn receive_partials(&self, mut receiver: ChannelReceiver) {
         while let Ok((peer, bytes)) = receiver.recv().await {
-            let Ok((message, partial, is_request)) = WireMessage::decode(bytes) else { continue };
-            let Some(session) = self.find_session(&message) else { continue };
-            if self.key_share.output.players().position(&peer) != Some(partial.index.into()) {
-                continue;
-            }
-            if is_request {
-                self.send_partial(Recipients::One(peer), &session, false);
-            }
-            self.add_partial(&session, partial);
+            self.handle_message(peer, bytes.as_ref());
         }
+    }
+
+    /// Returns whether `bytes` are the partial signature of `peer`, not yet verified, for an approved message.
+    pub(crate) fn handle_message(&self, peer: PublicKey, bytes: &[u8]) -> bool {
+        let Ok((message, partial, is_request)) = WireMessage::decode(Copying(bytes)) else { return false };
+        let Some(session) = self.find_session(&message) else { return false };
+        if self.key_share.output.players().position(&peer) != Some(partial.index.into()) {
+            return false;
+        }
+        if is_request {
+            self.send_partial(Recipients::One(peer), &session, false);
+        }
+        self.add_partial(&session, partial);
+        true
     }
 
     fn find_session(&self, message: &[u8; 32]) -> Option<Arc<Session>> {

@@ -2,6 +2,7 @@
 
 pub mod cli;
 mod daemon;
+pub mod founding;
 pub mod localnet;
 pub mod monitoring_client;
 pub mod ports;

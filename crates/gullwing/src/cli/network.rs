@@ -1,26 +1,23 @@
 //! The `network` commands, with which founders on separate hosts agree on `network.toml`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context as _, ensure};
-use gullwing_protocol::directory::NodeDescriptor;
-use gullwing_protocol::genesis::{
-    FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, Parameters, ValidatorEntry, build_genesis,
-};
-use gullwing_protocol::signature::{AccountId, NodeId};
+use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::{Calendar, Timestamp};
-use gullwing_protocol::token::IssuerKey;
 use gullwing_runtime::clock::{Clock as _, SystemClock};
-use gullwing_runtime::files::{create_file, read_toml};
+use gullwing_runtime::files::create_file;
 use gullwing_validator::ValidatorError;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::json;
 
 use super::context::Context;
+use crate::founding::{
+    Committee, Descriptions, FoundingPlan, IssuerDescription, RelayDescription, ValidatorDescription, assemble_genesis,
+    read_plan,
+};
 use crate::provision::GROUPS_PER_RELAY;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
-const MIN_FAULT_TOLERANT_COMMITTEE_SIZE: usize = 4;
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum NetworkCommand {
@@ -64,60 +61,6 @@ pub(super) enum DescribeCommand {
     },
 }
 
-/// The founders' choices.
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct FoundingPlan {
-    timestamp: Timestamp,
-    treasury: u64,
-    /// The units in each founding issuer's account.
-    issuer_balance: u64,
-    /// The units escrowed for each founding issuer's first keys.
-    issuer_escrow: u64,
-    parameters: Parameters,
-}
-
-/// The content of a description file. The concatenation of such files is one too.
-#[derive(Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub(super) struct Descriptions {
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub(super) validators: Vec<ValidatorDescription>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    relays: Vec<RelayDescription>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub(super) issuers: Vec<IssuerDescription>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct ValidatorDescription {
-    pub(super) node: ValidatorEntry,
-    committee: Option<Committee>,
-}
-
-/// A validator's result of the key generation.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Committee {
-    group_key: GroupKey,
-    members: Vec<NodeId>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RelayDescription {
-    operator: AccountId,
-    node: NodeDescriptor,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct IssuerDescription {
-    keys: Vec<IssuerKey>,
-    pub(super) node: NodeDescriptor,
-}
-
 pub(super) fn run_network_command(context: &Context, command: NetworkCommand) -> anyhow::Result<()> {
     match command {
         NetworkCommand::Plan { epoch_seconds, expected_relay_count } => {
@@ -125,7 +68,7 @@ pub(super) fn run_network_command(context: &Context, command: NetworkCommand) ->
         }
         NetworkCommand::Describe(command) => print_document(context, &describe_node(context, command)?),
         NetworkCommand::Assemble { plan_path, output_path, description_paths } => {
-            let genesis = assemble_genesis(read_plan(&plan_path)?, read_descriptions(&description_paths)?)?;
+            let genesis = assemble_genesis(&plan_path, &description_paths)?;
             create_file(&output_path, genesis.to_toml().as_bytes())?;
             let network_id = genesis.compute_network_id();
             let text =
@@ -152,12 +95,6 @@ fn build_default_plan(epoch_seconds: u32, expected_relay_count: u16) -> anyhow::
         issuer_escrow: 200_000,
         parameters,
     })
-}
-
-fn read_plan(path: &Path) -> anyhow::Result<FoundingPlan> {
-    let plan: FoundingPlan = read_toml(path)?;
-    plan.parameters.validate().with_context(|| path.display().to_string())?;
-    Ok(plan)
 }
 
 fn describe_node(context: &Context, command: DescribeCommand) -> anyhow::Result<Descriptions> {
@@ -190,71 +127,4 @@ fn describe_node(context: &Context, command: DescribeCommand) -> anyhow::Result<
         }
     }
     Ok(descriptions)
-}
-
-/// Returns the nodes of all files, each role sorted by id.
-pub(super) fn read_descriptions(paths: &[PathBuf]) -> anyhow::Result<Descriptions> {
-    let mut all = Descriptions::default();
-    for path in paths {
-        let Descriptions { validators, relays, issuers } = read_toml(path)?;
-        ensure!(validators.len() + relays.len() + issuers.len() > 0, "{} describes no node", path.display());
-        all.validators.extend(validators);
-        all.relays.extend(relays);
-        all.issuers.extend(issuers);
-    }
-    all.validators.sort_by_key(|validator| validator.node.id);
-    all.relays.sort_by_key(|relay| relay.node.id);
-    all.issuers.sort_by_key(|issuer| issuer.node.id);
-    Ok(all)
-}
-
-/// Returns the group key, if `validators` are exactly the members of one key generation.
-fn verify_committee(validators: &[ValidatorDescription]) -> anyhow::Result<GroupKey> {
-    let mut group_key = None;
-    for ValidatorDescription { node, committee } in validators {
-        let id = node.id;
-        let committee = committee.as_ref().with_context(|| {
-            format!(
-                "the description of validator {id} has no group key: describe it again after `validator generate-key`"
-            )
-        })?;
-        ensure!(
-            committee.members.iter().eq(validators.iter().map(|validator| &validator.node.id)),
-            "the {} described validators are not the {} with which validator {id} generated its key",
-            validators.len(),
-            committee.members.len()
-        );
-        ensure!(
-            *group_key.get_or_insert(committee.group_key) == committee.group_key,
-            "validator {id} has another group key than the others: run `validator generate-key` again on all of them"
-        );
-    }
-    group_key.context("the descriptions include no validator")
-}
-
-fn assemble_genesis(plan: FoundingPlan, descriptions: Descriptions) -> anyhow::Result<Genesis> {
-    let Descriptions { validators, relays, issuers } = descriptions;
-    let group_key = verify_committee(&validators)?;
-    if validators.len() < MIN_FAULT_TOLERANT_COMMITTEE_SIZE {
-        tracing::warn!("a committee of fewer than {MIN_FAULT_TOLERANT_COMMITTEE_SIZE} validators tolerates no failure");
-    }
-    for IssuerDescription { keys, node } in &issuers {
-        ensure!(!keys.is_empty(), "issuer {} has no token key: describe it again with --plan", node.id);
-    }
-    let (escrow, balance) = (plan.issuer_escrow, plan.issuer_balance);
-    Ok(build_genesis(GenesisPlan {
-        parameters: plan.parameters,
-        timestamp: plan.timestamp,
-        group_key,
-        validators: validators.into_iter().map(|validator| validator.node).collect(),
-        relays: relays
-            .into_iter()
-            .map(|RelayDescription { operator, node }| FoundingRelay { node, operator })
-            .collect(),
-        issuers: issuers
-            .into_iter()
-            .map(|IssuerDescription { keys, node }| FoundingIssuer { node, keys, escrow, balance })
-            .collect(),
-        treasury: plan.treasury,
-    })?)
 }

@@ -12,8 +12,8 @@ use serde_json::json;
 use tokio::runtime::Builder;
 
 use super::context::{Context, block_on, run_server};
-use super::network::read_descriptions;
 use super::output::show_progress;
+use crate::founding::read_descriptions;
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum ValidatorCommand {

@@ -1,24 +1,27 @@
 //! The fields of an envelope: whatever a sender can seal opens to the same part, or is rejected.
-#![no_main]
 
 use std::sync::LazyLock;
 
-use gullwing_fuzz::{SIGNER, create_rng, decode_canonical};
 use gullwing_protocol::directory::PlacementGroup;
 use gullwing_protocol::envelope::{OpenError, SealInput, open_envelope, seal_envelope};
 use gullwing_protocol::fragment::verify_fragment;
 use gullwing_protocol::genesis::NetworkId;
+use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::message::{MessageId, MessageKind, split_message};
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::SpendableToken;
+
+use crate::samples::{GENESIS, SIGNER};
+use crate::{create_rng, decode_canonical};
 
 static TOKEN: LazyLock<SpendableToken> = LazyLock::new(|| SIGNER.mint_token(&mut create_rng()));
 static MAILBOX: LazyLock<MailboxSecret> = LazyLock::new(|| MailboxSecret::from_bytes([1; 32]));
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+pub(super) fn check_input(bytes: &[u8]) -> bool {
     decode_canonical::<MailboxKeys>(bytes);
-    let Some((coding, advertised_key, part)) = decode_canonical(bytes) else { return };
+    let Some((coding, advertised_key, part)) = decode_canonical(bytes) else { return false };
     let input = SealInput {
         network_id: &NetworkId([3; 32]),
         coding,
@@ -31,11 +34,19 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         recipient_key: None,
         part: &part,
     };
-    let Ok(fragments) = seal_envelope(&input, &TOKEN, &mut create_rng()) else { return };
+    let Ok(fragments) = seal_envelope(&input, &TOKEN, &mut create_rng()) else { return false };
     let fragments: Vec<_> =
         fragments.into_iter().skip(1).map(|fragment| verify_fragment(fragment, coding).unwrap()).collect();
     match open_envelope(&fragments, coding, &MAILBOX, &KeyChain::generate(Epoch(0), &mut create_rng())) {
         Ok(opened) => assert_eq!((opened.part, opened.advertised_key), (part, advertised_key)),
         Err(error) => assert!(error == OpenError::Malformed && advertised_key.is_some()),
     }
-});
+    true
+}
+
+pub(super) fn list_samples() -> Vec<Vec<u8>> {
+    let coding = GENESIS.parameters.coding;
+    let parts = split_message(MessageId([7; 16]), MessageKind::Content, Timestamp(9), &[1; 2000], coding).unwrap();
+    let advertised_key = KeyChain::generate(Epoch(0), &mut create_rng()).advertise_key(Epoch(0));
+    parts.iter().map(|part| encode_value(&(coding, advertised_key, part))).collect()
+}

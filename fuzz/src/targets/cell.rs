@@ -1,12 +1,13 @@
 //! Cells, and the onion layers in them as a node and a client open them.
-#![no_main]
 
-use gullwing_fuzz::{create_rng, decode_canonical};
 use gullwing_protocol::signature::SigningKey;
 use gullwing_transport::cell::{Cell, Forward, Reply};
 use gullwing_transport::onion::{
     ClientChannel, DestinationLayer, Layer, MiddleLayer, OnionError, OnionSecret, ServerChannel,
 };
+
+use crate::samples::read_bytes;
+use crate::{create_rng, decode_canonical};
 
 fn open_layer<L: Layer>(layer: &[u8]) -> Result<(), OnionError> {
     let secret = OnionSecret::derive(&SigningKey::from_seed(&[9; 32]));
@@ -14,10 +15,16 @@ fn open_layer<L: Layer>(layer: &[u8]) -> Result<(), OnionError> {
     ServerChannel::<L>::accept(&secret, &ServerChannel::<L>::read_channel_id(layer)?)?.open_request(layer).map(drop)
 }
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+pub(super) fn check_input(bytes: &[u8]) -> bool {
     decode_canonical::<Vec<Forward>>(bytes);
     decode_canonical::<Vec<Reply>>(bytes);
-    if let Some(Cell::ToMiddle { layer, .. } | Cell::ToDestination { layer, .. }) = decode_canonical(bytes) {
+    let cell = decode_canonical(bytes);
+    if let Some(Cell::ToMiddle { layer, .. } | Cell::ToDestination { layer, .. }) = &cell {
         let _ = (open_layer::<MiddleLayer>(&layer), open_layer::<DestinationLayer>(&layer));
     }
-});
+    cell.is_some()
+}
+
+pub(super) fn list_samples() -> Vec<Vec<u8>> {
+    vec![read_bytes("request_cell")]
+}

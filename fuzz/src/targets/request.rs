@@ -1,11 +1,10 @@
 //! Requests and responses, with the verification that a relay applies.
-#![no_main]
 
 use std::sync::LazyLock;
 
-use gullwing_fuzz::{SIGNER, create_rng, decode_canonical};
 use gullwing_protocol::fragment::prepare_put;
 use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::mailbox::prepare_authorization;
 use gullwing_protocol::receipt::prepare_receipt;
 use gullwing_protocol::request::{ChannelBinding, Request, Response};
@@ -15,6 +14,9 @@ use gullwing_protocol::token::TokenVerifier;
 use gullwing_protocol::tombstone::prepare_tombstone;
 use gullwing_protocol::verification::{Prepared, VerifyError, verify_batch};
 
+use crate::samples::{SAMPLE, SIGNER, Sample, read_value};
+use crate::{create_rng, decode_canonical};
+
 static VERIFIER: LazyLock<TokenVerifier> = LazyLock::new(|| TokenVerifier::new(SIGNER.public_key()).unwrap());
 
 fn assert_batch_agrees<T>(prepare: impl Fn() -> Result<Prepared<T>, VerifyError>) {
@@ -22,9 +24,9 @@ fn assert_batch_agrees<T>(prepare: impl Fn() -> Result<Prepared<T>, VerifyError>
     assert_eq!(batch_result.err(), prepare().and_then(Prepared::finish).err());
 }
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+pub(super) fn check_input(bytes: &[u8]) -> bool {
     let (parameters, relay_id) = (Parameters::new(Calendar::new(Timestamp(0), 86_400_000)), NodeId([4; 32]));
-    decode_canonical::<Response>(bytes);
+    let is_response = decode_canonical::<Response>(bytes).is_some();
     match decode_canonical(bytes) {
         Some(Request::Put(fragment)) => assert_batch_agrees(|| prepare_put(*fragment.clone(), &VERIFIER, &parameters)),
         Some(Request::SubmitReceipt(record)) => {
@@ -33,9 +35,27 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         Some(Request::Fetch { authorization, .. }) => {
             assert_batch_agrees(|| prepare_authorization(&authorization, &relay_id, &ChannelBinding([5; 32])))
         }
-        Some(Request::Acknowledge { authorization, tombstone, .. }) => {
-            assert_batch_agrees(|| prepare_tombstone(tombstone.clone(), &authorization.address))
+        Some(Request::Acknowledge { tombstone, .. } | Request::AcknowledgeCompact(tombstone, _)) => {
+            assert_batch_agrees(|| prepare_tombstone(tombstone.clone(), &SAMPLE.fragment.manifest.private.address))
         }
-        _ => {}
+        Some(_) => {}
+        None => return is_response,
     }
-});
+    true
+}
+
+pub(super) fn list_samples() -> Vec<Vec<u8>> {
+    let Sample { fragment, receipt, tombstone } = SAMPLE.clone();
+    let requests = [
+        Request::Put(fragment.clone().into()),
+        Request::Fetch { authorization: read_value("authorization"), start: tombstone.token_id, limit: 8, lease_s: 60 },
+        Request::Acknowledge {
+            authorization: read_value("authorization"),
+            tombstone: tombstone.clone(),
+            receipt: Some(receipt.receipt.clone().into()),
+        },
+        Request::AcknowledgeCompact(tombstone, receipt.receipt.clone().into()),
+        Request::SubmitReceipt(receipt.into()),
+    ];
+    requests.iter().map(encode_value).chain([encode_value(&Response::Push(fragment.into()))]).collect()
+}

@@ -1,0 +1,32 @@
+//! A line of the daemon's JSON-RPC, whose methods run on an offline client.
+
+#[allow(dead_code)]
+#[path = "../../../crates/gullwing/src/daemon/json_rpc.rs"]
+mod json_rpc;
+#[path = "../../../crates/gullwing/src/daemon/methods.rs"]
+mod methods;
+
+use tokio::time::{Duration, timeout};
+
+use crate::client::{SAMPLE_RECORDS, open_client};
+use crate::run_future;
+
+const PARSE_ERROR_CODE: i32 = -32_700;
+
+pub(super) fn check_input(bytes: &[u8]) -> bool {
+    let Ok(line) = str::from_utf8(bytes) else { return false };
+    run_future(async {
+        let client = open_client(&SAMPLE_RECORDS).unwrap();
+        let call = json_rpc::handle_line(line, |method, parameters| methods::call_method(&client, method, parameters));
+        let Ok(Some(output)) = timeout(Duration::from_secs(60), call).await else { return false };
+        for response in output.as_array().map_or(std::slice::from_ref(&output), Vec::as_slice) {
+            assert!(response.get("id").is_some());
+            assert_ne!(response.get("result").is_some(), response["error"]["code"].is_i64());
+        }
+        output["error"]["code"] != PARSE_ERROR_CODE
+    })
+}
+
+pub(super) fn list_samples() -> Vec<Vec<u8>> {
+    include_str!("requests.jsonl").lines().map(Vec::from).collect()
+}
