@@ -154,6 +154,10 @@ class CheckTest(unittest.TestCase):
         self.events["relay-0"]["fragment_count"] = 1
         self.assert_failed_checks("coverage")
 
+    def test_fragment_that_a_wipe_removed_is_not_stale(self) -> None:
+        self.events["pause"]["kind"] = "wipe"
+        self.assert_failed_checks("coverage")
+
     def test_failed_claim_is_excused_only_by_missing_response_after_disk_loss(self) -> None:
         self.claim["state"] = {"name": "failed", "reason": "missing_response"}
         self.transfer_to_operator(-1)

@@ -190,15 +190,16 @@ fn check_message(rules: &Rules, message: &SentMessage, poll: Option<Time>, is_de
 
 /// Returns the tokens of a delivered message, each with the time from which its recipient could delete it.
 ///
-/// A pending message can be delivered and then sealed again in a new epoch. The recipient need not meet that
-/// second envelope before the first qualifying `poll`.
+/// That is the delivery, unless a pending message was delivered and its second seal was saved later. That envelope may
+/// not exist yet at the deadline, and the recipient need not find it before the first qualifying `poll`.
 fn list_delivered_envelopes(
     message: &SentMessage,
     poll: Option<Time>,
     delivery: &Delivery,
 ) -> impl Iterator<Item = (Digest, Time)> {
     let saved_tokens = message.save.iter().flat_map(|save| &save.envelopes).map(|envelope| envelope.token);
-    let discovery_time = poll.unwrap_or(Time::MAX).max(delivery.time);
+    let is_saved_later = message.save.as_ref().is_some_and(|save| save.time > delivery.time);
+    let discovery_time = if is_saved_later { poll.unwrap_or(Time::MAX) } else { delivery.time };
     let other_tokens = saved_tokens.filter(|token| !delivery.tokens.contains(token));
     delivery
         .tokens

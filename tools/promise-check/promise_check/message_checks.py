@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import chain
 
+from .credit_checks import DISK_LOSS_FAULTS
 from .record import Json
 from .run import Run
 
@@ -104,15 +105,21 @@ def count_undelivered_fragments(run: Run) -> int:
 
 
 def count_stale_fragments(run: Run) -> int:
-    """Counts the fragments that were delivered while their relay was unreachable, and expire after the deadline."""
-    return sum(
-        message.envelope_count
+    """Counts the fragments that were delivered while their relay was unreachable, and that nothing else removes.
+
+    An expiry before the deadline would, and so would the loss of the disk.
+    """
+    disk_loss_times = run.get_fault_times(*DISK_LOSS_FAULTS)
+    counts = {
+        (message.text, fault["node"]): message.envelope_count
         for fault in run.list_events("fault")
         if fault.get("end", 0) > run.schedule.load_end - run.schedule.epoch_s
         for message in run.messages.values()
         if run.network.get_epoch(message.sent_at) >= run.oldest_unexpired_epoch
         if fault["node"] in message.relays and message.saved_at < fault["time"] < message.delivered_at < fault["end"]
-    )
+        if disk_loss_times.get(fault["node"], 0) < message.saved_at
+    }
+    return sum(counts.values())
 
 
 def check_erasure(run: Run) -> Iterator[str]:

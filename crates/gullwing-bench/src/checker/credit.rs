@@ -107,6 +107,14 @@ mod tests {
     }
 
     #[test]
+    fn counts_a_paid_claim_whose_relay_has_no_receipts() {
+        let mut tally = build_tally([1, 1]);
+        assert_eq!(tally.unchecked_claim_count, 0);
+        tally.add_settlement(&[(RELAYS[0], ClaimState::Paid { unique_leaf_count: 1, credit: 1 })], &[]);
+        assert_eq!(tally.unchecked_claim_count, 1);
+    }
+
+    #[test]
     fn detects_credit_without_a_passing_claim() {
         let mut tally = build_tally([1, 0]);
         RELAYS.iter().for_each(|relay| tally.check_total(relay, 1));

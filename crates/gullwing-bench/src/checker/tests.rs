@@ -137,9 +137,11 @@ fn starts_the_deletion_deadline_after_the_delivery_and_the_last_fault() {
 }
 
 #[test]
-fn starts_the_deletion_deadline_of_a_second_seal_at_the_first_qualifying_poll() {
-    for (poll_s, late_count) in [(5.0, 0), (104.0, 1), (106.0, 0)] {
-        let mut history = build_history(&[10.5]);
+fn starts_the_deletion_deadline_at_the_first_qualifying_poll_only_for_a_seal_saved_after_the_delivery() {
+    for (delivery_s, poll_s, late_count) in
+        [(10.5, 5.0, 0), (10.5, 104.0, 1), (10.5, 106.0, 0), (12.0, 5.0, 1), (12.0, 106.0, 1)]
+    {
+        let mut history = build_history(&[delivery_s]);
         history.deliveries[0].tokens = [Digest(7)].into();
         history.inventories.push(Inventory { relay: 0, tokens: vec![Digest(3)] });
         let verdict = compute_verdict(&history, "day_length_s = 60", poll_s);
