@@ -14,6 +14,7 @@ mod guard_link;
 mod guard_selection;
 mod options;
 mod overlap;
+mod refusals;
 mod round_trip;
 mod sample;
 mod synchronization;
@@ -42,6 +43,8 @@ use self::guard_link::GuardLinks;
 pub use self::options::{Hedging, RoutingOptions};
 use self::overlap::ContactLog;
 pub use self::overlap::Overlap;
+pub use self::refusals::Priority;
+use self::refusals::Refusals;
 use self::sample::Samples;
 use self::synchronization::SynchronizationState;
 use crate::store::{Store, StoreError};
@@ -56,6 +59,9 @@ pub enum RoutingError {
     /// No guard of the sample accepted a connection.
     #[error("no guard relay is reachable: check the network connection, or import a newer directory file")]
     NoGuard,
+    /// Guards answer, but refuse new work.
+    #[error("the network is overloaded: try again later")]
+    Overloaded,
     /// The directory has no active middle whose operator differs from the guard's.
     #[error("the directory lists no usable middle relay")]
     NoMiddle,
@@ -77,6 +83,13 @@ pub enum RoutingError {
     /// An imported directory cannot be persisted.
     #[error(transparent)]
     Store(Arc<StoreError>),
+}
+
+impl RoutingError {
+    /// Returns whether no guard took the request, so that one to another destination would fail too.
+    pub fn is_guard_failure(&self) -> bool {
+        matches!(self, Self::NoGuard | Self::Overloaded)
+    }
 }
 
 /// The dependencies of a client or [`Router`], for a load generator or simulator that substitutes them.
@@ -127,6 +140,7 @@ struct State {
     clock_offset: ClockOffset,
     samples: Samples,
     links: GuardLinks,
+    refusals: Refusals,
     circuits: CircuitTable,
     contacts: ContactLog,
     synchronization: SynchronizationState,
@@ -154,6 +168,7 @@ impl Router {
             clock_offset: ClockOffset::load(&*store)?,
             samples: Samples::load_or_create(&*store, &mut rng)?,
             links: GuardLinks::default(),
+            refusals: Refusals::default(),
             circuits: CircuitTable::default(),
             contacts: ContactLog::default(),
             synchronization: SynchronizationState::default(),

@@ -109,7 +109,7 @@ impl Sender {
         let directory_version = self.router.get_directory().version();
         let result = self.upload_message(message).await;
         if let Err(SendError::Unacknowledged { cause, .. }) = &result
-            && !matches!(cause, PutError::Routing(RoutingError::NoGuard))
+            && !matches!(cause, PutError::Routing(error) if error.is_guard_failure())
             && Box::pin(self.router.synchronize_through(Direction::Send)).await.is_ok()
             && self.router.get_directory().version() > directory_version
         {

@@ -205,7 +205,7 @@ impl TokenWallet {
     /// Updates the clock and the directory, on which the choice of the issuer's key depends.
     async fn synchronize_router(&self) -> Result<(), RoutingError> {
         match self.router.synchronize_through(Direction::Send).await {
-            Err(RoutingError::NoGuard) => Err(RoutingError::NoGuard),
+            Err(error) if error.is_guard_failure() => Err(error),
             _ => Ok(()),
         }
     }

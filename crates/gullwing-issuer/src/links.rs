@@ -76,7 +76,12 @@ impl Endpoint {
             match Cell::decode(&frame) {
                 Ok(Cell::StatusRequest) => queue_cell(
                     &replies,
-                    &Cell::Status { time: self.service.clock.now(), directory_version: 0, silent_relays: Vec::new() },
+                    &Cell::Status {
+                        time: self.service.clock.now(),
+                        directory_version: 0,
+                        queueing_delay_ms: 0,
+                        silent_relays: Vec::new(),
+                    },
                 ),
                 Ok(Cell::ToDestination { tag, layer }) => {
                     let Ok(permit) = Arc::clone(&self.request_permits).try_acquire_owned() else {

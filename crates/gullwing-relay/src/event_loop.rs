@@ -319,6 +319,7 @@ impl EventLoop {
         let context = &mut self.context;
         let mut storage_requests = Vec::new();
         for queue in [&mut self.send_requests, &mut self.receive_requests] {
+            queue.get_standing_delay(context.now).inspect(|&delay| context.admission.record_request_delay(delay));
             let mut served_count = 0;
             while served_count < BATCH_LENGTH
                 && let Some(request) = queue.pop(context.now)

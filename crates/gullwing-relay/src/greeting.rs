@@ -9,17 +9,24 @@ use gullwing_transport::link::Greeting;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::admission::Admission;
+
 /// Builds [`Cell::Status`]. The listener uses it outside the event loop, during handshakes.
 #[derive(Clone)]
 pub(crate) struct StatusSource {
     clock: Arc<dyn Clock>,
     directory: watch::Receiver<Arc<DirectoryView>>,
+    admission: Admission,
     silent_relays: Arc<Mutex<Vec<RelayIndex>>>,
 }
 
 impl StatusSource {
-    pub(crate) fn new(clock: Arc<dyn Clock>, directory: watch::Receiver<Arc<DirectoryView>>) -> Self {
-        Self { clock, directory, silent_relays: Arc::default() }
+    pub(crate) fn new(
+        clock: Arc<dyn Clock>,
+        directory: watch::Receiver<Arc<DirectoryView>>,
+        admission: Admission,
+    ) -> Self {
+        Self { clock, directory, admission, silent_relays: Arc::default() }
     }
 
     pub(crate) fn set_silent_relays(&self, relays: impl Iterator<Item = RelayIndex>) {
@@ -28,10 +35,11 @@ impl StatusSource {
 
     pub(crate) fn build_status(&self) -> Cell {
         let (directory_version, silent_relays) = (self.directory.borrow().version(), self.silent_relays.lock().clone());
-        Cell::Status { time: self.clock.now(), directory_version, silent_relays }
+        let queueing_delay_ms = self.admission.get_queueing_delay_ms();
+        Cell::Status { time: self.clock.now(), directory_version, queueing_delay_ms, silent_relays }
     }
 
     pub(crate) fn into_greeting(self) -> Greeting {
-        Arc::new(move || self.build_status().encode())
+        Arc::new(move || self.admission.admit_connection().then(|| self.build_status().encode()))
     }
 }

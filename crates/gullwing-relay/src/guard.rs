@@ -2,12 +2,14 @@
 
 use std::collections::HashMap;
 use std::hash::RandomState;
+use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure};
+use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure, SESSION_IDLE_TIMEOUT};
 use hashlink::LinkedHashMap;
 use rand::Rng;
+use tokio::time::Instant;
 
 use crate::context::RelayContext;
 use crate::links::LinkId;
@@ -18,6 +20,15 @@ const MAX_CLIENT_CIRCUIT_COUNT: usize = 256;
 const RESERVED_CIRCUIT_COUNT: usize = 16;
 /// The circuits of all connections, about 25 MB, at which each is limited to [`RESERVED_CIRCUIT_COUNT`].
 const SHARED_CIRCUIT_COUNT: usize = 262_144;
+/// For how long a refusal also covers the cells that follow it. Shorter than a client's first retry delay.
+const REFUSAL_DURATION: Duration = Duration::from_millis(80);
+
+/// The admission decision for a connection's recent cells.
+#[derive(Clone, Copy)]
+struct Session {
+    is_admitted: bool,
+    expires_at: Instant,
+}
 
 /// A circuit as its client names it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -34,6 +45,7 @@ pub(crate) struct Guard {
     clients: HashMap<LinkId, LinkedHashMap<ClientCircuit, CircuitTag, RandomState>>,
     /// The inverse of `clients`.
     routes: HashMap<CircuitTag, (LinkId, ClientCircuit)>,
+    sessions: HashMap<LinkId, Session>,
 }
 
 impl Guard {
@@ -46,10 +58,26 @@ impl Guard {
         middle: RelayIndex,
         layer: Bytes,
     ) -> Result<(), ForwardFailure> {
+        if !self.admit_cell(link, context.now, || context.admission.admit_session()) {
+            return Err(ForwardFailure::NotAdmitted);
+        }
         let relay = context.directory.get_relay(middle).filter(|relay| context.can_share_circuit(relay));
         let node = &relay.ok_or(ForwardFailure::Unreachable)?.node;
         let tag = self.translate_tag(link, ClientCircuit { tag, middle }, &mut context.rng);
         context.links.send_request(node, &Cell::ToMiddle { tag, layer })
+    }
+
+    /// Returns whether the session of a cell on `link` is admitted. `admit_session` decides for a new one, unless it is
+    /// the connection's first, which was admitted with the handshake.
+    fn admit_cell(&mut self, link: LinkId, now: Instant, admit_session: impl FnOnce() -> bool) -> bool {
+        let session = self.sessions.entry(link).or_insert(Session { is_admitted: true, expires_at: now });
+        if now > session.expires_at {
+            *session = Session { is_admitted: admit_session(), expires_at: now + REFUSAL_DURATION };
+        }
+        if session.is_admitted {
+            session.expires_at = now + SESSION_IDLE_TIMEOUT;
+        }
+        session.is_admitted
     }
 
     fn translate_tag(&mut self, link: LinkId, circuit: ClientCircuit, rng: &mut impl Rng) -> CircuitTag {
@@ -73,19 +101,27 @@ impl Guard {
     /// Forwards a response from `middle` to its client. A closed circuit is not reported to the middle, which
     /// would learn when the client disconnected.
     pub(crate) fn forward_response(
-        &self,
+        &mut self,
         context: &mut RelayContext,
         middle: RelayIndex,
         tag: CircuitTag,
         layer: Result<Bytes, ForwardFailure>,
     ) {
+        // `NotAdmitted` delays all the client's circuits of this class, which a middle must not be able to cause.
+        let layer = if layer == Err(ForwardFailure::NotAdmitted) { Err(ForwardFailure::Overloaded) } else { layer };
         if let Some((link, circuit)) = self.routes.get(&tag).filter(|(_, circuit)| circuit.middle == middle) {
+            // The acknowledgement of a push or of a slow page must not be refused.
+            if layer.is_ok() {
+                self.sessions
+                    .insert(*link, Session { is_admitted: true, expires_at: context.now + SESSION_IDLE_TIMEOUT });
+            }
             context.links.send_on_link(*link, &Cell::FromGuard { tag: circuit.tag, layer });
         }
     }
 
     /// Forgets the circuits of a closed connection.
     pub(crate) fn remove_client(&mut self, link: LinkId) {
+        self.sessions.remove(&link);
         for (_, tag) in self.clients.remove(&link).unwrap_or_default() {
             self.routes.remove(&tag);
         }

@@ -6,6 +6,7 @@
 //! One event loop handles every cell and calls the three roles. Beside it run [`replication`], which repairs
 //! and deletes with the other storage relays, and [`membership`] and [`claims`], which use the ledger.
 
+mod admission;
 mod cache;
 mod channels;
 pub mod claims;

@@ -16,6 +16,10 @@ define_metrics! {
     /// The metrics of the message path.
     pub(crate) struct Metrics {
         open_links: Gauge = "Links to clients, relays and issuers",
+        queueing_delay_ms: Gauge = "Milliseconds for which cells wait for the CPU",
+        refused_client_percent: Gauge = "The share of new client connections and sessions that is refused",
+        admitted_connections: Counter = "Client connections that got a handshake",
+        refused_connections: Counter = "Client connections refused before their handshake",
         received_cells: Counter = "Cells received",
         received_bytes: Counter = "Bytes in received cells",
         sent_bytes: Counter = "Bytes in sent cells",

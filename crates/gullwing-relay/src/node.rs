@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+use crate::admission::Admission;
 use crate::claims::{ClaimsContext, ClaimsStatus, finish_claims, run_claims};
 use crate::config::RelayConfig;
 use crate::context::RelayContext;
@@ -142,10 +143,13 @@ impl Node {
     /// Starts the listener, replication and the event loop, and returns the event loop's task.
     async fn spawn_data_plane(&mut self, shutdown: CancellationToken) -> Result<tokio::task::Id, RelayError> {
         let network = Arc::clone(&self.inputs.network);
-        let status_source = StatusSource::new(Arc::clone(&self.inputs.clock), self.directory.subscribe());
+        let metrics = Arc::new(Metrics::register(&mut self.registry));
+        let admission = Admission::new(self.derive_rng(), Arc::clone(&metrics));
+        self.tasks.spawn(admission.clone().run_controller(self.get_id(), self.directory.subscribe()));
+        let status_source =
+            StatusSource::new(Arc::clone(&self.inputs.clock), self.directory.subscribe(), admission.clone());
         let greeting = Some(status_source.clone().into_greeting());
         let incoming = network.listen(&self.inputs.config.listen_address, LinkProtocol::Cells, greeting).await?;
-        let metrics = Arc::new(Metrics::register(&mut self.registry));
         let config = &self.inputs.config;
         let datagrams =
             if config.datagram_links { network.bind_datagrams(&config.listen_address).await? } else { None };
@@ -161,6 +165,7 @@ impl Node {
             clock: Arc::clone(&self.inputs.clock),
             now: tokio::time::Instant::now(),
             links,
+            admission,
             status_source,
             metrics,
         };

@@ -58,6 +58,12 @@ impl RequestQueue {
         self.length == 0
     }
 
+    /// Returns the shortest wait of any peer's oldest request. One peer's flood does not raise that while another
+    /// peer has a request.
+    pub(crate) fn get_standing_delay(&self, now: Instant) -> Option<Duration> {
+        self.peers.values().filter_map(|requests| Some(now - requests.front()?.received_at)).min()
+    }
+
     /// Queues `request`, or returns it if its peer's share is full.
     pub(crate) fn push(&mut self, request: SealedRequest) -> Result<(), SealedRequest> {
         if self.length >= FAIR_SHARE_LENGTH {

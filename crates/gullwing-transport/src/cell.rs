@@ -6,6 +6,7 @@
 //! ```
 
 use std::io;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -20,6 +21,10 @@ pub const MAX_CHUNK_LENGTH: usize = 1344;
 
 /// The most relays that a [`Cell::Status`] reports as silent.
 pub const MAX_SILENT_RELAY_COUNT: usize = 256;
+
+/// The time without a request or response that ends a client's session. A guard admits or refuses a session as a
+/// whole, and always admits the first one of a connection.
+pub const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Names a circuit on one hop. The end nearer to the client draws it at random, so that tags on different
 /// hops or circuits cannot be related. A response carries the tag of its request.
@@ -44,6 +49,9 @@ pub enum ForwardFailure {
     /// A queue or rate limit is reached.
     #[error("the relay is overloaded")]
     Overloaded,
+    /// The guard is overloaded, and forwards no cell of this session. Only the guard itself reports this.
+    #[error("the guard did not admit the session")]
+    NotAdmitted,
 }
 
 /// One frame of a [`crate::link::LinkProtocol::Cells`] link.
@@ -102,6 +110,8 @@ pub enum Cell {
         time: Timestamp,
         /// The newest directory version that it can serve.
         directory_version: u64,
+        /// For how long cells currently wait in it, so that a client does not mistake slow relays for silent ones.
+        queueing_delay_ms: u16,
         /// At most [`MAX_SILENT_RELAY_COUNT`] of its next hops that have stopped answering it.
         silent_relays: Vec<RelayIndex>,
     },

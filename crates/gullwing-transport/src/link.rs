@@ -72,7 +72,8 @@ pub struct Link {
 pub type Handshake = BoxFuture<'static, io::Result<Link>>;
 
 /// Builds the first frame of a link from a client. The frame is never lost, and arrives with the handshake.
-pub type Greeting = Arc<dyn Fn() -> Bytes + Send + Sync>;
+/// `None` refuses the client before any cryptography, and its handshake fails with [`io::ErrorKind::ResourceBusy`].
+pub type Greeting = Arc<dyn Fn() -> Option<Bytes> + Send + Sync>;
 
 /// One node's or client's access to the others.
 #[async_trait]

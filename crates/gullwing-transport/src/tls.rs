@@ -1,39 +1,38 @@
 //! Links over TLS 1.3, authenticated by raw Ed25519 public keys (RFC 7250).
 
 pub(crate) mod config;
+mod handshakes;
 mod last_flight;
 
-use std::collections::VecDeque;
 use std::io::{self, Write as _};
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::BytesMut;
-use futures::future::AbortHandle;
 use futures::stream::BoxStream;
-use futures::{StreamExt as _, TryStreamExt as _, future};
+use futures::{StreamExt as _, TryStreamExt as _};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use rustls::server::Acceptor;
 use rustls::sign::CertifiedKey;
+use tokio::io::AsyncWriteExt as _;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 use tokio_util::codec::{Encoder as _, FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use self::config::ServerConfigs;
+use self::handshakes::run_handshakes;
 use self::last_flight::LastFlightBuffer;
 use crate::cell::MAX_CELL_LENGTH;
 use crate::datagram::DatagramEndpoint;
 use crate::link::{Greeting, Handshake, Link, LinkProtocol, Network};
 use crate::socket::{ByteStream, Sockets};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds the memory of unfinished handshakes to about 40 MB. A further connection ends the oldest, so
-/// stalled handshakes cannot block new ones.
-const MAX_CONCURRENT_HANDSHAKES: usize = 2048;
 /// Prevents a busy loop while `accept` fails, as it does at the file descriptor limit.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The buffered bytes at which a sink writes without waiting for a flush: one full TLS record.
 const WRITE_BATCH_LENGTH: usize = 16 << 10;
+/// The fatal TLS alert `internal_error`, with which an overloaded listener answers a client's first message.
+const REFUSAL_RECORD: [u8; 7] = [21, 3, 3, 0, 2, 2, 80];
 
 /// The production [`Network`].
 pub struct TlsNetwork {
@@ -65,7 +64,8 @@ impl Network for TlsNetwork {
         let stream = LastFlightBuffer::new(stream, identity.is_none());
         Ok(Box::pin(async move {
             let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol.name()));
-            let mut stream = connector.connect(config::SERVER_NAME.into(), stream).await?;
+            let mut stream =
+                connector.connect(config::SERVER_NAME.into(), stream).await.map_err(classify_handshake_error)?;
             stream.get_mut().0.finish_handshake();
             Ok(build_link(Some(peer), stream, protocol.max_response_length(), protocol.max_request_length()))
         }))
@@ -86,20 +86,7 @@ impl Network for TlsNetwork {
             }
             accepted.ok()
         });
-        let mut recent_handshakes = VecDeque::<AbortHandle>::new();
-        let start_handshake = move |stream| {
-            let (handshake, handle) = future::abortable(acceptor.clone().accept_link(stream));
-            recent_handshakes.push_back(handle);
-            if recent_handshakes.len() >= MAX_CONCURRENT_HANDSHAKES {
-                recent_handshakes.pop_front().inspect(AbortHandle::abort);
-            }
-            tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)
-        };
-        Ok(streams
-            .map(start_handshake)
-            .buffer_unordered(MAX_CONCURRENT_HANDSHAKES)
-            .filter_map(|result| future::ready(result.ok().and_then(|result| result.ok()?.ok())))
-            .boxed())
+        Ok(run_handshakes(streams.map(move |stream| acceptor.clone().accept_link(stream))).boxed())
     }
 
     async fn bind_datagrams(&self, address: &str) -> io::Result<Option<DatagramEndpoint>> {
@@ -117,11 +104,15 @@ struct LinkAcceptor {
 
 impl LinkAcceptor {
     async fn accept_link(self, stream: Box<dyn ByteStream>) -> io::Result<Link> {
-        let handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        let mut handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let is_node = handshake.client_hello().client_cert_types().is_some();
         let mut early_bytes = BytesMut::new();
         if let Some(build_greeting) = self.greeting.filter(|_| !is_node) {
-            build_codec(self.protocol.max_response_length()).encode(build_greeting(), &mut early_bytes)?;
+            let Some(greeting) = build_greeting() else {
+                handshake.io.write_all(&REFUSAL_RECORD).await?;
+                return Err(io::ErrorKind::ResourceBusy.into());
+            };
+            build_codec(self.protocol.max_response_length()).encode(greeting, &mut early_bytes)?;
         }
         let config = if is_node { self.configs.for_nodes } else { self.configs.for_clients };
         let mut write_result = Ok(());
@@ -131,6 +122,16 @@ impl LinkAcceptor {
         let stream = handshake.await?;
         let peer = config::get_peer_identity(stream.get_ref().1);
         Ok(build_link(peer, stream, self.protocol.max_request_length(), self.protocol.max_response_length()))
+    }
+}
+
+/// Turns the alert of [`REFUSAL_RECORD`] into [`io::ErrorKind::ResourceBusy`].
+fn classify_handshake_error(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|source| source.downcast_ref()) {
+        Some(rustls::Error::AlertReceived(rustls::AlertDescription::InternalError)) => {
+            io::ErrorKind::ResourceBusy.into()
+        }
+        _ => error,
     }
 }
 

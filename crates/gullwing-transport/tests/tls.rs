@@ -53,7 +53,7 @@ async fn rejects_another_identity_or_protocol() {
 async fn greets_a_client_before_reading_the_end_of_its_handshake() {
     let (id, server) = create_node();
     let address = allocate_address();
-    let greeting = Arc::new(|| Bytes::from_static(b"greeting"));
+    let greeting = Arc::new(|| Some(Bytes::from_static(b"greeting")));
     let mut links = server.listen(&address, LinkProtocol::Cells, Some(greeting)).await.unwrap();
     let client = TlsNetwork::for_client(Arc::new(TcpSockets::default()));
     // The server is not polled after the client has sent its last handshake message.

@@ -223,16 +223,18 @@ impl Interface {
         };
         let (listener, peer_boot_count) =
             self.network.access_host(route.destination, find_listener).ok_or(io::ErrorKind::ConnectionRefused)?;
+        let greeting = listener.greeting.filter(|_| self.identity.is_none());
+        let greeting =
+            greeting.map(|build_greeting| build_greeting().ok_or(io::ErrorKind::ResourceBusy)).transpose()?;
         let [local, remote] = pipe::create_links(&self.network, route, [self.boot_count, peer_boot_count]);
         listener
             .links
             .unbounded_send(Link { peer: self.identity, ..remote })
             .map_err(|_| io::ErrorKind::ConnectionRefused)?;
-        let greeting = listener.greeting.filter(|_| self.identity.is_none()).map(|build_greeting| Ok(build_greeting()));
         Ok(Link {
             peer: Some(peer),
             sink: local.sink,
-            stream: futures::stream::iter(greeting).chain(local.stream).boxed(),
+            stream: futures::stream::iter(greeting.map(Ok)).chain(local.stream).boxed(),
         })
     }
 }

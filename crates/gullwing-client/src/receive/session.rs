@@ -19,7 +19,7 @@ use super::retry_schedule::RetrySchedule;
 use super::sources::{PAGE_LENGTH, Source, SourceState, list_sources};
 use crate::Client;
 use crate::event::{Delivery, Event};
-use crate::routing::{self, CircuitKey, EventKind, Exchange};
+use crate::routing::{self, CircuitKey, EventKind, Exchange, Priority};
 use crate::store::StoreError;
 
 /// How long the other pushes of an envelope may take before more relays are asked. It covers a sender's hedge.
@@ -54,6 +54,7 @@ impl<'a> Session<'a> {
             direction: Direction::Receive,
             address: plan.key.address(),
         };
+        let priority = if plan.is_explicit { Priority::Foreground } else { Priority::Background };
         let exchange = match plan.forwarding_phase {
             Some(phase) => client.router().open_exchange_in_phase(circuit_key, phase),
             None => client.router().open_exchange(circuit_key),
@@ -61,7 +62,7 @@ impl<'a> Session<'a> {
         Self {
             client,
             plan,
-            exchange,
+            exchange: exchange.with_priority(priority),
             sources: Vec::new(),
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementQueue::default(),

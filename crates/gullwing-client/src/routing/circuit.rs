@@ -136,6 +136,8 @@ pub(super) struct Circuit {
     middles_version: Option<u64>,
     growth: Growth,
     pub silent_hops: SilentHops,
+    /// When the guard refused a session, for each refusal since the last response.
+    pub refusal_times: Vec<Instant>,
     /// From the guard to a destination and back.
     pub relay_round_trip: RoundTripEstimator,
 }
@@ -200,6 +202,7 @@ impl CircuitTable {
                 middles_version: None,
                 growth: Growth::default(),
                 silent_hops: SilentHops::default(),
+                refusal_times: Vec::new(),
                 relay_round_trip: RoundTripEstimator::new(INITIAL_RELAY_ROUND_TRIP_TIME),
             },
         };

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until};
 use self::request::PendingRequest;
 use super::circuit::{CircuitId, Delivery, Hop};
 use super::overlap::{Contact, Overlap};
-use super::{Router, RoutingError, State};
+use super::{Priority, Router, RoutingError, State};
 
 /// The most responses queued for one exchange, about 3 MB. Further ones are dropped and requested again.
 const INBOX_CAPACITY: usize = 2048;
@@ -59,6 +59,7 @@ pub enum EventKind {
 pub struct Exchange {
     router: Router,
     key: CircuitId,
+    priority: Priority,
     next_request_id: u64,
     requests: BTreeMap<RequestId, PendingRequest>,
     /// Completed fetches with a lease, at most one per destination.
@@ -98,6 +99,7 @@ impl Exchange {
             link_changes: core.link_changes.subscribe(),
             router,
             key,
+            priority: Priority::default(),
             next_request_id: 0,
             requests: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
@@ -106,6 +108,12 @@ impl Exchange {
             inbox_sender,
             link_wait_started_at: None,
         }
+    }
+
+    /// Returns this exchange with `priority` instead of the default.
+    pub fn with_priority(mut self, priority: Priority) -> Self {
+        self.priority = priority;
+        self
     }
 
     /// Queues a request. `build_request` is called for each attempt, with the binding of that attempt's channel.

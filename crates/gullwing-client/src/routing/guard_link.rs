@@ -28,6 +28,10 @@ const PREFERENCE_DELAY_DIVISOR: u32 = 16;
 const MIN_LINK_LIFETIME: Duration = Duration::from_secs(1);
 /// The most cells queued for one guard, about 1.4 MB. Further cells are dropped and later retransmitted.
 const QUEUE_CAPACITY: usize = 1024;
+/// A request and its response wait in five relay queues. The rest is a margin, since a guard reports a median.
+const QUEUEING_DELAY_FACTOR: u32 = 16;
+/// Bounds how much a guard can slow its own replacement by reporting a queueing delay.
+const MAX_QUEUEING_ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// Identifies one connection. Never reused by a router.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,6 +60,8 @@ pub(super) struct GuardLink {
     /// The relays that the guard's last status reported as silent. They affect only paths through this guard.
     pub silent_relays: Vec<RelayIndex>,
     pub last_received_at: Instant,
+    /// The extension of this link's timers for the queueing delay in the guard's last status.
+    queueing_allowance: Duration,
     probe_sent_at: Option<Instant>,
     queue: mpsc::Sender<Bytes>,
     _task: AbortOnDropHandle<()>,
@@ -88,7 +94,12 @@ impl GuardLink {
     /// Returns when the guard becomes unresponsive, if nothing has arrived since the last probe.
     pub(crate) fn get_probe_deadline(&self) -> Option<Instant> {
         let sent_at = self.probe_sent_at.filter(|&sent_at| sent_at >= self.last_received_at)?;
-        Some(sent_at + self.round_trip.get_timeout())
+        Some(sent_at + self.round_trip.get_timeout() + self.queueing_allowance)
+    }
+
+    /// Returns this link's share of a request's timeout.
+    pub(crate) fn get_expected_delay(&self) -> Duration {
+        self.round_trip.smoothed() + self.queueing_allowance
     }
 
     pub(crate) fn is_responsive(&self, now: Instant) -> bool {
@@ -97,7 +108,7 @@ impl GuardLink {
 
     /// Records the status that answers the handshake or the pending probe.
     fn record_status(&mut self, cell: Cell, received_at: ClockReading) -> Option<GuardStatus> {
-        let Cell::Status { time, directory_version, silent_relays } = cell else { return None };
+        let Cell::Status { time, directory_version, queueing_delay_ms, silent_relays } = cell else { return None };
 
         let round_trip_time = if self.opened_at.is_some() {
             received_at.instant - self.probe_sent_at.take()?
@@ -106,6 +117,8 @@ impl GuardLink {
         };
         self.round_trip.add_sample(round_trip_time);
         self.silent_relays = silent_relays;
+        self.queueing_allowance =
+            MAX_QUEUEING_ALLOWANCE.min(Duration::from_millis(queueing_delay_ms.into()) * QUEUEING_DELAY_FACTOR);
         let clock_sample = ClockSample::new(time, received_at.device_time, round_trip_time);
         self.status = Some(GuardStatus { link_id: self.id, received_at, clock_sample, directory_version });
         self.status
@@ -181,6 +194,7 @@ impl GuardLinks {
             status: None,
             silent_relays: Vec::new(),
             last_received_at: now,
+            queueing_allowance: Duration::ZERO,
             probe_sent_at: None,
             queue,
             _task: AbortOnDropHandle::new(tokio::spawn(task.run(guard.node.clone(), frames))),
@@ -213,10 +227,14 @@ impl GuardLinks {
         }
     }
 
-    fn handle_close(&mut self, id: LinkId) {
-        let Some(index) = self.links.iter().position(|link| link.id == id) else { return };
-        let link = self.links.remove(index);
+    fn remove_link(&mut self, id: LinkId) -> Option<GuardLink> {
+        let link = self.links.remove(self.links.iter().position(|link| link.id == id)?);
         self.links.shrink_to_fit();
+        Some(link)
+    }
+
+    fn handle_close(&mut self, id: LinkId) {
+        let Some(link) = self.remove_link(id) else { return };
         if link.opened_at.is_none_or(|opened_at| opened_at.elapsed() < MIN_LINK_LIFETIME) {
             self.failures.retain(|&(relay, _)| relay != link.guard);
             self.failures.push((link.guard, link.started_at));

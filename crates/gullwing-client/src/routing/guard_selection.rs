@@ -9,15 +9,20 @@ use tokio::time::{Instant, timeout_at};
 use super::clock::ClockReading;
 use super::guard_link::{GuardLink, GuardLinks, LINK_TIMEOUT, LinkId};
 use super::overlap::Contact;
+use super::refusals::{Priority, RefusalRecord};
 use super::synchronization::is_clock_disputed;
 use super::{Core, Router, RoutingError, State};
 
 /// For how long a relay that failed is tried after the others. The directory lists it as inactive by then.
 pub(super) const FAILURE_MEMORY: Duration = Duration::from_secs(120);
+/// The milliseconds added to the hedge timeout before another guard is dialed, by the number of unanswered
+/// handshakes that were hedges themselves. Those indicate overload, which a further handshake would increase.
+const HANDSHAKE_BACKOFFS_MS: [u64; 3] = [0, 700, 1400];
 
 /// One operation's need for a guard link.
 pub(super) struct LinkQuery<'a> {
     pub class: OperatorClass,
+    pub priority: Priority,
     /// The start of the operation. A guard is not retried if a connection that started since then has failed.
     pub started_at: Instant,
     /// The number of guards to dial without waiting for the hedge timer.
@@ -34,6 +39,8 @@ pub(super) enum LinkSelection {
     Pending(Instant),
     /// Every guard has failed, and the sample cannot grow yet.
     Unavailable,
+    /// The backoff after a refusal outlasts the query.
+    Refused,
 }
 
 impl Router {
@@ -64,13 +71,14 @@ impl Core {
         parallel_count: usize,
         mut poll_link: impl FnMut(&mut GuardLink) -> Option<T>,
     ) -> Result<T, RoutingError> {
-        let query = LinkQuery { class, started_at: Instant::now(), parallel_count, excluded_guards: &[] };
+        let (priority, started_at) = (Priority::Foreground, Instant::now());
+        let query = LinkQuery { class, priority, started_at, parallel_count, excluded_guards: &[] };
         let mut link_changes = self.link_changes.subscribe();
         while query.started_at.elapsed() < LINK_TIMEOUT {
             let retry_time = {
                 let (state, now) = (&mut *self.state.lock(), Instant::now());
                 match self.select_link(state, &query, now) {
-                    LinkSelection::Unavailable => break,
+                    LinkSelection::Unavailable | LinkSelection::Refused => break,
                     LinkSelection::Pending(retry_time) => retry_time,
                     LinkSelection::Ready(link_id) => {
                         let link = state.links.get_link_mut(link_id).expect("a selected link exists");
@@ -83,7 +91,7 @@ impl Core {
             };
             let _ = timeout_at(retry_time, link_changes.changed()).await;
         }
-        Err(RoutingError::NoGuard)
+        Err(self.state.lock().refusals.get_link_error(class))
     }
 
     /// Returns the link to the most preferred responsive guard, or starts the connections that are due.
@@ -102,19 +110,27 @@ impl Core {
 
     fn advance_connections(self: &Arc<Self>, state: &mut State, query: &LinkQuery, now: Instant) -> LinkSelection {
         state.links.close_timed_out(now);
+        let refusals = state.refusals.get_record(query.class, now);
+        match refusals.map(|record| record.get_retry_time(query.priority)).filter(|&time| now < time) {
+            Some(time) if time < query.started_at + LINK_TIMEOUT => return LinkSelection::Pending(time),
+            Some(_) => return LinkSelection::Refused,
+            None => {}
+        }
+        let parallel_count = if refusals.is_some() { 1 } else { query.parallel_count };
+        let can_grow = refusals.is_none_or(RefusalRecord::allows_sample_growth);
         loop {
             let mut guards = state.samples.get_guards(&state.directory, query.class);
             guards.retain(|guard| !query.excluded_guards.contains(guard));
             if let Some(link_id) = select_open_link(&mut state.links, &guards, now) {
                 return LinkSelection::Ready(link_id);
             }
-            if let Some(hedge_time) = get_hedge_time(&state.links, &guards, query).filter(|&time| now < time) {
+            if let Some(hedge_time) = get_hedge_time(&state.links, &guards, parallel_count).filter(|&time| now < time) {
                 return LinkSelection::Pending(hedge_time);
             }
-            let next_guard = find_next_guard(&state.links, &guards, query, now);
+            let next_guard = find_next_guard(&state.links, refusals, &guards, query, now);
             if let Some(guard) = next_guard.and_then(|guard| state.directory.get_relay(guard)) {
                 state.links.start_link(self, guard, now);
-            } else if !state.samples.try_grow_guards(query.class, self.clock.now()) {
+            } else if !(can_grow && state.samples.try_grow_guards(query.class, self.clock.now())) {
                 let has_link = guards.iter().any(|&guard| state.links.find_link(guard).is_some());
                 let retry_time = now + state.links.round_trip.get_timeout().min(LINK_TIMEOUT);
                 return if has_link { LinkSelection::Pending(retry_time) } else { LinkSelection::Unavailable };
@@ -130,18 +146,29 @@ fn select_open_link(links: &mut GuardLinks, guards: &[RelayIndex], now: Instant)
 }
 
 /// Returns when the connections in progress are late, or `None` if another should start regardless.
-fn get_hedge_time(links: &GuardLinks, guards: &[RelayIndex], query: &LinkQuery) -> Option<Instant> {
+fn get_hedge_time(links: &GuardLinks, guards: &[RelayIndex], parallel_count: usize) -> Option<Instant> {
     let connecting_links =
         || guards.iter().filter_map(|&guard| links.find_link(guard)).filter(|link| link.opened_at.is_none());
     let latest_step = connecting_links().map(|link| link.handshake_started_at.unwrap_or(link.started_at)).max()?;
-    let has_answer = connecting_links().any(|link| link.handshake_started_at.is_some());
-    (has_answer || connecting_links().count() >= query.parallel_count)
-        .then(|| latest_step + links.round_trip.get_timeout())
+    let handshake_count = connecting_links().filter(|link| link.handshake_started_at.is_some()).count();
+    let hedge_count = handshake_count.saturating_sub(parallel_count);
+    let backoff = Duration::from_millis(HANDSHAKE_BACKOFFS_MS[hedge_count.min(HANDSHAKE_BACKOFFS_MS.len() - 1)]);
+    (handshake_count > 0 || connecting_links().count() >= parallel_count)
+        .then(|| latest_step + links.round_trip.get_timeout() + backoff)
 }
 
-fn find_next_guard(links: &GuardLinks, guards: &[RelayIndex], query: &LinkQuery, now: Instant) -> Option<RelayIndex> {
+fn find_next_guard(
+    links: &GuardLinks,
+    refusals: Option<&RefusalRecord>,
+    guards: &[RelayIndex],
+    query: &LinkQuery,
+    now: Instant,
+) -> Option<RelayIndex> {
     let unconnected_guards = guards.iter().copied().filter(|&guard| links.find_link(guard).is_none());
     unconnected_guards
         .filter(|&guard| links.get_failure_time(guard).is_none_or(|time| time < query.started_at))
-        .min_by_key(|&guard| links.get_failure_time(guard).is_some_and(|time| now < time + FAILURE_MEMORY))
+        .min_by_key(|&guard| {
+            let has_failed = links.get_failure_time(guard).is_some_and(|time| now < time + FAILURE_MEMORY);
+            (refusals.and_then(|record| record.get_rank(guard)), has_failed)
+        })
 }

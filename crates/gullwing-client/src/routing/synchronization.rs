@@ -60,7 +60,11 @@ impl Router {
     /// Like [`Self::synchronize`], through the current epoch's guard for `direction`.
     pub(crate) async fn synchronize_through(&self, direction: Direction) -> Result<(), RoutingError> {
         let (core, parameters) = (self.core(), &self.genesis().parameters);
-        if let Ok(status) = core.query_status(self.get_current_class(direction)).await
+        let status = core.query_status(self.get_current_class(direction)).await;
+        if matches!(status, Err(RoutingError::Overloaded)) {
+            return Err(RoutingError::Overloaded);
+        }
+        if let Ok(status) = status
             && agrees_with_clock(&core.state.lock(), &status)
             && core.update_directory(status).await.is_ok()
         {

@@ -11,7 +11,7 @@ use gullwing_transport::cell::Destination;
 
 use super::progress::{PROGRESS, Progress, delete_progress};
 use super::{PutError, Saved, SendError};
-use crate::routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router, RoutingError};
+use crate::routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router};
 use crate::store::{Store, StoreError};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -107,7 +107,7 @@ impl<'a> Upload<'a> {
             EventKind::Completed(_) => self.handle_failure(request_id, PutError::Refused(Refusal::Invalid)),
             EventKind::Failed(error) => self.handle_failure(request_id, PutError::Routing(error)),
         }
-        if !matches!(self.last_error, PutError::Routing(RoutingError::NoGuard)) {
+        if !matches!(&self.last_error, PutError::Routing(error) if error.is_guard_failure()) {
             self.submit_missing_fragments(position.envelope_index);
         }
     }

@@ -7,6 +7,7 @@ mod fixtures;
 mod identity;
 mod network;
 mod nodes;
+mod overload;
 mod privacy;
 mod receive;
 mod storage;

@@ -55,6 +55,11 @@ pub struct Faults {
     pub forging_guard: Option<RelayIndex>,
     /// Added to every response that a guard forwards.
     pub queueing_delay: Duration,
+    pub reported_queueing_delay_ms: u16,
+    /// Guards that refuse connections before the handshake.
+    pub guards_refusing_connections: BTreeSet<RelayIndex>,
+    /// Guards that refuse every session.
+    pub guards_refusing_sessions: BTreeSet<RelayIndex>,
     /// The probability that a cell to the device is lost, and also that it is repeated later.
     pub loss_probability: f64,
     pub clock_advances: BTreeMap<RelayIndex, Duration>,
@@ -200,9 +205,10 @@ impl Network for TestNetwork {
         sleep(DEVICE_ROUND_TRIP_TIME).await;
         let network = self.clone();
         Ok(Box::pin(async move {
-            network.lock().handshake_count += 1;
+            let is_refused = network.lock().faults.guards_refusing_connections.contains(&guard);
+            network.lock().handshake_count += usize::from(!is_refused);
             sleep(DEVICE_ROUND_TRIP_TIME).await;
-            Ok(network.serve_link(guard, peer))
+            if is_refused { Err(io::ErrorKind::ResourceBusy.into()) } else { Ok(network.serve_link(guard, peer)) }
         }))
     }
 

@@ -35,6 +35,7 @@ pub struct Nodes {
     pub observations: Vec<Observation>,
     pub fragments: BTreeMap<RelayIndex, Vec<Fragment>>,
     pub storage: StorageState,
+    pub refused_cell_count: usize,
     pub voucher_quota: u64,
     debited_tokens: BTreeSet<BlindedToken>,
     relay_secrets: Vec<OnionSecret>,
@@ -57,6 +58,7 @@ impl Nodes {
             observations,
             fragments,
             storage,
+            refused_cell_count: 0,
             voucher_quota: 1000,
             debited_tokens,
             relay_secrets,
@@ -69,6 +71,7 @@ impl Nodes {
         Cell::Status {
             time,
             directory_version: self.directory.version(),
+            queueing_delay_ms: faults.reported_queueing_delay_ms,
             silent_relays: faults.reported_relays.clone(),
         }
     }
@@ -97,6 +100,10 @@ impl Nodes {
                 cells.skip(first_chunk_index.into()).take(64).map(|cell| (Duration::ZERO, cell)).collect()
             }
             Cell::ToGuard { .. } if faults.dropping_guards.contains(&guard) => Vec::new(),
+            Cell::ToGuard { tag, .. } if faults.guards_refusing_sessions.contains(&guard) => {
+                self.refused_cell_count += 1;
+                vec![(Duration::ZERO, Cell::FromGuard { tag, layer: Err(ForwardFailure::NotAdmitted) })]
+            }
             Cell::ToGuard { tag, middle, .. } if faults.silent_relays.contains(&middle) => {
                 let refusal = Cell::FromGuard { tag, layer: Err(ForwardFailure::Unreachable) };
                 Vec::from_iter(faults.is_silence_detected.then_some((Duration::ZERO, refusal)))

@@ -10,9 +10,10 @@ use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::receipt::Receipt;
 use gullwing_protocol::request::{MailboxAuthorization, Refusal, Request, Response};
 use gullwing_protocol::token::TokenId;
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply, SESSION_IDLE_TIMEOUT};
 use gullwing_transport::link::{Link, LinkProtocol, Network};
 use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer};
+use tokio::time::Instant;
 
 pub const TIMEOUT: Duration = Duration::from_secs(90);
 pub const FIRST_TOKEN_ID: TokenId = TokenId([0; 32]);
@@ -63,6 +64,8 @@ pub struct Circuit {
     middle_channel: ClientChannel<MiddleLayer>,
     storage_channel: ClientChannel<DestinationLayer>,
     replies: VecDeque<Reply>,
+    unread_cells: VecDeque<Cell>,
+    last_request_at: Option<Instant>,
 }
 
 impl Circuit {
@@ -74,6 +77,8 @@ impl Circuit {
             storage: storage.clone(),
             middle: middle.clone(),
             replies: VecDeque::new(),
+            unread_cells: VecDeque::new(),
+            last_request_at: None,
         }
     }
 
@@ -82,12 +87,36 @@ impl Circuit {
         let forward = Forward { destination: Destination::Relay(self.storage.index), layer };
         let (_, layer) = self.middle_channel.seal_request(&vec![forward]).unwrap();
         let cell = Cell::ToGuard { tag: CircuitTag(1), middle: self.middle.index, layer };
+        if self.last_request_at.is_some_and(|time| time.elapsed() > SESSION_IDLE_TIMEOUT / 3) {
+            self.wait_for_admission().await;
+        }
+        self.last_request_at = Some(Instant::now());
         self.link.sink.send(cell.encode()).await.unwrap();
+    }
+
+    /// Starts a session with a cell that names no valid middle. On a busy machine the guard may refuse some.
+    async fn wait_for_admission(&mut self) {
+        let cell = Cell::ToGuard { tag: CircuitTag(2), middle: self.storage.index, layer: Vec::new().into() };
+        wait_until(async || {
+            self.link.sink.send(cell.encode()).await.unwrap();
+            loop {
+                match receive_cell(&mut self.link).await.expect("the link is open") {
+                    Cell::FromGuard { tag: CircuitTag(2), layer } => {
+                        return (layer != Err(ForwardFailure::NotAdmitted)).then_some(());
+                    }
+                    response => self.unread_cells.push_back(response),
+                }
+            }
+        })
+        .await
     }
 
     pub async fn receive_response(&mut self) -> Result<Response, ForwardFailure> {
         if self.replies.is_empty() {
-            let Some(Cell::FromGuard { tag: CircuitTag(1), layer }) = receive_cell(&mut self.link).await else {
+            if self.unread_cells.is_empty() {
+                self.unread_cells.extend(receive_cell(&mut self.link).await);
+            }
+            let Some(Cell::FromGuard { tag: CircuitTag(1), layer }) = self.unread_cells.pop_front() else {
                 panic!("expected a response with the request's tag");
             };
             self.replies.extend(self.middle_channel.open_response(&layer?).unwrap());

@@ -77,12 +77,12 @@ async fn reports_a_stopped_or_silent_hop_and_resumes_the_circuit_when_it_returns
 async fn answers_status_and_directory_requests_and_closes_on_a_malformed_cell() {
     let network = TestNetwork::start().await;
     let mut link = connect_relay(&network.target.network, network.target.get_forwarders(Direction::Send)[0]).await;
-    let status = Cell::Status {
-        time: network.calendar.get_start(network.target.epoch),
-        directory_version: 0,
-        silent_relays: Vec::new(),
+    let Some(Cell::Status { time, directory_version, silent_relays, .. }) =
+        exchange_cell(&mut link, Cell::StatusRequest).await
+    else {
+        panic!("expected a status");
     };
-    assert_eq!(exchange_cell(&mut link, Cell::StatusRequest).await, Some(status));
+    assert_eq!((time, directory_version, silent_relays), (network.calendar.get_start(network.target.epoch), 0, vec![]));
     let request = Cell::DirectoryRequest { since: Timestamp(0), first_chunk_index: u16::MAX };
     let chunk = Cell::DirectoryChunk { version: 0, chunk_index: 0, chunk_count: 0, bytes: Bytes::new() };
     assert_eq!(exchange_cell(&mut link, request).await, Some(chunk));

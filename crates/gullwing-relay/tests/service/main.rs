@@ -1,5 +1,6 @@
 //! A network of relays in one process, linked by TLS and driven one request at a time.
 
+mod admission;
 mod circuit;
 mod envelope;
 mod forwarding;

@@ -68,7 +68,7 @@ impl MessagePrinter {
         if !report.is_complete {
             ensure!(
                 report.answer_count > 0,
-                "no relay answered: check the connection, or use --socks5 or `gullwing directory import`"
+                "no relay answered: try again later, check the connection, or use --socks5 or `gullwing directory import`"
             );
             eprintln!("warning: some relays did not answer, so more messages may be waiting");
         }

@@ -1,10 +1,10 @@
 //! The handling of responses, refusals and timeouts, and the attribution of a failure to one hop.
 
 use gullwing_protocol::request::Response;
-use gullwing_transport::cell::ForwardFailure;
+use gullwing_transport::cell::{ForwardFailure, SESSION_IDLE_TIMEOUT};
 use tokio::time::Instant;
 
-use super::request::{AttemptState, MAX_ATTEMPT_COUNT, PendingRequest};
+use super::request::{Attempt, AttemptState, MAX_ATTEMPT_COUNT, PendingRequest};
 use super::{EventKind, Exchange, RequestId};
 use crate::routing::circuit::{Circuit, Delivery, Hop, Outcome};
 use crate::routing::{RoutingError, State};
@@ -14,6 +14,8 @@ use crate::routing::{RoutingError, State};
 const MAX_DESTINATION_FAILURE_COUNT: usize = 2;
 /// The number of failed paths through one guard after which the circuit uses the next guard.
 const MAX_PATH_FAILURE_COUNT: usize = 3;
+/// The number of consecutive refused sessions beyond which the circuit uses the next guard.
+const MAX_REFUSED_SESSION_COUNT: usize = 8;
 
 impl Exchange {
     pub(super) fn handle_delivery(&mut self, state: &mut State, delivery: Delivery) {
@@ -33,6 +35,10 @@ impl Exchange {
             Outcome::Response(response) => self.handle_response(state, request_id, attempt_index, response),
             _ if attempt.state != AttemptState::Sent => {}
             Outcome::PathFailure(ForwardFailure::Overloaded) => attempt.state = AttemptState::Shed,
+            Outcome::PathFailure(ForwardFailure::NotAdmitted) => {
+                let attempt = request.withdraw_attempt(attempt_index, circuit, now);
+                self.handle_refused_session(state, &attempt, now);
+            }
             Outcome::PathFailure(failure) => {
                 attempt.state = AttemptState::PathRefused;
                 record_path_failure(request, attempt_index, circuit, now);
@@ -52,6 +58,23 @@ impl Exchange {
         }
     }
 
+    /// Backs off, and keeps the guard, since another would cost a handshake and new channels. A guard that refuses
+    /// what an honest one admits, or refuses persistently, is replaced.
+    fn handle_refused_session(&self, state: &mut State, attempt: &Attempt, now: Instant) {
+        let (circuit, guard) = (state.circuits.get_circuit(self.key), attempt.id.path_id.guard);
+        if circuit.refusal_times.last().is_some_and(|&time| attempt.sent_at <= time) {
+            return;
+        }
+        circuit.refusal_times.push(now);
+        state.refusals.record_refusal(self.key.get_class(), guard, &mut state.rng);
+        let opened_at = state.links.get_link(attempt.link_id).and_then(|link| link.opened_at);
+        let is_first_session = opened_at.is_some_and(|time| attempt.sent_at < time + SESSION_IDLE_TIMEOUT);
+        if is_first_session || circuit.refusal_times.len() > MAX_REFUSED_SESSION_COUNT {
+            circuit.silent_hops.insert(Hop::Guard(guard), now);
+            circuit.refusal_times = vec![now];
+        }
+    }
+
     fn handle_response(&mut self, state: &mut State, request_id: RequestId, attempt_index: usize, response: Response) {
         let Some(request) = self.requests.get_mut(&request_id) else { return };
         let (circuit, now) = (state.circuits.get_circuit(self.key), Instant::now());
@@ -61,6 +84,9 @@ impl Exchange {
         let is_push = matches!(response, Response::Push(_));
         if !is_push && std::mem::replace(&mut attempt.state, AttemptState::Answered) != AttemptState::Answered {
             circuit.relay_round_trip.add_sample((now - attempt.sent_at).saturating_sub(link_round_trip_time));
+            if !std::mem::take(&mut circuit.refusal_times).is_empty() {
+                state.refusals.clear_record(self.key.get_class());
+            }
         }
         let fragment_event = attempt.page.add_response(response);
         let final_response = attempt.page.take_final_response();
@@ -121,6 +147,10 @@ impl Exchange {
             }
             let last_reply_at = circuit.get_path(attempt.id.path_id).and_then(|path| path.last_reply_at);
             if last_reply_at > Some(attempt.sent_at) || circuit.silent_hops.contains(destination_hop, now) {
+                // The caller now asks a substitute, which usually makes the retry unnecessary.
+                if !request.is_late {
+                    request.transmit_time = Some(now + (now - attempt.sent_at));
+                }
                 circuit.silent_hops.insert(destination_hop, now);
                 self.events.extend(request.mark_late());
                 continue;

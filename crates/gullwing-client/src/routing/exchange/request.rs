@@ -167,7 +167,7 @@ impl PendingRequest {
     /// its own may be queued behind them.
     pub(crate) fn get_hedge_time(&self, circuit: &mut Circuit, links: &GuardLinks) -> Option<Instant> {
         let attempt = self.attempts.last().filter(|_| self.transmit_time.is_none())?;
-        let timeout = links.get_link(attempt.link_id)?.round_trip.smoothed() + circuit.relay_round_trip.get_timeout();
+        let timeout = links.get_link(attempt.link_id)?.get_expected_delay() + circuit.relay_round_trip.get_timeout();
         let hedge_time = attempt.sent_at + timeout.mul_f64(attempt.timeout_factor);
         let last_reply_at = circuit.get_path(attempt.id.path_id)?.last_reply_at;
         Some(last_reply_at.map_or(hedge_time, |time| (time + MIN_MARGIN).clamp(hedge_time, hedge_time + timeout * 4)))
@@ -184,11 +184,22 @@ impl PendingRequest {
         self.attempts.iter().filter(|attempt| predicate(attempt)).count()
     }
 
+    /// Forgets an attempt that the guard did not forward, and makes the next one due.
+    pub(crate) fn withdraw_attempt(&mut self, attempt_index: usize, circuit: &mut Circuit, now: Instant) -> Attempt {
+        let attempt = self.attempts.remove(attempt_index);
+        self.remove_route(&attempt, circuit);
+        self.deadline.take_if(|_| self.attempts.is_empty());
+        self.transmit_time = Some(now);
+        attempt
+    }
+
     pub(crate) fn remove_routes(&self, circuit: &mut Circuit) {
-        for attempt in &self.attempts {
-            if let Some(path) = circuit.get_path(attempt.id.path_id) {
-                path.remove_route(self.destination, attempt.id.sequence_number);
-            }
+        self.attempts.iter().for_each(|attempt| self.remove_route(attempt, circuit));
+    }
+
+    fn remove_route(&self, attempt: &Attempt, circuit: &mut Circuit) {
+        if let Some(path) = circuit.get_path(attempt.id.path_id) {
+            path.remove_route(self.destination, attempt.id.sequence_number);
         }
     }
 }

@@ -32,7 +32,8 @@ impl Exchange {
         }
         let excluded_guards = &state.circuits.get_circuit(self.key).silent_hops.list_guards(now);
         let parallel_count = self.router.core().options.get_dial_count(self.key.direction());
-        let query = LinkQuery { class: self.key.get_class(), started_at, parallel_count, excluded_guards };
+        let (class, priority) = (self.key.get_class(), self.priority);
+        let query = LinkQuery { class, priority, started_at, parallel_count, excluded_guards };
         match self.router.core().select_link(state, &query, now) {
             LinkSelection::Ready(link_id) => self.transmit_requests(state, &request_ids, link_id, now),
             LinkSelection::Pending(retry_time) if now < started_at + LINK_TIMEOUT => {
@@ -40,14 +41,19 @@ impl Exchange {
                 return Some(retry_time);
             }
             LinkSelection::Pending(_) | LinkSelection::Unavailable => {
-                let circuit = state.circuits.get_circuit(self.key);
-                circuit.silent_hops.remove_guards();
-                while let Some(&request_id) = self.requests.keys().next() {
-                    self.fail_request(circuit, request_id, RoutingError::NoGuard);
-                }
+                state.circuits.get_circuit(self.key).silent_hops.remove_guards();
+                self.fail_without_guard(state);
             }
+            LinkSelection::Refused => self.fail_without_guard(state),
         }
         None
+    }
+
+    fn fail_without_guard(&mut self, state: &mut State) {
+        let error = state.refusals.get_link_error(self.key.get_class());
+        while let Some(&request_id) = self.requests.keys().next() {
+            self.fail_request(state.circuits.get_circuit(self.key), request_id, error.clone());
+        }
     }
 
     /// Stalled requests are retried one at a time until a reply arrives, so that overloaded relays, which look
@@ -173,7 +179,7 @@ impl Exchange {
         let (id, forward) =
             path.seal_request(request.destination, build_request, route, &state.directory, &mut state.rng)?;
         if let (None, Some(link)) = (request.deadline, state.links.get_link(link_id)) {
-            request.extend_deadline(circuit, link.round_trip.smoothed(), now);
+            request.extend_deadline(circuit, link.get_expected_delay(), now);
         }
         request.transmit_time = None;
         let page = Page::default();

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt as _;
 use gullwing_protocol::directory::{NodeDescriptor, OperatorClass, RelayIndex};
-use gullwing_transport::cell::Cell;
+use gullwing_transport::cell::{Cell, SESSION_IDLE_TIMEOUT};
 use gullwing_transport::link::{FrameStream, Link, LinkProtocol, write_frames};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{LINK_TIMEOUT, LinkId, PREFERENCE_DELAY_DIVISOR};
+use super::{GuardLink, LINK_TIMEOUT, LinkId, PREFERENCE_DELAY_DIVISOR};
 use crate::routing::clock::ClockReading;
 use crate::routing::sample::SAMPLE_LENGTH;
 use crate::routing::{Core, State};
@@ -30,8 +30,10 @@ impl LinkTask {
         if let Some(Err(error)) = samples.map(|samples| samples.save(&*self.core.store)) {
             tracing::warn!(%error, "the guard samples were not saved");
         }
-        if let Err(error) = self.transfer_cells(&node, frames).await {
-            tracing::debug!(kind = %error.kind(), "a guard link failed");
+        match self.transfer_cells(&node, frames).await.map_err(|error| error.kind()) {
+            Err(io::ErrorKind::ResourceBusy) => self.handle_refusal(&mut self.core.state.lock()),
+            Err(kind) => tracing::debug!(%kind, "a guard link failed"),
+            Ok(()) => {}
         }
         self.core.state.lock().links.handle_close(self.id);
         self.core.link_changes.send_replace(());
@@ -95,9 +97,20 @@ impl LinkTask {
         state.links.handle_answer(self.id, if keeps_other_dials { &[] } else { &less_preferred });
     }
 
+    /// Removes the link without blaming its guard, and backs off unless another guard has admitted the client.
+    fn handle_refusal(&self, state: &mut State) {
+        state.links.remove_link(self.id);
+        let guards = state.samples.get_guards(&state.directory, self.class);
+        let has_admitted = |link: &GuardLink| link.opened_at.is_some_and(|time| time.elapsed() < SESSION_IDLE_TIMEOUT);
+        if !guards.iter().filter_map(|&guard| state.links.find_link(guard)).any(has_admitted) {
+            state.refusals.record_refusal(self.class, self.guard, &mut state.rng);
+        }
+    }
+
     fn handle_open(&self, state: &mut State) {
         let (preferred, less_preferred) = self.split_sample(state);
         state.links.handle_open(self.id, &less_preferred);
+        state.refusals.clear_record(self.class);
         if preferred.len() < SAMPLE_LENGTH {
             state.samples.reset_guard_growth(self.class);
         }

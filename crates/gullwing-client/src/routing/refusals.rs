@@ -1,0 +1,113 @@
+//! The backoff after overloaded guards have refused a connection or a session.
+//!
+//! A guard refuses at random, without knowing what a request is for. Priority results from how soon clients retry.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gullwing_protocol::directory::{OperatorClass, RelayIndex};
+use rand::RngExt as _;
+use rand::rngs::StdRng;
+use tokio::time::Instant;
+
+use super::guard_link::LINK_TIMEOUT;
+use super::guard_selection::FAILURE_MEMORY;
+use super::{Backoff, RoutingError};
+
+const MIN_FOREGROUND_DELAY: Duration = Duration::from_millis(200);
+const MAX_FOREGROUND_DELAY: Duration = Duration::from_secs(4);
+const SHORT_BACKGROUND_DELAY: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(1);
+/// No operation waits this long for a link, so the one that was refused fails at once.
+const LONG_BACKGROUND_DELAY: RangeInclusive<Duration> = LINK_TIMEOUT..=Duration::from_secs(30);
+/// The probability of a short background delay after any refusal but the first. Without it, two dishonest guards
+/// could block every poll of a client that restarts between polls.
+const SHORT_DELAY_PROBABILITY: f64 = 0.25;
+/// The consecutive refusals after which the guard sample may grow, so that overload does not expose a client to more
+/// guards.
+const GROWTH_REFUSAL_COUNT: u32 = 64;
+
+/// How soon an operation is retried after an overloaded guard has refused it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Priority {
+    /// A user waits for it, so it is retried within seconds.
+    #[default]
+    Foreground,
+    /// A later poll can do its work, so it fails after about two refusals.
+    Background,
+}
+
+/// The consecutive refusals by the guards of one class.
+pub(super) struct RefusalRecord {
+    class: OperatorClass,
+    /// In the order of their last refusal.
+    guards: Vec<RelayIndex>,
+    refusal_count: u32,
+    backoff: Backoff,
+    foreground_retry_time: Instant,
+    background_retry_time: Instant,
+}
+
+impl RefusalRecord {
+    pub(crate) fn get_retry_time(&self, priority: Priority) -> Instant {
+        match priority {
+            Priority::Foreground => self.foreground_retry_time,
+            Priority::Background => self.background_retry_time.max(self.foreground_retry_time),
+        }
+    }
+
+    /// Returns a key that sorts the guards that have not refused first, and the one that refused last at the end.
+    pub(crate) fn get_rank(&self, guard: RelayIndex) -> Option<usize> {
+        self.guards.iter().position(|&other| other == guard)
+    }
+
+    pub(crate) fn allows_sample_growth(&self) -> bool {
+        self.refusal_count >= GROWTH_REFUSAL_COUNT
+    }
+}
+
+/// A client's records, at most one per class.
+#[derive(Default)]
+pub(super) struct Refusals(Vec<RefusalRecord>);
+
+impl Refusals {
+    /// Returns the record of `class`, unless it is older than [`FAILURE_MEMORY`].
+    pub(crate) fn get_record(&self, class: OperatorClass, now: Instant) -> Option<&RefusalRecord> {
+        self.0.iter().find(|record| record.class == class && now < record.foreground_retry_time + FAILURE_MEMORY)
+    }
+
+    /// Returns the error of an operation that found no usable guard of `class`.
+    pub(crate) fn get_link_error(&self, class: OperatorClass) -> RoutingError {
+        self.get_record(class, Instant::now()).map_or(RoutingError::NoGuard, |_| RoutingError::Overloaded)
+    }
+
+    /// Records a refusal by `guard`. The refusals of cells or connections that were sent together count once.
+    pub(crate) fn record_refusal(&mut self, class: OperatorClass, guard: RelayIndex, rng: &mut StdRng) {
+        let now = Instant::now();
+        if self.get_record(class, now).is_none() {
+            self.clear_record(class);
+            self.0.push(RefusalRecord {
+                class,
+                guards: Vec::new(),
+                refusal_count: 0,
+                backoff: Backoff::new(MIN_FOREGROUND_DELAY, MAX_FOREGROUND_DELAY),
+                foreground_retry_time: now,
+                background_retry_time: now,
+            });
+        }
+        let record = self.0.iter_mut().find(|record| record.class == class).expect("the record was just inserted");
+        record.guards.retain(|&other| other != guard);
+        record.guards.push(guard);
+        if now >= record.foreground_retry_time {
+            let is_short = record.refusal_count == 0 || rng.random_bool(SHORT_DELAY_PROBABILITY);
+            let background_delay = if is_short { SHORT_BACKGROUND_DELAY } else { LONG_BACKGROUND_DELAY };
+            record.refusal_count = record.refusal_count.saturating_add(1);
+            record.foreground_retry_time = now + record.backoff.next_delay(rng);
+            record.background_retry_time = now + rng.random_range(background_delay);
+        }
+    }
+
+    /// Ends the backoff of `class`.
+    pub(crate) fn clear_record(&mut self, class: OperatorClass) {
+        self.0.retain(|record| record.class != class);
+    }
+}

@@ -1,0 +1,142 @@
+//! Sends and polls on a network that is slow or refuses work.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gullwing_client::{PollMode, SendStatus};
+use gullwing_protocol::directory::RelayIndex;
+use tokio::time::{Instant, sleep};
+
+use crate::device::{Device, find_route};
+use crate::network::TestNetwork;
+use crate::user::{User, create_conversation};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+const OVERLOAD_DURATION: Duration = Duration::from_secs(60);
+
+fn list_all_relays(network: &TestNetwork) -> BTreeSet<RelayIndex> {
+    network.genesis.directory.relays.iter().map(|relay| relay.index).collect()
+}
+
+/// Returns the numbers of connections and of distinct guards since the last call.
+fn take_connection_counts(network: &TestNetwork) -> (usize, usize) {
+    let connections = std::mem::take(&mut network.lock().connections);
+    (connections.len(), BTreeSet::from_iter(connections).len())
+}
+
+async fn poll_during_overload(user: &User) {
+    let started_at = Instant::now();
+    while started_at.elapsed() < OVERLOAD_DURATION {
+        sleep(POLL_INTERVAL).await;
+        assert!(!user.run_poll(PollMode::Routine).await.is_complete);
+    }
+}
+
+async fn assert_routine_polls_recover(user: &User) {
+    let started_at = Instant::now();
+    while user.receive_texts(PollMode::Routine).await.is_empty() {
+        assert!(started_at.elapsed() < Duration::from_secs(30));
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reported_queueing_delay_prevents_hedges() {
+    for (reported_delay_ms, has_hedges) in [(0, true), (100, false)] {
+        let network = TestNetwork::new();
+        network.lock().faults.queueing_delay = Duration::from_millis(800);
+        network.lock().faults.reported_queueing_delay_ms = reported_delay_ms;
+        Device::new(&network, 1).save_message(0).await;
+        assert_eq!(network.lock().nodes.observations.len() > 5, has_hedges);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_connections_reduce_the_load_of_routine_polls_and_expose_no_new_guard() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "text").await;
+    take_connection_counts(&network);
+    network.lock().faults.guards_refusing_connections = list_all_relays(&network);
+    poll_during_overload(&bob).await;
+    let (connection_count, guard_count) = take_connection_counts(&network);
+    assert!(connection_count < 10 && guard_count <= 5, "{connection_count} connections to {guard_count} guards");
+    network.lock().faults.guards_refusing_connections.clear();
+    assert_routine_polls_recover(&bob).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_sessions_reduce_the_load_of_routine_polls_and_keep_the_guard() {
+    let (network, alice, bob) = create_conversation();
+    bob.run_poll(PollMode::Routine).await;
+    alice.save_text("bob", "text").await;
+    take_connection_counts(&network);
+    network.lock().faults.guards_refusing_sessions = list_all_relays(&network);
+    poll_during_overload(&bob).await;
+    let cell_count = network.lock().nodes.refused_cell_count;
+    assert!((1..10).contains(&cell_count), "cell_count={cell_count}");
+    assert_eq!(take_connection_counts(&network), (0, 0));
+    network.lock().faults.guards_refusing_sessions.clear();
+    assert_routine_polls_recover(&bob).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_poll_does_not_wait_for_the_backoff_of_routine_polls() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "text").await;
+    network.lock().faults.guards_refusing_connections = list_all_relays(&network);
+    let started_at = Instant::now();
+    assert!(!bob.run_poll(PollMode::Routine).await.is_complete);
+    network.lock().faults.guards_refusing_connections.clear();
+    assert_eq!(bob.receive_texts(PollMode::Full).await, ["text"]);
+    assert!(started_at.elapsed() < Duration::from_secs(8));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_send_retries_at_a_bounded_rate_and_is_saved_soon_after_the_overload() {
+    let (network, alice, _bob) = create_conversation();
+    alice.mint_tokens(1);
+    network.lock().faults.guards_refusing_connections = list_all_relays(&network);
+    let report = alice.send("bob", b"text", OVERLOAD_DURATION).await.unwrap();
+    assert!(report.pending_reason.unwrap().contains("overloaded"));
+    let (connection_count, guard_count) = take_connection_counts(&network);
+    assert!(connection_count < 35 && guard_count == 5, "{connection_count} connections to {guard_count} guards");
+    network.lock().faults.guards_refusing_connections.clear();
+    assert_eq!(alice.transmit_message(report.id, Duration::from_secs(5)).await.unwrap().status, SendStatus::Saved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_leaves_a_guard_that_always_refuses() {
+    let route = find_route().await;
+    let network = TestNetwork::new();
+    network.lock().faults.guards_refusing_connections.insert(route.guard);
+    assert!(Device::new(&network, 1).save_message(0).await < Duration::from_millis(600));
+    let network = TestNetwork::new();
+    network.lock().faults.guards_refusing_sessions.insert(route.guard);
+    assert!(Device::new(&network, 1).save_message(0).await < Duration::from_millis(1500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn routine_polls_leave_a_guard_that_falsely_reports_overload() {
+    for (is_refusing, is_new_connection, timeout_s) in [(true, true, 3), (true, false, 300), (false, true, 8)] {
+        let (network, alice, bob) = create_conversation();
+        bob.run_poll(PollMode::Routine).await;
+        let guard = network.lock().connections[0];
+        alice.save_text("bob", "text").await;
+        sleep(POLL_INTERVAL).await;
+        if is_refusing {
+            network.lock().faults.guards_refusing_sessions.insert(guard);
+        } else {
+            network.lock().faults.dropping_guards.insert(guard);
+            network.lock().faults.reported_queueing_delay_ms = u16::MAX;
+        }
+        if is_new_connection {
+            bob.suspend();
+        }
+        let receive = async {
+            while bob.receive_texts(PollMode::Routine).await.is_empty() {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        assert!(tokio::time::timeout(Duration::from_secs(timeout_s), receive).await.is_ok(), "timeout_s={timeout_s}");
+    }
+}

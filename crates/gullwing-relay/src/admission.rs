@@ -1,0 +1,180 @@
+//! Admission control: a guard refuses as many connections and sessions as keeps its queueing delay near a target.
+//!
+//! The guard is the cheapest hop at which to refuse, and the only one that can refuse a whole send or poll. A later
+//! hop sees one of its requests, and would waste the work on the others. See `docs/overload.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_protocol::directory::{Direction, DirectoryView};
+use gullwing_protocol::signature::NodeId;
+use parking_lot::Mutex;
+use rand::RngExt as _;
+use rand::rngs::StdRng;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::metrics::Metrics;
+
+/// The queueing delays above which a guard starts to refuse. Senders' guards have the higher one, so polls are
+/// refused first.
+const RECEIVE_TARGET_DELAY: Duration = Duration::from_millis(30);
+const SEND_TARGET_DELAY: Duration = Duration::from_millis(200);
+/// The share of arrivals that is always admitted, so that a relay that is slow for another reason still serves.
+const MIN_ADMISSION_PROBABILITY: f64 = 0.02;
+/// The relative change of the base probability per second, at a delay of zero or of twice the target.
+const GAIN_PER_SECOND: f64 = 0.8;
+/// The multiple of the target above which the admission probability also falls in inverse proportion to the delay.
+const PROPORTIONAL_DELAY_RATIO: f64 = 1.5;
+/// Longer delays, as a multiple of the target, reduce the base probability no faster.
+const MAX_DELAY_RATIO: f64 = 4.0;
+/// The queueing delay is the median of this many samples, so that one pause of the process refuses nobody.
+const WINDOW_LENGTH: usize = 3;
+const BUSY_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// Shorter delays come from the event loop's pacing and ordinary scheduling, and count as zero.
+const MIN_SIGNIFICANT_DELAY: Duration = Duration::from_millis(12);
+
+/// A proportional-integral controller of the admission probability.
+struct Controller {
+    samples: [Duration; WINDOW_LENGTH],
+    /// The integral term, which converges to the share of the arrivals that the relay can serve.
+    base_probability: f64,
+    admission_probability: f64,
+}
+
+impl Controller {
+    fn new() -> Self {
+        Self { samples: [Duration::ZERO; WINDOW_LENGTH], base_probability: 1.0, admission_probability: 1.0 }
+    }
+
+    fn get_queueing_delay(&self) -> Duration {
+        *{ self.samples }.select_nth_unstable(WINDOW_LENGTH / 2).1
+    }
+
+    fn add_sample(&mut self, delay: Duration, target_delay: Duration) {
+        self.samples.rotate_right(1);
+        self.samples[0] = if delay < MIN_SIGNIFICANT_DELAY { Duration::ZERO } else { delay };
+        let delay = self.get_queueing_delay();
+        let ratio = delay.div_duration_f64(target_delay);
+        // Samples become rarer as the delay grows, so each covers more time.
+        let elapsed_s = (BUSY_SAMPLE_INTERVAL + delay).as_secs_f64();
+        let factor = (GAIN_PER_SECOND * elapsed_s * (1.0 - ratio.min(MAX_DELAY_RATIO))).exp();
+        self.base_probability = (self.base_probability * factor).clamp(MIN_ADMISSION_PROBABILITY, 1.0);
+        let divisor = (ratio / PROPORTIONAL_DELAY_RATIO).max(1.0);
+        self.admission_probability = MIN_ADMISSION_PROBABILITY.max(self.base_probability / divisor);
+    }
+
+    fn is_idle(&self) -> bool {
+        self.admission_probability >= 1.0 && self.samples.iter().all(Duration::is_zero)
+    }
+}
+
+struct AdmissionState {
+    controller: Controller,
+    /// The longest standing delay of a request queue since the last sample.
+    request_delay: Duration,
+    rng: StdRng,
+}
+
+/// The relay's admission state, which the listener and the event loop share.
+#[derive(Clone)]
+pub(crate) struct Admission {
+    state: Arc<Mutex<AdmissionState>>,
+    metrics: Arc<Metrics>,
+}
+
+impl Admission {
+    pub(crate) fn new(rng: StdRng, metrics: Arc<Metrics>) -> Self {
+        let state = AdmissionState { controller: Controller::new(), request_delay: Duration::ZERO, rng };
+        Self { state: Arc::new(Mutex::new(state)), metrics }
+    }
+
+    /// Returns whether to serve a new session on a client's open connection.
+    pub(crate) fn admit_session(&self) -> bool {
+        let AdmissionState { controller, rng, .. } = &mut *self.state.lock();
+        rng.random_bool(controller.admission_probability)
+    }
+
+    /// Returns whether to serve a client's new connection, and its first session.
+    pub(crate) fn admit_connection(&self) -> bool {
+        let is_admitted = self.admit_session();
+        if is_admitted { &self.metrics.admitted_connections } else { &self.metrics.refused_connections }.inc();
+        is_admitted
+    }
+
+    pub(crate) fn get_queueing_delay_ms(&self) -> u16 {
+        self.state.lock().controller.get_queueing_delay().as_millis().try_into().unwrap_or(u16::MAX)
+    }
+
+    /// Records the standing delay of a request queue.
+    pub(crate) fn record_request_delay(&self, delay: Duration) {
+        let request_delay = &mut self.state.lock().request_delay;
+        *request_delay = delay.max(*request_delay);
+    }
+
+    /// Samples the queueing delay of the relay `id` until the future is dropped. The lateness of this task's timer
+    /// covers what no queue shows: the wait for the operating system's scheduler and for the relay's other tasks.
+    pub(crate) async fn run_controller(self, id: NodeId, directory: watch::Receiver<Arc<DirectoryView>>) {
+        loop {
+            let is_idle = self.state.lock().controller.is_idle();
+            let sample_time = Instant::now() + if is_idle { IDLE_SAMPLE_INTERVAL } else { BUSY_SAMPLE_INTERVAL };
+            sleep_until(sample_time).await;
+            let direction = directory.borrow().find_relay(&id).map(|entry| entry.class.direction);
+            let target_delay =
+                if direction == Some(Direction::Send) { SEND_TARGET_DELAY } else { RECEIVE_TARGET_DELAY };
+            let AdmissionState { controller, request_delay, .. } = &mut *self.state.lock();
+            controller.add_sample(sample_time.elapsed() + std::mem::take(request_delay), target_delay);
+            self.metrics.queueing_delay_ms.set(controller.get_queueing_delay().as_millis() as i64);
+            self.metrics.refused_client_percent.set((100.0 * (1.0 - controller.admission_probability)) as i64);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `sample_count` samples of a queue whose arrivals are `load` times its capacity. Returns the mean
+    /// utilization and the longest delay.
+    fn simulate_queue(
+        controller: &mut Controller,
+        backlog: &mut Duration,
+        load: f64,
+        sample_count: u32,
+    ) -> (f64, Duration) {
+        let (mut busy_time, mut max_delay) = (Duration::ZERO, Duration::ZERO);
+        for _ in 0..sample_count {
+            *backlog += BUSY_SAMPLE_INTERVAL.mul_f64(load * controller.admission_probability);
+            busy_time += BUSY_SAMPLE_INTERVAL.min(*backlog);
+            *backlog = backlog.saturating_sub(BUSY_SAMPLE_INTERVAL);
+            max_delay = max_delay.max(*backlog);
+            controller.add_sample(*backlog, RECEIVE_TARGET_DELAY);
+        }
+        (busy_time.div_duration_f64(BUSY_SAMPLE_INTERVAL * sample_count), max_delay)
+    }
+
+    #[test]
+    fn keeps_an_overloaded_queue_short_and_busy_and_recovers() {
+        for load in [1.2, 3.0, 10.0] {
+            let (mut controller, mut backlog) = (Controller::new(), Duration::ZERO);
+            simulate_queue(&mut controller, &mut backlog, load, 600);
+            let (utilization, max_delay) = simulate_queue(&mut controller, &mut backlog, load, 600);
+            assert!(
+                utilization > 0.8 && max_delay < Duration::from_millis(300),
+                "{load}: {utilization}, {max_delay:?}"
+            );
+            simulate_queue(&mut controller, &mut backlog, 0.5, 100);
+            assert!(controller.is_idle());
+        }
+    }
+
+    #[test]
+    fn refuses_nobody_after_one_pause() {
+        let mut controller = Controller::new();
+        for delay_s in [30, 0, 0, 0, 0] {
+            controller.add_sample(Duration::from_secs(delay_s), RECEIVE_TARGET_DELAY);
+            assert!(controller.admission_probability >= 1.0);
+        }
+    }
+}
