@@ -3,7 +3,6 @@
 //! Each message is one full envelope to a mailbox drawn by Zipf weight. Its cost includes the put, the
 //! delivery, the receipts and the deletion, on every relay, validator and issuer.
 
-mod affinity;
 mod counters;
 mod population;
 mod traffic;
@@ -142,7 +141,7 @@ async fn measure_population(population: Arc<Population>, options: &CapacityOptio
     let idle_server_cores = (population.read_server_cpu_s() - idle_start_s) / IDLE_DURATION.as_secs_f64();
     tracing::info!(first_empty_poll_cpu_us, empty_poll_cpu_us, idle_server_cores);
 
-    affinity::partition_cores(&population.machine.list_process_ids(), options.server_core_count)?;
+    crate::affinity::partition_cores(&population.machine.list_process_ids(), options.server_core_count)?;
     let duration = Duration::from_secs(options.duration_s);
     let saturated = population.measure_traffic(0..options.max_message_count, Pacing::ClosedLoop { duration }).await?;
     tracing::info!(saturated.messages_per_s, saturated.messages_per_core_second);

@@ -16,6 +16,7 @@ pub(crate) use self::access::{
     NetworkAccess, TokenMint, build_environment, count_tokens, derive_mailbox, send_payload,
 };
 use self::device::Device;
+use crate::affinity::enter_partition;
 use crate::channel::Channel;
 use crate::emulation::Emulator;
 use crate::histogram::Histogram;
@@ -84,6 +85,7 @@ impl Worker {
 /// Runs the devices that the agent assigns, until the end of the drain.
 pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
     let WorkerSetup { plan, access, first_device, loads } = channel.receive_message().await?;
+    enter_partition(plan.relay_core_count, false)?;
     let mint = TokenMint::new(&access)?;
     let worker = Arc::new(Worker {
         emulator: Emulator::new(plan)?,

@@ -3,6 +3,7 @@
 //! A [`workload`] file determines a [`schedule`] of sends and polls and a [`timeline`] of faults. Executing
 //! them yields a [`history`], from which the [`checker`] computes the [`report`].
 
+mod affinity;
 pub mod agent;
 pub mod bandwidth;
 pub mod capacity;

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio_util::sync::CancellationToken;
 
 use self::relay_faults::RelayFaults;
+use crate::affinity::enter_partition;
 use crate::channel::Channel;
 use crate::emulation::Emulator;
 use crate::plan::{NodeRole, RunPlan};
@@ -28,6 +29,8 @@ pub(crate) struct NodeSetup {
 pub(crate) async fn run_node(mut channel: Channel) -> anyhow::Result<()> {
     let NodeSetup { plan, node_index, run_directory } = channel.receive_message().await?;
     let emulator = Emulator::new(plan)?;
+    let role = emulator.layout.nodes[node_index].role;
+    enter_partition(emulator.plan.relay_core_count, role.to_relay().is_some())?;
     let mut receive_stages = async || {
         let stages: Option<_> = channel.receive_message().await?;
         stages.into_iter().for_each(|stages| emulator.clock.set_stages(stages));
@@ -36,7 +39,7 @@ pub(crate) async fn run_node(mut channel: Channel) -> anyhow::Result<()> {
     // A restarted node must not see the calendar of the setup stage.
     receive_stages().await?;
     tokio::select! {
-        result = run_role(&emulator, emulator.layout.nodes[node_index].role, Path::new(&run_directory)) => result,
+        result = run_role(&emulator, role, Path::new(&run_directory)) => result,
         () = async { while receive_stages().await.is_ok() {} } => Ok(()),
     }
 }

@@ -3,6 +3,7 @@
 mod hosts;
 mod layout;
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -49,12 +50,14 @@ pub(crate) struct RunPlan {
     pub genesis_time: Timestamp,
     /// The bug to inject, if any.
     pub defect: Option<Defect>,
+    /// The cores of each machine to which its relays are confined.
+    pub relay_core_count: Option<NonZero<u16>>,
 }
 
 impl RunPlan {
     /// Plans a run without a defect on a network that is founded now.
     pub(crate) fn new(workload: Workload, hosts: Vec<HostEntry>) -> Self {
-        Self { workload, hosts, genesis_time: SystemClock.now(), defect: None }
+        Self { workload, hosts, genesis_time: SystemClock.now(), defect: None, relay_core_count: None }
     }
 
     /// Returns the default genesis parameters for the workload's calendar and size.

@@ -5,6 +5,7 @@ mod evaluation;
 mod machine_faults;
 mod settle;
 
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,6 +56,9 @@ pub struct RunOptions {
     /// Write the operations and CPU time of each 5 seconds to this file, as JSON lines.
     #[arg(long, value_name = "FILE")]
     load_series: Option<PathBuf>,
+    /// Confine the relays to this many cores, and the devices and services to the others, to overload only the relays.
+    #[arg(long)]
+    relay_core_count: Option<NonZero<u16>>,
     /// Inject a bug, to show that the checker detects it.
     #[arg(long)]
     defect: Option<Defect>,
@@ -75,7 +79,8 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<Report> {
 }
 
 async fn run_on_hosts(options: &RunOptions, workload: Workload, hosts: Vec<HostEntry>) -> anyhow::Result<Report> {
-    let emulator = Emulator::new(RunPlan { defect: options.defect, ..RunPlan::new(workload, hosts) })?;
+    let RunOptions { defect, relay_core_count, .. } = *options;
+    let emulator = Emulator::new(RunPlan { defect, relay_core_count, ..RunPlan::new(workload, hosts) })?;
     check_event_placement(&emulator)?;
     let connections = emulator.plan.hosts.iter().map(|host| AgentClient::connect(host.format_address(host.port)));
     let (agents, listen_ips): (Vec<_>, Vec<_>) = try_join_all(connections).await?.into_iter().unzip();
