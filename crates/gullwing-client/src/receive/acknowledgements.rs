@@ -1,6 +1,7 @@
 //! The durable queue of tombstones and receipts.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::RelayIndex;
@@ -9,6 +10,7 @@ use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_transport::cell::Destination;
+use tokio::time::Instant;
 
 use super::assembler::EnvelopeId;
 use super::plan::Plan;
@@ -22,6 +24,10 @@ pub(crate) const ACKNOWLEDGEMENTS: Table<(EnvelopeId, RelayIndex), Acknowledgeme
 
 /// The most acknowledgements that await an answer on one circuit.
 const MAX_IN_FLIGHT_COUNT: usize = 192;
+
+/// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets,
+/// and their tombstones share a key in the relay's signature equation.
+const BATCH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the client owes one relay for one envelope.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -65,6 +71,8 @@ impl Acknowledgement {
 pub(crate) struct AcknowledgementQueue {
     waiting: VecDeque<(Acknowledgement, Form)>,
     in_flight: BTreeMap<RequestId, (Acknowledgement, Form)>,
+    /// Absent until [`Self::start_batching`].
+    next_batch_at: Option<Instant>,
     completed: Vec<Acknowledgement>,
     failed: Vec<Acknowledgement>,
 }
@@ -91,7 +99,21 @@ impl AcknowledgementQueue {
         self.waiting.len() >= MAX_IN_FLIGHT_COUNT
     }
 
-    pub(crate) fn submit_requests(&mut self, exchange: &mut Exchange, plan: &Plan) {
+    /// Separates later submissions by [`BATCH_INTERVAL`], unless the queue is full.
+    pub(crate) fn start_batching(&mut self) {
+        self.next_batch_at = Some(Instant::now());
+    }
+
+    /// Returns when the acknowledgements that are withheld at `now` are due, if there are any.
+    pub(crate) fn get_batch_time(&self, now: Instant) -> Option<Instant> {
+        self.next_batch_at.filter(|&time| time > now && !self.waiting.is_empty() && !self.is_full())
+    }
+
+    pub(crate) fn submit_requests(&mut self, exchange: &mut Exchange, plan: &Plan, now: Instant) {
+        if self.waiting.is_empty() || self.get_batch_time(now).is_some() {
+            return;
+        }
+        self.next_batch_at = self.next_batch_at.map(|_| now + BATCH_INTERVAL);
         while self.in_flight.len() < MAX_IN_FLIGHT_COUNT
             && let Some((entry, form)) = self.waiting.pop_front()
         {

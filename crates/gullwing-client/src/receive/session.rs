@@ -116,6 +116,7 @@ impl<'a> Session<'a> {
     /// Handles pushes after [`Session::fetch_messages`]. Returns before `deadline` if the link is lost or an
     /// envelope stays incomplete, since both call for a new fetch.
     pub(crate) async fn receive_pushes(&mut self, deadline: Instant) -> Result<(), StoreError> {
+        self.acknowledgements.start_batching();
         let pending_count = self.plan.progress.pending.len();
         while self.plan.progress.pending.len() <= pending_count
             && Instant::now() < deadline
@@ -137,7 +138,8 @@ impl<'a> Session<'a> {
             if now >= deadline || (next_search.is_none() && !self.is_awaiting_answers()) {
                 break;
             }
-            match timeout_at(next_search.unwrap_or(deadline).min(deadline), self.wait_for_event()).await {
+            let timers = next_search.into_iter().chain(self.acknowledgements.get_batch_time(now));
+            match timeout_at(timers.fold(deadline, Instant::min), self.wait_for_event()).await {
                 Ok(Some(event)) => self.handle_event(event),
                 Ok(None) => break,
                 Err(_elapsed) => {}
@@ -207,7 +209,7 @@ impl<'a> Session<'a> {
             assembly.count_indexes() == fragment_count
                 || assembly.search_start.is_none_or(|start| start <= now && !is_expected)
         }));
-        self.acknowledgements.submit_requests(&mut self.exchange, &self.plan);
+        self.acknowledgements.submit_requests(&mut self.exchange, &self.plan, now);
         self.request_next_pages();
     }
 

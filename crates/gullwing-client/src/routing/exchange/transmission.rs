@@ -17,8 +17,9 @@ use crate::routing::guard_selection::{LinkQuery, LinkSelection};
 use crate::routing::overlap::Contact;
 use crate::routing::{RoutingError, State};
 
-/// The most requests of one exchange that are in flight and not late: about 55 KB of puts.
-const WINDOW_LENGTH: usize = 40;
+/// The most requests of one exchange that are in flight and not late: about 55 KB of puts or acknowledgements.
+const SEND_WINDOW_LENGTH: usize = 40;
+const RECEIVE_WINDOW_LENGTH: usize = 192;
 /// For how long after a cell from a guard or middle it is assumed to be running.
 const LIVENESS_PERIOD: Duration = Duration::from_secs(1);
 
@@ -64,7 +65,9 @@ impl Exchange {
         let probe = stalled_requests.min_by_key(|request| (request.transmit_time.is_some(), request.attempts.len()));
         let probe_id = probe.map(|request| request.id);
         let is_in_flight = |request: &&PendingRequest| !request.attempts.is_empty() && !request.is_late;
-        let free_count = WINDOW_LENGTH.saturating_sub(self.requests.values().filter(is_in_flight).count());
+        let window_length =
+            if self.key.direction() == Direction::Send { SEND_WINDOW_LENGTH } else { RECEIVE_WINDOW_LENGTH };
+        let free_count = window_length.saturating_sub(self.requests.values().filter(is_in_flight).count());
         let due_requests = self.requests.values().filter(|request| {
             request.is_due(&state.links, now) && (Some(request.id) == probe_id || !request.is_stalled(circuit))
         });
