@@ -81,7 +81,7 @@ async fn accepts_a_compact_acknowledgement_only_with_a_valid_tombstone_and_on_th
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
     assert_refused(&mut circuit, request.clone(), Refusal::Unauthorized).await;
     circuit.fetch_fragments(&target.create_mailbox().key).await;
-    assert_refused(&mut circuit, request.clone(), Refusal::Unauthorized).await;
+    assert_refused(&mut circuit, request.clone(), Refusal::Invalid).await;
 
     circuit.fetch_fragments(&mailbox.key).await;
     assert_refused(&mut circuit, forged_request, Refusal::Invalid).await;
