@@ -118,7 +118,8 @@ impl EventLoop {
         let event_count = events.len();
         events.drain(..).for_each(|event| self.handle_link_event(event));
         if let Some(pacer) = pacer {
-            pacer.record_input(event_count, !self.send_requests.is_empty(), self.context.now);
+            let RelayContext { links, now, .. } = &self.context;
+            pacer.record_input(event_count, !self.send_requests.is_empty(), *now, || links.get_round_trip_time());
         }
         self.serve_requests();
         while let Ok(message) = self.sources.from_replication.try_recv() {

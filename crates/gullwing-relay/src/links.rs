@@ -198,6 +198,11 @@ impl Links {
         self.replicating_peers.insert(node);
     }
 
+    /// Returns the typical round-trip time to other relays, or zero if it is unknown.
+    pub(crate) fn get_round_trip_time(&self) -> Duration {
+        self.datagrams.as_ref().map_or(Duration::ZERO, DatagramEndpoint::get_round_trip_time)
+    }
+
     /// Returns about how many nodes this relay exchanges cells with.
     fn count_peers(&self) -> usize {
         self.peers.len().max(self.datagrams.as_ref().map_or(0, DatagramEndpoint::count_peers))

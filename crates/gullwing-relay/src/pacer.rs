@@ -10,20 +10,16 @@ use tokio::time::Instant;
 
 /// The time between two paced iterations, and so the most that one hop is delayed, on a relay that carries sends.
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
-/// The same on a relay that has seen no sender's request for [`SEND_MEMORY`].
-const RECEIVE_INTERVAL: Duration = Duration::from_millis(8);
+/// The longest interval of a relay that has seen no sender's request for [`SEND_MEMORY`].
+const MAX_RECEIVE_INTERVAL: Duration = Duration::from_millis(8);
 const SEND_MEMORY: Duration = Duration::from_secs(10);
 /// The time over which events are counted for the next decision.
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
 /// The mean number of events per interval below which a pause saves too little.
 const MIN_BATCH_LENGTH: f64 = 2.0;
-/// The time in which the remembered peak rate falls to 1/e.
-const PEAK_DECAY_TIME: Duration = Duration::from_secs(1);
-/// For how long a relay does not pause after its input has fallen to half of the peak. Pauses have that effect on a few
-/// clients that each wait for an answer before their next request.
-const RETRY_DELAY: Duration = Duration::from_secs(5);
-/// The events per second below which such a fall is more likely chance.
-const MIN_PEAK_RATE: f64 = 500.0;
+/// The interval without sends is at most the round-trip time between relays divided by this. On a fast network, pauses would
+/// otherwise throttle clients that wait for each answer, and with them the batches.
+const ROUND_TRIP_DIVISOR: u32 = 6;
 
 /// Blocks the relay's thread for a duration.
 pub type ThreadSleep = fn(Duration);
@@ -32,11 +28,9 @@ pub(crate) struct Pacer {
     pub(crate) sleep_thread: ThreadSleep,
     period_start: Instant,
     event_count: usize,
-    /// In events per second.
-    peak_rate: f64,
-    /// The rate of the last period, or zero until `retry_at`.
-    paced_rate: f64,
-    retry_at: Instant,
+    /// The events per second of the last period.
+    event_rate: f64,
+    receive_interval: Duration,
     carries_sends_until: Instant,
 }
 
@@ -47,38 +41,35 @@ impl Pacer {
             sleep_thread,
             period_start: now,
             event_count: 0,
-            peak_rate: 0.0,
-            paced_rate: 0.0,
-            retry_at: now,
+            event_rate: 0.0,
+            receive_interval: Duration::ZERO,
             carries_sends_until: now,
         }
     }
 
     /// Records the input of the iteration that started at `now`.
-    pub(crate) fn record_input(&mut self, event_count: usize, has_send_request: bool, now: Instant) {
+    pub(crate) fn record_input(
+        &mut self,
+        event_count: usize,
+        has_send_request: bool,
+        now: Instant,
+        get_round_trip_time: impl FnOnce() -> Duration,
+    ) {
         self.event_count += event_count;
         if now >= self.period_start + MEASUREMENT_PERIOD {
-            self.finish_period(now);
+            let elapsed_time = now - std::mem::replace(&mut self.period_start, now);
+            self.event_rate = std::mem::take(&mut self.event_count) as f64 / elapsed_time.as_secs_f64();
+            self.receive_interval = MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR);
         }
         if has_send_request {
             self.carries_sends_until = now + SEND_MEMORY;
         }
     }
 
-    fn finish_period(&mut self, now: Instant) {
-        let elapsed_time = now - std::mem::replace(&mut self.period_start, now);
-        let rate = std::mem::take(&mut self.event_count) as f64 / elapsed_time.as_secs_f64();
-        self.peak_rate = rate.max(self.peak_rate * (-elapsed_time.div_duration_f64(PEAK_DECAY_TIME)).exp());
-        if self.get_next_iteration(now).is_some() && self.peak_rate > MIN_PEAK_RATE.max(2.0 * rate) {
-            self.retry_at = now + RETRY_DELAY;
-        }
-        self.paced_rate = if now < self.retry_at { 0.0 } else { rate };
-    }
-
     /// Returns the time for which the iteration after the one at `started_at` waits, if it does.
     pub(crate) fn get_next_iteration(&self, started_at: Instant) -> Option<Instant> {
-        let interval = if started_at < self.carries_sends_until { SEND_INTERVAL } else { RECEIVE_INTERVAL };
-        (self.paced_rate * interval.as_secs_f64() >= MIN_BATCH_LENGTH).then(|| started_at + interval)
+        let interval = if started_at < self.carries_sends_until { SEND_INTERVAL } else { self.receive_interval };
+        (self.event_rate * interval.as_secs_f64() >= MIN_BATCH_LENGTH).then(|| started_at + interval)
     }
 }
 
@@ -86,28 +77,27 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// Returns the interval after one period at each of `rates`.
-    fn get_interval(rates: &[usize], has_send_request: bool) -> Option<Duration> {
+    /// Returns the interval in milliseconds after one period at `event_rate`.
+    fn get_interval_ms(event_rate: usize, has_send_request: bool, round_trip_ms: u64) -> Option<u128> {
         let mut pacer = Pacer::new(drop);
-        let mut now = pacer.period_start;
-        for rate in rates {
-            now += MEASUREMENT_PERIOD;
-            pacer.record_input(rate / 10, has_send_request, now);
-        }
-        pacer.get_next_iteration(now).map(|time| time - now)
+        let now = pacer.period_start + MEASUREMENT_PERIOD;
+        pacer.record_input(event_rate / 10, has_send_request, now, || Duration::from_millis(round_trip_ms));
+        pacer.get_next_iteration(now).map(|time| (time - now).as_millis())
     }
 
     #[test]
     fn pauses_only_if_a_batch_forms_and_briefly_for_sends() {
-        assert_eq!(get_interval(&[100], false), None);
-        assert_eq!(get_interval(&[600], false), Some(RECEIVE_INTERVAL));
-        assert_eq!(get_interval(&[600], true), None);
-        assert_eq!(get_interval(&[5000], true), Some(SEND_INTERVAL));
+        assert_eq!(get_interval_ms(100, false, 50), None);
+        assert_eq!(get_interval_ms(600, false, 50), Some(8));
+        assert_eq!(get_interval_ms(600, true, 50), None);
+        assert_eq!(get_interval_ms(5000, true, 50), Some(2));
     }
 
     #[test]
-    fn stops_for_a_while_if_pauses_reduce_the_input() {
-        assert_eq!(get_interval(&[9000, 3000, 9000], false), None);
-        assert_eq!(get_interval(&[[9000, 3000].as_slice(), &[3000; 50]].concat(), false), Some(RECEIVE_INTERVAL));
+    fn pauses_for_a_fraction_of_the_round_trip_time() {
+        assert_eq!(
+            [0, 6, 5000].map(|round_trip_ms| get_interval_ms(5000, false, round_trip_ms)),
+            [None, Some(1), Some(8)]
+        );
     }
 }

@@ -146,6 +146,11 @@ impl DatagramEndpoint {
         std::mem::take(&mut self.returned_frames)
     }
 
+    /// Returns the median duration of the latest handshakes, each of which is one round trip, or zero at first.
+    pub fn get_round_trip_time(&self) -> Duration {
+        self.handshakes.get_median_duration()
+    }
+
     /// Returns the number of relays that had a handshake within about the lifetime of a session.
     pub fn count_peers(&self) -> usize {
         self.peers.len()

@@ -22,6 +22,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Handshakes that wait for their initiator, about 8 MB. Forged source addresses thus cost at most 200 key
 /// agreements a second.
 const MAX_ACCEPTED_COUNT: usize = 1024;
+const DURATION_SAMPLE_COUNT: usize = 9;
 
 /// A handshake that this relay started.
 pub(super) struct Dial {
@@ -53,12 +54,19 @@ pub(super) struct Handshakes {
     server_config: Arc<ServerConfig>,
     pub dials: BTreeMap<SessionId, Dial>,
     accepted: HashMap<SessionId, Box<Accepted>>,
+    durations: [Duration; DURATION_SAMPLE_COUNT],
 }
 
 impl Handshakes {
     pub(super) fn new(identity: Arc<CertifiedKey>) -> Self {
         let server_config = ServerConfigs::new(Arc::clone(&identity), PROTOCOL_NAME).for_nodes;
-        Self { identity, server_config, dials: BTreeMap::new(), accepted: HashMap::new() }
+        Self {
+            identity,
+            server_config,
+            dials: BTreeMap::new(),
+            accepted: HashMap::new(),
+            durations: Default::default(),
+        }
     }
 
     pub(super) fn contains(&self, id: SessionId) -> bool {
@@ -97,12 +105,23 @@ impl Handshakes {
     /// Reads an initiator's last flight, which proves its identity and that it receives at its address. A handshake
     /// that fails counts towards [`MAX_ACCEPTED_COUNT`] until its timeout.
     pub(super) fn finish_accepted(&mut self, id: SessionId, flight: &[u8], now: Instant) -> Option<Session> {
-        let Accepted { connection, source, .. } = &mut **self.accepted.get_mut(&id)?;
+        let Accepted { connection, source, started_at } = &mut **self.accepted.get_mut(&id)?;
         exchange_flights(connection, flight)?;
         let session =
             Session::new(get_peer_identity(connection)?, *source, Side::Responder, export_keys(connection)?, now);
+        let duration = now - *started_at;
+        self.record_duration(duration);
         self.accepted.remove(&id);
         Some(session)
+    }
+
+    pub(super) fn record_duration(&mut self, duration: Duration) {
+        self.durations.rotate_right(1);
+        self.durations[0] = duration;
+    }
+
+    pub(super) fn get_median_duration(&self) -> Duration {
+        *{ self.durations }.select_nth_unstable(DURATION_SAMPLE_COUNT / 2).1
     }
 
     pub(super) fn remove_expired(&mut self, now: Instant) {
