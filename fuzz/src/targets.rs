@@ -6,6 +6,7 @@ mod client_store;
 mod configuration;
 mod consensus;
 mod daemon;
+mod datagram;
 mod directory;
 mod envelope;
 mod issuer_journal;
@@ -38,6 +39,7 @@ macro_rules! for_all_targets {
             configuration: 128,
             consensus: 256,
             daemon: 128,
+            datagram: 256,
             directory: 128,
             envelope: 128,
             issuer_journal: 256,

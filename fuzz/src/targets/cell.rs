@@ -20,7 +20,7 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
     decode_canonical::<Vec<Reply>>(bytes);
     let cell = decode_canonical(bytes);
     if let Some(Cell::ToMiddle { layer, .. } | Cell::ToDestination { layer, .. }) = &cell {
-        let _ = (open_layer::<MiddleLayer>(&layer), open_layer::<DestinationLayer>(&layer));
+        let _ = (open_layer::<MiddleLayer>(layer), open_layer::<DestinationLayer>(layer));
     }
     cell.is_some()
 }

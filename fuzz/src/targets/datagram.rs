@@ -1,40 +1,61 @@
-//! A datagram link's packets. The input is a forged datagram, and then the arrival order of authentic ones.
-#![no_main]
+//! The handshake and data packets of a datagram session.
+//!
+//! The first two bytes select a datagram and a number of bytes to cut from its end, and the others are XORed into it.
+//! The changed copy arrives before the original. The input is also sent whole, by an authenticated peer.
 
-#[path = "../../crates/gullwing-transport/src/datagram/cipher.rs"]
-mod cipher;
 #[allow(dead_code)]
-#[path = "../../crates/gullwing-transport/src"]
-mod transport {
-    pub mod onion;
+#[path = "../../../crates/gullwing-transport/tests/datagram/node.rs"]
+mod node;
+
+use bytes::Bytes;
+use gullwing_transport::cell::{MAX_CELL_LENGTH, MAX_CHUNK_LENGTH};
+use gullwing_transport::datagram::MAX_DATAGRAM_LENGTH;
+
+use self::node::{Node, build_frames, connect_nodes};
+use crate::run_future;
+
+/// Three flights of the handshake, and two data packets.
+const DATAGRAM_COUNT: u8 = 5;
+
+/// Returns whether every frame arrived.
+async fn check_changed_datagram(bytes: &[u8]) -> bool {
+    let [changed_number, cut_length, mask @ ..] = bytes else { return false };
+    let mut numbers = 0..;
+    let mut add_changed_copy = |mut datagrams: Vec<Vec<u8>>| {
+        if let Some(index) = (0..datagrams.len()).find(|_| numbers.next() == Some(changed_number % DATAGRAM_COUNT)) {
+            let mut copy = datagrams[index].clone();
+            copy.truncate(copy.len().saturating_sub((*cut_length).into()));
+            copy.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+            datagrams.insert(index, copy);
+        }
+        datagrams
+    };
+    let (mut initiator, mut responder) = (Node::start(1, 2).await, Node::start(2, 1).await);
+    let mut missing_frames = build_frames(2, MAX_CHUNK_LENGTH);
+    assert!(initiator.try_send(&missing_frames));
+    for _ in 0..2 {
+        for frame in responder.receive_frames(add_changed_copy(initiator.take_datagrams())) {
+            let index = missing_frames.iter().position(|sent| *sent == frame);
+            missing_frames.remove(index.expect("a frame was forged or accepted twice"));
+        }
+        assert!(initiator.receive_frames(add_changed_copy(responder.take_datagrams())).is_empty());
+    }
+    missing_frames.is_empty()
 }
 
-use std::collections::BTreeSet;
-use std::sync::LazyLock;
+async fn check_authenticated_content(bytes: &[u8]) {
+    let (mut initiator, mut responder) = connect_nodes().await;
+    assert!(initiator.try_send(&[Bytes::copy_from_slice(&bytes[..bytes.len().min(MAX_CELL_LENGTH)])]));
+    assert!(bytes.starts_with(&initiator.deliver_frames(&mut responder).concat()));
+}
 
-use gullwing_transport::cell;
+pub(super) fn check_input(bytes: &[u8]) -> bool {
+    run_future(async {
+        check_authenticated_content(bytes).await;
+        check_changed_datagram(bytes).await
+    })
+}
 
-use self::cipher::{Flow, FlowId};
-use self::transport::onion;
-
-const SECRET: [u8; 32] = [1; 32];
-
-/// The first 256 datagrams without their flow id. Each payload is its packet number.
-static BODIES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
-    let mut sender = Flow::derive(&SECRET, true);
-    (0..=u8::MAX).map(|number| sender.seal_datagram(&[number]).unwrap().split_off(size_of::<FlowId>())).collect()
-});
-
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let (mut receiver, mut accepted_numbers) = (Flow::derive(&SECRET, true), BTreeSet::new());
-    assert_eq!(receiver.open_datagram(&mut bytes.to_vec()), None);
-    for &number in bytes.iter().take(512) {
-        match receiver.open_datagram(&mut BODIES[usize::from(number)].clone()) {
-            Some(packet) => {
-                assert_eq!(packet, (number.into(), [number].as_slice()));
-                assert!(accepted_numbers.insert(number), "packet {number} was accepted twice");
-            }
-            None => assert!(accepted_numbers.last() >= Some(&number), "the newest packet {number} was rejected"),
-        }
-    }
-});
+pub(super) fn list_samples() -> Vec<Vec<u8>> {
+    (0..DATAGRAM_COUNT).map(|number| [vec![number, 0], vec![0; MAX_DATAGRAM_LENGTH]].concat()).collect()
+}

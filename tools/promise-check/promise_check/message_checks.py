@@ -109,7 +109,11 @@ def count_stale_fragments(run: Run) -> int:
 
     An expiry before the deadline would, and so would the loss of the disk.
     """
-    disk_loss_times = run.get_fault_times(*DISK_LOSS_FAULTS)
+    disk_losses = [
+        (fault["node"], fault["time"])
+        for fault in run.list_events("fault")
+        if fault["kind"] in DISK_LOSS_FAULTS and fault["time"] < run.schedule.erasure_deadline
+    ]
     counts = {
         (message.text, fault["node"]): message.envelope_count
         for fault in run.list_events("fault")
@@ -117,7 +121,7 @@ def count_stale_fragments(run: Run) -> int:
         for message in run.messages.values()
         if run.network.get_epoch(message.sent_at) >= run.oldest_unexpired_epoch
         if fault["node"] in message.relays and message.saved_at < fault["time"] < message.delivered_at < fault["end"]
-        if disk_loss_times.get(fault["node"], 0) < message.saved_at
+        if not any(node == fault["node"] and time > message.saved_at for node, time in disk_losses)
     }
     return sum(counts.values())
 
