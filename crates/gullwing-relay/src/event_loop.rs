@@ -33,6 +33,9 @@ const BATCH_LENGTH: usize = 128;
 /// The queueing delays after which a request is refused. A refused poll costs its client less than a refused put.
 const MAX_SEND_DELAY: Duration = Duration::from_secs(2);
 const MAX_RECEIVE_DELAY: Duration = Duration::from_secs(1);
+/// The time between ticks while no input arrives and no peer is awaited. Short epochs reduce it, for the warm-up.
+const MAX_IDLE_TICK_INTERVAL: Duration = Duration::from_secs(3);
+const MIN_TICKS_PER_EPOCH: u32 = 32;
 /// How long a stopping relay waits for its last commit and link writes.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -76,7 +79,9 @@ impl EventLoop {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut shutdown = std::pin::pin!(shutdown.cancelled());
         let mut events = Vec::new();
+        let mut is_idle = false;
         loop {
+            let was_idle = std::mem::take(&mut is_idle);
             let has_backlog = self.has_backlog();
             if has_backlog {
                 // Lets the other tasks run, and the runtime poll the sockets.
@@ -86,14 +91,27 @@ impl EventLoop {
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
-                _ = ticks.tick() => self.handle_tick(),
+                _ = ticks.tick() => {
+                    self.handle_tick();
+                    is_idle = true;
+                }
                 result = self.mailboxes.wait_for_commit() => self.mailboxes.finish_commit(&mut self.context, result),
                 Some(message) = self.sources.from_replication.recv() => self.send_peer_cell(message),
                 () = receive_events(&mut self.context, &mut events) => {}
                 Some(()) = OptionFuture::from(flush_deadline.map(sleep_until)) => {}
                 () = std::future::ready(()), if has_backlog => {}
             }
+            if was_idle && !is_idle {
+                // The caches date each access by the time of this call.
+                self.remove_expired(Instant::now());
+                ticks.reset();
+            }
             self.run_iteration(&mut events, pacer.as_mut());
+            is_idle = is_idle && !self.context.links.needs_ticks();
+            if is_idle {
+                let epoch_duration = self.context.directory.parameters().calendar.epoch_duration();
+                ticks.reset_after((epoch_duration / MIN_TICKS_PER_EPOCH).clamp(TICK_INTERVAL, MAX_IDLE_TICK_INTERVAL));
+            }
             if let Some(pacer) = &pacer
                 && let Some(time) = pacer.get_next_iteration(self.context.now)
                 && !self.has_backlog()
@@ -169,6 +187,10 @@ impl EventLoop {
             links.warm_up_links(entry, directory, clock.now());
             status_source.set_silent_relays(links.list_silent_relays(entry, directory, clock.now()));
         }
+        self.remove_expired(now);
+    }
+
+    fn remove_expired(&mut self, now: Instant) {
         self.middle.remove_expired(now);
         self.mailboxes.remove_expired(now);
     }

@@ -51,6 +51,11 @@ fn list_current_and_next_roles(directory: &DirectoryView, time: Timestamp) -> [P
 }
 
 impl Links {
+    /// Returns whether a peer's timeout or a warm-up is in progress.
+    pub(crate) fn needs_ticks(&self) -> bool {
+        !self.warm_up.relays.is_empty() || self.peers.values().any(|peer| !peer.is_idle())
+    }
+
     /// Returns the next hops of `relay` that have stopped answering it. A senders' guard adds those that became
     /// inactive recently, because a client puts its fragments before it has updated its directory.
     pub(crate) fn list_silent_relays(

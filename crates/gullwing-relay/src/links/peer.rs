@@ -54,6 +54,11 @@ impl Peer {
         self.silent_ticks.is_some_and(|ticks| ticks > PROBE_TICKS) || self.failure_count > 1
     }
 
+    /// Returns whether no timeout is running.
+    pub(super) fn is_idle(&self) -> bool {
+        self.silent_ticks.is_none() && self.demand_ticks == 0 && self.backoff_ticks == 0
+    }
+
     /// Records a handshake or cell from the peer on `link`, or in a datagram.
     pub(super) fn record_activity(&mut self, link: Option<LinkId>) {
         *self = Self { link: link.or(self.link), ..Self::default() };
