@@ -47,7 +47,7 @@ pub struct DurabilityOptions {
     #[arg(long, default_value_t = 168, value_parser = clap::value_parser!(u32).range(1..=168))]
     pub offline_hours: u32,
     /// Shortens epochs and the time between departures by this factor, but no timer of detection or repair.
-    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..=60))]
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=60))]
     pub compression: u32,
 }
 

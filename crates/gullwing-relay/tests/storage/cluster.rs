@@ -30,7 +30,7 @@ const ONE_WAY_DELAY: Duration = Duration::from_millis(25);
 
 static RANKING: LazyLock<Vec<RelayIndex>> = LazyLock::new(|| {
     let (mut view, mut ranking) = (DirectoryView::from_genesis(&GENESIS), Vec::new());
-    for _ in 0..RELAY_COUNT / 20 {
+    for _ in 0..RELAY_COUNT / 30 {
         ranking.extend(&view.get_placement(EPOCH, GROUP.group).preference_list);
         let mut directory = view.directory().clone();
         directory.relays.retain(|relay| !ranking.contains(&relay.index));

@@ -26,7 +26,8 @@ use rand::{RngExt as _, SeedableRng as _};
 pub const EPOCH: Epoch = Epoch(20);
 /// The network has one placement group.
 pub const GROUP: GroupId = GroupId { epoch: EPOCH, group: PlacementGroup(0) };
-pub const RELAY_COUNT: u32 = 240;
+/// A third of them store [`EPOCH`]. A week of departures needs about 95 of those.
+pub const RELAY_COUNT: u32 = 450;
 const NETWORK_ID: NetworkId = NetworkId([1; 32]);
 
 static SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| {
