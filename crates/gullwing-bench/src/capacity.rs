@@ -43,14 +43,17 @@ pub struct CapacityOptions {
     #[arg(long, default_value_t = 128, value_parser = value_parser!(u32).range(1..))]
     sender_count: u32,
     /// The number of messages in the closed loop that are not yet both saved and delivered.
-    #[arg(long, default_value_t = 512, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 192, value_parser = value_parser!(u32).range(1..))]
     window: u32,
     /// The length of the closed loop in seconds. The open loop at half its rate is half as long.
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=3600))]
     duration_s: u64,
     /// The number of tokens for the closed loop, which ends early if it spends them all.
-    #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 40_000, value_parser = value_parser!(u32).range(1..))]
     max_message_count: u32,
+    /// The number of recipients whose empty polls are measured.
+    #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(1..))]
+    poll_count: u32,
     /// Recipients poll at this interval instead of receiving pushes.
     #[arg(long, value_parser = value_parser!(u64).range(1..=30_000))]
     poll_interval_ms: Option<u64>,

@@ -78,8 +78,9 @@ impl Population {
         self.machine.read_usage().iter().map(|usage| usage.cpu_s).sum()
     }
 
-    /// Has each recipient connect, poll and disconnect, and returns the server CPU microseconds per poll.
+    /// Has `poll_count` recipients connect, poll and disconnect, and returns the server CPU microseconds per poll.
     pub(super) async fn measure_empty_polls(&self) -> anyhow::Result<f64> {
+        let poll_count = self.options.poll_count.min(self.options.mailbox_count);
         let start_s = self.read_server_cpu_s();
         let poll_once = |client: Client| async move {
             ensure!(
@@ -89,12 +90,12 @@ impl Population {
             client.suspend();
             Ok(())
         };
-        stream::iter(self.list_recipients())
+        stream::iter(self.list_recipients().take(poll_count as usize))
             .map(|client| async move { tokio::spawn(poll_once(client)).await? })
             .buffer_unordered(CONCURRENT_POLL_COUNT)
             .try_collect::<()>()
             .await?;
-        Ok(((self.read_server_cpu_s() - start_s) * 1e6 / f64::from(self.options.mailbox_count)).round())
+        Ok(((self.read_server_cpu_s() - start_s) * 1e6 / f64::from(poll_count)).round())
     }
 
     /// Starts the task of each recipient, which ends only with an error.

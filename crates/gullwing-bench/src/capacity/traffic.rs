@@ -56,7 +56,7 @@ pub struct TrafficResult {
     pub work_per_message: BTreeMap<&'static str, f64>,
     /// The time from the last delivery until the last fragment is erased, and at least `min_tail_s`.
     pub deletion_tail_s: f64,
-    /// The server CPU seconds in that time.
+    /// The relays' CPU seconds in that time. Validators and issuers take no part in a deletion.
     pub deletion_tail_cpu_s: f64,
     /// Delivered messages per second, up to the last delivery.
     pub messages_per_s: f64,
@@ -89,6 +89,7 @@ impl Population {
         // After a timeout, the result counts what is left.
         timeout(OPERATION_TIMEOUT, self.wait_for_messages(schedule.len())).await.ok();
         let end = read_meters();
+        let [mut relay_usage, _] = self.machine.read_usage();
         let [elapsed_s, server_cpu_s, device_cpu_s] = std::array::from_fn(|index| end[index] - start[index]);
 
         timeout(ACKNOWLEDGEMENT_TIMEOUT, self.wait_for_deletions()).await.unwrap_or(Ok(()))?;
@@ -97,8 +98,8 @@ impl Population {
         tokio::time::sleep(Duration::from_secs(self.options.min_tail_s.into())).await;
         let deletion_deadline = self.machine.emulator().plan.workload.get_deletion_deadline();
         timeout(deletion_deadline, self.wait_for_deletions()).await.unwrap_or(Ok(()))?;
-        let (deletion_tail_s, deletion_tail_cpu_s) =
-            (clock.now().as_seconds() - end[0], self.read_server_cpu_s() - end[1]);
+        let deletion_tail_s = clock.now().as_seconds() - end[0];
+        let deletion_tail_cpu_s = relay_usage.advance_to(self.machine.read_usage()[0]).cpu_s;
 
         let end_counters = block_in_place(|| Counters::read(&self.machine))?;
         let Verdict { counts, latencies, violations, .. } = self.check_messages(schedule);
