@@ -7,6 +7,7 @@
 mod acknowledgements;
 mod assembler;
 mod catch_up;
+mod cover;
 mod follow;
 mod inbox;
 mod key_cache;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use gullwing_protocol::time::Epoch;
 use rand::RngExt as _;
+use rand::rngs::StdRng;
 use tokio::time::{Instant, timeout_at};
 
 use self::catch_up::PollScheduler;
@@ -83,8 +85,7 @@ impl Client {
     /// Returns the time until the next background poll, exponentially distributed with mean `mean_interval`. With a
     /// fixed period, a relay could recognize the client across days by the phase of its polls.
     pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
-        let factor = -(1.0 - self.router().fork_rng().random::<f64>()).ln();
-        Duration::try_from_secs_f64(mean_interval.as_secs_f64() * factor).unwrap_or(Duration::MAX)
+        draw_exponential_delay(&mut self.router().fork_rng(), mean_interval)
     }
 
     /// Returns how many envelopes were deleted unread because they did not decrypt or authenticate.
@@ -143,7 +144,8 @@ impl Client {
         let plans = scheduler.select_plans(plans)?;
         // Every session is opened before the first one runs, so that each knows the relays that the others meet.
         let mut sessions: Vec<_> = plans.into_iter().map(|plan| Session::open(self, plan)).collect();
-        let deliveries = try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline))).await?;
+        let deliveries =
+            try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline, Duration::ZERO))).await?;
         report.delivered.extend(deliveries.into_iter().flatten());
         report.answer_count += sessions.iter().map(Session::count_answers).sum::<usize>();
         report.is_complete = sessions.len() == plan_count && sessions.iter().all(Session::has_enough_answers);
@@ -182,6 +184,7 @@ impl Client {
         self.store().erase(|transaction| {
             erase_expired_keys(transaction, oldest_epoch)?;
             inbox::delete_expired_records(transaction, oldest_epoch)?;
+            cover::COVERED_UNTIL.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             progress::PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             acknowledgements::ACKNOWLEDGEMENTS
                 .delete_matching(transaction, |_, entry| entry.address.epoch < oldest_epoch)?;
@@ -191,4 +194,9 @@ impl Client {
             OLDEST_EPOCH.put(transaction, &(), &oldest_epoch)
         })
     }
+}
+
+fn draw_exponential_delay(rng: &mut StdRng, mean: Duration) -> Duration {
+    let factor = -(1.0 - rng.random::<f64>()).ln();
+    Duration::try_from_secs_f64(mean.as_secs_f64() * factor).unwrap_or(Duration::MAX)
 }

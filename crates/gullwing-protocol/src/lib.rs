@@ -7,6 +7,7 @@ pub mod bytes_type;
 pub mod certificate;
 pub mod coding;
 pub mod contact_link;
+pub mod cover;
 pub mod directory;
 pub mod encryption;
 pub mod envelope;

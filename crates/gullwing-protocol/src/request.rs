@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::cover::{CoverFragment, CoverRequest, Padding};
 use crate::define_bytes_type;
 use crate::fragment::Fragment;
 use crate::mailbox::MailboxAddress;
@@ -48,6 +49,8 @@ pub enum Request {
         limit: u16,
         /// For how long new fragments are sent as [`Response::Push`]. Zero does not subscribe.
         lease_s: u16,
+        /// The cover fragments to add to the page and to the pushes.
+        cover: CoverRequest,
     },
     /// Deletes a delivered envelope and pays for it. Answered by [`Response::Saved`].
     Acknowledge {
@@ -72,6 +75,8 @@ pub enum Request {
     /// A [`Request::Acknowledge`] under the authorization that the relay last verified on this channel. Refused as
     /// [`Refusal::Unauthorized`] if the relay has none.
     AcknowledgeCompact(Tombstone, Box<Receipt>),
+    /// Has no effect. Answered by [`Response::Saved`] as late as a real acknowledgement would be.
+    AcknowledgeCover(Padding),
 }
 
 /// One answer to a [`Request`]. Responses may be lost, repeated or reordered.
@@ -101,6 +106,17 @@ pub enum Response {
     },
     /// The request was not completed.
     Refused(Refusal),
+    /// Padding of a page, which counts in its `fragment_count`.
+    CoverFragment(CoverFragment),
+    /// A push that the fetch scheduled.
+    CoverPush(CoverFragment),
+}
+
+impl Response {
+    /// Returns whether this is sent during a lease, and not as part of a request's answer.
+    pub fn is_push(&self) -> bool {
+        matches!(self, Self::Push(_) | Self::CoverPush(_))
+    }
 }
 
 /// The reason that a request was not completed.

@@ -87,7 +87,8 @@ impl EventLoop {
                 // Lets the other tasks run, and the runtime poll the sockets.
                 tokio::task::yield_now().await;
             }
-            let flush_deadline = self.middle.get_flush_deadline();
+            let flush_deadline =
+                self.middle.get_flush_deadline().into_iter().chain(self.mailboxes.get_response_deadline()).min();
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
@@ -356,6 +357,7 @@ impl EventLoop {
             }
         }
         self.mailboxes.serve_batch(context, &storage_requests);
+        self.mailboxes.send_delayed_responses(context);
         self.middle.flush_replies(context);
         context.links.drain_closed_links().for_each(|link| self.guard.remove_client(link));
     }

@@ -1,12 +1,14 @@
 //! The storage relay's end of a circuit: puts, fetches, pushes, deletions and receipts.
 
 mod commit;
+mod delayed_responses;
 mod operation;
 mod subscriptions;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::PlacementGroup;
 use gullwing_protocol::fragment::{Fragment, VerifiedPut};
 use gullwing_protocol::mailbox::VerifiedAuthorization;
@@ -22,6 +24,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::commit::{CommittedResponses, GroupCommit};
+use self::delayed_responses::DelayedResponses;
 use self::operation::{Authorization, Operation, RequestChecker};
 use self::subscriptions::Subscriptions;
 use crate::channels::{ChannelHandle, Channels};
@@ -51,6 +54,7 @@ pub(crate) struct MailboxService {
     channels: Channels<DestinationLayer, Option<Box<VerifiedAuthorization>>>,
     subscriptions: Subscriptions,
     commit: GroupCommit,
+    delayed_responses: DelayedResponses,
 }
 
 impl MailboxService {
@@ -67,6 +71,7 @@ impl MailboxService {
             retirement,
             channels: Channels::new(Role::Storage, rng),
             subscriptions: Subscriptions::new(),
+            delayed_responses: DelayedResponses::default(),
         }
     }
 
@@ -131,12 +136,15 @@ impl MailboxService {
                 self.put_fragment(context, &fragment.finish()?)?;
                 Ok(())
             }
-            Operation::Fetch { authorization, start, limit, lease_s } => {
+            Operation::Fetch { authorization, start, limit, lease_s, cover } => {
                 let mailbox = self.finish_authorization(id, authorization)?;
-                self.send_page(context, id, &mailbox, &start, limit)?;
+                self.send_page(context, id, &mailbox, &start, limit, cover)?;
                 if lease_s > 0 {
                     let duration = Duration::from_secs(lease_s.into());
                     self.subscriptions.add_lease((mailbox.epoch, mailbox.address), id, duration, context.now);
+                    for (delay, fragment) in cover.list_pushes() {
+                        self.delayed_responses.insert(context.now + delay, id, Response::CoverPush(fragment));
+                    }
                 }
                 return Ok(());
             }
@@ -145,6 +153,11 @@ impl MailboxService {
                 self.delete_envelope(context, &mailbox, &tombstone.finish()?)?;
                 receipt.map_or(Ok(()), |receipt| self.store_receipt(context, receipt?))
             }
+            Operation::AcknowledgeCover if self.commit.is_idle() => {
+                self.delayed_responses.insert(context.now + self.commit.last_duration(), id, Response::Saved);
+                return Ok(());
+            }
+            Operation::AcknowledgeCover => Ok(()),
             Operation::SubmitReceipt(receipt) => self.store_receipt(context, receipt),
         };
         self.commit.defer_response(id, result.map_or_else(Response::Refused, |()| Response::Saved));
@@ -189,6 +202,7 @@ impl MailboxService {
         mailbox: &VerifiedAuthorization,
         start: &TokenId,
         limit: u16,
+        cover: CoverRequest,
     ) -> Result<(), Refusal> {
         if !self.catch_up.is_caught_up(mailbox.epoch, compute_group(context, mailbox)) {
             return Err(Refusal::CatchingUp);
@@ -203,6 +217,9 @@ impl MailboxService {
         for fragment in page.fragments {
             self.send_response(context, id, Response::Fragment(Box::new(fragment)));
         }
+        let padding = cover.list_page_padding(fragment_count.into());
+        let fragment_count = fragment_count + padding.len() as u16;
+        padding.for_each(|fragment| self.send_response(context, id, Response::CoverFragment(fragment)));
         let summary = Response::FetchEnd { fragment_count, next_start: page.next_start, is_final: page.is_final };
         self.send_response(context, id, summary);
         Ok(())
@@ -232,6 +249,17 @@ impl MailboxService {
             context.metrics.count_refusal(refusal);
         }
         self.channels.send_response(context, id.channel, &(id.number, response));
+    }
+
+    /// Returns when [`Self::send_delayed_responses`] must next be called.
+    pub(crate) fn get_response_deadline(&self) -> Option<Instant> {
+        self.delayed_responses.get_deadline()
+    }
+
+    pub(crate) fn send_delayed_responses(&mut self, context: &mut RelayContext) {
+        while let Some((id, response)) = self.delayed_responses.pop_due_response(context.now) {
+            self.send_response(context, id, response);
+        }
     }
 
     /// Returns whether a response waits for a commit.

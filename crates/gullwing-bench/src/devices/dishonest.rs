@@ -53,6 +53,7 @@ impl RawMailbox {
                 start: TokenId([0; 32]),
                 limit: PAGE_LIMIT,
                 lease_s: 0,
+                cover: Default::default(),
             });
         }
         exchange

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::cover::Padding;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::request::{Refusal, Request, Response};
@@ -13,6 +14,7 @@ use gullwing_transport::cell::Destination;
 use tokio::time::Instant;
 
 use super::assembler::EnvelopeId;
+use super::cover::COVER_TOKEN_ID;
 use super::plan::Plan;
 use super::progress::AddressId;
 use super::retry_schedule::RetrySchedule;
@@ -48,6 +50,11 @@ impl Acknowledgement {
 
     /// Returns `None` if the relay has left the directory.
     fn submit_request(&self, exchange: &mut Exchange, plan: &Plan, form: Form) -> Option<RequestId> {
+        if self.tombstone.token_id == COVER_TOKEN_ID {
+            return Some(
+                exchange.submit(Destination::Relay(self.relay), |_| Request::AcknowledgeCover(Padding::default())),
+            );
+        }
         let request_without_authorization = self.receipt.as_ref().and_then(|record| match form {
             Form::Compact => Some(Request::AcknowledgeCompact(self.tombstone.clone(), record.receipt.clone().into())),
             Form::WithAuthorization => None,
@@ -125,7 +132,7 @@ impl AcknowledgementQueue {
 
     /// Handles the event of a request, if it is an acknowledgement.
     pub(crate) fn handle_event(&mut self, request_id: RequestId, kind: &EventKind) {
-        if matches!(kind, EventKind::Late | EventKind::Fragment(_)) {
+        if matches!(kind, EventKind::Late | EventKind::Fragment(_) | EventKind::CoverFragment(_)) {
             return;
         }
         let Some((entry, form)) = self.in_flight.remove(&request_id) else { return };

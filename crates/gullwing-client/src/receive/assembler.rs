@@ -11,6 +11,7 @@ use gullwing_protocol::token::TokenId;
 use tokio::time::Instant;
 
 use super::acknowledgements::Acknowledgement;
+use super::cover::COVER_TOKEN_ID;
 use super::progress::{PendingEnvelope, count_distinct};
 
 /// The most envelopes in memory, at about 4 kB each. Past it unopened ones are dropped, and a later poll
@@ -35,6 +36,7 @@ pub(crate) enum Rejection {
 pub(crate) struct Assembly {
     pub id: EnvelopeId,
     pub token_id: TokenId,
+    /// Empty for a cover envelope.
     pub fragments: Vec<VerifiedFragment>,
     /// The relay that served each of `fragments`.
     pub relays: Vec<RelayIndex>,
@@ -49,12 +51,39 @@ pub(crate) struct Assembly {
 }
 
 impl Assembly {
+    fn new(id: EnvelopeId, token_id: TokenId) -> Self {
+        Self {
+            id,
+            token_id,
+            fragments: Vec::new(),
+            relays: Vec::new(),
+            is_modified: false,
+            committed_count: 0,
+            acknowledgements: Vec::new(),
+            search_start: None,
+        }
+    }
+
+    fn record_relay(&mut self, relay: RelayIndex, search_start: Option<Instant>) {
+        self.relays.push(relay);
+        self.is_modified = true;
+        self.search_start = self.search_start.or(search_start);
+    }
+
+    pub(crate) fn is_cover(&self) -> bool {
+        self.token_id == COVER_TOKEN_ID
+    }
+
     pub(crate) fn is_opened(&self) -> bool {
         self.committed_count > 0
     }
 
     pub(crate) fn count_indexes(&self) -> usize {
-        count_distinct(self.fragments.iter().map(|fragment| fragment.index))
+        if self.is_cover() {
+            self.relays.len()
+        } else {
+            count_distinct(self.fragments.iter().map(|fragment| fragment.index))
+        }
     }
 }
 
@@ -91,25 +120,26 @@ impl Assembler {
         };
         let fragment = fragment.map_err(|_| Rejection::Invalid)?;
 
-        let assembly = self.assemblies.entry(id).or_insert_with(|| Assembly {
-            id,
-            token_id,
-            fragments: Vec::new(),
-            relays: Vec::new(),
-            is_modified: false,
-            committed_count: 0,
-            acknowledgements: Vec::new(),
-            search_start: None,
-        });
+        let assembly = self.assemblies.entry(id).or_insert_with(|| Assembly::new(id, token_id));
         let mut served = assembly.relays.iter().zip(&assembly.fragments);
         if !served.any(|(holder, held)| (*holder, held.index) == (relay, fragment.index)) {
             assembly.fragments.push(fragment);
-            assembly.relays.push(relay);
-            assembly.is_modified = true;
-            assembly.search_start = assembly.search_start.or(search_start);
+            assembly.record_relay(relay, search_start);
         }
         self.enforce_capacity();
         Ok(token_id)
+    }
+
+    pub(crate) fn add_cover_fragment(&mut self, relay: RelayIndex, id: EnvelopeId, search_start: Instant) {
+        let assembly = self.assemblies.entry(id).or_insert_with(|| Assembly::new(id, COVER_TOKEN_ID));
+        if !assembly.relays.contains(&relay) {
+            assembly.record_relay(relay, Some(search_start));
+        }
+    }
+
+    /// Drops the unopened cover envelopes for which `should_discard`.
+    pub(crate) fn discard_cover(&mut self, should_discard: impl Fn(&Assembly) -> bool) {
+        self.assemblies.retain(|_, assembly| !assembly.is_cover() || assembly.is_opened() || !should_discard(assembly));
     }
 
     /// Pages ascend by token id, so the lowest unopened envelope is the least likely to be completed.
@@ -151,6 +181,6 @@ impl Assembler {
             let fragments = assembly.fragments.iter().cloned().map(VerifiedFragment::into_inner);
             PendingEnvelope(assembly.relays.iter().copied().zip(fragments).collect())
         };
-        self.iter().filter(|assembly| !assembly.is_opened()).map(build_envelope).collect()
+        self.iter().filter(|assembly| !assembly.is_opened() && !assembly.is_cover()).map(build_envelope).collect()
     }
 }

@@ -92,7 +92,7 @@ impl Client {
             // Other addresses that are due now open their sessions first, so that overlaps are known.
             tokio::task::yield_now().await;
             let start = Instant::now();
-            session.fetch_messages(start + FETCH_TIMEOUT).await?;
+            session.fetch_messages(start + FETCH_TIMEOUT, interval).await?;
             if session.is_stale() {
                 self.synchronize_router(start + interval).await;
             }

@@ -42,6 +42,10 @@ struct EnvelopeRecord {
 }
 
 impl EnvelopeRecord {
+    fn new(plan: &Plan, receipt_signer: Option<ReceiptSigner>) -> Self {
+        Self { epoch: plan.address.epoch, receipt_signer, paid_relays: BTreeMap::new() }
+    }
+
     /// Returns the one receipt of `relay`, unless another relay was paid for `index`.
     fn issue_receipt(&mut self, plan: &Plan, relay: RelayIndex, index: u8) -> Option<Receipt> {
         let (signer, entry) = (self.receipt_signer.as_ref()?, plan.directory.get_relay(relay)?);
@@ -74,23 +78,27 @@ pub(crate) fn commit_assembly(
             (record, None)
         }
         None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(None),
+        None if assembly.is_cover() => (EnvelopeRecord::new(plan, None), None),
         None => open_assembly(transaction, plan, assembly)?,
     };
     let tombstone = plan.key.sign_tombstone(assembly.token_id);
-    for (fragment, &relay) in assembly.fragments.iter().zip(&assembly.relays).skip(assembly.committed_count) {
-        let receipt = record.issue_receipt(plan, relay, fragment.index);
+    for (position, &relay) in assembly.relays.iter().enumerate().skip(assembly.committed_count) {
+        let receipt = assembly.fragments.get(position).and_then(|fragment| {
+            let receipt = record.issue_receipt(plan, relay, fragment.index)?;
+            Some(ReceiptRecord { manifest: fragment.manifest.public.clone(), receipt })
+        });
         let entry = Acknowledgement {
             envelope_id: assembly.id,
             relay,
             address: plan.address,
             tombstone: tombstone.clone(),
-            receipt: receipt.map(|receipt| ReceiptRecord { manifest: fragment.manifest.public.clone(), receipt }),
+            receipt,
             retry: RetrySchedule::default(),
         };
         ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
         assembly.acknowledgements.push(entry);
     }
-    assembly.committed_count = assembly.fragments.len();
+    assembly.committed_count = assembly.relays.len();
     ENVELOPES.put(transaction, &assembly.id, &record)?;
     Ok(delivery)
 }
@@ -112,7 +120,7 @@ fn open_assembly(
                 (None, None)
             }
         };
-    Ok((EnvelopeRecord { epoch: plan.address.epoch, receipt_signer, paid_relays: BTreeMap::new() }, delivery))
+    Ok((EnvelopeRecord::new(plan, receipt_signer), delivery))
 }
 
 fn accept_envelope(

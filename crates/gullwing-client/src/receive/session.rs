@@ -6,6 +6,7 @@ use std::mem;
 use std::time::Duration;
 
 use futures::FutureExt as _;
+use gullwing_protocol::cover::{CoverFragment, CoverRequest};
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_transport::cell::Destination;
@@ -13,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::acknowledgements::AcknowledgementQueue;
 use super::assembler::{Assembler, Assembly, Rejection};
+use super::cover;
 use super::inbox::commit_assembly;
 use super::plan::{Plan, Scope};
 use super::retry_schedule::RetrySchedule;
@@ -75,10 +77,16 @@ impl<'a> Session<'a> {
         &self.plan
     }
 
-    /// Fetches, commits and acknowledges what the relays hold now.
-    pub(crate) async fn fetch_messages(&mut self, deadline: Instant) -> Result<Vec<Delivery>, StoreError> {
+    /// Fetches, commits and acknowledges what the relays hold now. A subscription will be kept for `push_duration`.
+    pub(crate) async fn fetch_messages(
+        &mut self,
+        deadline: Instant,
+        push_duration: Duration,
+    ) -> Result<Vec<Delivery>, StoreError> {
         self.load_pending_fragments();
         self.sources = list_sources(&self.exchange, &self.plan);
+        let cover = cover::plan_cover(self.client, &self.plan, push_duration)?;
+        self.sources.iter_mut().take(self.plan.coding().fragment_count.into()).for_each(|source| source.cover = cover);
         self.acknowledgements.extend(mem::take(&mut self.plan.acknowledgements));
         self.run_until_idle(deadline).await?;
         Ok(mem::take(&mut self.delivered))
@@ -161,6 +169,9 @@ impl<'a> Session<'a> {
     fn handle_event(&mut self, routing::Event { request_id, destination, kind }: routing::Event) {
         match (destination, kind) {
             (Destination::Relay(relay), EventKind::Fragment(fragment)) => self.handle_fragment(relay, *fragment),
+            (Destination::Relay(relay), EventKind::CoverFragment(fragment)) => {
+                self.handle_cover_fragment(relay, &fragment)
+            }
             (_, kind) => {
                 self.sources.iter_mut().for_each(|source| source.handle_event(request_id, &kind));
                 self.acknowledgements.handle_event(request_id, &kind);
@@ -170,12 +181,31 @@ impl<'a> Session<'a> {
 
     fn handle_fragment(&mut self, relay: RelayIndex, fragment: Fragment) {
         let Some(source) = self.sources.iter_mut().find(|source| source.relay == relay) else { return };
-        let is_push = self.plan.is_subscription && source.is_finished();
-        let search_start = Instant::now() + if is_push { PUSH_TIMEOUT } else { Duration::ZERO };
+        let search_start = get_search_start(&self.plan, source);
         let result =
             self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, Some(search_start));
         source.record_fragment(result.ok());
         self.has_unknown_issuer_key |= result == Err(Rejection::UnknownIssuerKey);
+    }
+
+    fn handle_cover_fragment(&mut self, relay: RelayIndex, fragment: &CoverFragment) {
+        if let Some(source) =
+            self.sources.iter().find(|source| source.relay == relay && source.cover.includes(fragment))
+        {
+            let id = cover::compute_envelope_id(&self.plan, fragment);
+            self.assembler.add_cover_fragment(relay, id, get_search_start(&self.plan, source));
+        }
+    }
+
+    /// A relay that lacks a real envelope pads its page where the holders do not. That fragment starts no search.
+    fn discard_incomplete_cover(&mut self, now: Instant) {
+        self.assembler.discard_cover(|assembly| {
+            let cover_sources = self.sources.iter().take(self.plan.coding().fragment_count.into());
+            let expected_count =
+                cover_sources.filter(|source| !source.has_answered && source.may_serve(assembly)).count();
+            assembly.search_start <= Some(now)
+                && assembly.count_indexes() + expected_count < self.plan.coding().required_count.into()
+        });
     }
 
     /// Commits the new fragments and the results of acknowledgements in one transaction, then reports deliveries.
@@ -202,6 +232,7 @@ impl<'a> Session<'a> {
     }
 
     fn submit_requests(&mut self, now: Instant) {
+        self.discard_incomplete_cover(now);
         self.select_sources(now);
         let fragment_count = usize::from(self.plan.coding().fragment_count);
         self.acknowledgements.extend(self.assembler.take_acknowledgements(|assembly| {
@@ -273,6 +304,9 @@ impl<'a> Session<'a> {
         if plan.scope == Scope::Top(0) {
             return Ok(());
         }
+        if self.has_enough_answers() && self.sources.iter().any(|source| source.cover != CoverRequest::default()) {
+            cover::record_cover(self.client, plan.address)?;
+        }
         let mut progress = plan.progress.clone();
         progress.pending = self.assembler.list_pending_envelopes();
         if self.assembler.has_overflowed() || progress.pending.len() > MAX_STORED_PENDING_COUNT {
@@ -297,4 +331,10 @@ impl<'a> Session<'a> {
         self.plan.is_retrying_pending = false;
         self.plan.save_progress(self.client, progress)
     }
+}
+
+/// Returns when to ask further relays for an envelope of which `source` has just sent a fragment.
+fn get_search_start(plan: &Plan, source: &Source) -> Instant {
+    let is_push = plan.is_subscription && source.is_finished();
+    Instant::now() + if is_push { PUSH_TIMEOUT } else { Duration::ZERO }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::request::{MailboxAuthorization, Refusal, Request, Response};
 use gullwing_protocol::token::TokenId;
@@ -70,6 +71,8 @@ pub(crate) struct Source {
     pub is_likely_holder: bool,
     /// Whether it has sent a page or a refusal.
     pub has_answered: bool,
+    /// The cover that its first page asks for.
+    pub cover: CoverRequest,
     /// All token ids below this one have been listed.
     pub cursor: TokenId,
     /// The lowest valid token id from `cursor` that the current page has contained.
@@ -92,6 +95,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
         is_silent: exchange.is_silent(relay),
         is_likely_holder: rank < fragment_count + HEDGE_DEPTH && !exchange.is_silent(relay),
         has_answered: false,
+        cover: CoverRequest::default(),
         cursor: TokenId([0; 32]),
         lowest_token_id: None,
         invalid_page_count: 0,
@@ -103,7 +107,9 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
 impl Source {
     pub(crate) fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan) {
         let (start, lease_s) = (self.cursor, if plan.is_subscription { LEASE_S } else { 0 });
-        let build_request = move |authorization| Request::Fetch { authorization, start, limit: PAGE_LENGTH, lease_s };
+        let cover = if start == TokenId([0; 32]) { self.cover } else { CoverRequest::default() };
+        let build_request =
+            move |authorization| Request::Fetch { authorization, start, limit: PAGE_LENGTH, lease_s, cover };
         let request_id = submit_authorized_request(exchange, plan, self.relay, build_request);
         self.state = request_id.map_or(SourceState::Failed, SourceState::Fetching);
     }
@@ -122,7 +128,7 @@ impl Source {
         }
         self.has_answered |= matches!(kind, EventKind::Completed(_));
         self.state = match *kind {
-            EventKind::Fragment(_) => self.state,
+            EventKind::Fragment(_) | EventKind::CoverFragment(_) => self.state,
             EventKind::Late => SourceState::Late(request_id),
             EventKind::Completed(Response::FetchEnd { next_start, is_final, .. }) => {
                 self.is_final &= is_final;

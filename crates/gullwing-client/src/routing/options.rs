@@ -37,6 +37,9 @@ pub struct RoutingOptions {
     pub max_overlap_delay: Duration,
     /// What a send duplicates from the start.
     pub hedging: Hedging,
+    /// The mean time between the cover envelopes of each mailbox. Without them a receive guard sees when each message
+    /// arrives (`journal/shared-guard.md`). Another value distinguishes a client, so it is changed only to measure that.
+    pub mean_cover_interval: Option<Duration>,
 }
 
 impl RoutingOptions {
@@ -63,6 +66,7 @@ impl Default for RoutingOptions {
             avoids_overlaps: true,
             max_overlap_delay: Duration::from_millis(250),
             hedging: Hedging::default(),
+            mean_cover_interval: Some(Duration::from_mins(36)),
         }
     }
 }

@@ -166,13 +166,14 @@ async fn transfers_the_longest_message_despite_lost_repeated_and_reordered_cells
             start: TokenId([0; 32]),
             limit: 64,
             lease_s: 0,
+            cover: Default::default(),
         });
         let mut token_ids = BTreeSet::new();
         while let Some(event) = exchange.next_event().await {
             match event.kind {
                 EventKind::Fragment(fragment) => _ = token_ids.insert(fragment.manifest.public.token.compute_id()),
                 EventKind::Completed(_) => assert_eq!(token_ids.len(), 4),
-                EventKind::Late => {}
+                EventKind::Late | EventKind::CoverFragment(_) => {}
                 EventKind::Failed(error) => panic!("{error}"),
             }
         }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, verify_stored_receipt};
@@ -31,6 +32,9 @@ pub struct StorageState {
     pub receipts: BTreeSet<(TokenId, u8, RelayIndex)>,
     pub fetch_count: usize,
     pub fetched_epochs: BTreeMap<RelayIndex, BTreeSet<Epoch>>,
+    /// Whether the relays pad pages. Without that, request counts are exact.
+    pub serves_cover: bool,
+    pub cover_acknowledgement_count: usize,
     pub acknowledgement_count: usize,
 }
 
@@ -47,8 +51,8 @@ impl Nodes {
         self.storage.acknowledgement_count +=
             usize::from(matches!(request, Request::Acknowledge { .. } | Request::AcknowledgeCompact(..)));
         match request {
-            Request::Fetch { authorization, start, limit, .. } => {
-                self.read_page(relay, &authorization, start, limit.into(), time)
+            Request::Fetch { authorization, start, limit, cover, .. } => {
+                self.read_page(relay, &authorization, start, limit.into(), cover, time)
             }
             _ if self.storage.faults.get(&relay) == Some(&StorageFault::RefusesAcknowledgements) => {
                 vec![Response::Refused(Refusal::Overloaded)]
@@ -64,6 +68,10 @@ impl Nodes {
             }
             Request::AcknowledgeCompact(tombstone, receipt) => {
                 vec![self.delete_envelope(relay, &tombstone, Some(*receipt))]
+            }
+            Request::AcknowledgeCover(_) => {
+                self.storage.cover_acknowledgement_count += 1;
+                vec![Response::Saved]
             }
             Request::SubmitReceipt(record) => vec![self.store_receipt(relay, *record)],
             other => panic!("a client sent {other:?}"),
@@ -97,6 +105,7 @@ impl Nodes {
         mailbox: &MailboxAuthorization,
         start: TokenId,
         limit: usize,
+        cover: CoverRequest,
         time: Timestamp,
     ) -> Vec<Response> {
         self.storage.fetch_count += 1;
@@ -123,8 +132,11 @@ impl Nodes {
             Some(StorageFault::RefusesAcknowledgements | StorageFault::EvictsChannels) | None => {}
         }
         let is_final = time >= self.directory.parameters().calendar.get_put_cutoff(mailbox.epoch);
+        let padding =
+            cover.list_page_padding(page.len()).filter(|_| self.storage.serves_cover).map(Response::CoverFragment);
+        let page: Vec<_> = page.into_iter().map(Box::new).map(Response::Fragment).chain(padding).collect();
         let summary = Response::FetchEnd { fragment_count: page.len() as u16, next_start, is_final };
         // The summary precedes its page, as it can after reordering.
-        [summary].into_iter().chain(page.into_iter().map(Box::new).map(Response::Fragment)).collect()
+        [summary].into_iter().chain(page).collect()
     }
 }

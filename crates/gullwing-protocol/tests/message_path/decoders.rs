@@ -38,7 +38,13 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
     let (issuer_key_id, blinded_tokens) = (pending.issuer_key_id(), vec![pending.blinded_token()]);
     vec![
         build_sample(&Request::Put(fragments[0].clone().into())),
-        build_sample(&Request::Fetch { authorization: authorization.clone(), start: token_id, limit: 8, lease_s: 60 }),
+        build_sample(&Request::Fetch {
+            authorization: authorization.clone(),
+            start: token_id,
+            limit: 8,
+            lease_s: 60,
+            cover: Default::default(),
+        }),
         build_sample(&Request::AcknowledgeCompact(tombstone.clone(), record.receipt.clone().into())),
         build_sample(&Request::Acknowledge { authorization, tombstone, receipt }),
         build_sample(&Request::SubmitReceipt(record.into())),

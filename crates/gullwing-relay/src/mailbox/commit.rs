@@ -1,10 +1,12 @@
 //! Group commit: a response waits for a commit that started after its write.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt as _;
 use futures::future::BoxFuture;
 use gullwing_protocol::request::Response;
+use tokio::time::Instant;
 
 use super::RequestId;
 use crate::store::Store;
@@ -20,11 +22,13 @@ pub(super) struct GroupCommit {
     store: Arc<dyn Store>,
     waiting: Vec<(RequestId, Response)>,
     running: Option<BoxFuture<'static, CommittedResponses>>,
+    started_at: Option<Instant>,
+    last_duration: Duration,
 }
 
 impl GroupCommit {
     pub(super) fn new(store: Arc<dyn Store>) -> Self {
-        Self { store, waiting: Vec::new(), running: None }
+        Self { store, waiting: Vec::new(), running: None, started_at: None, last_duration: Duration::ZERO }
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -33,6 +37,11 @@ impl GroupCommit {
 
     pub(super) fn is_idle(&self) -> bool {
         self.running.is_none() && self.waiting.is_empty()
+    }
+
+    /// Returns how long the last commit took.
+    pub(super) fn last_duration(&self) -> Duration {
+        self.last_duration
     }
 
     /// Withholds `response` until every earlier write is durable.
@@ -48,7 +57,9 @@ impl GroupCommit {
         let running = self
             .running
             .get_or_insert_with(|| commit_writes(Arc::clone(&self.store), std::mem::take(&mut self.waiting)).boxed());
+        let started_at = *self.started_at.get_or_insert_with(Instant::now);
         let responses = running.await;
+        (self.started_at, self.last_duration) = (None, started_at.elapsed());
         self.running = None;
         responses
     }

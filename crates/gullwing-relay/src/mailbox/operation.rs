@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayEntry};
 use gullwing_protocol::fragment::{Fragment, PublicManifest, VerifiedPut, prepare_put};
 use gullwing_protocol::mailbox::{VerifiedAuthorization, prepare_authorization};
@@ -33,6 +34,7 @@ pub(super) enum Operation {
         start: TokenId,
         limit: u16,
         lease_s: u16,
+        cover: CoverRequest,
     },
     Acknowledge {
         authorization: Authorization,
@@ -41,6 +43,7 @@ pub(super) enum Operation {
         receipt: Option<Result<Prepared<VerifiedReceipt>, Refusal>>,
     },
     SubmitReceipt(Prepared<VerifiedReceipt>),
+    AcknowledgeCover,
 }
 
 impl Authorization {
@@ -61,6 +64,7 @@ impl Operation {
                 batch.add(tombstone);
                 receipt.iter_mut().flatten().for_each(|receipt| batch.add(receipt));
             }
+            Self::AcknowledgeCover => {}
             Self::SubmitReceipt(receipt) => batch.add(receipt),
         }
     }
@@ -82,15 +86,17 @@ impl RequestChecker<'_> {
     pub(super) fn prepare_operation(&self, request: Request) -> Result<Operation, Refusal> {
         match request {
             Request::Put(fragment) => self.prepare_put(*fragment).map(Operation::Put),
-            Request::Fetch { authorization, start, limit, lease_s } => Ok(Operation::Fetch {
+            Request::Fetch { authorization, start, limit, lease_s, cover } => Ok(Operation::Fetch {
                 authorization: self.prepare_authorization(&authorization)?,
                 start,
                 limit,
                 lease_s,
+                cover,
             }),
             Request::Acknowledge { authorization, tombstone, receipt } => {
                 self.prepare_acknowledgement(&authorization, tombstone, receipt)
             }
+            Request::AcknowledgeCover(_) => Ok(Operation::AcknowledgeCover),
             Request::AcknowledgeCompact(tombstone, receipt) => {
                 let authorization = self.cached_authorization.ok_or(Refusal::Unauthorized)?;
                 self.prepare_acknowledgement(authorization, tombstone, Some(receipt))

@@ -47,7 +47,7 @@ pub async fn receive_cell(link: &mut Link) -> Option<Cell> {
 }
 
 pub fn build_fetch(authorization: MailboxAuthorization) -> Request {
-    Request::Fetch { authorization, start: FIRST_TOKEN_ID, limit: u16::MAX, lease_s: 0 }
+    Request::Fetch { authorization, start: FIRST_TOKEN_ID, limit: u16::MAX, lease_s: 0, cover: Default::default() }
 }
 
 #[derive(Debug, PartialEq)]
@@ -146,7 +146,13 @@ impl Circuit {
 
     /// Fetches a page, once the relay has caught up.
     pub async fn fetch_page(&mut self, key: &EpochKey, start: TokenId, lease_s: u16) -> Page {
-        let request = Request::Fetch { authorization: self.sign_authorization(key), start, limit: u16::MAX, lease_s };
+        let request = Request::Fetch {
+            authorization: self.sign_authorization(key),
+            start,
+            limit: u16::MAX,
+            lease_s,
+            cover: Default::default(),
+        };
         wait_until(async || {
             self.send_request(&request).await;
             let mut fragments = Vec::new();

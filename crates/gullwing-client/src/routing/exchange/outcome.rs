@@ -4,7 +4,7 @@ use gullwing_protocol::request::Response;
 use gullwing_transport::cell::{ForwardFailure, SESSION_IDLE_TIMEOUT};
 use tokio::time::Instant;
 
-use super::request::{Attempt, AttemptState, MAX_ATTEMPT_COUNT, PendingRequest};
+use super::request::{Attempt, AttemptState, MAX_ATTEMPT_COUNT, Page, PendingRequest};
 use super::{EventKind, Exchange, RequestId};
 use crate::routing::circuit::{Circuit, Delivery, Hop, Outcome};
 use crate::routing::{RoutingError, State};
@@ -21,10 +21,10 @@ impl Exchange {
     pub(super) fn handle_delivery(&mut self, state: &mut State, delivery: Delivery) {
         let Delivery { request_id, attempt_id, outcome } = delivery;
         let Some(request) = self.requests.get_mut(&request_id) else {
-            if let (Some(request), Outcome::Response(Response::Push(fragment))) =
-                (self.subscriptions.get(&request_id), outcome)
+            if let (Some(request), Outcome::Response(response)) = (self.subscriptions.get(&request_id), outcome)
+                && response.is_push()
             {
-                self.events.push_back(request.build_event(EventKind::Fragment(fragment)));
+                self.events.extend(Page::default().add_response(response).map(|kind| request.build_event(kind)));
             }
             return;
         };
@@ -81,7 +81,7 @@ impl Exchange {
         let attempt = &mut request.attempts[attempt_index];
         let link_round_trip_time =
             state.links.get_link(attempt.link_id).map(|link| link.round_trip.smoothed()).unwrap_or_default();
-        let is_push = matches!(response, Response::Push(_));
+        let is_push = response.is_push();
         if !is_push && std::mem::replace(&mut attempt.state, AttemptState::Answered) != AttemptState::Answered {
             circuit.relay_round_trip.add_sample((now - attempt.sent_at).saturating_sub(link_round_trip_time));
             if !std::mem::take(&mut circuit.refusal_times).is_empty() {
