@@ -6,6 +6,7 @@
 mod attempt;
 mod observer;
 mod population;
+pub mod shared_guard;
 mod tally;
 
 use std::collections::BTreeMap;

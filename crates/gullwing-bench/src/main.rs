@@ -9,6 +9,7 @@ use gullwing::process::{init_logging, raise_file_limit};
 use gullwing_bench::agent::{DEFAULT_PORT, serve_agent};
 use gullwing_bench::bandwidth::{BandwidthOptions, measure_bandwidth};
 use gullwing_bench::capacity::{CapacityOptions, measure_capacity};
+use gullwing_bench::linkability::shared_guard::{SharedGuardOptions, measure_shared_guards};
 use gullwing_bench::linkability::{LinkabilityOptions, measure_linkability};
 use gullwing_bench::process::{ChildKind, run_child, run_until_signal};
 use gullwing_bench::run::{RunOptions, run_workload};
@@ -34,6 +35,8 @@ enum Command {
     Durability(DurabilityOptions),
     /// Measure what one operator can link, with each privacy rule in place and removed.
     Linkability(LinkabilityOptions),
+    /// Measure how often a trained guard pairs two correspondents, with and without the defences.
+    SharedGuard(SharedGuardOptions),
     /// Measure the bytes that one phone transfers in a day, with TLS and directory updates.
     Bandwidth(BandwidthOptions),
     /// Execute a workload on real node processes, and check what the devices sent and received.
@@ -77,6 +80,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             let report = run_seeds(&options);
             print_report(&report, report.violations.values().sum())
         }
+        Command::SharedGuard(options) => print_report(&measure_shared_guards(options)?, 0),
         Command::Bandwidth(options) => print_report(&measure_bandwidth(&options)?, 0),
         Command::Durability(options) => {
             let report = measure_durability(options)?;

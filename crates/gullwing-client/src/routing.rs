@@ -21,7 +21,7 @@ mod synchronization;
 
 use std::sync::Arc;
 
-use gullwing_protocol::directory::{Direction, DirectoryError, DirectoryView, OperatorClass};
+use gullwing_protocol::directory::{Direction, DirectoryError, DirectoryView, GuardHalf, OperatorClass};
 use gullwing_protocol::genesis::{Genesis, NetworkId};
 use gullwing_protocol::time::{Epoch, Phase, Timestamp};
 use gullwing_runtime::clock::Clock;
@@ -29,8 +29,8 @@ use gullwing_transport::cell::ForwardFailure;
 use gullwing_transport::link::Network;
 use gullwing_transport::onion::OnionError;
 use parking_lot::Mutex;
-use rand::SeedableRng as _;
 use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
 use tokio::sync::watch;
 
 pub use self::backoff::Backoff;
@@ -45,7 +45,7 @@ use self::overlap::ContactLog;
 pub use self::overlap::Overlap;
 pub use self::refusals::Priority;
 use self::refusals::Refusals;
-use self::sample::Samples;
+use self::sample::{GuardSet, Samples};
 use self::synchronization::SynchronizationState;
 use crate::store::{Store, StoreError};
 
@@ -139,6 +139,8 @@ struct State {
     directory: Arc<DirectoryView>,
     clock_offset: ClockOffset,
     samples: Samples,
+    /// That of the latest send. Token requests accompany a send, so they must not show its time to the other half.
+    guard_half: GuardHalf,
     links: GuardLinks,
     refusals: Refusals,
     circuits: CircuitTable,
@@ -149,6 +151,10 @@ struct State {
 impl Core {
     fn get_time(&self, state: &State) -> Timestamp {
         state.clock_offset.correct_time(self.clock.now()).max(state.directory.timestamp())
+    }
+
+    fn get_default_guard_set(&self, class: OperatorClass) -> GuardSet {
+        GuardSet::new(class, self.state.lock().guard_half, &self.options)
     }
 
     fn stop_tasks(&self) {
@@ -167,6 +173,7 @@ impl Router {
             directory: directory::load_directory(&*store, &directory_cache)?,
             clock_offset: ClockOffset::load(&*store)?,
             samples: Samples::load_or_create(&*store, &mut rng)?,
+            guard_half: GuardHalf(rng.random()),
             links: GuardLinks::default(),
             refusals: Refusals::default(),
             circuits: CircuitTable::default(),
@@ -231,13 +238,32 @@ impl Router {
 
     /// Starts an exchange on the circuit `key`. Nothing is sent before [`Exchange::next_event`].
     pub fn open_exchange(&self, key: CircuitKey) -> Exchange {
+        let half = self.core().state.lock().guard_half;
+        self.open_exchange_in_half(key, half)
+    }
+
+    /// Like [`Self::open_exchange`], through the send guards of `half`.
+    pub(crate) fn open_exchange_in_half(&self, key: CircuitKey, half: GuardHalf) -> Exchange {
         let phase = self.genesis().parameters.calendar.select_forwarding_phase(self.now(), &[key.epoch()]);
-        self.open_exchange_in_phase(key, phase.expect("one epoch excludes only one phase"))
+        let class =
+            OperatorClass { phase: phase.expect("one epoch excludes only one phase"), direction: key.direction() };
+        Exchange::new(self.clone(), CircuitId { subject: key, guard_set: GuardSet::new(class, half, self.options()) })
     }
 
     /// Like [`Self::open_exchange`], through the guards and middles of `phase`, which must not store the epoch of `key`.
     pub(crate) fn open_exchange_in_phase(&self, key: CircuitKey, phase: Phase) -> Exchange {
-        Exchange::new(self.clone(), CircuitId { subject: key, phase })
+        let guard_set = self.core().get_default_guard_set(OperatorClass { phase, direction: key.direction() });
+        Exchange::new(self.clone(), CircuitId { subject: key, guard_set })
+    }
+
+    /// Makes later token requests and synchronizations use the send guards of `half`.
+    pub(crate) fn set_default_guard_half(&self, half: GuardHalf) {
+        self.core().state.lock().guard_half = half;
+    }
+
+    /// Returns the guards that carry the current epoch's puts through `half`.
+    pub(crate) fn get_send_guard_set(&self, half: GuardHalf) -> GuardSet {
+        GuardSet::new(self.get_current_class(Direction::Send), half, self.options())
     }
 
     /// Returns the class of the guards that carry the current epoch's requests in `direction`.

@@ -8,7 +8,7 @@ mod upload;
 
 use std::sync::Arc;
 
-use gullwing_protocol::directory::Direction;
+use gullwing_protocol::directory::{Direction, GuardHalf};
 use gullwing_protocol::envelope::SealError;
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::message::MessageId;
@@ -85,6 +85,8 @@ pub struct OutgoingMessage<'a> {
     pub id: MessageId,
     /// The number of its envelopes.
     pub envelope_count: usize,
+    /// The guards through which it is sent.
+    pub guard_half: GuardHalf,
     /// Called once for each epoch in which it is sent.
     pub seal: &'a SealFunction<'a>,
 }
@@ -106,6 +108,7 @@ impl Sender {
     /// Makes one attempt, which continues the earlier ones. It succeeds once n distinct relays have acknowledged the n
     /// fragments of every envelope. The caller then calls [`delete_progress`]. Cancel-safe.
     pub async fn send(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
+        self.router.set_default_guard_half(message.guard_half);
         let directory_version = self.router.get_directory().version();
         let result = self.upload_message(message).await;
         if let Err(SendError::Unacknowledged { cause, .. }) = &result
@@ -125,7 +128,7 @@ impl Sender {
             Some(progress) => progress,
             None => self.seal_message(message).await?,
         };
-        Upload::new(&self.router, &*self.store, message.id, progress).run().await
+        Upload::new(&self.router, &*self.store, message, progress).run().await
     }
 
     /// Returns whether relays accept puts for `epoch`, with half of the grace as a margin for their clocks.
@@ -140,7 +143,7 @@ impl Sender {
             self.wallet.prefetch(message.envelope_count).await?;
             // Without a guard link nothing is sealed: an offline client would otherwise spend tokens in every epoch.
             let epoch = self.router.get_current_epoch();
-            self.router.connect(self.router.get_current_class(Direction::Send)).await?;
+            self.router.connect(self.router.get_send_guard_set(message.guard_half)).await?;
             if self.is_accepting_puts(epoch)
                 && let Some(progress) = self.try_seal_message(message, epoch)?
             {

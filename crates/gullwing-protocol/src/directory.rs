@@ -68,6 +68,16 @@ pub struct OperatorClass {
     pub direction: Direction,
 }
 
+/// One of the two halves into which the operators of a send class are divided as guards.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GuardHalf(pub bool);
+
+impl From<AccountId> for GuardHalf {
+    fn from(operator: AccountId) -> Self {
+        Self(operator.0[0] & 1 == 1)
+    }
+}
+
 impl OperatorClass {
     /// Every class.
     pub const ALL: [Self; 6] = [

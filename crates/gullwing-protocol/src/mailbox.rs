@@ -11,6 +11,7 @@ use rand::CryptoRng;
 
 use crate::blinding::{BlindedSigningKey, BlindingFactor, derive_root_key};
 use crate::define_bytes_type;
+use crate::directory::GuardHalf;
 use crate::encryption::EncryptionKey;
 use crate::genesis::NetworkId;
 use crate::hash::compute_hash;
@@ -128,6 +129,13 @@ impl MailboxSecret {
     pub fn derive_epoch_key(&self, network_id: &NetworkId, epoch: Epoch) -> EpochKey {
         let key = self.blind_root_key(&self.keys().derive_address_factor(network_id, epoch));
         EpochKey { epoch, key, authorizations: Arc::default() }
+    }
+
+    /// Returns the half of the send guards through which this mailbox writes to `recipient`, who gets the other half
+    /// for the opposite direction. It is random to everyone else, including the holders of both links.
+    pub fn derive_guard_half(&self, recipient: &MailboxKeys) -> GuardHalf {
+        let shared_secret = recipient.encryption_key.compute_shared_secret(&self.derive_decryption_key());
+        GuardHalf((compute_hash("gullwing/v1/guard-half", &shared_secret)[0] & 1 == 1) != (self.keys() < recipient))
     }
 
     pub(crate) fn blind_root_key(&self, factor: &BlindingFactor) -> BlindedSigningKey {

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use gullwing_client::{Client, Event, PollMode};
+use gullwing_client::{Client, Event, PollMode, RoutingOptions};
+use gullwing_protocol::directory::Direction;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use parking_lot::Mutex;
@@ -25,6 +25,7 @@ use crate::simulate::world::{World, WorldPlan};
 const PARTNER_NAME: &str = "partner";
 const TIMEOUT: Duration = Duration::from_secs(25);
 const MEAN_POLL_INTERVAL_S: f64 = 180.0;
+const PHONE_POLL_INTERVAL_S: f64 = 900.0;
 const MEAN_REPLY_DELAY_S: f64 = 15.0;
 /// Gives conversations of four messages on average.
 const REPLY_PROBABILITY: f64 = 0.75;
@@ -102,35 +103,72 @@ pub(super) async fn record_population(
     experiment: Experiment,
     seed: u64,
 ) -> anyhow::Result<Vec<Record>> {
-    let epoch_duration = experiment.population.get_epoch_duration();
-    let calendar = Calendar::new(Timestamp(0) + epoch_duration, epoch_duration.as_millis() as u64);
-    let group_count = options.relay_count.saturating_mul(3);
-    let parameters = Parameters { group_count, directory_interval_ms: 60_000, ..Parameters::new(calendar) };
-    let mut plan = WorldPlan::new(seed, parameters, options.relay_count, 2 * options.pair_count);
-    plan.routing_options.avoids_overlaps = experiment.removed_rule != Some(Rule::AvoidOverlaps);
+    let routing_options = RoutingOptions {
+        avoids_overlaps: experiment.removed_rule != Some(Rule::AvoidOverlaps),
+        ..RoutingOptions::default()
+    };
+    let plan = plan_world(experiment.population, options.relay_count, options.pair_count, routing_options, seed);
     let mut world = World::new(&plan)?;
     let observer = Arc::new(Mutex::new(Observer::new(&mut world, experiment, Epoch(options.epoch_count))));
     let tap = Arc::clone(&observer);
     world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
         tap.lock().inspect_packet(route, packet, transit)
     });
-    world.start_all_machines();
+    run_users(&mut world, experiment.population, plan.client_count, options.epoch_count).await?;
+    Ok(observer.lock().take_records())
+}
 
-    let run_end = Instant::now() + epoch_duration * options.epoch_count;
-    let delivery_count = Arc::new(AtomicU32::new(0));
-    for index in 0..plan.client_count {
-        let mut user = User::new(&mut world, index, experiment.population, run_end, Arc::clone(&delivery_count))?;
-        let offline_periods = experiment.population.draw_offline_periods(options.epoch_count, &mut user.rng);
+pub(super) fn plan_world(
+    population: Population,
+    relay_count: u32,
+    pair_count: u32,
+    routing_options: RoutingOptions,
+    seed: u64,
+) -> WorldPlan {
+    let epoch_duration = population.get_epoch_duration();
+    let calendar = Calendar::new(Timestamp(0) + epoch_duration, epoch_duration.as_millis() as u64);
+    let group_count = relay_count.saturating_mul(3);
+    let parameters = Parameters { group_count, directory_interval_ms: 60_000, ..Parameters::new(calendar) };
+    let mut plan = WorldPlan::new(seed, parameters, relay_count, 2 * pair_count);
+    // This gives each poll as much cover as a real phone's.
+    let scale_interval = |interval: Duration| interval.mul_f64(MEAN_POLL_INTERVAL_S / PHONE_POLL_INTERVAL_S);
+    plan.routing_options = RoutingOptions {
+        mean_cover_interval: routing_options.mean_cover_interval.map(scale_interval),
+        ..routing_options
+    };
+    plan
+}
+
+/// A message that a client saved or received.
+pub(super) struct MessageEvent {
+    pub client: u32,
+    pub direction: Direction,
+    pub time: Instant,
+}
+
+/// Starts `world`, and runs its users for `epoch_count` epochs.
+pub(super) async fn run_users(
+    world: &mut World,
+    population: Population,
+    client_count: u32,
+    epoch_count: u32,
+) -> anyhow::Result<Vec<MessageEvent>> {
+    world.start_all_machines();
+    let run_end = Instant::now() + population.get_epoch_duration() * epoch_count;
+    let events = Arc::default();
+    for index in 0..client_count {
+        let mut user = User::new(world, index, population, run_end, Arc::clone(&events))?;
+        let offline_periods = population.draw_offline_periods(epoch_count, &mut user.rng);
         world.spawn_task(Machine::Client(index), user.run(offline_periods));
     }
     sleep_until(run_end).await;
     ensure!(world.list_node_failures().is_empty(), "{:?}", world.list_node_failures());
-    let delivery_count = delivery_count.load(Ordering::Relaxed);
+    let events = std::mem::take(&mut *events.lock());
+    let delivery_count = events.iter().filter(|event| event.direction == Direction::Receive).count() as u32;
     // Without replies, a client sends one message per epoch on average.
-    let min_delivery_count =
-        plan.client_count * options.epoch_count / if experiment.population.has_absence() { 2 } else { 1 };
+    let min_delivery_count = client_count * epoch_count / if population.has_absence() { 2 } else { 1 };
     ensure!(delivery_count >= min_delivery_count, "only {delivery_count} messages were delivered");
-    Ok(observer.lock().take_records())
+    Ok(events)
 }
 
 struct User {
@@ -147,7 +185,7 @@ impl User {
         index: u32,
         population: Population,
         run_end: Instant,
-        delivery_count: Arc<AtomicU32>,
+        events: Arc<Mutex<Vec<MessageEvent>>>,
     ) -> anyhow::Result<Self> {
         let client = world.get_client(index).context("a client did not start")?;
         client.add_voucher(&world.create_voucher(u32::MAX.into()))?;
@@ -155,10 +193,15 @@ impl User {
         let deliveries = Arc::new(Notify::new());
         let notifier = Arc::clone(&deliveries);
         client.set_event_handler(move |event| {
-            if let Event::Delivered(_) = event {
-                delivery_count.fetch_add(1, Ordering::Relaxed);
-                notifier.notify_one();
-            }
+            let direction = match event {
+                Event::Saved(_) => Direction::Send,
+                Event::Delivered(_) => {
+                    notifier.notify_one();
+                    Direction::Receive
+                }
+                _ => return,
+            };
+            events.lock().push(MessageEvent { client: index, direction, time: Instant::now() });
         });
         Ok(Self { client, population, deliveries, run_end, rng: world.fork_rng() })
     }

@@ -232,7 +232,8 @@ impl Client {
         let seal = |epoch, tokens: &[SpendableToken]| {
             message.seal_envelopes(&router.get_directory(), epoch, tokens, &mut router.fork_rng())
         };
-        let outgoing = OutgoingMessage { id: message.id, envelope_count: message.parts.len(), seal: &seal };
+        let guard_half = message.sender.secret.derive_guard_half(&message.contact.link.keys);
+        let outgoing = OutgoingMessage { id: message.id, envelope_count: message.parts.len(), guard_half, seal: &seal };
         loop {
             match (self.sender().send(&outgoing).await, &message.contact.link.voucher) {
                 (Err(SendError::Token(error)), Some(voucher)) if !error.is_retriable() => {

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayIndex};
+use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use gullwing_protocol::mailbox::MailboxAddress;
-use gullwing_protocol::time::{Epoch, Phase, Timestamp};
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::{CircuitTag, Destination, ForwardFailure};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -20,7 +20,7 @@ use super::RoutingError;
 use super::guard_link::LinkId;
 use super::guard_selection::FAILURE_MEMORY;
 use super::round_trip::RoundTripEstimator;
-use super::sample::{Growth, Samples};
+use super::sample::{Growth, GuardSet, Samples};
 
 /// The most circuits kept without an exchange, at about 1 KB each. An evicted circuit costs new key encapsulations.
 const MAX_IDLE_CIRCUIT_COUNT: usize = 32;
@@ -66,8 +66,8 @@ impl CircuitKey {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
 pub(super) struct CircuitId {
     pub subject: CircuitKey,
-    /// The phase of the guards and middles.
-    pub phase: Phase,
+    /// The guards. The middles have the same class.
+    pub guard_set: GuardSet,
 }
 
 impl CircuitId {
@@ -77,10 +77,6 @@ impl CircuitId {
 
     pub(super) fn direction(self) -> Direction {
         self.subject.direction()
-    }
-
-    pub(super) fn get_class(self) -> OperatorClass {
-        OperatorClass { phase: self.phase, direction: self.direction() }
     }
 }
 

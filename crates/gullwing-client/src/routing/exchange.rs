@@ -84,7 +84,7 @@ impl Exchange {
             state.circuits.acquire_circuit(key);
             state.circuits.remove_idle_before(current_epoch - 1);
             // The expected guard and middle are recorded now, so that exchanges opened together avoid each other's.
-            let guards = state.samples.get_guards(&state.directory, key.get_class());
+            let guards = state.samples.get_guards(&state.directory, key.guard_set);
             let circuit = state.circuits.get_circuit(key);
             let middles = circuit.get_middles(&mut state.samples, &state.directory, core.clock.now());
             let connected_guard = state.links.find_responsive_link(&guards, Instant::now()).map(|link| &link.guard);
@@ -174,7 +174,7 @@ impl Exchange {
     /// poll asks. Fetches ignore reports, because a guard could steer them to relays that hold nothing.
     fn list_reported_relays(&self, relays: &[RelayIndex]) -> Vec<RelayIndex> {
         let state = &mut *self.router.core().state.lock();
-        let guards = state.samples.get_guards(&state.directory, self.key.get_class());
+        let guards = state.samples.get_guards(&state.directory, self.key.guard_set);
         let (Direction::Send, Some(link)) =
             (self.key.direction(), state.links.find_responsive_link(&guards, Instant::now()))
         else {

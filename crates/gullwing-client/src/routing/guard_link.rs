@@ -16,6 +16,7 @@ use self::task::LinkTask;
 use super::Core;
 use super::clock::{ClockReading, ClockSample};
 use super::round_trip::RoundTripEstimator;
+use super::sample::GuardSet;
 
 /// The time allowed for the TCP and TLS handshakes, and for the answer to a probe.
 pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -181,7 +182,8 @@ impl GuardLinks {
         let id = LinkId(self.next_id);
         self.next_id += 1;
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
-        let task = LinkTask { core: core.clone(), id, guard: guard.index, class: guard.class };
+        let set = GuardSet::new(guard.class, guard.operator.into(), &core.options);
+        let task = LinkTask { core: core.clone(), id, guard: guard.index, set };
         self.links.reserve_exact(1);
         self.links.push(GuardLink {
             id,

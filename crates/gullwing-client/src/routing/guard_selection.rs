@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_protocol::directory::{OperatorClass, RelayIndex};
+use gullwing_protocol::directory::RelayIndex;
 use tokio::time::{Instant, timeout_at};
 
 use super::clock::ClockReading;
 use super::guard_link::{GuardLink, GuardLinks, LINK_TIMEOUT, LinkId};
 use super::overlap::Contact;
 use super::refusals::{Priority, RefusalRecord};
+use super::sample::GuardSet;
 use super::synchronization::is_clock_disputed;
 use super::{Core, Router, RoutingError, State};
 
@@ -21,7 +22,7 @@ const HANDSHAKE_BACKOFFS_MS: [u64; 3] = [0, 700, 1400];
 
 /// One operation's need for a guard link.
 pub(super) struct LinkQuery<'a> {
-    pub class: OperatorClass,
+    pub set: GuardSet,
     pub priority: Priority,
     /// The start of the operation. A guard is not retried if a connection that started since then has failed.
     pub started_at: Instant,
@@ -44,8 +45,8 @@ pub(super) enum LinkSelection {
 }
 
 impl Router {
-    /// Waits until a guard of `class` is connected and, if it disputes the clock, until the clock is corrected.
-    pub(crate) async fn connect(&self, class: OperatorClass) -> Result<(), RoutingError> {
+    /// Waits until a guard of `set` is connected and, if it disputes the clock, until the clock is corrected.
+    pub(crate) async fn connect(&self, set: GuardSet) -> Result<(), RoutingError> {
         let (core, calendar) = (self.core(), &self.genesis().parameters.calendar);
         let started_at = Instant::now();
         let get_status = |link: &mut GuardLink| {
@@ -55,7 +56,7 @@ impl Router {
             });
             link.get_or_request_status()
         };
-        let status = core.wait_for_link(class, core.options.get_dial_count(class.direction), get_status).await?;
+        let status = core.wait_for_link(set, core.options.get_dial_count(set.class.direction), get_status).await?;
         if is_clock_disputed(&core.state.lock(), &status) {
             self.wait_for_synchronization().await;
         }
@@ -64,15 +65,15 @@ impl Router {
 }
 
 impl Core {
-    /// Calls `poll_link` on the best link of `class` whenever a link changes, until it returns a value.
+    /// Calls `poll_link` on the best link of `set` whenever a link changes, until it returns a value.
     pub(super) async fn wait_for_link<T>(
         self: &Arc<Self>,
-        class: OperatorClass,
+        set: GuardSet,
         parallel_count: usize,
         mut poll_link: impl FnMut(&mut GuardLink) -> Option<T>,
     ) -> Result<T, RoutingError> {
         let (priority, started_at) = (Priority::Foreground, Instant::now());
-        let query = LinkQuery { class, priority, started_at, parallel_count, excluded_guards: &[] };
+        let query = LinkQuery { set, priority, started_at, parallel_count, excluded_guards: &[] };
         let mut link_changes = self.link_changes.subscribe();
         while query.started_at.elapsed() < LINK_TIMEOUT {
             let retry_time = {
@@ -91,13 +92,13 @@ impl Core {
             };
             let _ = timeout_at(retry_time, link_changes.changed()).await;
         }
-        Err(self.state.lock().refusals.get_link_error(class))
+        Err(self.state.lock().refusals.get_link_error(set))
     }
 
     /// Returns the link to the most preferred responsive guard, or starts the connections that are due.
     pub(super) fn select_link(self: &Arc<Self>, state: &mut State, query: &LinkQuery, now: Instant) -> LinkSelection {
         let selection = self.advance_connections(state, query, now);
-        for guard in state.samples.get_guards(&state.directory, query.class) {
+        for guard in state.samples.get_guards(&state.directory, query.set) {
             let is_contacted = |link: &GuardLink| {
                 !link.is_responsive(now) || matches!(selection, LinkSelection::Ready(id) if id == link.id)
             };
@@ -110,7 +111,7 @@ impl Core {
 
     fn advance_connections(self: &Arc<Self>, state: &mut State, query: &LinkQuery, now: Instant) -> LinkSelection {
         state.links.close_timed_out(now);
-        let refusals = state.refusals.get_record(query.class, now);
+        let refusals = state.refusals.get_record(query.set, now);
         match refusals.map(|record| record.get_retry_time(query.priority)).filter(|&time| now < time) {
             Some(time) if time < query.started_at + LINK_TIMEOUT => return LinkSelection::Pending(time),
             Some(_) => return LinkSelection::Refused,
@@ -119,8 +120,9 @@ impl Core {
         let parallel_count = if refusals.is_some() { 1 } else { query.parallel_count };
         let can_grow = refusals.is_none_or(RefusalRecord::allows_sample_growth);
         loop {
-            let mut guards = state.samples.get_guards(&state.directory, query.class);
+            let mut guards = state.samples.get_guards(&state.directory, query.set);
             guards.retain(|guard| !query.excluded_guards.contains(guard));
+            remove_opposite_half(state, &mut guards, query.set, parallel_count, now);
             if let Some(link_id) = select_open_link(&mut state.links, &guards, now) {
                 return LinkSelection::Ready(link_id);
             }
@@ -130,12 +132,32 @@ impl Core {
             let next_guard = find_next_guard(&state.links, refusals, &guards, query, now);
             if let Some(guard) = next_guard.and_then(|guard| state.directory.get_relay(guard)) {
                 state.links.start_link(self, guard, now);
-            } else if !(can_grow && state.samples.try_grow_guards(query.class, self.clock.now())) {
+            } else if !(can_grow && state.samples.try_grow_guards(query.set, self.clock.now())) {
                 let has_link = guards.iter().any(|&guard| state.links.find_link(guard).is_some());
                 let retry_time = now + state.links.round_trip.get_timeout().min(LINK_TIMEOUT);
                 return if has_link { LinkSelection::Pending(retry_time) } else { LinkSelection::Unavailable };
             }
         }
+    }
+}
+
+/// Removes the guards of the opposite half while a preferred guard may work, even if one of them is connected.
+fn remove_opposite_half(
+    state: &State,
+    guards: &mut Vec<RelayIndex>,
+    set: GuardSet,
+    parallel_count: usize,
+    now: Instant,
+) {
+    let is_in_set = |guard: &&RelayIndex| state.directory.get_relay(**guard).is_some_and(|relay| set.contains(relay));
+    let preferred_guards = &guards[..guards.iter().take_while(is_in_set).count()];
+    let may_work = |&guard: &RelayIndex| match state.links.find_link(guard) {
+        Some(link) => link.is_responsive(now),
+        None => state.links.get_failure_time(guard).is_none_or(|time| now >= time + FAILURE_MEMORY),
+    };
+    let hedge_time = get_hedge_time(&state.links, preferred_guards, parallel_count);
+    if hedge_time.is_some_and(|time| now < time) || preferred_guards.iter().any(may_work) {
+        guards.truncate(preferred_guards.len());
     }
 }
 

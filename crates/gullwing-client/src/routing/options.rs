@@ -37,6 +37,9 @@ pub struct RoutingOptions {
     pub max_overlap_delay: Duration,
     /// What a send duplicates from the start.
     pub hedging: Hedging,
+    /// Whether two correspondents write to each other through disjoint sets of guards. Without it a shared guard can
+    /// pair them (`journal/shared-guard.md`), so it is turned off only to measure that.
+    pub separates_send_guards: bool,
     /// The mean time between the cover envelopes of each mailbox. Without them a receive guard sees when each message
     /// arrives (`journal/shared-guard.md`). Another value distinguishes a client, so it is changed only to measure that.
     pub mean_cover_interval: Option<Duration>,
@@ -66,6 +69,7 @@ impl Default for RoutingOptions {
             avoids_overlaps: true,
             max_overlap_delay: Duration::from_millis(250),
             hedging: Hedging::default(),
+            separates_send_guards: true,
             mean_cover_interval: Some(Duration::from_mins(36)),
         }
     }

@@ -5,13 +5,14 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gullwing_protocol::directory::{OperatorClass, RelayIndex};
+use gullwing_protocol::directory::RelayIndex;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use super::guard_link::LINK_TIMEOUT;
 use super::guard_selection::FAILURE_MEMORY;
+use super::sample::GuardSet;
 use super::{Backoff, RoutingError};
 
 const MIN_FOREGROUND_DELAY: Duration = Duration::from_millis(200);
@@ -36,9 +37,9 @@ pub enum Priority {
     Background,
 }
 
-/// The consecutive refusals by the guards of one class.
+/// The consecutive refusals by the guards of one set.
 pub(super) struct RefusalRecord {
-    class: OperatorClass,
+    set: GuardSet,
     /// In the order of their last refusal.
     guards: Vec<RelayIndex>,
     refusal_count: u32,
@@ -65,28 +66,28 @@ impl RefusalRecord {
     }
 }
 
-/// A client's records, at most one per class.
+/// A client's records, at most one per set.
 #[derive(Default)]
 pub(super) struct Refusals(Vec<RefusalRecord>);
 
 impl Refusals {
-    /// Returns the record of `class`, unless it is older than [`FAILURE_MEMORY`].
-    pub(crate) fn get_record(&self, class: OperatorClass, now: Instant) -> Option<&RefusalRecord> {
-        self.0.iter().find(|record| record.class == class && now < record.foreground_retry_time + FAILURE_MEMORY)
+    /// Returns the record of `set`, unless it is older than [`FAILURE_MEMORY`].
+    pub(crate) fn get_record(&self, set: GuardSet, now: Instant) -> Option<&RefusalRecord> {
+        self.0.iter().find(|record| record.set == set && now < record.foreground_retry_time + FAILURE_MEMORY)
     }
 
-    /// Returns the error of an operation that found no usable guard of `class`.
-    pub(crate) fn get_link_error(&self, class: OperatorClass) -> RoutingError {
-        self.get_record(class, Instant::now()).map_or(RoutingError::NoGuard, |_| RoutingError::Overloaded)
+    /// Returns the error of an operation that found no usable guard of `set`.
+    pub(crate) fn get_link_error(&self, set: GuardSet) -> RoutingError {
+        self.get_record(set, Instant::now()).map_or(RoutingError::NoGuard, |_| RoutingError::Overloaded)
     }
 
     /// Records a refusal by `guard`. The refusals of cells or connections that were sent together count once.
-    pub(crate) fn record_refusal(&mut self, class: OperatorClass, guard: RelayIndex, rng: &mut StdRng) {
+    pub(crate) fn record_refusal(&mut self, set: GuardSet, guard: RelayIndex, rng: &mut StdRng) {
         let now = Instant::now();
-        if self.get_record(class, now).is_none() {
-            self.clear_record(class);
+        if self.get_record(set, now).is_none() {
+            self.clear_record(set);
             self.0.push(RefusalRecord {
-                class,
+                set,
                 guards: Vec::new(),
                 refusal_count: 0,
                 backoff: Backoff::new(MIN_FOREGROUND_DELAY, MAX_FOREGROUND_DELAY),
@@ -94,7 +95,7 @@ impl Refusals {
                 background_retry_time: now,
             });
         }
-        let record = self.0.iter_mut().find(|record| record.class == class).expect("the record was just inserted");
+        let record = self.0.iter_mut().find(|record| record.set == set).expect("the record was just inserted");
         record.guards.retain(|&other| other != guard);
         record.guards.push(guard);
         if now >= record.foreground_retry_time {
@@ -106,8 +107,8 @@ impl Refusals {
         }
     }
 
-    /// Ends the backoff of `class`.
-    pub(crate) fn clear_record(&mut self, class: OperatorClass) {
-        self.0.retain(|record| record.class != class);
+    /// Ends the backoff of `set`.
+    pub(crate) fn clear_record(&mut self, set: GuardSet) {
+        self.0.retain(|record| record.set != set);
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::directory::{DirectoryView, OperatorClass, RelayEntry, RelayIndex};
+use gullwing_protocol::directory::{Direction, DirectoryView, GuardHalf, OperatorClass, RelayEntry, RelayIndex};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::time::Timestamp;
 use itertools::Itertools as _;
@@ -16,6 +16,7 @@ use rand::RngExt as _;
 use rand::rngs::StdRng;
 use siphasher::sip::SipHasher24;
 
+use super::RoutingOptions;
 use super::circuit::CircuitId;
 use crate::store::{Store, StoreError, Table};
 
@@ -54,9 +55,31 @@ impl Growth {
     }
 }
 
+/// The relays from which one guard sample is drawn: a receive class, or half of a send class. Two correspondents
+/// write to each other through opposite halves, so that no guard sees both a message and its reply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct GuardSet {
+    pub class: OperatorClass,
+    half: Option<GuardHalf>,
+}
+
+impl GuardSet {
+    pub(crate) fn new(class: OperatorClass, half: GuardHalf, options: &RoutingOptions) -> Self {
+        Self { class, half: (class.direction == Direction::Send && options.separates_send_guards).then_some(half) }
+    }
+
+    pub(super) fn contains(self, relay: &RelayEntry) -> bool {
+        relay.class == self.class && self.half.is_none_or(|half| half == relay.operator.into())
+    }
+
+    fn get_opposite(self) -> Option<Self> {
+        Some(Self { half: Some(GuardHalf(!self.half?.0)), ..self })
+    }
+}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct GuardSample {
-    class: OperatorClass,
+    set: GuardSet,
     members: Vec<RelayIndex>,
     growth: Growth,
     /// Drawn from directory version 0. It is drawn again from the first certified directory, or else the founding
@@ -64,7 +87,7 @@ struct GuardSample {
     is_provisional: bool,
 }
 
-/// The ranking secret and the guard sample of each class.
+/// The ranking secret and the guard sample of each [`GuardSet`].
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Samples {
     secret: [u8; 32],
@@ -94,11 +117,23 @@ impl Samples {
         store.write(|transaction| SAMPLES.put(transaction, &(), self))
     }
 
-    /// Returns the guards of `class` in order of preference, after replacing those that `directory` lists as
-    /// inactive. Inactive members fill the remainder if the class has too few active relays.
-    pub(crate) fn get_guards(&mut self, directory: &DirectoryView, class: OperatorClass) -> Vec<RelayIndex> {
+    /// Returns the guards for `set` in order of preference. On a network so small that a half cannot fill a sample,
+    /// guards of the opposite half follow.
+    pub(crate) fn get_guards(&mut self, directory: &DirectoryView, set: GuardSet) -> Vec<RelayIndex> {
+        let mut guards = self.get_sample_members(directory, set);
+        let missing_count = self.get_guard_sample(set).growth.get_sample_length() - guards.len();
+        if let Some(opposite_set) = set.get_opposite().filter(|_| missing_count > 0) {
+            guards.extend(self.get_sample_members(directory, opposite_set).into_iter().take(missing_count));
+            guards.sort_by_key(|&guard| !directory.get_relay(guard).is_some_and(RelayEntry::is_active));
+        }
+        guards
+    }
+
+    /// Returns the sample of `set` in order of preference, after replacing the members that `directory` lists as
+    /// inactive. Inactive members fill the remainder if the set has too few active relays.
+    pub(crate) fn get_sample_members(&mut self, directory: &DirectoryView, set: GuardSet) -> Vec<RelayIndex> {
         let secret = self.secret;
-        let sample = self.get_guard_sample(class);
+        let sample = self.get_guard_sample(set);
         if sample.is_provisional && directory.version() > 0 {
             sample.members.clear();
             sample.is_provisional = false;
@@ -109,7 +144,8 @@ impl Samples {
             get_entries(directory, &sample.members).partition(|relay| relay.is_active());
         if guards.len() < length {
             let member_count = guards.len();
-            let ranking = rank_relays(directory, class, compute_hash("gullwing/v1/guard-rank", &secret));
+            let ranking = rank_relays(directory, set.class, compute_hash("gullwing/v1/guard-rank", &secret))
+                .filter(|relay| set.contains(relay));
             guards = guards.into_iter().chain(ranking).unique_by(|relay| relay.operator).take(length).collect();
             sample.members.extend(guards[member_count..].iter().map(|relay| relay.index));
             self.is_modified |= guards.len() > member_count;
@@ -117,39 +153,45 @@ impl Samples {
         guards.into_iter().chain(inactive_members).take(length).map(|relay| relay.index).collect()
     }
 
-    /// Adds a guard to the sample of `class` if the rate limit allows, and returns whether it did.
-    pub(crate) fn try_grow_guards(&mut self, class: OperatorClass, time: Timestamp) -> bool {
-        let has_grown = self.get_guard_sample(class).growth.try_grow(time);
+    /// Adds a guard to the sample of `set` if the rate limit allows, and returns whether it did.
+    pub(crate) fn try_grow_guards(&mut self, set: GuardSet, time: Timestamp) -> bool {
+        let has_grown = self.get_guard_sample(set).growth.try_grow(time);
         self.is_modified |= has_grown;
         has_grown
     }
 
     /// Stops using the guards that growth added. They stay listed, so the next growth adds the same ones.
-    pub(crate) fn reset_guard_growth(&mut self, class: OperatorClass) {
-        let growth = std::mem::take(&mut self.get_guard_sample(class).growth);
+    pub(crate) fn reset_guard_growth(&mut self, set: GuardSet) {
+        let growth = std::mem::take(&mut self.get_guard_sample(set).growth);
         self.is_modified |= growth.added_count > 0;
     }
 
     /// Returns the first `length` middles of the circuit `key`, in order of preference.
     pub(crate) fn get_middles(&mut self, directory: &DirectoryView, key: CircuitId, length: usize) -> Vec<RelayIndex> {
-        let guards = self.get_guards(directory, key.get_class());
-        let guard_operators: Vec<_> =
-            get_entries(directory, &guards).take(PRIMARY_GUARD_COUNT).map(|guard| guard.operator).collect();
+        let sets = [Some(key.guard_set), key.guard_set.get_opposite()].into_iter().flatten();
+        let guards: Vec<_> =
+            sets.flat_map(|set| self.get_guards(directory, set).into_iter().take(PRIMARY_GUARD_COUNT)).collect();
+        let guard_operators: Vec<_> = get_entries(directory, &guards).map(|guard| guard.operator).collect();
         let put_opening = directory.parameters().calendar.get_put_opening(key.epoch());
         let ranking_key = compute_hash("gullwing/v1/middle-rank", &(self.secret, key));
         let get_tier = &|relay: &RelayEntry| {
             let is_newer_than_address = relay.activity_changes.first().is_some_and(|&time| time > put_opening);
-            (guard_operators.contains(&relay.operator), is_newer_than_address)
+            let penalty = match guard_operators.iter().position(|&operator| operator == relay.operator) {
+                None => 0,
+                Some(PRIMARY_GUARD_COUNT..) => 1,
+                Some(_) => 2,
+            };
+            (penalty, is_newer_than_address)
         };
-        let middles = [(false, false), (false, true), (true, false), (true, true)].into_iter().flat_map(|tier| {
-            rank_relays(directory, key.get_class(), ranking_key).filter(move |relay| get_tier(relay) == tier)
+        let middles = (0..=2).cartesian_product([false, true]).flat_map(|tier| {
+            rank_relays(directory, key.guard_set.class, ranking_key).filter(move |relay| get_tier(relay) == tier)
         });
         middles.unique_by(|relay| relay.operator).take(length).map(|relay| relay.index).collect()
     }
 
-    fn get_guard_sample(&mut self, class: OperatorClass) -> &mut GuardSample {
-        let index = self.guard_samples.iter().position(|sample| sample.class == class).unwrap_or_else(|| {
-            let sample = GuardSample { class, members: Vec::new(), growth: Growth::default(), is_provisional: true };
+    fn get_guard_sample(&mut self, set: GuardSet) -> &mut GuardSample {
+        let index = self.guard_samples.iter().position(|sample| sample.set == set).unwrap_or_else(|| {
+            let sample = GuardSample { set, members: Vec::new(), growth: Growth::default(), is_provisional: true };
             self.guard_samples.push(sample);
             self.guard_samples.len() - 1
         });

@@ -120,7 +120,7 @@ impl Core {
     /// Returns a new status from the first working guard of `class`.
     async fn query_status(self: &Arc<Self>, class: OperatorClass) -> Result<GuardStatus, RoutingError> {
         let started_at = Instant::now();
-        self.wait_for_link(class, 1, |link| {
+        self.wait_for_link(self.get_default_guard_set(class), 1, |link| {
             link.status.take_if(|status| status.received_at.instant <= started_at);
             link.get_or_request_status()
         })

@@ -10,7 +10,7 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::Destination;
 
 use super::progress::{PROGRESS, Progress, delete_progress};
-use super::{PutError, Saved, SendError};
+use super::{OutgoingMessage, PutError, Saved, SendError};
 use crate::routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router};
 use crate::store::{Store, StoreError};
 
@@ -50,10 +50,15 @@ pub(super) struct Upload<'a> {
 }
 
 impl<'a> Upload<'a> {
-    pub(crate) fn new(router: &Router, store: &'a dyn Store, message_id: MessageId, progress: Progress) -> Self {
+    pub(crate) fn new(
+        router: &Router,
+        store: &'a dyn Store,
+        message: &OutgoingMessage<'_>,
+        progress: Progress,
+    ) -> Self {
         let (epoch, manifest, directory) = (progress.epoch, progress.get_first_manifest(), router.get_directory());
         let key = CircuitKey::Mailbox { epoch, direction: Direction::Send, address: manifest.private.address };
-        let exchange = router.open_exchange(key);
+        let exchange = router.open_exchange_in_half(key, message.guard_half);
         let candidates = exchange
             .rank_relays(&directory.get_placement(epoch, manifest.public.group).preference_list)
             .into_iter()
@@ -61,7 +66,7 @@ impl<'a> Upload<'a> {
             .collect();
         Self {
             store,
-            message_id,
+            message_id: message.id,
             progress,
             coding: directory.parameters().coding,
             exchange,

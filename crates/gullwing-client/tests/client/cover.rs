@@ -1,6 +1,9 @@
-//! Cover envelopes.
+//! The defences against a guard that two correspondents share.
+
+use std::collections::BTreeSet;
 
 use gullwing_client::PollMode::Routine;
+use gullwing_protocol::directory::RelayIndex;
 use tokio::time::sleep;
 
 use crate::network::{HOUR, TestNetwork};
@@ -37,4 +40,24 @@ async fn real_envelopes_replace_cover_envelopes() {
         assert_eq!(bob.receive_texts(Routine).await.len(), message_count);
         assert_eq!(take_cover_count(&network) + message_count, 8);
     }
+}
+
+async fn list_send_guards(network: &TestNetwork, sender: &User, name: &str, recipient: &User) -> BTreeSet<RelayIndex> {
+    sender.add_contact(name, &recipient.get_link(None).unwrap()).unwrap();
+    sender.save_text(name, "hello").await;
+    network.lock().nodes.observations.drain(..).map(|observation| observation.guard).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_send_guard_carries_both_directions_even_if_it_is_connected() {
+    let (network, _, bob) = create_conversation();
+    let mut all_reply_guards = BTreeSet::new();
+    for seed in 10..50 {
+        let contact = User::new(&network, seed);
+        let guards = list_send_guards(&network, &contact, "bob", &bob).await;
+        let reply_guards = list_send_guards(&network, &bob, &format!("contact-{seed}"), &contact).await;
+        assert!(guards.is_disjoint(&reply_guards), "seed={seed}");
+        all_reply_guards.extend(reply_guards);
+    }
+    assert_eq!(all_reply_guards.len(), 2);
 }

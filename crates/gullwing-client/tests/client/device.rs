@@ -9,6 +9,7 @@ use gullwing_client::routing::{DirectoryCache, Environment, Router, RoutingOptio
 use gullwing_client::send::{OutgoingMessage, Saved, SendError, Sender};
 use gullwing_client::store::{MemoryStore, Store};
 use gullwing_client::tokens::TokenWallet;
+use gullwing_protocol::directory::GuardHalf;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::envelope::{SealInput, seal_envelope};
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
@@ -116,7 +117,9 @@ impl Device {
             parts.iter().zip(tokens).map(seal_part).collect()
         };
         let sender = Sender::new(self.router.clone(), self.wallet.clone(), self.store.clone());
-        sender.send(&OutgoingMessage { id, envelope_count: parts.len(), seal: &seal }).await
+        sender
+            .send(&OutgoingMessage { id, envelope_count: parts.len(), guard_half: GuardHalf(false), seal: &seal })
+            .await
     }
 
     /// Sends a short message, checks that it is stored, and returns the simulated time that it took.

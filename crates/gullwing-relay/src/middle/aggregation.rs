@@ -41,22 +41,30 @@ impl ReplyBuffer {
     pub(super) fn add_reply(&mut self, handle: ChannelHandle, awaited: &mut AwaitedCount, reply: Reply, now: Instant) {
         let is_short = reply.layer.as_ref().is_ok_and(|layer| layer.len() == DestinationLayer::RESPONSE_LENGTHS[0]);
         awaited.0 = awaited.0.saturating_sub((is_short || reply.layer.is_err()).into());
-        let is_push = !is_short && reply.layer.is_ok() && awaited.0 == 0;
-        let is_last = if is_push {
+        let is_fragment = !is_short && reply.layer.is_ok();
+        let is_last = if is_fragment {
             self.held.get(&handle).is_some_and(|(_, replies)| replies.len() + 1 >= self.fragment_count)
         } else {
             !is_short || awaited.0 == 0
         };
-        if let Some(replies) = self.ready.get_mut(&handle) {
-            replies.push(reply);
+        if is_fragment && (awaited.0 > 0 || self.ready.contains_key(&handle)) {
+            // A fragment fills its cell, so the short replies that it released would cost another.
+            self.release_replies(handle, vec![reply]);
         } else if is_last {
             let mut replies = self.held.remove(&handle).map(|(_, replies)| replies).unwrap_or_default();
             replies.push(reply);
-            self.ready.insert(handle, replies);
+            self.release_replies(handle, replies);
         } else if let Some((_, replies)) = self.held.get_mut(&handle) {
             replies.push(reply);
         } else {
             self.held.insert(handle, (now + MAX_HOLD_TIME, vec![reply]));
+        }
+    }
+
+    fn release_replies(&mut self, handle: ChannelHandle, replies: Vec<Reply>) {
+        match self.ready.get_mut(&handle) {
+            Some(ready_replies) => ready_replies.extend(replies),
+            None => drop(self.ready.insert(handle, replies)),
         }
     }
 
@@ -92,10 +100,11 @@ mod tests {
     }
 
     #[test]
-    fn releases_replies_with_the_last_one_with_a_fragment_or_at_the_deadline() {
+    fn releases_fragments_at_once_and_short_replies_with_the_last_one_or_at_the_deadline() {
         assert_eq!(count_due_replies(3, &[0, 0], Duration::ZERO), 0);
         assert_eq!(count_due_replies(3, &[0, 0, 0], Duration::ZERO), 3);
-        assert_eq!(count_due_replies(3, &[0, 1], Duration::ZERO), 2);
+        assert_eq!(count_due_replies(3, &[0, 1, 0], Duration::ZERO), 1);
+        assert_eq!(count_due_replies(3, &[0, 1, 0, 0], Duration::ZERO), 4);
         assert_eq!(count_due_replies(3, &[0, 0], MAX_HOLD_TIME), 2);
     }
 

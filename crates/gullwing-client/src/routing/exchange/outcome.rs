@@ -66,7 +66,7 @@ impl Exchange {
             return;
         }
         circuit.refusal_times.push(now);
-        state.refusals.record_refusal(self.key.get_class(), guard, &mut state.rng);
+        state.refusals.record_refusal(self.key.guard_set, guard, &mut state.rng);
         let opened_at = state.links.get_link(attempt.link_id).and_then(|link| link.opened_at);
         let is_first_session = opened_at.is_some_and(|time| attempt.sent_at < time + SESSION_IDLE_TIMEOUT);
         if is_first_session || circuit.refusal_times.len() > MAX_REFUSED_SESSION_COUNT {
@@ -85,7 +85,7 @@ impl Exchange {
         if !is_push && std::mem::replace(&mut attempt.state, AttemptState::Answered) != AttemptState::Answered {
             circuit.relay_round_trip.add_sample((now - attempt.sent_at).saturating_sub(link_round_trip_time));
             if !std::mem::take(&mut circuit.refusal_times).is_empty() {
-                state.refusals.clear_record(self.key.get_class());
+                state.refusals.clear_record(self.key.guard_set);
             }
         }
         let fragment_event = attempt.page.add_response(response);

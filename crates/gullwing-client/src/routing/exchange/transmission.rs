@@ -33,8 +33,8 @@ impl Exchange {
         }
         let excluded_guards = &state.circuits.get_circuit(self.key).silent_hops.list_guards(now);
         let parallel_count = self.router.core().options.get_dial_count(self.key.direction());
-        let (class, priority) = (self.key.get_class(), self.priority);
-        let query = LinkQuery { class, priority, started_at, parallel_count, excluded_guards };
+        let (set, priority) = (self.key.guard_set, self.priority);
+        let query = LinkQuery { set, priority, started_at, parallel_count, excluded_guards };
         match self.router.core().select_link(state, &query, now) {
             LinkSelection::Ready(link_id) => self.transmit_requests(state, &request_ids, link_id, now),
             LinkSelection::Pending(retry_time) if now < started_at + LINK_TIMEOUT => {
@@ -51,7 +51,7 @@ impl Exchange {
     }
 
     fn fail_without_guard(&mut self, state: &mut State) {
-        let error = state.refusals.get_link_error(self.key.get_class());
+        let error = state.refusals.get_link_error(self.key.guard_set);
         while let Some(&request_id) = self.requests.keys().next() {
             self.fail_request(state.circuits.get_circuit(self.key), request_id, error.clone());
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt as _;
-use gullwing_protocol::directory::{NodeDescriptor, OperatorClass, RelayIndex};
+use gullwing_protocol::directory::{NodeDescriptor, RelayIndex};
 use gullwing_transport::cell::{Cell, SESSION_IDLE_TIMEOUT};
 use gullwing_transport::link::{FrameStream, Link, LinkProtocol, write_frames};
 use tokio::sync::mpsc;
@@ -13,14 +13,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{GuardLink, LINK_TIMEOUT, LinkId, PREFERENCE_DELAY_DIVISOR};
 use crate::routing::clock::ClockReading;
-use crate::routing::sample::SAMPLE_LENGTH;
+use crate::routing::sample::{GuardSet, SAMPLE_LENGTH};
 use crate::routing::{Core, State};
 
 pub(super) struct LinkTask {
     pub core: Arc<Core>,
     pub id: LinkId,
     pub guard: RelayIndex,
-    pub class: OperatorClass,
+    pub set: GuardSet,
 }
 
 impl LinkTask {
@@ -58,7 +58,7 @@ impl LinkTask {
     async fn open_link(&self, node: &NodeDescriptor) -> io::Result<Link> {
         let started_at = Instant::now();
         let handshake = self.core.network.dial(node.id, &node.address, LinkProtocol::Cells).await?;
-        let keeps_other_dials = self.core.options.get_handshake_count(self.class.direction) > 1;
+        let keeps_other_dials = self.core.options.get_handshake_count(self.set.class.direction) > 1;
         if !keeps_other_dials {
             self.wait_for_preferred_guard(started_at).await;
         }
@@ -76,7 +76,7 @@ impl LinkTask {
 
     /// Returns the guards that precede this one in its sample, and those that follow it.
     fn split_sample(&self, state: &mut State) -> (Vec<RelayIndex>, Vec<RelayIndex>) {
-        let mut guards = state.samples.get_guards(&state.directory, self.class).into_iter();
+        let mut guards = state.samples.get_sample_members(&state.directory, self.set).into_iter();
         (guards.by_ref().take_while(|&guard| guard != self.guard).collect(), guards.collect())
     }
 
@@ -100,19 +100,19 @@ impl LinkTask {
     /// Removes the link without blaming its guard, and backs off unless another guard has admitted the client.
     fn handle_refusal(&self, state: &mut State) {
         state.links.remove_link(self.id);
-        let guards = state.samples.get_guards(&state.directory, self.class);
+        let guards = state.samples.get_guards(&state.directory, self.set);
         let has_admitted = |link: &GuardLink| link.opened_at.is_some_and(|time| time.elapsed() < SESSION_IDLE_TIMEOUT);
         if !guards.iter().filter_map(|&guard| state.links.find_link(guard)).any(has_admitted) {
-            state.refusals.record_refusal(self.class, self.guard, &mut state.rng);
+            state.refusals.record_refusal(self.set, self.guard, &mut state.rng);
         }
     }
 
     fn handle_open(&self, state: &mut State) {
         let (preferred, less_preferred) = self.split_sample(state);
         state.links.handle_open(self.id, &less_preferred);
-        state.refusals.clear_record(self.class);
+        state.refusals.clear_record(self.set);
         if preferred.len() < SAMPLE_LENGTH {
-            state.samples.reset_guard_growth(self.class);
+            state.samples.reset_guard_growth(self.set);
         }
         self.core.link_changes.send_replace(());
     }
