@@ -71,8 +71,8 @@ impl Ledger {
         let network_id = self.view.network_id();
         transaction.verify_signatures(network_id).map_err(|_| Rejection::InvalidSignature)?;
         if let Action::FundKey { key, possession_proof, .. } = &transaction.action {
-            let verifier = TokenVerifier::new(key).map_err(|_| Rejection::InvalidIssuerKey)?;
-            let is_proven = verifier.is_possession_proven(&NodeId(transaction.signer), possession_proof);
+            TokenVerifier::new(key).map_err(|_| Rejection::InvalidIssuerKey)?;
+            let is_proven = key.is_possession_proven(&NodeId(transaction.signer), possession_proof);
             require_condition(is_proven, Rejection::InvalidSignature)?;
         }
         if let Action::Beacon { round, signature } = transaction.action {

@@ -1,6 +1,8 @@
 //! Blind tokens (RFC 9474), each of which pays for one envelope.
 
-use aws_lc_rs::signature::{ParsedPublicKey, RSA_PSS_2048_8192_SHA384, RsaPublicKeyComponents};
+use aws_lc_rs::signature::{
+    ParsedPublicKey, RSA_PKCS1_2048_8192_SHA384, RSA_PSS_2048_8192_SHA384, RsaPublicKeyComponents,
+};
 use blind_rsa_signatures::{BlindingResult, PublicKeySha384PSSDeterministic as BlindingKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
@@ -42,7 +44,7 @@ define_bytes_type!(
     redacted BlindSignature, MODULUS_LENGTH
 );
 define_bytes_type!(
-    /// An [`IssuerKey`]'s RSASSA-PSS signature of its own id and its issuer's identity.
+    /// An [`IssuerKey`]'s signature of its own id and its issuer's identity, in the deterministic RSASSA-PKCS1-v1_5.
     public PossessionProof, MODULUS_LENGTH
 );
 define_bytes_type!(
@@ -61,6 +63,13 @@ pub struct IssuerKey {
 }
 
 impl IssuerKey {
+    /// Returns whether `proof` shows that the holder of this key's private half assigned it to `issuer`.
+    pub fn is_possession_proven(&self, issuer: &NodeId, proof: &PossessionProof) -> bool {
+        let key = RsaPublicKeyComponents { n: self.modulus.0.as_slice(), e: &PUBLIC_EXPONENT };
+        key.verify(&RSA_PKCS1_2048_8192_SHA384, &compute_possession_message(self.compute_id(), issuer), &proof.0)
+            .is_ok()
+    }
+
     /// Returns the id by which tokens name this key.
     pub fn compute_id(&self) -> IssuerKeyId {
         let hash = compute_hash("gullwing/v1/issuer-key-id", self);
@@ -234,11 +243,6 @@ impl TokenVerifier {
             .finalize(&signature.0.to_vec().into(), &blinding, pending.unsigned.token.compute_id().0)
             .map_err(|_| TokenError::InvalidSignature)?;
         Ok(pending.unsigned.clone().with_signature(convert_residue(&signature.0)))
-    }
-
-    /// Returns whether `proof` shows that the holder of this key's private half assigned it to `issuer`.
-    pub fn is_possession_proven(&self, issuer: &NodeId, proof: &PossessionProof) -> bool {
-        self.verification_key.verify_sig(&compute_possession_message(self.id, issuer), &proof.0).is_ok()
     }
 
     /// Verifies that this key signed `token`, and that the token pays for an envelope of `epoch`.

@@ -12,7 +12,7 @@ use std::ptr::{NonNull, null_mut};
 use aws_lc_rs::encoding::AsDer as _;
 use aws_lc_rs::rand::SystemRandom;
 use aws_lc_rs::rsa::KeyPair;
-use aws_lc_rs::signature::{KeyPair as _, RSA_PSS_SHA384};
+use aws_lc_rs::signature::{KeyPair as _, RSA_PKCS1_SHA384, RSA_PSS_SHA384, RsaEncoding};
 use aws_lc_sys as sys;
 use rand::CryptoRng;
 use zeroize::Zeroizing;
@@ -150,19 +150,21 @@ impl TokenSigner {
     /// comes from the operating system.
     pub fn mint_token(&self, rng: &mut impl CryptoRng) -> SpendableToken {
         let unsigned = SpendableToken::generate_unsigned(self.public_key.compute_id(), self.public_key.epoch, rng);
-        let signature = self.sign_message(&unsigned.token().compute_id().0);
+        let signature = self.sign_message(&RSA_PSS_SHA384, &unsigned.token().compute_id().0);
         unsigned.with_signature(signature)
     }
 
     /// Returns the proof with which `issuer`, and no other, can publish this key.
     pub fn prove_possession(&self, issuer: &NodeId) -> PossessionProof {
-        PossessionProof(self.sign_message(&compute_possession_message(self.public_key.compute_id(), issuer)))
+        PossessionProof(
+            self.sign_message(&RSA_PKCS1_SHA384, &compute_possession_message(self.public_key.compute_id(), issuer)),
+        )
     }
 
-    fn sign_message(&self, message: &[u8]) -> Residue {
+    fn sign_message(&self, encoding: &'static dyn RsaEncoding, message: &[u8]) -> Residue {
         let mut signature = [0; MODULUS_LENGTH];
         self.key_pair
-            .sign(&RSA_PSS_SHA384, &SystemRandom::new(), message, &mut signature)
+            .sign(encoding, &SystemRandom::new(), message, &mut signature)
             .expect("the signature buffer has the modulus length");
         signature
     }
