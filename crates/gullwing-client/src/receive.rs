@@ -184,7 +184,7 @@ impl Client {
         self.store().erase(|transaction| {
             erase_expired_keys(transaction, oldest_epoch)?;
             inbox::delete_expired_records(transaction, oldest_epoch)?;
-            cover::COVERED_UNTIL.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
+            cover::COVER_PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             progress::PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             acknowledgements::ACKNOWLEDGEMENTS
                 .delete_matching(transaction, |_, entry| entry.address.epoch < oldest_epoch)?;

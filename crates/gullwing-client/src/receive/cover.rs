@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::cover::{CoverFragment, CoverRequest};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::time::Timestamp;
@@ -18,10 +19,9 @@ use super::draw_exponential_delay;
 use super::plan::Plan;
 use super::progress::AddressId;
 use crate::Client;
-use crate::store::{StoreError, Table};
+use crate::store::{StoreError, Table, Transaction};
 
-/// The time up to which each address's arrivals have been fetched.
-pub(super) const COVERED_UNTIL: Table<AddressId, Timestamp> = Table::new("covered_until");
+pub(super) const COVER_PROGRESS: Table<AddressId, CoverProgress> = Table::new("cover_progress");
 
 /// Marks the assemblies and acknowledgements of cover envelopes. No hash has this value.
 pub(super) const COVER_TOKEN_ID: TokenId = TokenId([u8::MAX; 32]);
@@ -29,6 +29,19 @@ pub(super) const COVER_TOKEN_ID: TokenId = TokenId([u8::MAX; 32]);
 /// Arrivals form bursts, as one side of a conversation does. A guard would discount cover that never did.
 const FOLLOW_UP_PROBABILITY: f64 = 0.375;
 const MEAN_FOLLOW_UP_DELAY: Duration = Duration::from_secs(15);
+
+/// Cover waits while an address has had more envelopes, real ones included, than this margin plus this multiple of the
+/// expected arrivals. That bounds the bytes of a busy mailbox, whose contacts cover each other.
+const BUDGET_MARGIN: usize = 8;
+const BUDGET_FACTOR: f64 = 1.25;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct CoverProgress {
+    /// The time up to which the arrivals have been fetched.
+    covered_until: Timestamp,
+    /// The real and cover envelopes that have been opened.
+    envelope_count: u32,
+}
 
 /// Returns the ascending arrival times of the address of `plan`. Deriving them makes them survive restarts.
 fn list_arrivals(plan: &Plan, mean_interval: Duration) -> impl Iterator<Item = Timestamp> + use<> {
@@ -48,10 +61,15 @@ fn list_arrivals(plan: &Plan, mean_interval: Duration) -> impl Iterator<Item = T
 pub(super) fn plan_cover(client: &Client, plan: &Plan, push_duration: Duration) -> Result<CoverRequest, StoreError> {
     let Some(mean_interval) = client.router().options().mean_cover_interval else { return Ok(CoverRequest::default()) };
     let push_duration = if plan.is_subscription { push_duration } else { Duration::ZERO };
-    let covered_until = client.store().read(|transaction| COVERED_UNTIL.get(transaction, &plan.address))?;
+    let progress =
+        client.store().read(|transaction| COVER_PROGRESS.get(transaction, &plan.address))?.unwrap_or_default();
+    let first_use = plan.mailbox.created_at.max(plan.directory.parameters().calendar.get_start(plan.address.epoch));
+    let expected_count = plan.now.saturating_duration_since(first_use).div_duration_f64(mean_interval);
+    let budget = BUDGET_MARGIN.saturating_add((BUDGET_FACTOR * expected_count) as usize);
     let (due_times, push_times): (Vec<_>, Vec<_>) = list_arrivals(plan, mean_interval)
         .take_while(|&time| time <= plan.now + push_duration)
-        .filter(|&time| time > covered_until.unwrap_or(plan.mailbox.created_at))
+        .filter(|&time| time > progress.covered_until.max(first_use))
+        .take(budget.saturating_sub(progress.envelope_count as usize))
         .partition(|&time| time <= plan.now);
     Ok(CoverRequest::new(due_times.len(), push_times.iter().map(|time| time.saturating_duration_since(plan.now))))
 }
@@ -59,7 +77,24 @@ pub(super) fn plan_cover(client: &Client, plan: &Plan, push_duration: Duration) 
 /// Records that the arrivals of `address` have been fetched up to now.
 pub(super) fn record_cover(client: &Client, address: AddressId) -> Result<(), StoreError> {
     let now = client.router().now();
-    client.store().write(|transaction| COVERED_UNTIL.put(transaction, &address, &now))
+    client.store().write(|transaction| update_progress(transaction, address, |progress| progress.covered_until = now))
+}
+
+/// Charges one envelope to the budget of `address`.
+pub(super) fn record_envelope(transaction: &mut dyn Transaction, address: AddressId) -> Result<(), StoreError> {
+    update_progress(transaction, address, |progress| {
+        progress.envelope_count = progress.envelope_count.saturating_add(1)
+    })
+}
+
+fn update_progress(
+    transaction: &mut dyn Transaction,
+    address: AddressId,
+    modify_progress: impl FnOnce(&mut CoverProgress),
+) -> Result<(), StoreError> {
+    let mut progress = COVER_PROGRESS.get(transaction, &address)?.unwrap_or_default();
+    modify_progress(&mut progress);
+    COVER_PROGRESS.put(transaction, &address, &progress)
 }
 
 /// Returns the id under which the session of `plan` assembles `fragment`.

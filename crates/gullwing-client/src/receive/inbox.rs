@@ -12,6 +12,7 @@ use gullwing_protocol::token::TokenId;
 
 use super::acknowledgements::{ACKNOWLEDGEMENTS, Acknowledgement};
 use super::assembler::{Assembly, EnvelopeId};
+use super::cover;
 use super::plan::Plan;
 use super::progress::AddressId;
 use super::retry_schedule::RetrySchedule;
@@ -71,7 +72,9 @@ pub(crate) fn commit_assembly(
     assembly: &mut Assembly,
 ) -> Result<Option<Delivery>, StoreError> {
     assembly.is_modified = false;
-    let (mut record, delivery) = match ENVELOPES.get(transaction, &assembly.id)? {
+    let stored_record = ENVELOPES.get(transaction, &assembly.id)?;
+    let is_new = stored_record.is_none();
+    let (mut record, delivery) = match stored_record {
         Some(record) => {
             // The session that opened the envelope has searched for its holders.
             assembly.search_start = assembly.search_start.filter(|_| assembly.is_opened());
@@ -81,6 +84,9 @@ pub(crate) fn commit_assembly(
         None if assembly.is_cover() => (EnvelopeRecord::new(plan, None), None),
         None => open_assembly(transaction, plan, assembly)?,
     };
+    if is_new {
+        cover::record_envelope(transaction, plan.address)?;
+    }
     let tombstone = plan.key.sign_tombstone(assembly.token_id);
     for (position, &relay) in assembly.relays.iter().enumerate().skip(assembly.committed_count) {
         let receipt = assembly.fragments.get(position).and_then(|fragment| {

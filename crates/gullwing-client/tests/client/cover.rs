@@ -42,6 +42,17 @@ async fn real_envelopes_replace_cover_envelopes() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_busy_mailbox_gets_no_cover() {
+    let (network, alice, bob) = create_conversation();
+    network.lock().nodes.storage.serves_cover = true;
+    alice.save_text("bob", &"x".repeat(30_000)).await;
+    bob.run_poll(Routine).await;
+    sleep(8 * HOUR).await;
+    bob.run_poll(Routine).await;
+    assert_eq!(take_cover_count(&network), 0);
+}
+
 async fn list_send_guards(network: &TestNetwork, sender: &User, name: &str, recipient: &User) -> BTreeSet<RelayIndex> {
     sender.add_contact(name, &recipient.get_link(None).unwrap()).unwrap();
     sender.save_text(name, "hello").await;
