@@ -5,7 +5,7 @@ fn run_small_experiments(population: Population, relay_count: u32, removed_rules
         seed: 1,
         seed_count: 1,
         relay_count,
-        pair_count: 20,
+        pair_count: 32,
         epoch_count: 7,
         populations: Vec::new(),
         skip_controls: false,
@@ -28,7 +28,8 @@ fn equal_bytes_link_nothing_until_a_rule_is_removed() {
     let findings = run_small_experiments(Population::Following, 24, &rules);
     for goal in Goal::ALL {
         assert_eq!(find_outcome(&findings, None, goal, Method::EqualBytes).trial_count, 0, "{goal:?}");
-        assert!(find_outcome(&findings, one_class, goal, Method::EqualBytes).is_above_chance, "{goal:?}");
+        let control = find_outcome(&findings, one_class, goal, Method::EqualBytes);
+        assert!(control.is_above_chance, "{goal:?}: {control:?}");
     }
     assert!(find_outcome(&findings, nothing_shared, Goal::AddressToAddress, Method::EqualBytes).is_above_chance);
 }
