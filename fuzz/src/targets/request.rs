@@ -48,7 +48,13 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
     let Sample { fragment, receipt, tombstone } = SAMPLE.clone();
     let requests = [
         Request::Put(fragment.clone().into()),
-        Request::Fetch { authorization: read_value("authorization"), start: tombstone.token_id, limit: 8, lease_s: 60 },
+        Request::Fetch {
+            authorization: read_value("authorization"),
+            start: tombstone.token_id,
+            limit: 8,
+            lease_s: 60,
+            cover: Default::default(),
+        },
         Request::Acknowledge {
             authorization: read_value("authorization"),
             tombstone: tombstone.clone(),
