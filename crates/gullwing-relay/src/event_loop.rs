@@ -137,8 +137,9 @@ impl EventLoop {
         let event_count = events.len();
         events.drain(..).for_each(|event| self.handle_link_event(event));
         if let Some(pacer) = pacer {
-            let RelayContext { links, now, .. } = &self.context;
+            let RelayContext { links, now, .. } = &mut self.context;
             pacer.record_input(event_count, !self.send_requests.is_empty(), *now, || links.get_round_trip_time());
+            links.set_deferral(pacer.get_poll_deferral(*now));
         }
         self.serve_requests();
         while let Ok(message) = self.sources.from_replication.try_recv() {
@@ -185,6 +186,7 @@ impl EventLoop {
         let RelayContext { id, directory, clock, links, status_source, .. } = &mut self.context;
         links.handle_tick(directory, now);
         if let Some(entry) = directory.find_relay(id) {
+            links.set_direction(entry.class.direction);
             links.warm_up_links(entry, directory, clock.now());
             status_source.set_silent_relays(links.list_silent_relays(entry, directory, clock.now()));
         }

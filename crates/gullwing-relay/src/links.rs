@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::Cell;
 use gullwing_transport::datagram::DatagramEndpoint;
@@ -201,6 +201,18 @@ impl Links {
     /// Returns the typical round-trip time to other relays, or zero if it is unknown.
     pub(crate) fn get_round_trip_time(&self) -> Duration {
         self.datagrams.as_ref().map_or(Duration::ZERO, DatagramEndpoint::get_round_trip_time)
+    }
+
+    /// Sets the relay's own direction. A receive-class relay forwards no sends, so the sessions that it starts can wait.
+    pub(crate) fn set_direction(&mut self, direction: Direction) {
+        self.datagrams
+            .iter_mut()
+            .for_each(|endpoint| endpoint.set_sessions_deferrable(direction == Direction::Receive));
+    }
+
+    /// Reads the sessions that receive-class relays started once per `interval`, or as their packets arrive.
+    pub(crate) fn set_deferral(&mut self, interval: Option<Duration>) {
+        self.datagrams.iter_mut().for_each(|endpoint| endpoint.set_deferral(interval));
     }
 
     /// Returns about how many nodes this relay exchanges cells with.

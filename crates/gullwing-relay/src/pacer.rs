@@ -69,7 +69,18 @@ impl Pacer {
     /// Returns the time for which the iteration after the one at `started_at` waits, if it does.
     pub(crate) fn get_next_iteration(&self, started_at: Instant) -> Option<Instant> {
         let interval = if started_at < self.carries_sends_until { SEND_INTERVAL } else { self.receive_interval };
-        (self.event_rate * interval.as_secs_f64() >= MIN_BATCH_LENGTH).then(|| started_at + interval)
+        self.is_batch_expected(interval).then(|| started_at + interval)
+    }
+
+    /// Returns the interval at which a relay that cannot pause for that long reads polls, if it defers them.
+    pub(crate) fn get_poll_deferral(&self, now: Instant) -> Option<Duration> {
+        Some(self.receive_interval).filter(|&interval| {
+            now < self.carries_sends_until && interval > SEND_INTERVAL && self.is_batch_expected(interval)
+        })
+    }
+
+    fn is_batch_expected(&self, interval: Duration) -> bool {
+        self.event_rate * interval.as_secs_f64() >= MIN_BATCH_LENGTH
     }
 }
 
@@ -91,6 +102,17 @@ mod tests {
         assert_eq!(get_interval_ms(600, false, 50), Some(8));
         assert_eq!(get_interval_ms(600, true, 50), None);
         assert_eq!(get_interval_ms(5000, true, 50), Some(2));
+    }
+
+    #[test]
+    fn defers_polls_while_it_carries_sends() {
+        let mut pacer = Pacer::new(drop);
+        let now = pacer.period_start + MEASUREMENT_PERIOD;
+        pacer.record_input(60, true, now, || Duration::from_millis(50));
+        assert_eq!(
+            [now, now + SEND_MEMORY].map(|time| pacer.get_poll_deferral(time)),
+            [Some(MAX_RECEIVE_INTERVAL), None]
+        );
     }
 
     #[test]

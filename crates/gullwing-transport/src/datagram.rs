@@ -56,6 +56,7 @@ pub struct DatagramEndpoint {
     /// The datagram that is being built.
     send_buffer: Vec<u8>,
     swept_at: Instant,
+    starts_deferrable_sessions: bool,
 }
 
 impl DatagramEndpoint {
@@ -69,6 +70,7 @@ impl DatagramEndpoint {
             returned_frames: Vec::new(),
             send_buffer: Vec::new(),
             swept_at: Instant::now(),
+            starts_deferrable_sessions: false,
         }
     }
 
@@ -126,11 +128,23 @@ impl DatagramEndpoint {
         {
             return;
         }
-        let id =
-            std::iter::repeat_with(rand::random).find(|&id| !self.is_id_used(id)).expect("the iterator is endless");
+        // The lowest bit of the id is that of each data packet's first byte.
+        let is_suitable =
+            |id: &SessionId| (id.get() % 2 == 1) == self.starts_deferrable_sessions && !self.is_id_used(*id);
+        let id = std::iter::repeat_with(rand::random).find(is_suitable).expect("the iterator is endless");
         self.peers.entry(relay.id).or_insert_with(|| Peer::new(now)).record_dial(id, now);
         self.handshakes.add_dial(id, relay.id, now);
         self.lookups.push(self.socket.resolve_address(&relay.address).map(move |result| (id, result)).boxed());
+    }
+
+    /// Sets whether the packets of the sessions that this endpoint starts are deferrable, in both directions.
+    pub fn set_sessions_deferrable(&mut self, are_deferrable: bool) {
+        self.starts_deferrable_sessions = are_deferrable;
+    }
+
+    /// Receives deferrable packets once per `interval`, or as they arrive.
+    pub fn set_deferral(&mut self, interval: Option<Duration>) {
+        self.socket.set_deferral(interval);
     }
 
     /// Stops sending datagrams to `peer` until one arrives from it, or a new handshake succeeds.

@@ -1,21 +1,23 @@
 //! Unauthenticated byte streams and datagrams.
 
+#[cfg(target_os = "linux")]
+mod options;
+mod udp;
+
 use std::io;
 use std::net::SocketAddr;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, StreamExt as _};
-use tokio::io::unix::AsyncFd;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_socks::tcp::Socks5Stream;
 
 /// Pending connections per listener. A guard's devices all reconnect within a minute of the rollover.
 const LISTEN_BACKLOG: u32 = 4096;
-/// The requested kernel buffers of a UDP socket, which must hold what arrives while a relay verifies a batch.
-const DATAGRAM_BUFFER_LENGTH: usize = 4 << 20;
 
 /// A reliable, ordered, bidirectional byte stream.
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -33,6 +35,8 @@ pub trait DatagramSocket: Send {
     fn send_to(&mut self, datagram: &[u8], address: SocketAddr);
     /// Reads one datagram into `buffer`, and returns its source.
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>>;
+    /// Permits the socket to deliver *deferrable* datagrams, those whose first byte is odd, only once per `interval`.
+    fn set_deferral(&mut self, _interval: Option<Duration>) {}
 }
 
 /// A source of byte streams. Addresses have the form `host:port`.
@@ -69,57 +73,18 @@ impl Sockets for TcpSockets {
 
     async fn listen(&self, address: &str) -> io::Result<IncomingStreams> {
         let listener = bind_listener(address).await?;
+        // The option is only an optimization.
         #[cfg(target_os = "linux")]
-        defer_accept(&listener);
+        let _ = options::defer_accept(&listener);
         Ok(stream::poll_fn(move |context| listener.poll_accept(context).map(Some))
             .map(|accepted| configure_stream(accepted?.0))
             .boxed())
     }
 
     async fn bind_datagrams(&self, address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
-        let local_address = resolve_address(address).await?;
-        let socket = std::net::UdpSocket::bind(local_address)
+        let socket = udp::UdpSocket::bind(resolve_address(address).await?)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot bind UDP {address}: {error}")))?;
-        socket.set_nonblocking(true)?;
-        // Some systems refuse a size above their limit instead of reducing it. The default size then applies.
-        let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(DATAGRAM_BUFFER_LENGTH);
-        let _ = socket2::SockRef::from(&socket).set_send_buffer_size(DATAGRAM_BUFFER_LENGTH);
-        #[expect(deprecated, reason = "sound for an owned socket that is never replaced")]
-        let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
-        Ok(Some(Box::new(UdpSocket { socket, local_address })))
-    }
-}
-
-/// Registered for reading only, because every sent datagram would otherwise cause a writability event.
-struct UdpSocket {
-    socket: AsyncFd<std::net::UdpSocket>,
-    local_address: SocketAddr,
-}
-
-impl DatagramSocket for UdpSocket {
-    fn resolve_address(&self, address: &str) -> BoxFuture<'static, io::Result<SocketAddr>> {
-        let (address, is_ipv4) = (address.to_owned(), self.local_address.is_ipv4());
-        Box::pin(async move {
-            let candidates = tokio::net::lookup_host(address).await?;
-            Ok(candidates
-                .min_by_key(|candidate| candidate.is_ipv4() != is_ipv4)
-                .ok_or(io::ErrorKind::AddrNotAvailable)?)
-        })
-    }
-
-    fn send_to(&mut self, datagram: &[u8], address: SocketAddr) {
-        let _ = self.socket.get_ref().send_to(datagram, address);
-    }
-
-    fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
-        loop {
-            let mut readiness = ready!(self.socket.poll_read_ready(context))?;
-            if let Ok(result) = readiness.try_io(|socket| socket.get_ref().recv_from(buffer.initialize_unfilled())) {
-                let (length, source) = result?;
-                buffer.advance(length);
-                return Poll::Ready(Ok(source));
-            }
-        }
+        Ok(Some(Box::new(socket)))
     }
 }
 
@@ -138,19 +103,6 @@ pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
         socket.listen(LISTEN_BACKLOG)
     };
     bind.await.map_err(|error: io::Error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
-}
-
-/// Has the kernel report a connection together with its first bytes, which saves the listener a wake-up. The option
-/// is only an optimization, so a failure is ignored.
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "TCP_DEFER_ACCEPT has no safe binding")]
-fn defer_accept(listener: &TcpListener) {
-    let (descriptor, timeout_s) = (std::os::fd::AsRawFd::as_raw_fd(listener), libc::c_int::from(10_u8));
-    let length = size_of_val(&timeout_s) as libc::socklen_t;
-    // SAFETY: `listener` keeps the descriptor open, and the pointer is valid for `length` bytes.
-    unsafe {
-        libc::setsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, (&raw const timeout_s).cast(), length)
-    };
 }
 
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn ByteStream>> {

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures::FutureExt as _;
 use futures::future::BoxFuture;
@@ -18,7 +19,7 @@ use super::Emulator;
 use super::sockets::Path;
 use crate::timeline::Endpoint;
 
-/// Prefixes each datagram with the sender's relay index, from which the receiver knows the path of its answer.
+/// Ends each datagram with the sender's relay index, from which the receiver knows the path of its answer.
 pub(super) struct EmulatedDatagramSocket {
     socket: Box<dyn DatagramSocket>,
     emulator: Arc<Emulator>,
@@ -69,18 +70,22 @@ impl DatagramSocket for EmulatedDatagramSocket {
         if !path.is_partitioned(now) {
             let arrival = now + path.get_delay(now);
             let position = self.in_flight.partition_point(|(time, ..)| *time <= arrival);
-            self.in_flight.insert(position, (arrival, [&self.relay_index.to_le_bytes(), datagram].concat(), address));
+            self.in_flight.insert(position, (arrival, [datagram, &self.relay_index.to_le_bytes()].concat(), address));
         }
     }
 
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
         self.deliver_due_datagrams(context);
         let mut storage = [std::mem::MaybeUninit::uninit(); size_of::<u32>() + MAX_DATAGRAM_LENGTH];
-        let mut prefixed = ReadBuf::uninit(&mut storage);
-        let source = ready!(self.socket.poll_receive(context, &mut prefixed))?;
-        let (relay_index, datagram) = prefixed.filled().split_first_chunk().ok_or(io::ErrorKind::InvalidData)?;
+        let mut extended = ReadBuf::uninit(&mut storage);
+        let source = ready!(self.socket.poll_receive(context, &mut extended))?;
+        let (datagram, relay_index) = extended.filled().split_last_chunk().ok_or(io::ErrorKind::InvalidData)?;
         self.endpoints.lock().insert(source, Endpoint::Relay(u32::from_le_bytes(*relay_index)));
         buffer.put_slice(datagram);
         Poll::Ready(Ok(source))
+    }
+
+    fn set_deferral(&mut self, interval: Option<Duration>) {
+        self.socket.set_deferral(interval);
     }
 }

@@ -1,0 +1,178 @@
+//! The operating system's UDP.
+//!
+//! On Linux a second socket on the same port receives the deferrable datagrams. A busy relay reads that one on a
+//! timer, so a put wakes it at once and a poll does not.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::FutureExt as _;
+use futures::future::BoxFuture;
+use socket2::{Domain, Socket, Type};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{Interest, ReadBuf};
+use tokio::time::{Instant, Sleep};
+
+use super::DatagramSocket;
+
+/// The requested kernel buffers of a socket, which must hold what arrives while a relay verifies a batch.
+const BUFFER_LENGTH: usize = 4 << 20;
+
+type SharedSocket = Arc<std::net::UdpSocket>;
+
+/// What makes a socket worth reading.
+enum Trigger {
+    Readiness(AsyncFd<SharedSocket>),
+    Timer(Pin<Box<Sleep>>, Duration),
+}
+
+impl Trigger {
+    /// Registers for reading only, because every sent datagram would otherwise cause a writability event.
+    #[expect(deprecated, reason = "sound for an owned socket that is never replaced")]
+    fn register_socket(socket: &SharedSocket) -> io::Result<Self> {
+        AsyncFd::with_interest(Arc::clone(socket), Interest::READABLE).map(Self::Readiness)
+    }
+}
+
+struct Receiver {
+    socket: SharedSocket,
+    trigger: Trigger,
+}
+
+impl Receiver {
+    fn new(socket: Socket) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        // Some systems refuse a size above their limit instead of reducing it. The default size then applies.
+        let _ = socket.set_recv_buffer_size(BUFFER_LENGTH);
+        let _ = socket.set_send_buffer_size(BUFFER_LENGTH);
+        let socket = Arc::new(socket.into());
+        Ok(Self { trigger: Trigger::register_socket(&socket)?, socket })
+    }
+
+    /// Calls `read` when the trigger fires, until it would block.
+    fn poll_read<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        mut read: impl FnMut(&SharedSocket) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        loop {
+            match &mut self.trigger {
+                Trigger::Readiness(registration) => {
+                    let mut readiness = ready!(registration.poll_read_ready(context))?;
+                    match read(&self.socket) {
+                        Poll::Pending => readiness.clear_ready(),
+                        result => return result,
+                    }
+                }
+                Trigger::Timer(timer, interval) => {
+                    ready!(timer.poll_unpin(context));
+                    match read(&self.socket) {
+                        Poll::Pending => timer.as_mut().reset(Instant::now() + *interval),
+                        result => return result,
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Reads one datagram. `Pending` registers no waker.
+fn read_datagram(socket: &SharedSocket, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
+    match socket.recv_from(buffer.initialize_unfilled()) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Poll::Pending,
+        result => Poll::Ready(result.inspect(|&(length, _)| buffer.advance(length)).map(|(_, source)| source)),
+    }
+}
+
+pub(super) struct UdpSocket {
+    urgent: Receiver,
+    deferrable: Option<Receiver>,
+    is_ipv4: bool,
+}
+
+impl UdpSocket {
+    pub(super) fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.bind(&address.into())?;
+        // Without the second socket, the first receives everything.
+        #[cfg(target_os = "linux")]
+        let deferrable = super::options::bind_odd_socket(&socket).and_then(Receiver::new).ok();
+        #[cfg(not(target_os = "linux"))]
+        let deferrable = None;
+        Ok(Self { urgent: Receiver::new(socket)?, deferrable, is_ipv4: address.is_ipv4() })
+    }
+}
+
+impl DatagramSocket for UdpSocket {
+    fn resolve_address(&self, address: &str) -> BoxFuture<'static, io::Result<SocketAddr>> {
+        let (address, is_ipv4) = (address.to_owned(), self.is_ipv4);
+        Box::pin(async move {
+            let candidates = tokio::net::lookup_host(address).await?;
+            Ok(candidates
+                .min_by_key(|candidate| candidate.is_ipv4() != is_ipv4)
+                .ok_or(io::ErrorKind::AddrNotAvailable)?)
+        })
+    }
+
+    fn send_to(&mut self, datagram: &[u8], address: SocketAddr) {
+        let _ = self.urgent.socket.send_to(datagram, address);
+    }
+
+    fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
+        let result = self.urgent.poll_read(context, |socket| read_datagram(socket, buffer));
+        let (Poll::Pending, Some(deferrable)) = (&result, &mut self.deferrable) else { return result };
+        // A deferrable datagram must not overtake the end of its handshake, of which the runtime may not know yet.
+        deferrable.poll_read(context, |socket| match read_datagram(&self.urgent.socket, buffer) {
+            Poll::Pending => read_datagram(socket, buffer),
+            result => result,
+        })
+    }
+
+    fn set_deferral(&mut self, interval: Option<Duration>) {
+        let Some(Receiver { socket, trigger }) = &mut self.deferrable else { return };
+        match (&mut *trigger, interval) {
+            (Trigger::Readiness(_), None) => {}
+            (Trigger::Readiness(_), Some(interval)) => {
+                *trigger = Trigger::Timer(Box::pin(tokio::time::sleep(interval)), interval)
+            }
+            (Trigger::Timer(_, current), Some(interval)) => *current = interval,
+            // If the registration fails, the timer continues.
+            (Trigger::Timer(..), None) => _ = Trigger::register_socket(socket).map(|readiness| *trigger = readiness),
+        }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    async fn receive_byte(socket: &mut UdpSocket) -> u8 {
+        let mut byte = [0];
+        let datagram = std::future::poll_fn(|context| socket.poll_receive(context, &mut ReadBuf::new(&mut byte)));
+        tokio::time::timeout(Duration::from_secs(60), datagram).await.unwrap().unwrap();
+        byte[0]
+    }
+
+    #[tokio::test]
+    async fn defers_only_datagrams_whose_first_byte_is_odd() {
+        let mut socket = UdpSocket::bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+        let address = socket.urgent.socket.local_addr().unwrap();
+        socket.set_deferral(Some(Duration::from_secs(3600)));
+        [1, 2].into_iter().for_each(|byte| socket.send_to(&[byte], address));
+        assert_eq!(receive_byte(&mut socket).await, 2);
+        assert_eq!(receive_byte(&mut socket).now_or_never(), None);
+        socket.set_deferral(None);
+        assert_eq!(receive_byte(&mut socket).await, 1);
+        socket.set_deferral(Some(Duration::from_millis(1)));
+        for byte in [3, 5] {
+            assert_eq!(receive_byte(&mut socket).now_or_never(), None);
+            socket.send_to(&[byte], address);
+            assert_eq!(receive_byte(&mut socket).await, byte);
+        }
+        assert!(UdpSocket::bind(address).is_err());
+    }
+}
