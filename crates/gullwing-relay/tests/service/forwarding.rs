@@ -22,7 +22,7 @@ async fn exchange_cell(link: &mut Link, cell: Cell) -> Option<Cell> {
 }
 
 /// Repeats `request`, as a client does after a lost cell, until its result is `expected`.
-async fn retry_until(circuit: &mut Circuit, request: &Request, expected: Result<Response, ForwardFailure>) {
+pub async fn retry_until(circuit: &mut Circuit, request: &Request, expected: Result<Response, ForwardFailure>) {
     wait_until(async || {
         let result = tokio::time::timeout(Duration::from_secs(1), circuit.exchange_request(request)).await;
         (result.as_ref() == Ok(&expected)).then_some(())

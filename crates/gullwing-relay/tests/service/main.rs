@@ -2,6 +2,7 @@
 
 mod admission;
 mod circuit;
+mod datagrams;
 mod envelope;
 mod forwarding;
 mod lifecycle;
