@@ -17,6 +17,7 @@ mod progress;
 mod retry_schedule;
 mod session;
 mod sources;
+mod starvation;
 
 use std::time::Duration;
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView};
 use gullwing_protocol::signature::NodeId;
+use gullwing_transport::cell::Congestion;
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
@@ -90,17 +91,21 @@ impl Admission {
         Self { state: Arc::new(Mutex::new(state)), metrics }
     }
 
-    /// Returns whether to serve a new session on a client's open connection.
-    pub(crate) fn admit_session(&self) -> bool {
+    /// Decides whether to serve a new session on a client's open connection. A refusal costs a fifth of a poll, so
+    /// the fewer clients are admitted, the fewer are advised to retry.
+    pub(crate) fn admit_session(&self) -> Result<(), Congestion> {
         let AdmissionState { controller, rng, .. } = &mut *self.state.lock();
-        rng.random_bool(controller.admission_probability)
+        if rng.random_bool(controller.admission_probability) {
+            return Ok(());
+        }
+        Err(if rng.random_bool(controller.admission_probability) { Congestion::Mild } else { Congestion::Severe })
     }
 
-    /// Returns whether to serve a client's new connection, and its first session.
-    pub(crate) fn admit_connection(&self) -> bool {
-        let is_admitted = self.admit_session();
-        if is_admitted { &self.metrics.admitted_connections } else { &self.metrics.refused_connections }.inc();
-        is_admitted
+    /// Decides whether to serve a client's new connection, and its first session.
+    pub(crate) fn admit_connection(&self) -> Result<(), Congestion> {
+        let result = self.admit_session();
+        if result.is_ok() { &self.metrics.admitted_connections } else { &self.metrics.refused_connections }.inc();
+        result
     }
 
     pub(crate) fn get_queueing_delay_ms(&self) -> u16 {

@@ -40,6 +40,6 @@ impl StatusSource {
     }
 
     pub(crate) fn into_greeting(self) -> Greeting {
-        Arc::new(move || self.admission.admit_connection().then(|| self.build_status().encode()))
+        Arc::new(move || self.admission.admit_connection().map(|()| self.build_status().encode()))
     }
 }

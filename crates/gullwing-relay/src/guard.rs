@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::cell::{Cell, CircuitTag, Congestion, ForwardFailure, SESSION_IDLE_TIMEOUT};
 use hashlink::LinkedHashMap;
 use rand::Rng;
 use tokio::time::Instant;
@@ -26,7 +26,7 @@ const REFUSAL_DURATION: Duration = Duration::from_millis(80);
 /// The admission decision for a connection's recent cells.
 #[derive(Clone, Copy)]
 struct Session {
-    is_admitted: bool,
+    admission: Result<(), Congestion>,
     expires_at: Instant,
 }
 
@@ -58,9 +58,8 @@ impl Guard {
         middle: RelayIndex,
         layer: Bytes,
     ) -> Result<(), ForwardFailure> {
-        if !self.admit_cell(link, context.now, || context.admission.admit_session()) {
-            return Err(ForwardFailure::NotAdmitted);
-        }
+        self.admit_cell(link, context.now, || context.admission.admit_session())
+            .map_err(ForwardFailure::NotAdmitted)?;
         let relay = context.directory.get_relay(middle).filter(|relay| context.can_share_circuit(relay));
         let node = &relay.ok_or(ForwardFailure::Unreachable)?.node;
         let tag = self.translate_tag(link, ClientCircuit { tag, middle }, &mut context.rng);
@@ -69,15 +68,20 @@ impl Guard {
 
     /// Returns whether the session of a cell on `link` is admitted. `admit_session` decides for a new one, unless it is
     /// the connection's first, which was admitted with the handshake.
-    fn admit_cell(&mut self, link: LinkId, now: Instant, admit_session: impl FnOnce() -> bool) -> bool {
-        let session = self.sessions.entry(link).or_insert(Session { is_admitted: true, expires_at: now });
+    fn admit_cell(
+        &mut self,
+        link: LinkId,
+        now: Instant,
+        admit_session: impl FnOnce() -> Result<(), Congestion>,
+    ) -> Result<(), Congestion> {
+        let session = self.sessions.entry(link).or_insert(Session { admission: Ok(()), expires_at: now });
         if now > session.expires_at {
-            *session = Session { is_admitted: admit_session(), expires_at: now + REFUSAL_DURATION };
+            *session = Session { admission: admit_session(), expires_at: now + REFUSAL_DURATION };
         }
-        if session.is_admitted {
+        if session.admission.is_ok() {
             session.expires_at = now + SESSION_IDLE_TIMEOUT;
         }
-        session.is_admitted
+        session.admission
     }
 
     fn translate_tag(&mut self, link: LinkId, circuit: ClientCircuit, rng: &mut impl Rng) -> CircuitTag {
@@ -108,12 +112,13 @@ impl Guard {
         layer: Result<Bytes, ForwardFailure>,
     ) {
         // `NotAdmitted` delays all the client's circuits of this class, which a middle must not be able to cause.
-        let layer = if layer == Err(ForwardFailure::NotAdmitted) { Err(ForwardFailure::Overloaded) } else { layer };
+        let layer =
+            if matches!(layer, Err(ForwardFailure::NotAdmitted(_))) { Err(ForwardFailure::Overloaded) } else { layer };
         if let Some((link, circuit)) = self.routes.get(&tag).filter(|(_, circuit)| circuit.middle == middle) {
             // The acknowledgement of a push or of a slow page must not be refused.
             if layer.is_ok() {
                 self.sessions
-                    .insert(*link, Session { is_admitted: true, expires_at: context.now + SESSION_IDLE_TIMEOUT });
+                    .insert(*link, Session { admission: Ok(()), expires_at: context.now + SESSION_IDLE_TIMEOUT });
             }
             context.links.send_on_link(*link, &Cell::FromGuard { tag: circuit.tag, layer });
         }

@@ -51,7 +51,24 @@ pub enum ForwardFailure {
     Overloaded,
     /// The guard is overloaded, and forwards no cell of this session. Only the guard itself reports this.
     #[error("the guard did not admit the session")]
-    NotAdmitted,
+    NotAdmitted(Congestion),
+}
+
+/// A guard's advice to a client that it refuses.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Congestion {
+    /// A retry is likely to be admitted.
+    #[error("the guard is busy")]
+    Mild,
+    /// Only an operation for which a user waits should be retried.
+    #[error("the guard is overloaded")]
+    Severe,
+}
+
+impl From<Congestion> for io::Error {
+    fn from(congestion: Congestion) -> Self {
+        Self::new(io::ErrorKind::ResourceBusy, congestion)
+    }
 }
 
 /// One frame of a [`crate::link::LinkProtocol::Cells`] link.

@@ -13,7 +13,7 @@ use gullwing_ledger::transaction::MAX_TRANSACTION_LENGTH;
 use gullwing_protocol::signature::NodeId;
 use tokio::sync::mpsc;
 
-use crate::cell::MAX_CELL_LENGTH;
+use crate::cell::{Congestion, MAX_CELL_LENGTH};
 use crate::datagram::DatagramEndpoint;
 
 /// What the frames of a link contain. Both ends must name the same protocol and version.
@@ -72,8 +72,8 @@ pub struct Link {
 pub type Handshake = BoxFuture<'static, io::Result<Link>>;
 
 /// Builds the first frame of a link from a client. The frame is never lost, and arrives with the handshake.
-/// `None` refuses the client before any cryptography, and its handshake fails with [`io::ErrorKind::ResourceBusy`].
-pub type Greeting = Arc<dyn Fn() -> Option<Bytes> + Send + Sync>;
+/// An `Err` refuses the client before any cryptography, and becomes the payload of its handshake's [`io::Error`].
+pub type Greeting = Arc<dyn Fn() -> Result<Bytes, Congestion> + Send + Sync>;
 
 /// One node's or client's access to the others.
 #[async_trait]

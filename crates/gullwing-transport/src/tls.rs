@@ -3,6 +3,7 @@
 pub(crate) mod config;
 mod handshakes;
 mod last_flight;
+mod refusal;
 
 use std::io::{self, Write as _};
 use std::sync::Arc;
@@ -31,8 +32,6 @@ use crate::socket::{ByteStream, Sockets};
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The buffered bytes at which a sink writes without waiting for a flush: one full TLS record.
 const WRITE_BATCH_LENGTH: usize = 16 << 10;
-/// The fatal TLS alert `internal_error`, with which an overloaded listener answers a client's first message.
-const REFUSAL_RECORD: [u8; 7] = [21, 3, 3, 0, 2, 2, 80];
 
 /// The production [`Network`].
 pub struct TlsNetwork {
@@ -65,7 +64,7 @@ impl Network for TlsNetwork {
         Ok(Box::pin(async move {
             let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol.name()));
             let mut stream =
-                connector.connect(config::SERVER_NAME.into(), stream).await.map_err(classify_handshake_error)?;
+                connector.connect(config::SERVER_NAME.into(), stream).await.map_err(refusal::decode_alert)?;
             stream.get_mut().0.finish_handshake();
             Ok(build_link(Some(peer), stream, protocol.max_response_length(), protocol.max_request_length()))
         }))
@@ -108,9 +107,12 @@ impl LinkAcceptor {
         let is_node = handshake.client_hello().client_cert_types().is_some();
         let mut early_bytes = BytesMut::new();
         if let Some(build_greeting) = self.greeting.filter(|_| !is_node) {
-            let Some(greeting) = build_greeting() else {
-                handshake.io.write_all(&REFUSAL_RECORD).await?;
-                return Err(io::ErrorKind::ResourceBusy.into());
+            let greeting = match build_greeting() {
+                Ok(greeting) => greeting,
+                Err(congestion) => {
+                    handshake.io.write_all(&refusal::encode_alert(congestion)).await?;
+                    return Err(congestion.into());
+                }
             };
             build_codec(self.protocol.max_response_length()).encode(greeting, &mut early_bytes)?;
         }
@@ -122,16 +124,6 @@ impl LinkAcceptor {
         let stream = handshake.await?;
         let peer = config::get_peer_identity(stream.get_ref().1);
         Ok(build_link(peer, stream, self.protocol.max_request_length(), self.protocol.max_response_length()))
-    }
-}
-
-/// Turns the alert of [`REFUSAL_RECORD`] into [`io::ErrorKind::ResourceBusy`].
-fn classify_handshake_error(error: io::Error) -> io::Error {
-    match error.get_ref().and_then(|source| source.downcast_ref()) {
-        Some(rustls::Error::AlertReceived(rustls::AlertDescription::InternalError)) => {
-            io::ErrorKind::ResourceBusy.into()
-        }
-        _ => error,
     }
 }
 

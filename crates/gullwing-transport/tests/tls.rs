@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_transport::cell::Congestion;
 use gullwing_transport::link::{Link, LinkProtocol, Network};
 use gullwing_transport::socket::TcpSockets;
 use gullwing_transport::tls::TlsNetwork;
@@ -53,7 +54,7 @@ async fn rejects_another_identity_or_protocol() {
 async fn greets_a_client_before_reading_the_end_of_its_handshake() {
     let (id, server) = create_node();
     let address = allocate_address();
-    let greeting = Arc::new(|| Some(Bytes::from_static(b"greeting")));
+    let greeting = Arc::new(|| Ok(Bytes::from_static(b"greeting")));
     let mut links = server.listen(&address, LinkProtocol::Cells, Some(greeting)).await.unwrap();
     let client = TlsNetwork::for_client(Arc::new(TcpSockets::default()));
     // The server is not polled after the client has sent its last handshake message.
@@ -63,4 +64,17 @@ async fn greets_a_client_before_reading_the_end_of_its_handshake() {
     };
     let frame = tokio::time::timeout(std::time::Duration::from_secs(30), link.stream.next()).await.unwrap();
     assert_eq!(frame.unwrap().unwrap(), b"greeting".as_slice());
+}
+
+#[tokio::test]
+async fn tells_a_refused_client_the_congestion_and_never_refuses_a_node() {
+    for congestion in [Congestion::Mild, Congestion::Severe] {
+        let ((id, server), address) = (create_node(), allocate_address());
+        let greeting = Arc::new(move || Err(congestion));
+        tokio::spawn(server.listen(&address, LinkProtocol::Cells, Some(greeting)).await.unwrap().count());
+        let client = TlsNetwork::for_client(Arc::new(TcpSockets::default()));
+        let error = client.connect(id, &address, LinkProtocol::Cells).await.err().unwrap();
+        assert_eq!(error.downcast::<Congestion>().unwrap(), congestion);
+        assert!(create_node().1.connect(id, &address, LinkProtocol::Cells).await.is_ok());
+    }
 }

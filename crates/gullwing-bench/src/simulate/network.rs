@@ -224,8 +224,7 @@ impl Interface {
         let (listener, peer_boot_count) =
             self.network.access_host(route.destination, find_listener).ok_or(io::ErrorKind::ConnectionRefused)?;
         let greeting = listener.greeting.filter(|_| self.identity.is_none());
-        let greeting =
-            greeting.map(|build_greeting| build_greeting().ok_or(io::ErrorKind::ResourceBusy)).transpose()?;
+        let greeting = greeting.map(|build_greeting| build_greeting()).transpose()?;
         let [local, remote] = pipe::create_links(&self.network, route, [self.boot_count, peer_boot_count]);
         listener
             .links

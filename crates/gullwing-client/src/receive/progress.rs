@@ -10,6 +10,7 @@ use gullwing_protocol::placement::Placement;
 use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::retry_schedule::RetrySchedule;
+use super::starvation::StarvationTimer;
 use crate::event::PendingMessage;
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
@@ -54,6 +55,7 @@ pub(crate) struct Progress {
     /// When all relays are asked again for `pending`, since a repair can follow a final answer.
     pub pending_retry: RetrySchedule,
     pub last_full_poll: Option<Timestamp>,
+    pub starvation: StarvationTimer,
 }
 
 impl Progress {

@@ -56,7 +56,8 @@ impl<'a> Session<'a> {
             direction: Direction::Receive,
             address: plan.key.address(),
         };
-        let priority = if plan.is_explicit { Priority::Foreground } else { Priority::Background };
+        let priority =
+            if plan.is_explicit { Priority::Foreground } else { plan.progress.starvation.get_priority(plan.now) };
         let exchange = match plan.forwarding_phase {
             Some(phase) => client.router().open_exchange_in_phase(circuit_key, phase),
             None => client.router().open_exchange(circuit_key),
@@ -322,6 +323,7 @@ impl<'a> Session<'a> {
         } else if plan.is_retrying_pending {
             progress.pending_retry.record_attempt(plan.now);
         }
+        progress.starvation.record_poll(self.has_enough_answers(), plan.now);
         if plan.scope == Scope::All && self.has_enough_answers() {
             progress.last_full_poll = Some(plan.now);
         }

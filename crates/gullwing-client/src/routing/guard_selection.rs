@@ -19,6 +19,8 @@ pub(super) const FAILURE_MEMORY: Duration = Duration::from_secs(120);
 /// The milliseconds added to the hedge timeout before another guard is dialed, by the number of unanswered
 /// handshakes that were hedges themselves. Those indicate overload, which a further handshake would increase.
 const HANDSHAKE_BACKOFFS_MS: [u64; 3] = [0, 700, 1400];
+/// The least such delay of a background operation. It exceeds the time that an overloaded guard takes to refuse.
+const MIN_BACKGROUND_BACKOFF: Duration = Duration::from_millis(250);
 
 /// One operation's need for a guard link.
 pub(super) struct LinkQuery<'a> {
@@ -122,11 +124,13 @@ impl Core {
         loop {
             let mut guards = state.samples.get_guards(&state.directory, query.set);
             guards.retain(|guard| !query.excluded_guards.contains(guard));
-            remove_opposite_half(state, &mut guards, query.set, parallel_count, now);
+            remove_opposite_half(state, &mut guards, query, parallel_count, now);
             if let Some(link_id) = select_open_link(&mut state.links, &guards, now) {
                 return LinkSelection::Ready(link_id);
             }
-            if let Some(hedge_time) = get_hedge_time(&state.links, &guards, parallel_count).filter(|&time| now < time) {
+            if let Some(hedge_time) =
+                get_hedge_time(&state.links, &guards, parallel_count, query.priority).filter(|&time| now < time)
+            {
                 return LinkSelection::Pending(hedge_time);
             }
             let next_guard = find_next_guard(&state.links, refusals, &guards, query, now);
@@ -145,7 +149,7 @@ impl Core {
 fn remove_opposite_half(
     state: &State,
     guards: &mut Vec<RelayIndex>,
-    set: GuardSet,
+    &LinkQuery { set, priority, .. }: &LinkQuery,
     parallel_count: usize,
     now: Instant,
 ) {
@@ -153,9 +157,10 @@ fn remove_opposite_half(
     let preferred_guards = &guards[..guards.iter().take_while(is_in_set).count()];
     let may_work = |&guard: &RelayIndex| match state.links.find_link(guard) {
         Some(link) => link.is_responsive(now),
+        None if state.refusals.get_record(set, now).is_some_and(|record| record.is_persistent(guard)) => false,
         None => state.links.get_failure_time(guard).is_none_or(|time| now >= time + FAILURE_MEMORY),
     };
-    let hedge_time = get_hedge_time(&state.links, preferred_guards, parallel_count);
+    let hedge_time = get_hedge_time(&state.links, preferred_guards, parallel_count, priority);
     if hedge_time.is_some_and(|time| now < time) || preferred_guards.iter().any(may_work) {
         guards.truncate(preferred_guards.len());
     }
@@ -168,13 +173,21 @@ fn select_open_link(links: &mut GuardLinks, guards: &[RelayIndex], now: Instant)
 }
 
 /// Returns when the connections in progress are late, or `None` if another should start regardless.
-fn get_hedge_time(links: &GuardLinks, guards: &[RelayIndex], parallel_count: usize) -> Option<Instant> {
+fn get_hedge_time(
+    links: &GuardLinks,
+    guards: &[RelayIndex],
+    parallel_count: usize,
+    priority: Priority,
+) -> Option<Instant> {
     let connecting_links =
         || guards.iter().filter_map(|&guard| links.find_link(guard)).filter(|link| link.opened_at.is_none());
     let latest_step = connecting_links().map(|link| link.handshake_started_at.unwrap_or(link.started_at)).max()?;
     let handshake_count = connecting_links().filter(|link| link.handshake_started_at.is_some()).count();
     let hedge_count = handshake_count.saturating_sub(parallel_count);
-    let backoff = Duration::from_millis(HANDSHAKE_BACKOFFS_MS[hedge_count.min(HANDSHAKE_BACKOFFS_MS.len() - 1)]);
+    let mut backoff = Duration::from_millis(HANDSHAKE_BACKOFFS_MS[hedge_count.min(HANDSHAKE_BACKOFFS_MS.len() - 1)]);
+    if priority == Priority::Background && handshake_count > 0 {
+        backoff = backoff.max(MIN_BACKGROUND_BACKOFF);
+    }
     (handshake_count > 0 || connecting_links().count() >= parallel_count)
         .then(|| latest_step + links.round_trip.get_timeout() + backoff)
 }

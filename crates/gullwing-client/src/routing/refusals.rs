@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gullwing_protocol::directory::RelayIndex;
+use gullwing_transport::cell::Congestion;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -20,9 +21,8 @@ const MAX_FOREGROUND_DELAY: Duration = Duration::from_secs(4);
 const SHORT_BACKGROUND_DELAY: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(1);
 /// No operation waits this long for a link, so the one that was refused fails at once.
 const LONG_BACKGROUND_DELAY: RangeInclusive<Duration> = LINK_TIMEOUT..=Duration::from_secs(30);
-/// The probability of a short background delay after any refusal but the first. Without it, two dishonest guards
-/// could block every poll of a client that restarts between polls.
-const SHORT_DELAY_PROBABILITY: f64 = 0.25;
+/// The consecutive refusals, about 7 s of them, after which a send may use the opposite half of its guard sample.
+const PERSISTENT_REFUSAL_COUNT: u32 = 6;
 /// The consecutive refusals after which the guard sample may grow, so that overload does not expose a client to more
 /// guards.
 const GROWTH_REFUSAL_COUNT: u32 = 64;
@@ -33,7 +33,7 @@ pub enum Priority {
     /// A user waits for it, so it is retried within seconds.
     #[default]
     Foreground,
-    /// A later poll can do its work, so it fails after about two refusals.
+    /// A later poll can do its work, so it is retried only if the guard advises that.
     Background,
 }
 
@@ -61,6 +61,10 @@ impl RefusalRecord {
         self.guards.iter().position(|&other| other == guard)
     }
 
+    pub(crate) fn is_persistent(&self, guard: RelayIndex) -> bool {
+        self.refusal_count >= PERSISTENT_REFUSAL_COUNT && self.guards.contains(&guard)
+    }
+
     pub(crate) fn allows_sample_growth(&self) -> bool {
         self.refusal_count >= GROWTH_REFUSAL_COUNT
     }
@@ -82,7 +86,13 @@ impl Refusals {
     }
 
     /// Records a refusal by `guard`. The refusals of cells or connections that were sent together count once.
-    pub(crate) fn record_refusal(&mut self, set: GuardSet, guard: RelayIndex, rng: &mut StdRng) {
+    pub(crate) fn record_refusal(
+        &mut self,
+        set: GuardSet,
+        guard: RelayIndex,
+        congestion: Congestion,
+        rng: &mut StdRng,
+    ) {
         let now = Instant::now();
         if self.get_record(set, now).is_none() {
             self.clear_record(set);
@@ -99,8 +109,8 @@ impl Refusals {
         record.guards.retain(|&other| other != guard);
         record.guards.push(guard);
         if now >= record.foreground_retry_time {
-            let is_short = record.refusal_count == 0 || rng.random_bool(SHORT_DELAY_PROBABILITY);
-            let background_delay = if is_short { SHORT_BACKGROUND_DELAY } else { LONG_BACKGROUND_DELAY };
+            let background_delay =
+                if congestion == Congestion::Mild { SHORT_BACKGROUND_DELAY } else { LONG_BACKGROUND_DELAY };
             record.refusal_count = record.refusal_count.saturating_add(1);
             record.foreground_retry_time = now + record.backoff.next_delay(rng);
             record.background_retry_time = now + rng.random_range(background_delay);

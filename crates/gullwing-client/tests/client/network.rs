@@ -18,7 +18,7 @@ use gullwing_protocol::genesis::{
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
-use gullwing_transport::cell::Cell;
+use gullwing_transport::cell::{Cell, Congestion};
 use gullwing_transport::link::{Greeting, Handshake, Link, LinkProtocol, Network};
 use gullwing_transport::onion::OnionSecret;
 use parking_lot::{Mutex, MutexGuard};
@@ -60,9 +60,16 @@ pub struct Faults {
     pub guards_refusing_connections: BTreeSet<RelayIndex>,
     /// Guards that refuse every session.
     pub guards_refusing_sessions: BTreeSet<RelayIndex>,
+    pub is_congestion_mild: bool,
     /// The probability that a cell to the device is lost, and also that it is repeated later.
     pub loss_probability: f64,
     pub clock_advances: BTreeMap<RelayIndex, Duration>,
+}
+
+impl Faults {
+    pub fn get_congestion(&self) -> Congestion {
+        if self.is_congestion_mild { Congestion::Mild } else { Congestion::Severe }
+    }
 }
 
 pub struct NetworkState {
@@ -208,7 +215,11 @@ impl Network for TestNetwork {
             let is_refused = network.lock().faults.guards_refusing_connections.contains(&guard);
             network.lock().handshake_count += usize::from(!is_refused);
             sleep(DEVICE_ROUND_TRIP_TIME).await;
-            if is_refused { Err(io::ErrorKind::ResourceBusy.into()) } else { Ok(network.serve_link(guard, peer)) }
+            if is_refused {
+                Err(network.lock().faults.get_congestion().into())
+            } else {
+                Ok(network.serve_link(guard, peer))
+            }
         }))
     }
 

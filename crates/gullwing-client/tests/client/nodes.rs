@@ -102,7 +102,10 @@ impl Nodes {
             Cell::ToGuard { .. } if faults.dropping_guards.contains(&guard) => Vec::new(),
             Cell::ToGuard { tag, .. } if faults.guards_refusing_sessions.contains(&guard) => {
                 self.refused_cell_count += 1;
-                vec![(Duration::ZERO, Cell::FromGuard { tag, layer: Err(ForwardFailure::NotAdmitted) })]
+                vec![(
+                    Duration::ZERO,
+                    Cell::FromGuard { tag, layer: Err(ForwardFailure::NotAdmitted(faults.get_congestion())) },
+                )]
             }
             Cell::ToGuard { tag, middle, .. } if faults.silent_relays.contains(&middle) => {
                 let refusal = Cell::FromGuard { tag, layer: Err(ForwardFailure::Unreachable) };

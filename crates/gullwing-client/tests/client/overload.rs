@@ -117,7 +117,7 @@ async fn a_send_leaves_a_guard_that_always_refuses() {
 
 #[tokio::test(start_paused = true)]
 async fn routine_polls_leave_a_guard_that_falsely_reports_overload() {
-    for (is_refusing, is_new_connection, timeout_s) in [(true, true, 3), (true, false, 300), (false, true, 8)] {
+    for (is_refusing, is_new_connection, timeout_s) in [(true, true, 40), (true, false, 300), (false, true, 8)] {
         let (network, alice, bob) = create_conversation();
         bob.run_poll(PollMode::Routine).await;
         let guard = network.lock().connections[0];
@@ -138,5 +138,42 @@ async fn routine_polls_leave_a_guard_that_falsely_reports_overload() {
             }
         };
         assert!(tokio::time::timeout(Duration::from_secs(timeout_s), receive).await.is_ok(), "timeout_s={timeout_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_cannot_starve_a_client_that_restarts_between_polls() {
+    for (is_congestion_mild, expected_counts) in [(true, [1, 0]), (false, [0, 1])] {
+        let (network, alice, mut bob) = create_conversation();
+        bob.run_poll(PollMode::Routine).await;
+        let guard = network.lock().connections[0];
+        alice.save_text("bob", "text").await;
+        network.lock().faults.guards_refusing_connections.insert(guard);
+        network.lock().faults.is_congestion_mild = is_congestion_mild;
+        for expected_count in expected_counts {
+            bob = User::open(&network, bob.store.clone(), 3);
+            sleep(Duration::from_secs(900)).await;
+            assert_eq!(bob.receive_texts(PollMode::Routine).await.len(), expected_count);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_finds_the_one_guard_of_its_sample_that_admits_it() {
+    let network = TestNetwork::new();
+    network.lock().faults.guards_refusing_connections = list_all_relays(&network);
+    let device = Device::new(&network, 1);
+    for _ in 0..4 {
+        device.send_bytes(0, 10).await.unwrap_err();
+    }
+    let sample = BTreeSet::from_iter(network.lock().connections.clone());
+    assert_eq!(sample.len(), 5);
+    for guard in sample {
+        let network = TestNetwork::new();
+        network.lock().faults.guards_refusing_connections = &list_all_relays(&network) - &[guard].into();
+        let (device, started_at) = (Device::new(&network, 1), Instant::now());
+        while device.send_bytes(0, 10).await.is_err() {
+            assert!(started_at.elapsed() < Duration::from_secs(30));
+        }
     }
 }

@@ -40,8 +40,8 @@ async fn count_refused_cells(links: &mut [Link], guard: &RelayEntry) -> usize {
     let (tag, mut refusal_count) = (CircuitTag(1), 0);
     for link in links {
         link.sink.send(Cell::ToGuard { tag, middle: guard.index, layer: Bytes::new() }.encode()).await.unwrap();
-        let refusal = Cell::FromGuard { tag, layer: Err(ForwardFailure::NotAdmitted) };
-        refusal_count += usize::from(receive_cell(link).await == Some(refusal));
+        let Some(Cell::FromGuard { layer, .. }) = receive_cell(link).await else { panic!("expected a response") };
+        refusal_count += usize::from(matches!(layer, Err(ForwardFailure::NotAdmitted(_))));
     }
     refusal_count
 }

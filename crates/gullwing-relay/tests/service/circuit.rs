@@ -102,7 +102,7 @@ impl Circuit {
             loop {
                 match receive_cell(&mut self.link).await.expect("the link is open") {
                     Cell::FromGuard { tag: CircuitTag(2), layer } => {
-                        return (layer != Err(ForwardFailure::NotAdmitted)).then_some(());
+                        return (!matches!(layer, Err(ForwardFailure::NotAdmitted(_)))).then_some(());
                     }
                     response => self.unread_cells.push_back(response),
                 }

@@ -1,7 +1,7 @@
 //! The handling of responses, refusals and timeouts, and the attribution of a failure to one hop.
 
 use gullwing_protocol::request::Response;
-use gullwing_transport::cell::{ForwardFailure, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::cell::{Congestion, ForwardFailure, SESSION_IDLE_TIMEOUT};
 use tokio::time::Instant;
 
 use super::request::{Attempt, AttemptState, MAX_ATTEMPT_COUNT, Page, PendingRequest};
@@ -35,9 +35,9 @@ impl Exchange {
             Outcome::Response(response) => self.handle_response(state, request_id, attempt_index, response),
             _ if attempt.state != AttemptState::Sent => {}
             Outcome::PathFailure(ForwardFailure::Overloaded) => attempt.state = AttemptState::Shed,
-            Outcome::PathFailure(ForwardFailure::NotAdmitted) => {
+            Outcome::PathFailure(ForwardFailure::NotAdmitted(congestion)) => {
                 let attempt = request.withdraw_attempt(attempt_index, circuit, now);
-                self.handle_refused_session(state, &attempt, now);
+                self.handle_refused_session(state, &attempt, congestion, now);
             }
             Outcome::PathFailure(failure) => {
                 attempt.state = AttemptState::PathRefused;
@@ -60,13 +60,13 @@ impl Exchange {
 
     /// Backs off, and keeps the guard, since another would cost a handshake and new channels. A guard that refuses
     /// what an honest one admits, or refuses persistently, is replaced.
-    fn handle_refused_session(&self, state: &mut State, attempt: &Attempt, now: Instant) {
+    fn handle_refused_session(&self, state: &mut State, attempt: &Attempt, congestion: Congestion, now: Instant) {
         let (circuit, guard) = (state.circuits.get_circuit(self.key), attempt.id.path_id.guard);
         if circuit.refusal_times.last().is_some_and(|&time| attempt.sent_at <= time) {
             return;
         }
         circuit.refusal_times.push(now);
-        state.refusals.record_refusal(self.key.guard_set, guard, &mut state.rng);
+        state.refusals.record_refusal(self.key.guard_set, guard, congestion, &mut state.rng);
         let opened_at = state.links.get_link(attempt.link_id).and_then(|link| link.opened_at);
         let is_first_session = opened_at.is_some_and(|time| attempt.sent_at < time + SESSION_IDLE_TIMEOUT);
         if is_first_session || circuit.refusal_times.len() > MAX_REFUSED_SESSION_COUNT {

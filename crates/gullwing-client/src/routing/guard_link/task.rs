@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt as _;
 use gullwing_protocol::directory::{NodeDescriptor, RelayIndex};
-use gullwing_transport::cell::{Cell, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::cell::{Cell, Congestion, SESSION_IDLE_TIMEOUT};
 use gullwing_transport::link::{FrameStream, Link, LinkProtocol, write_frames};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,9 +30,9 @@ impl LinkTask {
         if let Some(Err(error)) = samples.map(|samples| samples.save(&*self.core.store)) {
             tracing::warn!(%error, "the guard samples were not saved");
         }
-        match self.transfer_cells(&node, frames).await.map_err(|error| error.kind()) {
-            Err(io::ErrorKind::ResourceBusy) => self.handle_refusal(&mut self.core.state.lock()),
-            Err(kind) => tracing::debug!(%kind, "a guard link failed"),
+        match self.transfer_cells(&node, frames).await.map_err(io::Error::downcast) {
+            Err(Ok(congestion)) => self.handle_refusal(&mut self.core.state.lock(), congestion),
+            Err(Err(error)) => tracing::debug!(kind = %error.kind(), "a guard link failed"),
             Ok(()) => {}
         }
         self.core.state.lock().links.handle_close(self.id);
@@ -98,12 +98,12 @@ impl LinkTask {
     }
 
     /// Removes the link without blaming its guard, and backs off unless another guard has admitted the client.
-    fn handle_refusal(&self, state: &mut State) {
+    fn handle_refusal(&self, state: &mut State, congestion: Congestion) {
         state.links.remove_link(self.id);
         let guards = state.samples.get_guards(&state.directory, self.set);
         let has_admitted = |link: &GuardLink| link.opened_at.is_some_and(|time| time.elapsed() < SESSION_IDLE_TIMEOUT);
         if !guards.iter().filter_map(|&guard| state.links.find_link(guard)).any(has_admitted) {
-            state.refusals.record_refusal(self.set, self.guard, &mut state.rng);
+            state.refusals.record_refusal(self.set, self.guard, congestion, &mut state.rng);
         }
     }
 
