@@ -25,6 +25,10 @@ use crate::config::RelayConfig;
 use crate::error::RelayError;
 use crate::node::{RelayInputs, run_node};
 
+/// A disk that synchronizes faster than this does so on the relay's thread. That delays other cells no more than a pause
+/// of the event loop does (`journal/message-cost.md`).
+const INLINE_SYNC_LIMIT: Duration = Duration::from_millis(8);
+
 /// The key of the account that pays the relay's bond and receives its credit.
 const OPERATOR_KEY_FILE_NAME: &str = "operator.key";
 /// An empty file whose existence orders the relay to retire. Only the directory's owner can create it, and the
@@ -89,7 +93,9 @@ pub async fn open_relay(data_directory: &Path, host: Host) -> Result<RelayInputs
         operator_key: read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?,
         clock: host.clock,
         network: Arc::new(TlsNetwork::for_node(host.sockets, &identity)),
-        disk: Arc::new(SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?),
+        disk: Arc::new(
+            SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?.with_inline_sync(INLINE_SYNC_LIMIT),
+        ),
         wrap_store: Box::new(|store| store),
         rng: rand::make_rng(),
         sleep_thread: Some(std::thread::sleep),

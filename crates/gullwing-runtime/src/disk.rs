@@ -5,8 +5,10 @@ use std::io;
 use std::os::unix::fs::{FileExt as _, OpenOptionsExt as _};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 
 use crate::files::{FileError, create_private_directory};
 
@@ -64,13 +66,20 @@ pub async fn replace_file(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Re
 #[derive(Debug)]
 pub struct SystemDisk {
     directory: PathBuf,
+    inline_sync_limit: Duration,
 }
 
 impl SystemDisk {
     /// Opens `directory`, creating it if needed.
     pub fn open(directory: &Path) -> Result<Self, FileError> {
         create_private_directory(directory)?;
-        Ok(Self { directory: directory.to_owned() })
+        Ok(Self { directory: directory.to_owned(), inline_sync_limit: Duration::ZERO })
+    }
+
+    /// Lets [`File::sync_data`] block the calling thread while its smoothed duration for that file is below `limit`,
+    /// which saves two thread wake-ups. Otherwise it runs on another thread.
+    pub fn with_inline_sync(self, limit: Duration) -> Self {
+        Self { inline_sync_limit: limit, ..self }
     }
 }
 
@@ -79,7 +88,10 @@ impl Disk for SystemDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut options = fs::File::options();
         options.read(true).write(true).create(true).mode(0o600);
-        Ok(Arc::new(SystemFile(Arc::new(options.open(self.directory.join(name))?))))
+        Ok(Arc::new(SystemFile {
+            file: Arc::new(options.open(self.directory.join(name))?),
+            sync_policy: SyncPolicy::new(self.inline_sync_limit).into(),
+        }))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
@@ -104,28 +116,79 @@ impl Disk for SystemDisk {
     }
 }
 
-struct SystemFile(Arc<fs::File>);
+/// Decides on which thread a file is synchronized.
+struct SyncPolicy {
+    inline_limit: Duration,
+    smoothed_duration: Duration,
+}
+
+impl SyncPolicy {
+    fn new(inline_limit: Duration) -> Self {
+        Self { inline_limit, smoothed_duration: inline_limit }
+    }
+
+    fn is_inline(&self) -> bool {
+        self.smoothed_duration < self.inline_limit
+    }
+
+    fn add_sample(&mut self, duration: Duration) {
+        self.smoothed_duration = (self.smoothed_duration * 7 + duration) / 8;
+    }
+}
+
+struct SystemFile {
+    file: Arc<fs::File>,
+    sync_policy: Mutex<SyncPolicy>,
+}
 
 #[async_trait]
 impl File for SystemFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.0.set_len(length)
+        self.file.set_len(length)
     }
 
     async fn sync_data(&self) -> io::Result<()> {
-        let file = Arc::clone(&self.0);
-        tokio::task::spawn_blocking(move || file.sync_data()).await?
+        let file = Arc::clone(&self.file);
+        let sync_file = move || {
+            let start = Instant::now();
+            (file.sync_data(), start.elapsed())
+        };
+        let is_inline = self.sync_policy.lock().is_inline();
+        let (result, duration) = if is_inline { sync_file() } else { tokio::task::spawn_blocking(sync_file).await? };
+        self.sync_policy.lock().add_sample(duration);
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_inline_after(limit_ms: u64, durations_ms: &[u64]) -> bool {
+        let mut policy = SyncPolicy::new(Duration::from_millis(limit_ms));
+        durations_ms.iter().for_each(|&duration_ms| policy.add_sample(Duration::from_millis(duration_ms)));
+        policy.is_inline()
+    }
+
+    #[test]
+    fn blocks_the_caller_only_while_the_disk_is_known_to_be_fast() {
+        assert!(!is_inline_after(8, &[]));
+        assert!(is_inline_after(8, &[1]));
+        assert!(!is_inline_after(8, &[10; 50]));
+        assert!(!is_inline_after(8, &[1, 1, 1, 500, 1, 1, 1]));
+        assert!(is_inline_after(8, &[[500].as_slice(), &[1; 20]].concat()));
+        assert!(!is_inline_after(0, &[0; 50]));
     }
 }

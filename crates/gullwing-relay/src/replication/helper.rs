@@ -132,7 +132,7 @@ pub(super) async fn compute_term(
     if grants != stored_grants {
         node.replica().set_grants(group, prefix, &grants).ok()?;
     }
-    node.store.commit().await.ok()?;
+    node.commit_in_group().await.ok()?;
     Some(term)
 }
 

@@ -21,7 +21,7 @@ use super::repair::RepairLimiter;
 use super::rpc::Rpc;
 use super::wire::{Header, Summary};
 use super::{ReplicationContext, ReplicationMetrics};
-use crate::store::{GroupId, Inventory, KeyRange, Replica, Store, TokenPrefix};
+use crate::store::{GroupId, Inventory, KeyRange, Replica, Store, StoreError, TokenPrefix};
 
 /// The most large groups whose defects, of up to 1.5 MB per group, are in memory at once.
 const MAX_CONCURRENT_LARGE_SCANS: usize = 24;
@@ -100,6 +100,12 @@ impl Node {
             maintenance_requested: Notify::new(),
             directory: context.directory.clone(),
         }
+    }
+
+    /// Commits after the other ready repairs have written. A commit need not yield, so each would have its own.
+    pub(crate) async fn commit_in_group(&self) -> Result<(), StoreError> {
+        tokio::task::yield_now().await;
+        self.store.commit().await
     }
 
     pub(crate) fn get_directory(&self) -> Arc<DirectoryView> {

@@ -144,7 +144,7 @@ impl RepairBatch<'_> {
             && node.replica().put_repaired_fragment(&fragment)? == PutOutcome::Stored
         {
             node.replica().set_grants(group, prefix, &grants)?;
-            node.store.commit().await?;
+            node.commit_in_group().await?;
             node.metrics.repaired_fragments.inc();
         }
         Ok(())
