@@ -25,10 +25,10 @@ const SEND_TARGET_DELAY: Duration = Duration::from_millis(200);
 const MIN_ADMISSION_PROBABILITY: f64 = 0.02;
 /// The relative change of the base probability per second, at a delay of zero or of twice the target.
 const GAIN_PER_SECOND: f64 = 0.8;
-/// The multiple of the target above which the admission probability also falls in inverse proportion to the delay.
+/// The multiple of the target above which the admission probability also falls with the square of the delay.
 const PROPORTIONAL_DELAY_RATIO: f64 = 1.5;
 /// Longer delays, as a multiple of the target, reduce the base probability no faster.
-const MAX_DELAY_RATIO: f64 = 4.0;
+const MAX_DELAY_RATIO: f64 = 2.0;
 /// The queueing delay is the median of this many samples, so that one pause of the process refuses nobody.
 const WINDOW_LENGTH: usize = 3;
 const BUSY_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -41,12 +41,12 @@ struct Controller {
     samples: [Duration; WINDOW_LENGTH],
     /// The integral term, which converges to the share of the arrivals that the relay can serve.
     base_probability: f64,
-    admission_probability: f64,
+    target_delay: Duration,
 }
 
 impl Controller {
     fn new() -> Self {
-        Self { samples: [Duration::ZERO; WINDOW_LENGTH], base_probability: 1.0, admission_probability: 1.0 }
+        Self { samples: [Duration::ZERO; WINDOW_LENGTH], base_probability: 1.0, target_delay: RECEIVE_TARGET_DELAY }
     }
 
     fn get_queueing_delay(&self) -> Duration {
@@ -62,17 +62,25 @@ impl Controller {
         let elapsed_s = (BUSY_SAMPLE_INTERVAL + delay).as_secs_f64();
         let factor = (GAIN_PER_SECOND * elapsed_s * (1.0 - ratio.min(MAX_DELAY_RATIO))).exp();
         self.base_probability = (self.base_probability * factor).clamp(MIN_ADMISSION_PROBABILITY, 1.0);
-        let divisor = (ratio / PROPORTIONAL_DELAY_RATIO).max(1.0);
-        self.admission_probability = MIN_ADMISSION_PROBABILITY.max(self.base_probability / divisor);
+        self.target_delay = target_delay;
+    }
+
+    /// `overdue_time` is the lateness of the next sample so far. It limits what a burst adds before that sample.
+    fn get_admission_probability(&self, overdue_time: Duration) -> f64 {
+        let was_late = !self.samples[0].is_zero();
+        let delay = self.get_queueing_delay().max(if was_late { overdue_time } else { Duration::ZERO });
+        let ratio = delay.div_duration_f64(self.target_delay) / PROPORTIONAL_DELAY_RATIO;
+        MIN_ADMISSION_PROBABILITY.max(self.base_probability / ratio.max(1.0).powi(2))
     }
 
     fn is_idle(&self) -> bool {
-        self.admission_probability >= 1.0 && self.samples.iter().all(Duration::is_zero)
+        self.base_probability >= 1.0 && self.samples.iter().all(Duration::is_zero)
     }
 }
 
 struct AdmissionState {
     controller: Controller,
+    next_sample_time: Instant,
     /// The longest standing delay of a request queue since the last sample.
     request_delay: Duration,
     rng: StdRng,
@@ -87,18 +95,24 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub(crate) fn new(rng: StdRng, metrics: Arc<Metrics>) -> Self {
-        let state = AdmissionState { controller: Controller::new(), request_delay: Duration::ZERO, rng };
+        let state = AdmissionState {
+            controller: Controller::new(),
+            next_sample_time: Instant::now(),
+            request_delay: Duration::ZERO,
+            rng,
+        };
         Self { state: Arc::new(Mutex::new(state)), metrics }
     }
 
     /// Decides whether to serve a new session on a client's open connection. A refusal costs a fifth of a poll, so
     /// the fewer clients are admitted, the fewer are advised to retry.
     pub(crate) fn admit_session(&self) -> Result<(), Congestion> {
-        let AdmissionState { controller, rng, .. } = &mut *self.state.lock();
-        if rng.random_bool(controller.admission_probability) {
+        let AdmissionState { controller, next_sample_time, rng, .. } = &mut *self.state.lock();
+        let probability = controller.get_admission_probability(next_sample_time.elapsed());
+        if rng.random_bool(probability) {
             return Ok(());
         }
-        Err(if rng.random_bool(controller.admission_probability) { Congestion::Mild } else { Congestion::Severe })
+        Err(if rng.random_bool(probability) { Congestion::Mild } else { Congestion::Severe })
     }
 
     /// Decides whether to serve a client's new connection, and its first session.
@@ -124,6 +138,7 @@ impl Admission {
         loop {
             let is_idle = self.state.lock().controller.is_idle();
             let sample_time = Instant::now() + if is_idle { IDLE_SAMPLE_INTERVAL } else { BUSY_SAMPLE_INTERVAL };
+            self.state.lock().next_sample_time = sample_time;
             sleep_until(sample_time).await;
             let direction = directory.borrow().find_relay(&id).map(|entry| entry.class.direction);
             let target_delay =
@@ -131,7 +146,8 @@ impl Admission {
             let AdmissionState { controller, request_delay, .. } = &mut *self.state.lock();
             controller.add_sample(sample_time.elapsed() + std::mem::take(request_delay), target_delay);
             self.metrics.queueing_delay_ms.set(controller.get_queueing_delay().as_millis() as i64);
-            self.metrics.refused_client_percent.set((100.0 * (1.0 - controller.admission_probability)) as i64);
+            let probability = controller.get_admission_probability(Duration::ZERO);
+            self.metrics.refused_client_percent.set((100.0 * (1.0 - probability)) as i64);
         }
     }
 }
@@ -150,7 +166,7 @@ mod tests {
     ) -> (f64, Duration) {
         let (mut busy_time, mut max_delay) = (Duration::ZERO, Duration::ZERO);
         for _ in 0..sample_count {
-            *backlog += BUSY_SAMPLE_INTERVAL.mul_f64(load * controller.admission_probability);
+            *backlog += BUSY_SAMPLE_INTERVAL.mul_f64(load * controller.get_admission_probability(Duration::ZERO));
             busy_time += BUSY_SAMPLE_INTERVAL.min(*backlog);
             *backlog = backlog.saturating_sub(BUSY_SAMPLE_INTERVAL);
             max_delay = max_delay.max(*backlog);
@@ -178,8 +194,8 @@ mod tests {
     fn refuses_nobody_after_one_pause() {
         let mut controller = Controller::new();
         for delay_s in [30, 0, 0, 0, 0] {
+            assert!(controller.get_admission_probability(Duration::from_secs(delay_s)) >= 1.0);
             controller.add_sample(Duration::from_secs(delay_s), RECEIVE_TARGET_DELAY);
-            assert!(controller.admission_probability >= 1.0);
         }
     }
 }

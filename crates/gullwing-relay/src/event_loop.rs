@@ -32,7 +32,7 @@ use crate::request_queue::{RequestQueue, Role, SealedRequest};
 const BATCH_LENGTH: usize = 128;
 /// The queueing delays after which a request is refused. A refused poll costs its client less than a refused put.
 const MAX_SEND_DELAY: Duration = Duration::from_secs(2);
-const MAX_RECEIVE_DELAY: Duration = Duration::from_secs(1);
+const MAX_RECEIVE_DELAY: Duration = Duration::from_millis(500);
 /// The time between ticks while no input arrives and no peer is awaited. Short epochs reduce it, for the warm-up.
 const MAX_IDLE_TICK_INTERVAL: Duration = Duration::from_secs(3);
 const MIN_TICKS_PER_EPOCH: u32 = 32;
