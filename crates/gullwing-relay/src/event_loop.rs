@@ -238,7 +238,11 @@ impl EventLoop {
         metrics.count_received_cell(frame.len());
         match (Cell::decode(frame), peer) {
             (Ok(Cell::ToGuard { tag, middle, layer }), _) => self.handle_client_request(link, tag, middle, layer),
-            (Ok(Cell::StatusRequest), _) => self.send_status(link),
+            (Ok(Cell::StatusRequest), _) => {
+                // A relay that probes on a link has missed an answer, so the datagrams to it may be lost.
+                peer.inspect(|peer| links.suspend_sessions(peer));
+                self.send_status(link);
+            }
             (Ok(Cell::DirectoryRequest { since, first_chunk_index }), _) => {
                 if links.admit_client_cells(link, MAX_CHUNKS_PER_REQUEST, *now)
                     && links.admit_request_bytes(frame.len(), *now)

@@ -253,8 +253,8 @@ impl Links {
                 Some((descriptor, PeerAction::Probe)) => self.probe_peer(descriptor, link),
                 Some((descriptor, PeerAction::Reconnect)) => {
                     link.inspect(|&id| self.remove_entry(id));
-                    self.suspend_sessions(&node);
-                    self.open_link(descriptor);
+                    let id = self.open_link(descriptor);
+                    self.probe_peer(descriptor, Some(id));
                 }
                 _ => {
                     link.inspect(|&id| self.remove_entry(id));
@@ -275,7 +275,8 @@ impl Links {
         }
     }
 
-    fn suspend_sessions(&mut self, node: &NodeId) {
+    /// Sends no datagrams to `node` until one arrives from it.
+    pub(crate) fn suspend_sessions(&mut self, node: &NodeId) {
         if let Some(endpoint) = &mut self.datagrams {
             endpoint.suspend_sessions(node);
         }

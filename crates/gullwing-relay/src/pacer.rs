@@ -10,8 +10,9 @@ use tokio::time::Instant;
 
 /// The time between two paced iterations, and so the most that one hop is delayed, on a relay that carries sends.
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
-/// The longest interval of a relay that has seen no sender's request for [`SEND_MEMORY`].
-const MAX_RECEIVE_INTERVAL: Duration = Duration::from_millis(8);
+/// The longest interval of a relay that has seen no sender's request for [`SEND_MEMORY`]. A poll waits up to five
+/// times, which together must not exceed the margin of a client's hedge timer.
+const MAX_RECEIVE_INTERVAL: Duration = Duration::from_millis(12);
 const SEND_MEMORY: Duration = Duration::from_secs(10);
 /// The time over which events are counted for the next decision.
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
@@ -19,7 +20,7 @@ const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
 const MIN_BATCH_LENGTH: f64 = 2.0;
 /// The interval without sends is at most the round-trip time between relays divided by this. On a fast network, pauses would
 /// otherwise throttle clients that wait for each answer, and with them the batches.
-const ROUND_TRIP_DIVISOR: u32 = 6;
+const ROUND_TRIP_DIVISOR: u32 = 4;
 
 /// Blocks the relay's thread for a duration.
 pub type ThreadSleep = fn(Duration);
@@ -99,7 +100,7 @@ mod tests {
     #[test]
     fn pauses_only_if_a_batch_forms_and_briefly_for_sends() {
         assert_eq!(get_interval_ms(100, false, 50), None);
-        assert_eq!(get_interval_ms(600, false, 50), Some(8));
+        assert_eq!(get_interval_ms(600, false, 50), Some(12));
         assert_eq!(get_interval_ms(600, true, 50), None);
         assert_eq!(get_interval_ms(5000, true, 50), Some(2));
     }
@@ -118,8 +119,8 @@ mod tests {
     #[test]
     fn pauses_for_a_fraction_of_the_round_trip_time() {
         assert_eq!(
-            [0, 6, 5000].map(|round_trip_ms| get_interval_ms(5000, false, round_trip_ms)),
-            [None, Some(1), Some(8)]
+            [0, 8, 5000].map(|round_trip_ms| get_interval_ms(5000, false, round_trip_ms)),
+            [None, Some(2), Some(12)]
         );
     }
 }

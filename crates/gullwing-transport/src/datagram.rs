@@ -170,7 +170,12 @@ impl DatagramEndpoint {
         self.peers.len()
     }
 
-    /// Applies the timeouts. Call it several times a second.
+    /// Returns whether a handshake that this endpoint started is in progress.
+    pub fn is_dialing(&self) -> bool {
+        !self.handshakes.dials.is_empty()
+    }
+
+    /// Applies the timeouts. Call it every few seconds, and several times a second while [`Self::is_dialing`].
     pub fn handle_tick(&mut self, now: Instant) {
         for dial in self.handshakes.dials.values_mut().filter(|dial| now >= dial.started_at + FALLBACK_DELAY) {
             self.peers.entry(dial.peer).and_modify(Peer::record_failure);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayEntry, RelayIndex};
 use gullwing_protocol::time::{Calendar, Phase, Timestamp};
 use gullwing_transport::cell::Cell;
+use gullwing_transport::datagram::DatagramEndpoint;
 
 use super::Links;
 
@@ -53,7 +54,9 @@ fn list_current_and_next_roles(directory: &DirectoryView, time: Timestamp) -> [P
 impl Links {
     /// Returns whether a peer's timeout or a warm-up is in progress.
     pub(crate) fn needs_ticks(&self) -> bool {
-        !self.warm_up.relays.is_empty() || self.peers.values().any(|peer| !peer.is_idle())
+        !self.warm_up.relays.is_empty()
+            || self.datagrams.as_ref().is_some_and(DatagramEndpoint::is_dialing)
+            || self.peers.values().any(|peer| !peer.is_idle())
     }
 
     /// Returns the next hops of `relay` that have stopped answering it. A senders' guard adds those that became
