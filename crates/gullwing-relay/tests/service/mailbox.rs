@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use gullwing_protocol::cover::{CoverRequest, Padding};
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::request::{Refusal, Request, Response};
@@ -38,6 +39,30 @@ async fn pushes_only_the_fragments_of_the_subscribed_mailbox() {
     target.store_envelope(&other.unwrap()).await;
     let fragment = target.store_envelope(&mailbox).await.fragments.remove(0);
     assert_eq!(circuit.receive_response().await, Ok(Response::Push(Box::new(fragment))));
+}
+
+#[tokio::test]
+async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let fragment = target.store_envelope(&mailbox).await.fragments.remove(0);
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    let (authorization, cover) =
+        (circuit.sign_authorization(&mailbox.key), CoverRequest::new(2, [std::time::Duration::from_millis(50)]));
+    circuit.send_request(&Request::Fetch { authorization, start: FIRST_TOKEN_ID, limit: 8, lease_s: 60, cover }).await;
+    let mut expected_responses = vec![
+        Response::Fragment(Box::new(fragment.clone())),
+        Response::FetchEnd { fragment_count: 2, next_start: None, is_final: false },
+    ];
+    expected_responses.extend(cover.list_page_padding(1).map(Response::CoverFragment));
+    expected_responses.extend(cover.list_pushes().map(|(_, fragment)| Response::CoverPush(fragment)));
+    for _ in 0..4 {
+        let response = circuit.receive_response().await.unwrap();
+        expected_responses.retain(|expected| *expected != response);
+    }
+    assert_eq!(expected_responses, []);
+    assert_eq!(circuit.exchange_request(&Request::AcknowledgeCover(Padding::default())).await, Ok(Response::Saved));
+    assert_eq!(circuit.fetch_page(&mailbox.key, FIRST_TOKEN_ID, 0).await.fragments, [fragment]);
 }
 
 #[tokio::test]
