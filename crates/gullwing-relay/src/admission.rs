@@ -34,7 +34,7 @@ const WINDOW_LENGTH: usize = 3;
 const BUSY_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// Shorter delays come from the event loop's pacing and ordinary scheduling, and count as zero.
-const MIN_SIGNIFICANT_DELAY: Duration = Duration::from_millis(12);
+const MIN_SIGNIFICANT_DELAY: Duration = Duration::from_millis(16);
 
 /// A proportional-integral controller of the admission probability.
 struct Controller {
@@ -81,8 +81,10 @@ impl Controller {
 struct AdmissionState {
     controller: Controller,
     next_sample_time: Instant,
-    /// The longest standing delay of a request queue since the last sample.
-    request_delay: Duration,
+    /// Of the circuits for which the relay is a guard.
+    direction: Direction,
+    /// The shortest standing delay of that direction's request queue since the last sample.
+    request_delay: Option<Duration>,
     rng: StdRng,
 }
 
@@ -98,7 +100,8 @@ impl Admission {
         let state = AdmissionState {
             controller: Controller::new(),
             next_sample_time: Instant::now(),
-            request_delay: Duration::ZERO,
+            direction: Direction::Receive,
+            request_delay: None,
             rng,
         };
         Self { state: Arc::new(Mutex::new(state)), metrics }
@@ -126,10 +129,12 @@ impl Admission {
         self.state.lock().controller.get_queueing_delay().as_millis().try_into().unwrap_or(u16::MAX)
     }
 
-    /// Records the standing delay of a request queue.
-    pub(crate) fn record_request_delay(&self, delay: Duration) {
-        let request_delay = &mut self.state.lock().request_delay;
-        *request_delay = delay.max(*request_delay);
+    /// Records the standing delay of the request queue of `direction`.
+    pub(crate) fn record_request_delay(&self, direction: Direction, delay: Duration) {
+        let mut state = self.state.lock();
+        if direction == state.direction {
+            state.request_delay = Some(delay.min(state.request_delay.unwrap_or(delay)));
+        }
     }
 
     /// Samples the queueing delay of the relay `id` until the future is dropped. The lateness of this task's timer
@@ -140,11 +145,11 @@ impl Admission {
             let sample_time = Instant::now() + if is_idle { IDLE_SAMPLE_INTERVAL } else { BUSY_SAMPLE_INTERVAL };
             self.state.lock().next_sample_time = sample_time;
             sleep_until(sample_time).await;
-            let direction = directory.borrow().find_relay(&id).map(|entry| entry.class.direction);
-            let target_delay =
-                if direction == Some(Direction::Send) { SEND_TARGET_DELAY } else { RECEIVE_TARGET_DELAY };
-            let AdmissionState { controller, request_delay, .. } = &mut *self.state.lock();
-            controller.add_sample(sample_time.elapsed() + std::mem::take(request_delay), target_delay);
+            let listed_direction = directory.borrow().find_relay(&id).map(|entry| entry.class.direction);
+            let AdmissionState { controller, direction, request_delay, .. } = &mut *self.state.lock();
+            *direction = listed_direction.unwrap_or(*direction);
+            let target_delay = if *direction == Direction::Send { SEND_TARGET_DELAY } else { RECEIVE_TARGET_DELAY };
+            controller.add_sample(sample_time.elapsed() + request_delay.take().unwrap_or_default(), target_delay);
             self.metrics.queueing_delay_ms.set(controller.get_queueing_delay().as_millis() as i64);
             let probability = controller.get_admission_probability(Duration::ZERO);
             self.metrics.refused_client_percent.set((100.0 * (1.0 - probability)) as i64);

@@ -348,8 +348,10 @@ impl EventLoop {
     fn serve_requests(&mut self) {
         let context = &mut self.context;
         let mut storage_requests = Vec::new();
-        for queue in [&mut self.send_requests, &mut self.receive_requests] {
-            queue.get_standing_delay(context.now).inspect(|&delay| context.admission.record_request_delay(delay));
+        for (direction, queue) in
+            [(Direction::Send, &mut self.send_requests), (Direction::Receive, &mut self.receive_requests)]
+        {
+            context.admission.record_request_delay(direction, queue.get_standing_delay(BATCH_LENGTH, context.now));
             let mut served_count = 0;
             while served_count < BATCH_LENGTH
                 && let Some(request) = queue.pop(context.now)

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 /// Requests in one queue, at most 12 MB. Beyond it, only peers with less than an equal share are admitted, so
 /// the queue never exceeds twice this length.
 const FAIR_SHARE_LENGTH: usize = 8192;
+const MIN_WAITING_PEER_COUNT: usize = 3;
 
 /// The role in which the relay opens a request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -58,10 +59,12 @@ impl RequestQueue {
         self.length == 0
     }
 
-    /// Returns the shortest wait of any peer's oldest request. One peer's flood does not raise that while another
-    /// peer has a request.
-    pub(crate) fn get_standing_delay(&self, now: Instant) -> Option<Duration> {
-        self.peers.values().filter_map(|requests| Some(now - requests.front()?.received_at)).min()
+    /// Returns the shortest wait among the requests of the next `peer_count` peers. That is what a peer that does not
+    /// flood experiences, so it is zero if only a few peers have a request.
+    pub(crate) fn get_standing_delay(&self, peer_count: usize, now: Instant) -> Duration {
+        let waits =
+            self.peers.values().take(peer_count).filter_map(|requests| Some(now - requests.front()?.received_at));
+        waits.min().filter(|_| self.peers.len() >= MIN_WAITING_PEER_COUNT).unwrap_or_default()
     }
 
     /// Queues `request`, or returns it if its peer's share is full.
@@ -110,6 +113,18 @@ mod tests {
         assert_eq!(admitted_count, FAIR_SHARE_LENGTH);
         queue.push(build_request(2, now)).unwrap();
         assert_eq!([(); 3].map(|()| queue.pop(now).unwrap().unwrap().peer.0), [1, 2, 1]);
+    }
+
+    #[test]
+    fn reports_a_standing_delay_only_if_every_peer_of_the_next_batch_waits() {
+        let (mut queue, start) = (RequestQueue::new(MAX_DELAY), Instant::now());
+        let now = start + MAX_DELAY;
+        let delays = [(1, start), (2, start), (3, start), (4, now)].map(|(peer_index, received_at)| {
+            queue.push(build_request(peer_index, received_at)).unwrap();
+            queue.get_standing_delay(4, now)
+        });
+        assert_eq!(delays, [Duration::ZERO, Duration::ZERO, MAX_DELAY, Duration::ZERO]);
+        assert_eq!(queue.get_standing_delay(3, now), MAX_DELAY);
     }
 
     #[test]
