@@ -21,6 +21,8 @@ use crate::store::{GroupId, KeyRange, TokenPrefix};
 const AUDIT_PERIOD: u32 = 32;
 /// One in this many rounds lists every token.
 const EXHAUSTIVE_PERIOD: u32 = 512;
+/// The round intervals after which the same member can delay a repair again by failing during a scan.
+const EXCUSE_PERIOD: u32 = 10;
 /// The consecutive unfinished rounds after which a round stops waiting for peers to act.
 const MAX_WAIT_ROUND_COUNT: u32 = 3;
 /// The most defects for which a round asks for tombstones by token.
@@ -43,8 +45,8 @@ pub(super) struct GroupHistory {
     postponed_since: Option<Instant>,
     /// Since when each undecided member has given no summary.
     undecided_since: BTreeMap<RelayIndex, Instant>,
-    /// The members that failed a request of the last scan.
-    failed_members: BTreeSet<RelayIndex>,
+    /// When the failure of each member during a scan last explained a missing index.
+    excused_at: BTreeMap<RelayIndex, Instant>,
 }
 
 pub(super) struct RoundOutcome {
@@ -111,11 +113,15 @@ impl GroupHistory {
         counts.is_none_or(|counts| counts.get(relay) != Some(&0))
     }
 
-    /// Returns the number of members that failed during `scan` but not during the previous one. They may have begun a
+    /// Returns the number of members that failed during `scan`, and were not excused recently. They may have begun a
     /// restart after their summary, so each explains one missing index for one round.
-    fn update_failed_members(&mut self, scan: &IndexScan) -> usize {
-        let previous_members = std::mem::replace(&mut self.failed_members, scan.failed_members.clone());
-        self.failed_members.difference(&previous_members).count()
+    fn excuse_failed_members(&mut self, node: &Node, scan: &IndexScan) -> usize {
+        self.excused_at.retain(|_, time| time.elapsed() < node.timers.round_interval * EXCUSE_PERIOD);
+        let previous_count = self.excused_at.len();
+        for &relay in &scan.failed_members {
+            self.excused_at.entry(relay).or_insert_with(Instant::now);
+        }
+        self.excused_at.len() - previous_count
     }
 
     /// Returns whether a member has gained or lost a large part of the group since the last scan.
@@ -149,7 +155,7 @@ async fn restore_redundancy(group_view: &GroupView<'_>, history: &mut GroupHisto
     let mut undecided_holder_count = history.count_undecided_holders(group_view);
     let is_exhaustive = history.update_fragment_counts(group_view) || history.is_exhaustive || is_retiring;
     let mut scan = scan_indexes(group_view, is_exhaustive).await;
-    undecided_holder_count += history.update_failed_members(&scan);
+    undecided_holder_count += history.excuse_failed_members(node, &scan);
     let is_overdue = history.unfinished_round_count >= MAX_WAIT_ROUND_COUNT;
     look_up_tombstones(group_view, &list_possibly_deleted(&scan, is_overdue)).await;
     let erased_prefixes: BTreeSet<_> =
@@ -158,8 +164,11 @@ async fn restore_redundancy(group_view: &GroupView<'_>, history: &mut GroupHisto
         .retain(|defect| defect.missing_count > undecided_holder_count && !erased_prefixes.contains(&defect.prefix));
 
     let are_tombstones_replicated = request_rounds(group_view, &scan, is_exhaustive).await;
+    // An undecided member only suspends a defect. Otherwise it could restart the takeover timeouts at will.
+    let suspended_times = (undecided_holder_count > 0).then(|| history.defect_times.clone());
     repair_defects(group_view, &scan.defects, &mut history.defect_times).await;
-    history.is_exhaustive = is_exhaustive && !scan.defects.is_empty();
+    history.defect_times.extend(suspended_times.into_iter().flatten());
+    history.is_exhaustive = is_exhaustive && (!scan.defects.is_empty() || undecided_holder_count > 0);
     if is_retiring {
         // A token that looks unrecoverable may have holders that did not answer.
         let may_abandon_tokens = scan.incomplete_prefixes.is_empty() || (is_overdue && group_view.absent_count == 0);

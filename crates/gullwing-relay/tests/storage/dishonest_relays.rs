@@ -177,6 +177,27 @@ async fn repairs_although_a_member_claims_the_missing_index_when_probed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repairs_although_two_members_fail_their_listings_in_turn() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(10).await;
+    let mut summary_counts = std::collections::BTreeMap::<_, usize>::new();
+    cluster.set_filter(move |sender, receiver, message| {
+        if let (5 | 6, Message::Response { response, .. }) = (sender, message) {
+            let summary_count = summary_counts.entry((sender, receiver)).or_default();
+            match response {
+                Response::Summary(summary) => (summary.fragments.count, *summary_count) = (1, *summary_count + 1),
+                Response::Fragments(_) if *summary_count % 2 == sender % 2 => *response = Response::Refused,
+                _ => {}
+            }
+        }
+        true
+    });
+    (5..7).for_each(|rank| cluster.relays[&rank].disk.set_capacity(Some(0)));
+    cluster.remove_relay(0).await;
+    sleep_seconds(120).await;
+    assert!(envelopes.iter().all(|envelope| cluster.count_indexes(envelope, &[5, 6]) == 5));
+}
+
+#[tokio::test(start_paused = true)]
 async fn forged_tombstones_are_neither_obeyed_nor_forwarded() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(12).await;
     let forgeries: Vec<_> = envelopes.iter().map(|envelope| envelope.forge_tombstone(1)).collect();

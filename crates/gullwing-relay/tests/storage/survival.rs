@@ -34,7 +34,7 @@ enum Mode {
 struct WeekOutcome {
     is_lost: bool,
     departure_count: usize,
-    /// From each departure of a holder until every envelope had that index again.
+    /// From each departure of a holder until every envelope had that index again, or until the run ended.
     repair_times_s: Vec<u64>,
 }
 
@@ -115,6 +115,8 @@ async fn simulate_departures(seed: u64, mode: Mode) -> WeekOutcome {
             week.stop_relay(rank);
         }
     }
+    week.run_until(week.time_s + SETTLING_PERIOD_S).await;
+    week.outcome.repair_times_s.extend(week.repairs.iter().map(|(start_s, _)| week.time_s - start_s));
     WeekOutcome { is_lost: week.is_lost(), ..week.outcome }
 }
 
