@@ -14,6 +14,7 @@ pub(crate) mod record_log;
 mod recovery;
 mod replica;
 mod slot_file;
+mod slot_scan;
 mod slot_store;
 mod state;
 mod tombstone_table;

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::InventoryEntry;
 use super::fragment_keys::FragmentKeys;
-use super::inventory::{Digest, Element, GroupId, KeyRange, OrderedSet, TokenPrefix};
+use super::inventory::{Digest, Element, GroupId, KeyRange, OrderedSet, TokenPrefix, prefetch_buckets};
 
 /// The fragment has no weight in its group's digest.
 const SPARE: u8 = 1 << 7;
@@ -179,6 +179,10 @@ impl FragmentIndex {
     /// Returns the groups that have fragments, oldest epoch first.
     pub(crate) fn list_groups(&self) -> impl Iterator<Item = GroupId> {
         self.groups.keys().copied()
+    }
+
+    pub(crate) fn prefetch_tokens(&self, prefixes: impl Iterator<Item = TokenPrefix>) {
+        prefetch_buckets(&self.slots_by_token, prefixes.map(|prefix| self.hasher.hash_one(prefix)));
     }
 
     fn list_token_slots(&self, prefix: TokenPrefix) -> impl Iterator<Item = u32> {

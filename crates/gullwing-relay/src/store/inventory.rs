@@ -5,6 +5,7 @@ use gullwing_protocol::directory::PlacementGroup;
 use gullwing_protocol::fragment::PublicManifest;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
+use hashbrown::HashTable;
 
 /// One placement group in one epoch: the unit of anti-entropy.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -40,6 +41,13 @@ impl std::fmt::Debug for TokenPrefix {
 
 pub(super) fn truncate_hash<const LENGTH: usize>(hash: [u8; 32]) -> [u8; LENGTH] {
     std::array::from_fn(|index| hash[index])
+}
+
+/// Brings the buckets of `hashes` into the CPU cache. In a loop this short, the cache misses overlap.
+pub(super) fn prefetch_buckets(table: &HashTable<u32>, hashes: impl Iterator<Item = u64>) {
+    for hash in Vec::from_iter(hashes) {
+        std::hint::black_box(table.iter_hash(hash).next());
+    }
 }
 
 /// One of the two ordered sets that a relay keeps for a group.

@@ -6,7 +6,6 @@ use std::io;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::token::TokenId;
 use gullwing_runtime::disk::Disk;
-use itertools::Itertools as _;
 
 use super::admission::Admission;
 use super::format::{RecordFile, read_header};
@@ -15,14 +14,12 @@ use super::fragment_keys::FragmentKeys;
 use super::metadata::Metadata;
 use super::record_log::{LogName, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
 use super::slot_file::{
-    JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, SlotFile, SlotRecord, decode_fragment_keys,
-    decode_slot,
+    JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, SlotFile, SlotRecord, decode_slot,
 };
+use super::slot_scan::{SlotBatch, scan_slots};
 use super::state::State;
 use super::tombstone_table::{TombstoneRecord, TombstoneTable};
 use super::{StoreError, StoreLimits};
-
-const FRAGMENT_BATCH_LENGTH: usize = 256;
 
 fn get_record_length(name: LogName, parameters: &Parameters) -> usize {
     match name {
@@ -94,7 +91,7 @@ pub(super) async fn recover_state(
         damaged_record_count: 0,
     };
     state.load_logs(disk)?;
-    state.load_slots(&file, slot_count)?;
+    scan_slots(&file, slot_count, |batch| state.load_batch(batch))?;
     state.fragments.finish_loading();
     state.durable_metadata = state.metadata.clone();
     for slot_number in state.journal_slots.clone() {
@@ -128,35 +125,23 @@ impl State {
         Ok(())
     }
 
-    fn load_slots(&mut self, file: &RecordFile, slot_count: u32) -> io::Result<()> {
-        let (mut batch, mut result) = (Vec::new(), Ok(()));
-        file.scan_records(0..slot_count.into(), |slot_number, bytes| {
-            let slot_number = slot_number as u32;
-            match decode_fragment_keys(bytes).filter(|_| slot_number >= METADATA_SLOT_COUNT) {
-                Some(keys) => batch.push((slot_number, keys)),
-                None => self.load_other_slot(slot_number, bytes),
-            }
-            if batch.len() == FRAGMENT_BATCH_LENGTH {
-                if result.is_ok() {
-                    result = self.load_fragments(&batch);
-                }
-                batch.clear();
-            }
-        })?;
-        result.and_then(|()| self.load_fragments(&batch))
-    }
-
-    /// Each table has its own loop over `batch`, so that the cache misses of consecutive lookups overlap.
-    fn load_fragments(&mut self, batch: &[(u32, FragmentKeys)]) -> io::Result<()> {
-        let deletions: Vec<_> = batch.iter().map(|(_, keys)| self.has_logged_deletion(keys)).try_collect()?;
-        for ((slot_number, keys), is_deleted) in batch.iter().zip(deletions) {
-            if is_deleted {
+    fn load_batch(&mut self, batch: SlotBatch) -> io::Result<()> {
+        let list_keys = || batch.fragments.iter().map(|(_, keys)| keys);
+        self.fragments.prefetch_tokens(list_keys().map(|keys| (&keys.token_id).into()));
+        for (epoch, table) in &self.tombstones {
+            table.prefetch_tokens(
+                list_keys().filter(|keys| keys.group.epoch == *epoch).map(|keys| (&keys.token_id).into()),
+            );
+        }
+        for (slot_number, keys) in &batch.fragments {
+            if self.has_logged_deletion(keys)? {
                 self.slots.erase_slot(*slot_number);
             } else {
                 self.fragments.load_fragment(*slot_number, keys);
                 self.admission.add_fragment(keys);
             }
         }
+        batch.other_slots.iter().for_each(|(slot_number, bytes)| self.load_other_slot(*slot_number, bytes));
         Ok(())
     }
 

@@ -17,8 +17,10 @@ use gullwing_protocol::tombstone::Tombstone;
 use hashbrown::HashTable;
 
 use super::format::{decode_record, encode_record};
-use super::inventory::{Digest, Element, GroupId, KeyRange, OrderedSet, TokenPrefix, truncate_hash};
+use super::inventory::{Digest, Element, GroupId, KeyRange, OrderedSet, TokenPrefix, prefetch_buckets, truncate_hash};
 use super::record_log::{RecordLog, TOMBSTONE_RECORD_LENGTH};
+
+const LOAD_BATCH_LENGTH: u64 = 256;
 
 /// Identifies the manifest that a token paid for, without revealing any of it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -124,14 +126,19 @@ impl TombstoneTable {
             unverified_counts: BTreeMap::new(),
             hasher: RandomState::new(),
         };
-        let mut result = Ok(());
-        log.scan_records(0..log.record_count(), |position, record| match record {
-            Some(record) if result.is_ok() => result = table.load_record(position, &record),
-            Some(_) => {}
-            None => *damaged_record_count += 1,
-        })?;
+        for start in (0..log.record_count()).step_by(LOAD_BATCH_LENGTH as usize) {
+            let end = log.record_count().min(start + LOAD_BATCH_LENGTH);
+            let records = log.read_records::<TombstoneRecord>(start..end)?;
+            *damaged_record_count += end - start - records.len() as u64;
+            table.prefetch_tokens(records.iter().map(|(_, record)| (&record.token_id).into()));
+            records.iter().try_for_each(|(position, record)| table.load_record(*position, record))?;
+        }
         table.replicated_sets.values_mut().for_each(|set| set.sort(&table.entries));
-        result.map(|()| table)
+        Ok(table)
+    }
+
+    pub(crate) fn prefetch_tokens(&self, prefixes: impl Iterator<Item = TokenPrefix>) {
+        prefetch_buckets(&self.ids_by_token, prefixes.map(|prefix| widen_tag(self.hasher.hash_one(prefix) as u32)));
     }
 
     fn load_record(&mut self, position: u64, record: &TombstoneRecord) -> io::Result<()> {

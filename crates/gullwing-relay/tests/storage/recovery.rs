@@ -117,3 +117,18 @@ async fn rewrites_a_retried_request_after_a_failed_sync_and_a_process_restart() 
     assert_eq!(store.read_fragments(&envelopes[8].id).unwrap(), envelopes[8].fragments[..1]);
     assert!(store.has_receipt(&envelopes[0].id));
 }
+
+#[tokio::test]
+async fn recovers_every_fragment_of_a_store_that_is_read_concurrently() {
+    let (disk, mut fragment) = (MemoryDisk::default(), seal_envelopes(1, 1)[0].fragments[0].clone());
+    let (store, mut token_ids) = (open_store(&disk).await, Vec::new());
+    for number in 0..10_001_u32 {
+        fragment.manifest.public.token.one_time_key[..4].copy_from_slice(&number.to_le_bytes());
+        token_ids.push(fragment.manifest.public.token.compute_id());
+        store.put_fragment(&fragment).unwrap();
+    }
+    store.commit().await.unwrap();
+    let reopened = open_store(&disk).await;
+    assert_eq!(reopened.get_statistics(), store.get_statistics());
+    assert!(token_ids.iter().all(|token_id| reopened.read_fragments(token_id).unwrap().len() == 1));
+}
