@@ -13,6 +13,8 @@ const SEND_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest interval of a relay that has seen no sender's request for [`SEND_MEMORY`]. A poll waits up to five
 /// times, which together must not exceed the margin of a client's hedge timer.
 const MAX_RECEIVE_INTERVAL: Duration = Duration::from_millis(12);
+/// A shorter interval is not used: on so fast a network, pauses cost more than their batches save.
+const MIN_RECEIVE_INTERVAL: Duration = Duration::from_millis(4);
 const SEND_MEMORY: Duration = Duration::from_secs(10);
 /// The time over which events are counted for the next decision.
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
@@ -60,7 +62,8 @@ impl Pacer {
         if now >= self.period_start + MEASUREMENT_PERIOD {
             let elapsed_time = now - std::mem::replace(&mut self.period_start, now);
             self.event_rate = std::mem::take(&mut self.event_count) as f64 / elapsed_time.as_secs_f64();
-            self.receive_interval = MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR);
+            let interval = MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR);
+            self.receive_interval = if interval < MIN_RECEIVE_INTERVAL { Duration::ZERO } else { interval };
         }
         if has_send_request {
             self.carries_sends_until = now + SEND_MEMORY;
@@ -75,9 +78,8 @@ impl Pacer {
 
     /// Returns the interval at which a relay that cannot pause for that long reads polls, if it defers them.
     pub(crate) fn get_poll_deferral(&self, now: Instant) -> Option<Duration> {
-        Some(self.receive_interval).filter(|&interval| {
-            now < self.carries_sends_until && interval > SEND_INTERVAL && self.is_batch_expected(interval)
-        })
+        Some(self.receive_interval)
+            .filter(|&interval| now < self.carries_sends_until && self.is_batch_expected(interval))
     }
 
     fn is_batch_expected(&self, interval: Duration) -> bool {
@@ -119,8 +121,8 @@ mod tests {
     #[test]
     fn pauses_for_a_fraction_of_the_round_trip_time() {
         assert_eq!(
-            [0, 8, 5000].map(|round_trip_ms| get_interval_ms(5000, false, round_trip_ms)),
-            [None, Some(2), Some(12)]
+            [8, 20, 5000].map(|round_trip_ms| get_interval_ms(5000, false, round_trip_ms)),
+            [None, Some(5), Some(12)]
         );
     }
 }
