@@ -105,8 +105,10 @@ impl Finding {
         let is_violation = match experiment.removed_rule {
             Some(rule) => rule.prevents(experiment.population, goal, method) && !outcome.is_above_chance,
             None if method == Method::EqualBytes => outcome.trial_count > 0,
-            // No rule hides a conversation's rhythm from a shared guard, or the days on which someone is offline.
-            None if goal == Goal::SenderToRecipient || experiment.population == Population::Intermittent => false,
+            // No rule hides a conversation's rhythm from a shared guard.
+            None if goal == Goal::SenderToRecipient => false,
+            // A call that returns a week of messages within seconds must ask some operators for several epochs.
+            None if matches!(experiment.population, Population::AbsentExplicit | Population::AbsentFollowing) => false,
             None => outcome.is_above_chance,
         };
         Self { experiment, goal, method, outcome, is_violation }
@@ -140,6 +142,7 @@ fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {
         (None, Population::Absent, false),
         (None, Population::Absent, true),
         (None, Population::AbsentExplicit, false),
+        (None, Population::AbsentFollowing, false),
         (Some(Rule::OneClassPerOperator), Population::Polling, false),
         (Some(Rule::OneClassPerOperator), Population::Polling, true),
         (Some(Rule::NothingSharedBetweenCircuits), Population::Polling, false),

@@ -20,6 +20,7 @@ mod sample;
 mod synchronization;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryError, DirectoryView, GuardHalf, OperatorClass};
 use gullwing_protocol::genesis::{Genesis, NetworkId};
@@ -52,6 +53,9 @@ use crate::store::{Store, StoreError};
 /// The tables that a backup includes. The clock offset is excluded, because it belongs to the device.
 pub(crate) const BACKUP_TABLES: &[&str] =
     &[sample::SAMPLES.name(), directory::SNAPSHOT.name(), directory::UPDATES.name()];
+
+/// For how long after a delivery a send may be a reply to it.
+const MAX_REPLY_WINDOW: Duration = Duration::from_mins(10);
 
 /// The reason that a request, a directory update or a directory import failed.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -145,6 +149,8 @@ struct State {
     refusals: Refusals,
     circuits: CircuitTable,
     contacts: ContactLog,
+    /// The epoch and the time of the last delivery that came from the forwarding phase.
+    late_delivery: Option<(Epoch, Timestamp)>,
     synchronization: SynchronizationState,
 }
 
@@ -178,6 +184,7 @@ impl Router {
             refusals: Refusals::default(),
             circuits: CircuitTable::default(),
             contacts: ContactLog::default(),
+            late_delivery: None,
             synchronization: SynchronizationState::default(),
             rng,
         };
@@ -244,9 +251,7 @@ impl Router {
 
     /// Like [`Self::open_exchange`], through the send guards of `half`.
     pub(crate) fn open_exchange_in_half(&self, key: CircuitKey, half: GuardHalf) -> Exchange {
-        let phase = self.genesis().parameters.calendar.select_forwarding_phase(self.now(), &[key.epoch()]);
-        let class =
-            OperatorClass { phase: phase.expect("one epoch excludes only one phase"), direction: key.direction() };
+        let class = self.select_class(key.epoch(), key.direction());
         Exchange::new(self.clone(), CircuitId { subject: key, guard_set: GuardSet::new(class, half, self.options()) })
     }
 
@@ -268,6 +273,29 @@ impl Router {
 
     /// Returns the class of the guards that carry the current epoch's requests in `direction`.
     pub(crate) fn get_current_class(&self, direction: Direction) -> OperatorClass {
-        OperatorClass { phase: self.genesis().parameters.calendar.get_forwarding_phase(self.now()), direction }
+        self.select_class(self.get_current_epoch(), direction)
+    }
+
+    /// Returns the class of the guards for the mailboxes of `epoch`.
+    fn select_class(&self, epoch: Epoch, direction: Direction) -> OperatorClass {
+        let (calendar, now) = (&self.genesis().parameters.calendar, self.now());
+        let reply_window = MAX_REPLY_WINDOW.min(calendar.epoch_duration() / 8);
+        let late_delivery = self.core().state.lock().late_delivery;
+        let phase = late_delivery
+            .filter(|&(_, time)| direction == Direction::Send && (time..time + reply_window).contains(&now))
+            .and_then(|(delivery_epoch, _)| calendar.select_forwarding_phase(now, &[epoch, delivery_epoch]))
+            .or_else(|| calendar.select_forwarding_phase(now, &[epoch]));
+        OperatorClass { phase: phase.expect("one epoch excludes only one phase"), direction }
+    }
+
+    /// Records that a message of `epoch` was delivered. If the forwarding phase stored it, sends avoid that phase for a
+    /// while, because a holder of the message could otherwise see the reply leave the client.
+    pub(crate) fn record_delivery(&self, epoch: Epoch) {
+        let now = self.now();
+        if self.options().avoids_overlaps
+            && epoch.phase() == self.genesis().parameters.calendar.get_forwarding_phase(now)
+        {
+            self.core().state.lock().late_delivery = Some((epoch, now));
+        }
     }
 }

@@ -33,7 +33,7 @@ const CONVERSATIONS_PER_EPOCH: f64 = 1.0;
 /// The common outages, in epochs: one across a rollover, and one that leaves three epochs to catch up on.
 const OUTAGES: [Range<f64>; 2] = [1.8..2.2, 3.7..5.3];
 /// The common absence, in epochs before the end of a run. It ends in the last epoch that retains the first one.
-const ABSENCE: Range<f64> = 0.95..7.5;
+const ABSENCE: Range<f64> = 0.95..7.3;
 /// The workloads' pattern: offline a quarter of the time, for a third of an epoch on average.
 const MEAN_OFFLINE_EPOCHS: f64 = 1.0 / 3.0;
 const MEAN_ONLINE_EPOCHS: f64 = 1.0;
@@ -54,12 +54,18 @@ pub enum Population {
     Absent,
     /// Like `absent`, with full polls.
     AbsentExplicit,
+    /// Like `absent`, with clients that stay connected for pushes.
+    AbsentFollowing,
 }
 
 impl Population {
     /// Shorter than a day to bound the run time. No timer of the clients is shortened.
     fn get_epoch_duration(self) -> Duration {
-        Duration::from_mins(if self == Self::Following { 16 } else { 48 })
+        Duration::from_mins(if self.is_following() { 16 } else { 48 })
+    }
+
+    fn is_following(self) -> bool {
+        matches!(self, Self::Following | Self::AbsentFollowing)
     }
 
     fn get_poll_mode(self) -> PollMode {
@@ -68,7 +74,7 @@ impl Population {
 
     /// Returns whether the clients make no poll during [`ABSENCE`]. They still send, so that no one else is needed to.
     pub(super) fn has_absence(self) -> bool {
-        matches!(self, Self::Absent | Self::AbsentExplicit)
+        matches!(self, Self::Absent | Self::AbsentExplicit | Self::AbsentFollowing)
     }
 
     /// Returns a client's offline periods, in epochs.
@@ -218,10 +224,18 @@ impl User {
 
     async fn stay_online(&mut self) {
         let client = self.client.clone();
-        if self.population == Population::Following {
+        if self.population.is_following() {
             // Each user notices the network's return at another time.
             sleep(draw_exponential(&mut self.rng, MEAN_REPLY_DELAY_S)).await;
-            let (result, ()) = tokio::join!(client.follow(), self.converse());
+            let (absence, return_delay) = (self.get_absence(), draw_exponential(&mut self.rng, MEAN_POLL_INTERVAL_S));
+            let follow_while_present = async {
+                if let Some(absence) = absence {
+                    let _elapsed = timeout_at(absence.start, client.follow()).await;
+                    sleep_until(absence.end + return_delay).await;
+                }
+                client.follow().await
+            };
+            let (result, ()) = tokio::join!(follow_while_present, self.converse());
             result.expect("a store in memory does not fail");
         } else {
             self.converse().await;
@@ -229,7 +243,7 @@ impl User {
     }
 
     async fn converse(&mut self) {
-        let is_polling = self.population != Population::Following;
+        let is_polling = !self.population.is_following();
         let conversation_gap_s = self.population.get_epoch_duration().as_secs_f64() / CONVERSATIONS_PER_EPOCH;
         let (mut poll_time, mut send_time) = (self.draw_time(MEAN_POLL_INTERVAL_S), self.draw_time(conversation_gap_s));
         loop {
@@ -245,7 +259,7 @@ impl User {
                     send_time = self.draw_time(conversation_gap_s);
                 }
                 () = sleep_until(poll_time), if is_polling => {
-                    if !self.is_absent() {
+                    if self.get_absence().is_none_or(|absence| !absence.contains(&Instant::now())) {
                         let _report = self.client.poll(self.population.get_poll_mode(), TIMEOUT).await;
                     }
                     poll_time = self.draw_time(MEAN_POLL_INTERVAL_S);
@@ -257,9 +271,9 @@ impl User {
         }
     }
 
-    fn is_absent(&self) -> bool {
-        let remaining_epochs = (self.run_end - Instant::now()).div_duration_f64(self.population.get_epoch_duration());
-        self.population.has_absence() && ABSENCE.contains(&remaining_epochs)
+    fn get_absence(&self) -> Option<Range<Instant>> {
+        let get_time = |epochs| self.run_end - self.population.get_epoch_duration().mul_f64(epochs);
+        self.population.has_absence().then(|| get_time(ABSENCE.end)..get_time(ABSENCE.start))
     }
 
     fn draw_time(&mut self, mean_delay_s: f64) -> Instant {

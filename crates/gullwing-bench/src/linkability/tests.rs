@@ -6,7 +6,7 @@ fn run_small_experiments(population: Population, relay_count: u32, removed_rules
         seed_count: 1,
         relay_count,
         pair_count: 32,
-        epoch_count: 7,
+        epoch_count: if population.has_absence() { 8 } else { 7 },
         populations: Vec::new(),
         skip_controls: false,
     };

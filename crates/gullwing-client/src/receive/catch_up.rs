@@ -25,8 +25,9 @@ const EXPIRY_MARGIN_EPOCHS: u32 = 2;
 /// After this many consecutive polls that were each the first of their epoch, nothing is postponed. Such a device may
 /// not poll again before an epoch expires.
 const MAX_ISOLATED_POLL_COUNT: u8 = 3;
-/// The share of polls in which an older epoch that was already visited may displace the newest ones.
-const REVISIT_PROBABILITY: f64 = 0.5;
+/// The share of routine polls that visit a postponed epoch. If it were 1, the position of a visit among a client's
+/// polls would be predictable, and a guard that stores the epoch could match the two (`journal/linkability.md`).
+const CATCH_UP_PROBABILITY: f64 = 1.0 / 3.0;
 
 /// What routine polls remember of each other. It changes about twice per epoch.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +36,8 @@ struct PollHistory {
     epoch: Epoch,
     /// The number of consecutive polls that were each the first of their epoch.
     isolated_poll_count: u8,
+    /// Whether there was no poll in the epoch before `epoch`.
+    follows_gap: bool,
     /// Whether the last poll postponed the current epoch, which the next one then must visit.
     has_postponed_current_epoch: bool,
 }
@@ -42,12 +45,24 @@ struct PollHistory {
 impl PollHistory {
     /// Returns `previous` with the start of a poll in `epoch` added.
     fn add_poll(previous: Option<Self>, epoch: Epoch) -> Self {
-        let Some(previous) = previous else {
-            return Self { epoch, isolated_poll_count: MAX_ISOLATED_POLL_COUNT, has_postponed_current_epoch: false };
-        };
-        let isolated_poll_count =
-            if previous.epoch == epoch { 0 } else { previous.isolated_poll_count.saturating_add(1) };
-        Self { epoch, isolated_poll_count, ..previous }
+        let previous = previous.unwrap_or(Self {
+            epoch: Epoch(u32::MAX),
+            isolated_poll_count: MAX_ISOLATED_POLL_COUNT,
+            follows_gap: false,
+            has_postponed_current_epoch: false,
+        });
+        if previous.epoch == epoch {
+            return Self { isolated_poll_count: 0, ..previous };
+        }
+        let follows_gap = previous.epoch + 1 < epoch;
+        // A device that is online only between gaps may leave again before it has caught up.
+        let increment = if follows_gap && previous.follows_gap { MAX_ISOLATED_POLL_COUNT } else { 1 };
+        Self {
+            epoch,
+            isolated_poll_count: previous.isolated_poll_count.saturating_add(increment),
+            follows_gap,
+            ..previous
+        }
     }
 }
 
@@ -76,10 +91,13 @@ impl<'a> PollScheduler<'a> {
         }
         let current_epoch = self.client.router().get_current_epoch();
         let mut has_postponed_current_epoch = false;
-        self.sort_by_priority(&mut plans, current_epoch);
+        let drawn_epoch = self.draw_past_epoch(&plans, current_epoch);
+        let is_drawn = |plan: &Plan| Some(plan.address.epoch) == drawn_epoch;
+        plans.sort_by_key(|plan| Reverse((is_near_expiry(plan), is_drawn(plan), plan.address.epoch)));
         plans.retain(|plan| {
             let is_current = plan.address.epoch == current_epoch;
-            let is_postponed = self.may_postpone(plan, is_current) && self.has_conflict(plan);
+            let is_postponed = self.may_postpone(plan, is_current)
+                && (self.has_conflict(plan) || (self.needs_draw(plan) && !is_drawn(plan)));
             self.visits.extend((!is_postponed).then(|| (plan.address.epoch, Arc::clone(&plan.placement))));
             has_postponed_current_epoch |= is_postponed && is_current;
             !is_postponed
@@ -90,21 +108,24 @@ impl<'a> PollScheduler<'a> {
         Ok(plans)
     }
 
-    /// Orders `plans` as: those near expiry, one random older epoch, and the rest from the newest. The first poll
-    /// after a gap gives no older epoch priority, and one whose relays keep it unfinished has it less often.
-    fn sort_by_priority(&self, plans: &mut [Plan], current_epoch: Epoch) {
-        let is_catching_up = self
-            .history
-            .is_some_and(|history| history.isolated_poll_count == 0 && !history.has_postponed_current_epoch);
+    /// Returns the past epoch, if any, that has priority over the current one in this poll. The first poll after a
+    /// gap has none, so that the newest messages arrive first.
+    fn draw_past_epoch(&self, plans: &[Plan], current_epoch: Epoch) -> Option<Epoch> {
+        self.history.filter(|history| history.isolated_poll_count == 0 && !history.has_postponed_current_epoch)?;
         let mut rng = self.client.router().fork_rng();
-        let includes_visited = rng.random_bool(REVISIT_PROBABILITY);
-        let older_plans = plans.iter().filter(|plan| {
-            is_catching_up && plan.address.epoch < current_epoch && (includes_visited || plan.is_unvisited())
-        });
-        let preferred_epoch = older_plans.map(|plan| plan.address.epoch).choose(&mut rng);
-        plans.sort_by_key(|plan| {
-            Reverse((is_near_expiry(plan), Some(plan.address.epoch) == preferred_epoch, plan.address.epoch))
-        });
+        let past_epochs = plans.iter().map(|plan| plan.address.epoch).filter(|&epoch| epoch < current_epoch);
+        past_epochs.choose(&mut rng).filter(|_| rng.random_bool(CATCH_UP_PROBABILITY))
+    }
+
+    /// Returns whether `plan` is the first visit to an epoch before the previous one, which an earlier poll postponed.
+    fn needs_draw(&self, plan: &Plan) -> bool {
+        let is_catching_up =
+            |history: PollHistory| history.isolated_poll_count == 0 && plan.address.epoch + 1 < history.epoch;
+        self.history.is_some_and(is_catching_up) && plan.is_unvisited() && !self.has_visited(plan.address.epoch)
+    }
+
+    fn has_visited(&self, epoch: Epoch) -> bool {
+        self.visits.iter().any(|(other_epoch, _)| *other_epoch == epoch)
     }
 
     fn may_postpone(&self, plan: &Plan, is_current: bool) -> bool {
@@ -124,7 +145,7 @@ impl<'a> PollScheduler<'a> {
             other_epoch.phase() == epoch.phase()
                 && !list_operators(placement).is_disjoint(&list_operators(&plan.placement))
         };
-        self.visits.iter().all(|(other_epoch, _)| *other_epoch != epoch)
+        !self.has_visited(epoch)
             && (self.select_phase(Some(epoch)).is_none() || self.visits.iter().any(shares_operator))
     }
 

@@ -14,8 +14,11 @@ use super::progress::AddressId;
 use super::session::Session;
 use super::sources::LEASE;
 use crate::routing::Backoff;
-use crate::store::StoreError;
+use crate::store::{StoreError, Table};
 use crate::{Client, ClientError};
+
+/// Whether the last call of [`Client::follow`] lasted long enough for a delayed catch-up.
+const WAS_FOLLOW_LONG: Table<(), bool> = Table::new("was_follow_long");
 
 /// How often the addresses are listed again. The calendar can jump, and another process can create a mailbox.
 const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,6 +29,10 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The longest delay of an address after a connection or reconnection.
 const MAX_START_DELAY: Duration = Duration::from_secs(20);
 
+/// The longest delay of an epoch before the previous one. Its storage also stores a newer epoch or is forwarding, and
+/// could link requests that are seconds apart.
+const MAX_CATCH_UP_DELAY: Duration = Duration::from_mins(10);
+
 /// The longest visit to one address. The next visit continues a larger backlog.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -34,7 +41,8 @@ impl Client {
     /// the event handler.
     ///
     /// Private mailboxes are subscribed to, and published ones are polled about every 40 s. Network failures are
-    /// retried with backoff.
+    /// retried with backoff. Messages from before the previous epoch take up to 10 minutes, unless the last call was
+    /// shorter than that.
     pub async fn follow(&self) -> Result<(), ClientError> {
         let Err(error) = tokio::select! {
             biased;
@@ -47,11 +55,20 @@ impl Client {
     async fn follow_addresses(&self) -> Result<Infallible, StoreError> {
         let mut followed = BTreeSet::new();
         let mut followers = FuturesUnordered::new();
+        let may_postpone = self.replace_long_follow_flag(false)?;
+        let mut catch_up_end = Some(Instant::now() + self.get_max_catch_up_delay());
         loop {
             self.erase_expired_state()?;
+            if catch_up_end.take_if(|end| *end <= Instant::now()).is_some() {
+                self.replace_long_follow_flag(true)?;
+            }
             for address in list_addresses(self, Purpose::Follow)? {
                 if followed.insert(address) {
-                    followers.push(async move { self.follow_address(address).await.map(|()| address) });
+                    let delay = match may_postpone && self.needs_catch_up_delay(address)? {
+                        true => self.get_max_catch_up_delay().mul_f64(self.router().fork_rng().random()),
+                        false => self.draw_start_delay(address)?,
+                    };
+                    followers.push(async move { self.follow_address(address, delay).await.map(|()| address) });
                 }
             }
             tokio::select! {
@@ -62,6 +79,37 @@ impl Client {
                 () = sleep(ADDRESS_CHECK_INTERVAL) => {}
             }
         }
+    }
+
+    /// Sets [`WAS_FOLLOW_LONG`] to `is_long`, and returns its previous value.
+    fn replace_long_follow_flag(&self, is_long: bool) -> Result<bool, StoreError> {
+        let was_long = self.store().read(|transaction| WAS_FOLLOW_LONG.get(transaction, &()))?.unwrap_or_default();
+        if was_long != is_long {
+            self.store().write(|transaction| WAS_FOLLOW_LONG.put(transaction, &(), &is_long))?;
+        }
+        Ok(was_long)
+    }
+
+    fn get_max_catch_up_delay(&self) -> Duration {
+        MAX_CATCH_UP_DELAY.min(self.parameters().calendar.epoch_duration() / 2)
+    }
+
+    /// Epochs that expire within one epoch never wait. The previous epoch waits only for an open one of those that has
+    /// its phase.
+    fn needs_catch_up_delay(&self, address: AddressId) -> Result<bool, StoreError> {
+        let (calendar, now) = (self.parameters().calendar, self.router().now());
+        let is_expiring = |epoch| calendar.get_expiry(epoch) <= now + calendar.epoch_duration();
+        let current_epoch = calendar.get_epoch(now);
+        if address.epoch >= current_epoch || is_expiring(address.epoch) {
+            return Ok(false);
+        }
+        for other in list_addresses(self, Purpose::Follow)? {
+            let has_priority = is_expiring(other.epoch) && other.epoch.phase() == address.epoch.phase();
+            if has_priority && Plan::load(self, other, Purpose::Follow)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(address.epoch + 1 < current_epoch)
     }
 
     /// Only the current address of the oldest mailbox starts at once. The others start at unrelated times.
@@ -78,10 +126,10 @@ impl Client {
 
     /// Visits `address` on its own random schedule until it expires. Each visit renews the lease, and repairs a
     /// subscription that a relay on the path has lost.
-    async fn follow_address(&self, address: AddressId) -> Result<(), StoreError> {
+    async fn follow_address(&self, address: AddressId, start_delay: Duration) -> Result<(), StoreError> {
         let mut rng = self.router().fork_rng();
         let mut backoff = Backoff::new(MIN_RETRY_DELAY, LEASE);
-        sleep(self.draw_start_delay(address)?).await;
+        sleep(start_delay).await;
         while list_addresses(self, Purpose::Follow)?.contains(&address) {
             let interval = LEASE.min(self.parameters().calendar.epoch_duration()).mul_f64(rng.random_range(0.5..0.85));
             let Some(plan) = Plan::load(self, address, Purpose::Follow)? else {

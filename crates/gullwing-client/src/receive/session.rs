@@ -87,7 +87,14 @@ impl<'a> Session<'a> {
         self.load_pending_fragments();
         self.sources = list_sources(&self.exchange, &self.plan);
         let cover = cover::plan_cover(self.client, &self.plan, push_duration)?;
-        self.sources.iter_mut().take(self.plan.coding().fragment_count.into()).for_each(|source| source.cover = cover);
+        // Cover is collected from all its holders like a message, and is not worth a request to an overlapping relay.
+        if !self
+            .sources
+            .iter()
+            .any(|source| source.is_first_choice && self.exchange.get_overlap(source.relay).is_some())
+        {
+            self.sources.iter_mut().filter(|source| source.is_first_choice).for_each(|source| source.cover = cover);
+        }
         self.acknowledgements.extend(mem::take(&mut self.plan.acknowledgements));
         self.run_until_idle(deadline).await?;
         Ok(mem::take(&mut self.delivered))
@@ -224,6 +231,7 @@ impl<'a> Session<'a> {
         })?;
         deliveries.sort_by_key(|delivery| delivery.message.timestamp);
         for delivery in &deliveries {
+            self.client.router().record_delivery(self.plan.address.epoch);
             self.client.emit_event(|| Event::Delivered(delivery.clone()));
         }
         if !self.plan.is_subscription {

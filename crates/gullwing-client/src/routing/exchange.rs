@@ -153,7 +153,21 @@ impl Exchange {
     pub fn get_overlap(&self, relay: RelayIndex) -> Option<Overlap> {
         let core = self.router.core();
         let state = core.state.lock();
-        state.contacts.get_overlap(&state.directory, self.key.subject, relay).filter(|_| core.options.avoids_overlaps)
+        let overlap = match self.is_connected_guard(&state, relay) {
+            true => Some(Overlap::Guard),
+            false => state.contacts.get_overlap(&state.directory, self.key.subject, relay),
+        };
+        overlap.filter(|_| core.options.avoids_overlaps)
+    }
+
+    /// Returns whether the operator of `relay` is in the forwarding phase and has a link to this client, which may be
+    /// idle for longer than a contact is remembered.
+    fn is_connected_guard(&self, state: &State, relay: RelayIndex) -> bool {
+        let phase = state.directory.parameters().calendar.get_forwarding_phase(self.router.core().get_time(state));
+        state.directory.get_relay(relay).filter(|entry| entry.class.phase == phase).is_some_and(|entry| {
+            let mut guards = state.links.list_guards().filter_map(|guard| state.directory.get_relay(guard));
+            guards.any(|guard| guard.operator == entry.operator)
+        })
     }
 
     /// Returns whether `relay` was recently late or unreachable on this circuit.

@@ -158,6 +158,10 @@ impl GuardLinks {
         self.links.iter().find(|link| link.guard == guard)
     }
 
+    pub(crate) fn list_guards(&self) -> impl Iterator<Item = RelayIndex> {
+        self.links.iter().map(|link| link.guard)
+    }
+
     /// Returns the link to the first responsive one of `guards`.
     pub(crate) fn find_responsive_link(&self, guards: &[RelayIndex], now: Instant) -> Option<&GuardLink> {
         guards.iter().filter_map(|&guard| self.find_link(guard)).find(|link| link.is_responsive(now))

@@ -7,7 +7,7 @@ use gullwing_client::PollReport;
 use gullwing_transport::cell::Destination;
 use tokio::time::sleep;
 
-use crate::network::{HOUR, TestNetwork};
+use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::receive::{assert_acknowledged, save_daily_texts};
 use crate::user::{TIMEOUT, User, create_conversation};
 
@@ -61,7 +61,7 @@ async fn routine_polls_catch_up_on_any_gap_without_giving_a_relay_two_roles() {
             if is_complete {
                 break;
             }
-            assert!(poll_count <= day_count, "day_count={day_count}");
+            assert!(poll_count < 10 * day_count, "day_count={day_count}");
             sleep(TIMEOUT).await;
         }
         assert_eq!(bob.list_received_texts(), texts);
@@ -70,13 +70,66 @@ async fn routine_polls_catch_up_on_any_gap_without_giving_a_relay_two_roles() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_device_that_has_stopped_polling_often_postpones_nothing() {
-    let (_network, alice, bob) = create_conversation();
-    for gap_hours in [0, 0, 24, 24] {
-        sleep(HOUR * gap_hours).await;
-        bob.run_poll(Routine).await;
-        bob.suspend();
+async fn a_reply_avoids_the_phase_that_stored_the_message() {
+    let (network, alice, bob) = create_conversation();
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    save_daily_texts(&alice, 2).await;
+    assert_eq!(bob.receive_texts(Full).await.len(), 2);
+    for expected_phase in [(FIRST_EPOCH + 1).phase(), FIRST_EPOCH.phase()] {
+        bob.save_text("alice", "reply").await;
+        let guard = network.lock().nodes.observations.last().unwrap().guard;
+        assert_eq!(network.genesis.directory.get_relay(guard).unwrap().class.phase, expected_phase);
+        sleep(HOUR).await;
     }
-    let texts = save_daily_texts(&alice, 4).await;
-    assert_eq!(bob.receive_texts(Routine).await, texts);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_epoch_that_never_closes_does_not_starve_the_current_one() {
+    let (network, alice, bob) = create_conversation();
+    for _ in 0..2 {
+        bob.run_poll(Routine).await;
+    }
+    alice.save_text("bob", "corrupted").await;
+    sleep(3 * DAY).await;
+    alice.save_text("bob", "hello").await;
+    // A corrupt answer is never final.
+    for fragment in network.lock().nodes.fragments.values_mut().flatten() {
+        fragment.data[0] ^= u8::from(fragment.manifest.public.epoch == FIRST_EPOCH);
+    }
+    for _ in 0..20 {
+        assert_eq!([bob.receive_texts(Routine).await, bob.receive_texts(Routine).await].concat(), ["hello"]);
+        alice.save_text("bob", "hello").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_has_stopped_polling_often_postpones_nothing() {
+    for gaps_hours in [[0, 0, 24, 24], [0, 0, 48, 0]] {
+        let (_network, alice, bob) = create_conversation();
+        for gap_hours in gaps_hours {
+            sleep(HOUR * gap_hours).await;
+            bob.run_poll(Routine).await;
+            bob.suspend();
+        }
+        let texts = save_daily_texts(&alice, 4).await;
+        assert_eq!(bob.receive_texts(Routine).await, texts, "gaps_hours={gaps_hours:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_immediate_catch_up_on_an_empty_mailbox_does_not_ask_its_own_guard() {
+    for seed in 0..16 {
+        let network = TestNetwork::new();
+        let user = User::new(&network, seed);
+        sleep(2 * DAY).await;
+        network.publish_directory(&[]);
+        if seed % 2 == 0 {
+            assert!(user.run_poll(Full).await.is_complete);
+        } else {
+            tokio::time::timeout(TIMEOUT, user.follow()).await.unwrap_err();
+        }
+        let state = network.lock();
+        assert!(state.nodes.storage.fetched_epochs.values().any(|epochs| epochs.contains(&FIRST_EPOCH)));
+        assert!(!state.nodes.storage.fetched_epochs.contains_key(&state.connections[0]), "seed={seed}");
+    }
 }
