@@ -1,5 +1,7 @@
 # Server CPU per message and per poll
 
+This is the first study. [message-cost.md](message-cost.md) continues it for messages.
+
 ## Problem
 
 The targets are 4,000 delivered messages per server core-second (250 µs) and 385 µs for an empty poll on a new
