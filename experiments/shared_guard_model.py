@@ -107,7 +107,7 @@ def pad_within_budget(messages_per_day: float, follow_ups: FollowUps, population
         if int(time) != day:
             day, envelope_count, due_count = int(time), 0, 0
         due_count += cover_counts[index]
-        allowance = 8 + int(1.25 * messages_per_day * (time - day)) - envelope_count
+        allowance = 8 + int(messages_per_day * (time - day)) - envelope_count
         if allowance > 0:
             counts[index], due_count = max(counts[index], min(due_count, allowance, 8)), 0
         envelope_count += counts[index]

@@ -69,13 +69,15 @@ pub struct OperatorClass {
 }
 
 /// One of the two halves into which the operators of a send class are divided as guards.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct GuardHalf(pub bool);
 
-impl From<AccountId> for GuardHalf {
-    fn from(operator: AccountId) -> Self {
-        Self(operator.0[0] & 1 == 1)
-    }
+/// Returns the class for a new operator, and the half of it that has fewer active `relays`.
+pub fn assign_operator(relays: &[RelayEntry], receive_class_weight: u8) -> (OperatorClass, GuardHalf) {
+    let class = OperatorClass::select_shortest(relays, receive_class_weight);
+    let members = relays.iter().filter(|relay| relay.class == class && relay.is_active());
+    let count_members = |half| members.clone().filter(|relay| relay.guard_half == GuardHalf(half)).count();
+    (class, GuardHalf(count_members(true) < count_members(false)))
 }
 
 impl OperatorClass {
@@ -92,7 +94,7 @@ impl OperatorClass {
     /// Returns the class for a new operator. Classes with fewer than [`MIN_CLASS_OPERATOR_COUNT`] active operators
     /// are filled first, and then the one with the fewest active `relays` for its weight, counting the new relay. A
     /// send class has weight 1.
-    pub fn select_shortest(relays: &[RelayEntry], receive_class_weight: u8) -> Self {
+    fn select_shortest(relays: &[RelayEntry], receive_class_weight: u8) -> Self {
         let compute_size = |class: &Self| {
             let members = relays.iter().filter(|relay| relay.class == *class && relay.is_active());
             let mut operators = BTreeSet::new();
@@ -156,6 +158,8 @@ pub struct RelayEntry {
     pub operator: AccountId,
     /// Its operator's class.
     pub class: OperatorClass,
+    /// Its operator's half of that class. It has no effect in a receive class.
+    pub guard_half: GuardHalf,
     /// Its input to the draw.
     pub salt: RelaySalt,
     /// The timestamp of the version that added this entry or last changed its `node`.

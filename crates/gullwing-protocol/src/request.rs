@@ -75,8 +75,9 @@ pub enum Request {
     /// A [`Request::Acknowledge`] under the authorization that the relay last verified on this channel. Refused as
     /// [`Refusal::Unauthorized`] if the relay has none.
     AcknowledgeCompact(Tombstone, Box<Receipt>),
-    /// Has no effect. Answered by [`Response::Saved`] as late as a real acknowledgement would be.
-    AcknowledgeCover(Padding),
+    /// Has no effect. Authorized and answered like a [`Request::Acknowledge`], or without an authorization like a
+    /// [`Request::AcknowledgeCompact`], so that a guard cannot recognize it by forcing a retry on another channel.
+    AcknowledgeCover(Option<MailboxAuthorization>, Padding),
 }
 
 /// One answer to a [`Request`]. Responses may be lost, repeated or reordered.

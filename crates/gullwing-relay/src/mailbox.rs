@@ -153,11 +153,15 @@ impl MailboxService {
                 self.delete_envelope(context, &mailbox, &tombstone.finish()?)?;
                 receipt.map_or(Ok(()), |receipt| self.store_receipt(context, receipt?))
             }
-            Operation::AcknowledgeCover if self.commit.is_idle() => {
-                self.delayed_responses.insert(context.now + self.commit.last_duration(), id, Response::Saved);
-                return Ok(());
+            Operation::AcknowledgeCover(authorization) => {
+                self.finish_authorization(id, authorization)?;
+                if self.commit.is_idle() {
+                    // A commit without a write would end at once, which the guard could measure.
+                    self.delayed_responses.insert(context.now + self.commit.last_duration(), id, Response::Saved);
+                    return Ok(());
+                }
+                Ok(())
             }
-            Operation::AcknowledgeCover => Ok(()),
             Operation::SubmitReceipt(receipt) => self.store_receipt(context, receipt),
         };
         self.commit.defer_response(id, result.map_or_else(Response::Refused, |()| Response::Saved));

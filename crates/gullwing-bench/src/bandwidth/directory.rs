@@ -72,6 +72,7 @@ impl Population {
             node: build_descriptor(Machine::Relay(index), &keys.identity),
             operator: AccountId(keys.operator.public_key()),
             class: relay.class,
+            guard_half: relay.guard_half,
             salt: RelaySalt(self.rng.random()),
             updated_at: time,
             activity_changes: vec![time],

@@ -51,9 +51,13 @@ impl Acknowledgement {
     /// Returns `None` if the relay has left the directory.
     fn submit_request(&self, exchange: &mut Exchange, plan: &Plan, form: Form) -> Option<RequestId> {
         if self.tombstone.token_id == COVER_TOKEN_ID {
-            return Some(
-                exchange.submit(Destination::Relay(self.relay), |_| Request::AcknowledgeCover(Padding::default())),
-            );
+            let build_request = |authorization| Request::AcknowledgeCover(authorization, Padding::default());
+            return match form {
+                Form::Compact => Some(exchange.submit(Destination::Relay(self.relay), move |_| build_request(None))),
+                _ => submit_authorized_request(exchange, plan, self.relay, move |authorization| {
+                    build_request(Some(authorization))
+                }),
+            };
         }
         let request_without_authorization = self.receipt.as_ref().and_then(|record| match form {
             Form::Compact => Some(Request::AcknowledgeCompact(self.tombstone.clone(), record.receipt.clone().into())),

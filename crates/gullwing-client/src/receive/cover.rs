@@ -30,10 +30,9 @@ pub(super) const COVER_TOKEN_ID: TokenId = TokenId([u8::MAX; 32]);
 const FOLLOW_UP_PROBABILITY: f64 = 0.375;
 const MEAN_FOLLOW_UP_DELAY: Duration = Duration::from_secs(15);
 
-/// Cover waits while an address has had more envelopes, real ones included, than this margin plus this multiple of the
+/// Cover waits while an address has had more envelopes, real ones included, than this margin plus the number of
 /// expected arrivals. That bounds the bytes of a busy mailbox, whose contacts cover each other.
 const BUDGET_MARGIN: usize = 8;
-const BUDGET_FACTOR: f64 = 1.25;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct CoverProgress {
@@ -65,7 +64,7 @@ pub(super) fn plan_cover(client: &Client, plan: &Plan, push_duration: Duration) 
         client.store().read(|transaction| COVER_PROGRESS.get(transaction, &plan.address))?.unwrap_or_default();
     let first_use = plan.mailbox.created_at.max(plan.directory.parameters().calendar.get_start(plan.address.epoch));
     let expected_count = plan.now.saturating_duration_since(first_use).div_duration_f64(mean_interval);
-    let budget = BUDGET_MARGIN.saturating_add((BUDGET_FACTOR * expected_count) as usize);
+    let budget = BUDGET_MARGIN.saturating_add(expected_count as usize);
     let (due_times, push_times): (Vec<_>, Vec<_>) = list_arrivals(plan, mean_interval)
         .take_while(|&time| time <= plan.now + push_duration)
         .filter(|&time| time > progress.covered_until.max(first_use))

@@ -182,11 +182,10 @@ impl GuardLinks {
     }
 
     /// Starts to connect to `guard`.
-    pub(crate) fn start_link(&mut self, core: &Arc<Core>, guard: &RelayEntry, now: Instant) {
+    pub(crate) fn start_link(&mut self, core: &Arc<Core>, guard: &RelayEntry, set: GuardSet, now: Instant) {
         let id = LinkId(self.next_id);
         self.next_id += 1;
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
-        let set = GuardSet::new(guard.class, guard.operator.into(), &core.options);
         let task = LinkTask { core: core.clone(), id, guard: guard.index, set };
         self.links.reserve_exact(1);
         self.links.push(GuardLink {

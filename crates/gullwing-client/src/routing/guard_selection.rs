@@ -135,7 +135,7 @@ impl Core {
             }
             let next_guard = find_next_guard(&state.links, refusals, &guards, query, now);
             if let Some(guard) = next_guard.and_then(|guard| state.directory.get_relay(guard)) {
-                state.links.start_link(self, guard, now);
+                state.links.start_link(self, guard, query.set, now);
             } else if !(can_grow && state.samples.try_grow_guards(query.set, self.clock.now())) {
                 let has_link = guards.iter().any(|&guard| state.links.find_link(guard).is_some());
                 let retry_time = now + state.links.round_trip.get_timeout().min(LINK_TIMEOUT);
@@ -153,7 +153,7 @@ fn remove_opposite_half(
     parallel_count: usize,
     now: Instant,
 ) {
-    let is_in_set = |guard: &&RelayIndex| state.directory.get_relay(**guard).is_some_and(|relay| set.contains(relay));
+    let is_in_set = |guard: &&RelayIndex| set.contains(&state.directory, **guard);
     let preferred_guards = &guards[..guards.iter().take_while(is_in_set).count()];
     let may_work = |&guard: &RelayIndex| match state.links.find_link(guard) {
         Some(link) => link.is_responsive(now),

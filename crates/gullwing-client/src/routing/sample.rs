@@ -68,8 +68,10 @@ impl GuardSet {
         Self { class, half: (class.direction == Direction::Send && options.separates_send_guards).then_some(half) }
     }
 
-    pub(super) fn contains(self, relay: &RelayEntry) -> bool {
-        relay.class == self.class && self.half.is_none_or(|half| half == relay.operator.into())
+    pub(super) fn contains(self, directory: &DirectoryView, relay: RelayIndex) -> bool {
+        directory
+            .get_relay(relay)
+            .is_some_and(|entry| entry.class == self.class && self.half.is_none_or(|half| half == entry.guard_half))
     }
 
     fn get_opposite(self) -> Option<Self> {
@@ -145,7 +147,7 @@ impl Samples {
         if guards.len() < length {
             let member_count = guards.len();
             let ranking = rank_relays(directory, set.class, compute_hash("gullwing/v1/guard-rank", &secret))
-                .filter(|relay| set.contains(relay));
+                .filter(|relay| set.contains(directory, relay.index));
             guards = guards.into_iter().chain(ranking).unique_by(|relay| relay.operator).take(length).collect();
             sample.members.extend(guards[member_count..].iter().map(|relay| relay.index));
             self.is_modified |= guards.len() > member_count;

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use gullwing_client::PollMode::Routine;
+use gullwing_client::PollMode::{Full, Routine};
 use gullwing_protocol::directory::RelayIndex;
 use tokio::time::sleep;
 
 use crate::network::{HOUR, TestNetwork};
+use crate::storage::StorageFault;
 use crate::user::{User, create_conversation};
 
 fn take_cover_count(network: &TestNetwork) -> usize {
@@ -34,7 +35,8 @@ async fn real_envelopes_replace_cover_envelopes() {
         let (network, alice, bob) = create_conversation();
         network.lock().nodes.storage.serves_cover = true;
         for _ in 0..message_count {
-            alice.save_text("bob", "hello").await;
+            // Both kinds of acknowledgement must then be repeated with an authorization.
+            network.set_storage_fault(&alice.save_text("bob", "hello").await, StorageFault::EvictsChannels);
         }
         sleep(11 * HOUR).await;
         assert_eq!(bob.receive_texts(Routine).await.len(), message_count);

@@ -61,7 +61,7 @@ impl Nodes {
                 let tombstone = verify_tombstone(tombstone, &authorization.address).unwrap();
                 vec![self.delete_envelope(relay, &tombstone, receipt.map(|receipt| *receipt))]
             }
-            Request::AcknowledgeCompact(..)
+            Request::AcknowledgeCompact(..) | Request::AcknowledgeCover(None, _)
                 if self.storage.faults.get(&relay) == Some(&StorageFault::EvictsChannels) =>
             {
                 vec![Response::Refused(Refusal::Unauthorized)]
@@ -69,7 +69,7 @@ impl Nodes {
             Request::AcknowledgeCompact(tombstone, receipt) => {
                 vec![self.delete_envelope(relay, &tombstone, Some(*receipt))]
             }
-            Request::AcknowledgeCover(_) => {
+            Request::AcknowledgeCover(..) => {
                 self.storage.cover_acknowledgement_count += 1;
                 vec![Response::Saved]
             }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::directory::{Directory, NodeDescriptor, OperatorClass, RelayEntry, RelayIndex, RelaySalt};
+use gullwing_protocol::directory::{
+    Directory, GuardHalf, NodeDescriptor, OperatorClass, RelayEntry, RelayIndex, RelaySalt, assign_operator,
+};
 use gullwing_protocol::genesis::{Genesis, GroupSignature, Parameters};
 use gullwing_protocol::placement::derive_salt;
 use gullwing_protocol::signature::{AccountId, NodeId};
@@ -94,8 +96,8 @@ pub(crate) struct Registry {
     pub relays: BTreeMap<NodeId, Registration>,
     /// Relays whose bonds were returned. Without this, anyone could replay a registration.
     removed_ids: BTreeSet<NodeId>,
-    /// An operator keeps its class for good.
-    pub classes: BTreeMap<AccountId, OperatorClass>,
+    /// An operator keeps its class and half for good.
+    pub classes: BTreeMap<AccountId, (OperatorClass, GuardHalf)>,
     next_index: u32,
     fault_count: usize,
 }
@@ -112,7 +114,7 @@ impl Registry {
         Self {
             relays: entries.iter().map(|entry| (entry.node.id, build_registration(entry))).collect(),
             removed_ids: BTreeSet::new(),
-            classes: entries.iter().map(|entry| (entry.operator, entry.class)).collect(),
+            classes: entries.iter().map(|entry| (entry.operator, (entry.class, entry.guard_half))).collect(),
             next_index: entries.last().map_or(0, |entry| entry.index.0 + 1),
             fault_count,
         }
@@ -173,12 +175,16 @@ impl Registry {
                 }
                 (Err(position), Some(salt)) => {
                     self.next_index += u32::from(relay.index.replace(index).is_none());
-                    let select_class = || OperatorClass::select_shortest(entries, parameters.receive_class_weight);
+                    let (class, guard_half) = *self
+                        .classes
+                        .entry(relay.operator)
+                        .or_insert_with(|| assign_operator(entries, parameters.receive_class_weight));
                     let entry = RelayEntry {
                         index,
                         node: relay.node.clone(),
                         operator: relay.operator,
-                        class: *self.classes.entry(relay.operator).or_insert_with(select_class),
+                        class,
+                        guard_half,
                         salt,
                         updated_at: *timestamp,
                         activity_changes: vec![*timestamp],

@@ -1,7 +1,7 @@
 //! Construction of a genesis from its founding nodes.
 
 use super::{GENESIS_FORMAT_VERSION, Genesis, GenesisBalance, GenesisError, GroupKey, Parameters, ValidatorEntry};
-use crate::directory::{Directory, IssuerEntry, IssuerIndex, NodeDescriptor, OperatorClass, RelayEntry, RelayIndex};
+use crate::directory::{Directory, IssuerEntry, IssuerIndex, NodeDescriptor, RelayEntry, RelayIndex, assign_operator};
 use crate::placement::derive_salt;
 use crate::signature::AccountId;
 use crate::time::Timestamp;
@@ -56,9 +56,9 @@ pub fn build_genesis(plan: GenesisPlan) -> Result<Genesis, GenesisError> {
     let mut directory =
         Directory { version: 0, timestamp, history_start: Timestamp(0), relays: Vec::new(), issuers: Vec::new() };
     for (index, FoundingRelay { node, operator }) in (0..).map(RelayIndex).zip(plan.relays) {
-        let class = match directory.relays.iter().find(|relay| relay.operator == operator) {
-            Some(relay) => relay.class,
-            None => OperatorClass::select_shortest(&directory.relays, parameters.receive_class_weight),
+        let (class, guard_half) = match directory.relays.iter().find(|relay| relay.operator == operator) {
+            Some(relay) => (relay.class, relay.guard_half),
+            None => assign_operator(&directory.relays, parameters.receive_class_weight),
         };
         let salt = derive_salt(&group_key.0, &node.id);
         let activity_changes = vec![timestamp];
@@ -67,6 +67,7 @@ pub fn build_genesis(plan: GenesisPlan) -> Result<Genesis, GenesisError> {
             node,
             operator,
             class,
+            guard_half,
             salt,
             updated_at: timestamp,
             activity_changes,

@@ -34,7 +34,7 @@ pub enum GenesisError {
     Duplicate { name: &'static str, value: String },
     #[error("{0} must be in strictly ascending order")]
     Unsorted(&'static str),
-    #[error("operator {0} has relays in more than one class")]
+    #[error("operator {0} has relays in more than one class or guard half")]
     MixedClasses(AccountId),
     #[error("relay {0} must be active from the directory's timestamp, with no other change")]
     InvalidActivity(NodeId),
@@ -124,12 +124,14 @@ impl Genesis {
 fn validate_relays(directory: &Directory, parameters: &Parameters) -> Result<(), GenesisError> {
     require_ascending("relay indexes", directory.relays.iter().map(|relay| relay.index))?;
     require_distinct("relay salt", directory.relays.iter().map(|relay| relay.salt))?;
-    let mut classes = BTreeMap::new();
+    let (mut classes, mut halves) = (BTreeMap::new(), BTreeMap::new());
     for relay in &directory.relays {
         if relay.activity_changes != [directory.timestamp] || relay.updated_at != directory.timestamp {
             return Err(GenesisError::InvalidActivity(relay.node.id));
         }
-        if *classes.entry(relay.operator).or_insert(relay.class) != relay.class {
+        if *classes.entry(relay.operator).or_insert(relay.class) != relay.class
+            || *halves.entry(relay.operator).or_insert(relay.guard_half) != relay.guard_half
+        {
             return Err(GenesisError::MixedClasses(relay.operator));
         }
     }

@@ -43,7 +43,7 @@ pub(super) enum Operation {
         receipt: Option<Result<Prepared<VerifiedReceipt>, Refusal>>,
     },
     SubmitReceipt(Prepared<VerifiedReceipt>),
-    AcknowledgeCover,
+    AcknowledgeCover(Authorization),
 }
 
 impl Authorization {
@@ -58,13 +58,14 @@ impl Operation {
     pub(super) fn add_signatures<'a>(&'a mut self, batch: &mut SignatureBatch<'a>) {
         match self {
             Self::Put(fragment) => batch.add(fragment),
-            Self::Fetch { authorization, .. } => authorization.add_signatures(batch),
+            Self::Fetch { authorization, .. } | Self::AcknowledgeCover(authorization) => {
+                authorization.add_signatures(batch)
+            }
             Self::Acknowledge { authorization, tombstone, receipt } => {
                 authorization.add_signatures(batch);
                 batch.add(tombstone);
                 receipt.iter_mut().flatten().for_each(|receipt| batch.add(receipt));
             }
-            Self::AcknowledgeCover => {}
             Self::SubmitReceipt(receipt) => batch.add(receipt),
         }
     }
@@ -96,7 +97,10 @@ impl RequestChecker<'_> {
             Request::Acknowledge { authorization, tombstone, receipt } => {
                 self.prepare_acknowledgement(&authorization, tombstone, receipt)
             }
-            Request::AcknowledgeCover(_) => Ok(Operation::AcknowledgeCover),
+            Request::AcknowledgeCover(authorization, _) => {
+                let authorization = authorization.as_ref().or(self.cached_authorization.map(|cached| &**cached));
+                self.prepare_authorization(authorization.ok_or(Refusal::Unauthorized)?).map(Operation::AcknowledgeCover)
+            }
             Request::AcknowledgeCompact(tombstone, receipt) => {
                 let authorization = self.cached_authorization.ok_or(Refusal::Unauthorized)?;
                 self.prepare_acknowledgement(authorization, tombstone, Some(receipt))

@@ -47,6 +47,10 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
     let mailbox = target.create_mailbox();
     let fragment = target.store_envelope(&mailbox).await.fragments.remove(0);
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    assert_eq!(
+        circuit.exchange_request(&Request::AcknowledgeCover(None, Padding::default())).await,
+        Ok(Response::Refused(Refusal::Unauthorized))
+    );
     let (authorization, cover) =
         (circuit.sign_authorization(&mailbox.key), CoverRequest::new(2, [std::time::Duration::from_millis(50)]));
     circuit.send_request(&Request::Fetch { authorization, start: FIRST_TOKEN_ID, limit: 8, lease_s: 60, cover }).await;
@@ -61,7 +65,10 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
         expected_responses.retain(|expected| *expected != response);
     }
     assert_eq!(expected_responses, []);
-    assert_eq!(circuit.exchange_request(&Request::AcknowledgeCover(Padding::default())).await, Ok(Response::Saved));
+    assert_eq!(
+        circuit.exchange_request(&Request::AcknowledgeCover(None, Padding::default())).await,
+        Ok(Response::Saved)
+    );
     assert_eq!(circuit.fetch_page(&mailbox.key, FIRST_TOKEN_ID, 0).await.fragments, [fragment]);
 }
 

@@ -76,8 +76,10 @@ impl LinkTask {
 
     /// Returns the guards that precede this one in its sample, and those that follow it.
     fn split_sample(&self, state: &mut State) -> (Vec<RelayIndex>, Vec<RelayIndex>) {
-        let mut guards = state.samples.get_sample_members(&state.directory, self.set).into_iter();
-        (guards.by_ref().take_while(|&guard| guard != self.guard).collect(), guards.collect())
+        let mut guards = state.samples.get_guards(&state.directory, self.set).into_iter();
+        let preferred = guards.by_ref().take_while(|&guard| guard != self.guard).collect();
+        // A link to the opposite half must not be cancelled, because it may belong to a concurrent send.
+        (preferred, guards.filter(|&guard| self.set.contains(&state.directory, guard)).collect())
     }
 
     /// Gives a preferred guard that is still connecting slightly more time than this one took.
