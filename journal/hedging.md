@@ -73,7 +73,7 @@ spurious hedges on cold links doubling a send to 20 kB.
 `rollover-overload.toml` (three times the load) still fails on one 32-core machine. Its p99 is 572 ms until the
 rollover. Then the simulated devices, which use two thirds of the CPU time, saturate the machine, and the schedule lags by
 10 s. Of 57,175 messages 47,299 were saved and 9,774 delivered by the end, and the checker counted 32,825 as lost.
-Whether the relays alone would hold that load needs devices on other machines.
+`overload.md` has the causes and the fix.
 
 ## Polls
 

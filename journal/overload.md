@@ -1,0 +1,84 @@
+# Overload: from collapse to admission control
+
+## Problem
+
+Whenever relays were short of CPU, saves and deliveries stalled and the checker reported `lost`. In the known cases the
+simulated devices were starved too, so nobody knew which side failed.
+
+I confined 30 relays to one core, gave the devices eleven others, and ran the rollover in a third of its time
+(`workloads/burst.toml`, with a drain of 16 s unless stated). A script set the affinities and summed the relays' counters every 4 s;
+`run --relay-core-count` came later. Every figure is one run. The starting code carried 4,000 devices:
+
+| Load | Saved | Delivered | `lost` | Send to saved p50 / p99, s |
+| --- | --- | --- | --- | --- |
+| 0.5 | 338 of 338 | 338 | 0 | 0.58 / 0.68 |
+| 1 | 616 of 616 | 616 | 0 | 0.63 / 1.95 |
+| 2 | 1,101 of 1,226 | 605 | 286 | 15.6 / never |
+| 3 | 1,845 of 1,845 | 688 | 920 | 8.7 / 22.9 |
+| 5 (schedule lag 2.4 s) | 2,563 of 3,087 | 287 | 1,005 | 17.1 / never |
+
+## Causes
+
+1. **Slow relays looked dead.** Hedge timers were 225 to 450 ms, and queues held 1 to 2 s. Each timeout moved to another guard,
+   middle or storage relay, with new handshakes and key agreements. At load 3 relays accepted 4.1 puts per fragment.
+2. **An accept livelock.** One task accepted connections and ran their handshakes, and it polled `accept` first. A backlog used up
+   Tokio's cooperative budget, and a handshake was aborted after 2,048 further connections, finished or not. Each abort
+   made a client dial another guard. I found this only after the first fix had left the core full at a tenth of the
+   cells: `perf` showed 27% in `close`, mostly resets of unread connections, and 5% in `sendmsg`.
+3. **Hidden queues.** With that fixed, connections waited in the kernel's backlog instead: 71,843 timed out in one run.
+
+Suspects that were not confirmed: all 30 relays were active at the end of every run, and refusals for an unreachable
+peer stayed below 1% of the cells.
+
+**The messages were late.** With a drain of 60 s at load 3, 1,641 of 1,845 arrived, and then the drain's own polls
+started a second collapse. With admission control and a drain of 80 s, all arrive at every load.
+
+## Each change
+
+Load 3 (12,000 devices), cumulative:
+
+| Version | Delivered | Send p50 / p99, s | Note |
+| --- | --- | --- | --- |
+| Start | 688 | 8.7 / 22.9 | |
+| Guards refuse by an integral controller and report their delay; clients back off | 197 | 2.4 / 8.4 | Livelock |
+| One task per handshake | 512 | 8.0 / 19.0 | 6,500 refusals/s of connections that were seconds old |
+| Drain the accept backlog; gain per second, not per sample; a proportional term; slower third dial | 1,679 | 0.89 / 2.5 | Not measured separately |
+
+Other work then doubled the capacity and concentrated the recipients on 6 of the 30 relays. Load 3 became 24,000 devices
+and 3,858 messages:
+
+| Version | Delivered | Send p50 / p99, s | Guards' delay is under control |
+| --- | --- | --- | --- |
+| As above | 1,712 | 0.64 / 0.94 | only after the burst |
+| Mild and severe refusals, priority aging, slower second dial of a routine poll | 2,058 | 0.66 / 1.43 | after about 20 s |
+| Use the overdue sample at once, square the proportional term, 500 ms poll queue | 2,155 | 0.65 / 1.42 | after about 12 s |
+
+Sends got slower in the second row, probably because served polls compete with them for the core and refused ones do not.
+`docs/overload.md` has the final figures.
+
+On separate machines, a run of 300 relays and 160,000 devices went from 21,491 `lost` of 34,920 to none with the first
+table's changes. `rollover-overload.toml` with relays on 20 four-core machines delivered all 57,175 messages at a p99 of
+619 ms. Its busiest machine was at 62%, so that run shows capacity and not admission control.
+
+## Wrong guesses
+
+- **A refusal before TLS is nearly free.** It takes about 80 µs, against about 400 µs for the guard's and middle's share of a
+  poll (both estimated from the guards' CPU share). At load 3, the 2.3 tries that I first gave a routine poll used the whole guard.
+- **A fixed gain per sample.** A relay that lags by 500 ms samples ten times less often, so it took 15 s to reach its floor.
+- **The longest wait in any request queue is a safe signal.** One flooding relay that was alone in a queue could have closed
+  a guard. The signal is now the shortest wait, with at least three waiting peers.
+
+## Options not built
+
+- **A priority flag in cells.** It is unknown before the handshake, where refusing pays. Beyond the guard it would be a tag.
+- **Refusing at `accept`, with a reset.** It is cheaper, but would hit validators' probes, and looks like a censor.
+- **Letting guards shed on their next hops' refusals.** A few dishonest relays could then stop everyone's routine polls.
+
+## What remains
+
+At load 5 a guard takes about 1 s to refuse, so each poll dials two or three guards, and refusals fill the guards until the
+burst ends. Sends are unaffected.
+
+Admission control does not help when the load generator is what starves. With relays and 24,000 devices on the same two cores, the
+schedule lagged by 14 s, relays refused almost nothing, and 861 messages were `lost`. `steady.toml` on four contended cores
+lagged by 30 s and counted 16,052.
