@@ -109,6 +109,19 @@ The second checker reviewed items 4 and 6, and the corrections of the [simulator
 Seeds 0 to 999 pass the stricter simulator. It checks that an honest claim is paid, but not that it is paid in full; the
 promise check does.
 
+A third reader, who wrote none of them, reviewed those three tightenings and the load generator's rule for second seals.
+
+| Check | Finding | Action |
+| --- | --- | --- |
+| Ten stale fragments for each excused one | The bound holds if the stale count is right. But it included fragments that a wipe removed, and counted one twice under overlapping faults. | Both are excluded. |
+| Restart only after the injected fsync error | Sound: the injected errors are finite, and any other error is a `node_failure`. | None. |
+| A paid claim without a valid receipt | Sound. A key of which no relay has a receipt is not tallied, but its credit fails the check of each relay's total. It had no test. | A unit test. |
+| The deadline of a second seal | The format's deadline starts at the delivery. That cannot apply to a seal that is saved later: in `delivers_once_a_message_that_was_sealed_in_two_epochs` it is made a day after the deadline, its sender cannot learn of the delivery, and only the recipient can sign its tombstone. But the exemption also covered seals that were saved before the delivery. | Those now have the format's deadline. |
+
+The checker still cannot see a seal that was neither saved nor delivered. With fewer than k fragments it stays until it
+expires, which the format would count as a late deletion. The recipient could sign its tombstone when it closes the epoch;
+that is not built.
+
 ## Open
 
 Up to local 6, the median send took 20 to 40 ms in the first epoch, and 1.1 to 1.9 s after enough failovers, also on idle

@@ -73,3 +73,29 @@ from its index, refused the term and never committed. On a busy relay the next p
 only the checkpoint did, every 30 s: at about 24 s and 54 s of that run. Maintenance now commits at least once a second,
 whichever path erased. `a_helper_that_finds_a_tombstone_erases_the_fragment_from_its_files` fails without that.
 The two failed runs were not traced, so their attribution to this fault rests on the timing.
+
+## The 122 s repair, and spare copies
+
+Other values of `GULLWING_TEST_SEED` broke two tests. Seed 107 took 122 s when the first candidate's disk was full, and 3
+of 41 seeds made a spare copy in a rolling restart.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| 122 s | A candidate stores nothing of the group, so it ran no round until a holder had waited 24 s. It then waited 24 s itself | Holders ask for the round at the first timeout. The fleet-sized repair went from 70–87 s to 53–72 s |
+| Spare copy | A silent member counted as empty because it had no fragment at the last scan, which preceded the first put | Counts of an empty group are ignored |
+| Spare copy | A holder that stopped between its summary and its listing counted as holding nothing | It is excused for that round |
+
+- Trusting the holders' word on a silence would also have saved the 24 s, but lets them cause repairs at will.
+- The third row was the first guess for the second, and did not cure it. It was removed again when a test for it passed
+  without it, and seed 1 then failed. That test had stopped the best-ranked holder, which the scan takes for the first
+  candidate, so the real one waited for its turn.
+- The first excuse applied whenever a member had not failed the previous scan. A second reader showed that two members
+  that fail in turn then block every repair, and that an excuse restarted the takeover timeouts. A member is now excused
+  once in ten round intervals, and the timeouts keep running.
+- The test of a member that claims the missing index began to fail: its liar is an honest relay with rewritten answers,
+  which now reached its turn and really rebuilt the index. It has a full disk now. A second reader found that as strict.
+
+With 300 seeds, before the limit on excuses, the replication tests had one other failure of repair: on 3 seeds, the
+replacement of a lying holder. Seed 7 made 51 copies of 50 fragments. The probable cause, not confirmed, is that helpers
+reserve an index only for a new grant, so a retry can coincide with the takeover. Reserving it for retries too would let
+one requester block the index for good, so that stays.
