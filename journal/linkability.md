@@ -6,7 +6,9 @@ No load test sees P6 break. `gullwing-bench linkability` records each operator's
 it. Equal bytes linked nothing from the first run. Timing did: at the first poll after a rollover, yesterday's storage
 relay can be today's guard, and after a longer gap one relay can store two of the addresses that a poll visits.
 
-## Changes, one at a time
+## Two phases, and a client that skips relays
+
+Commit 987f74e is the last with this design. `operator-phases.md` describes its replacement.
 
 Success against chance in percent, by coincidence of events: 60 relays, polling clients, passive operators. The number of
 clients sets the chance level, so compare rows of equal size.
@@ -34,16 +36,10 @@ clients sets the chance level, so compare rows of equal size.
 - The price of skipping: `poll_to_delivered` p99 rose from 958 to 1,207 ms, a skipped holder earns nothing, and on 60
   relays a routine poll missed 0, 5 and 43 of 200 messages with 0, 1 and 2 lying holders until the next full poll.
 
-## What is left
+## Why skipping was not enough
 
-(b) stays above chance. A skipped guard that holds a fragment still gets the tombstone from its peers within a minute,
+(b) stayed above chance. A skipped guard that holds a fragment still gets the tombstone from its peers within a minute,
 and sees which of its clients polled in that minute. The fifth row isolates this.
-
-| Option, none built | Obstacle |
-| --- | --- |
-| Delay the tombstone by hours | Deletion must finish within minutes, and a phone can only send during a session that its guard sees. |
-| Use another guard while two epochs are open | The choice of guard would depend on the mailbox, which leaks its placement group. |
-| Three phases in place of two, so that today's guards stored neither today nor yesterday | Changes the classes in the ledger, placement, relay and client. It removes the common case entirely and saves a connection at each rollover. This is the one to try next. |
 
 Nothing was done for (c). A shared guard sees when each client sends or receives a full-size cell, and hiding that takes
 cover traffic. Only 0.1 MB of an active phone's 2 MB budget is unused.

@@ -35,10 +35,10 @@ three silent holders are expected 0.4 times per row, and the cases were not exam
   have to be asked on every poll, and one junk fragment would widen each routine poll to ten relays for a day.
 - **Two polls may run at once.** One lock would make a poll wait up to 5 s behind one that awaits a silent relay. No
   lock would fetch a busy mailbox several times over. A second slot opens after 400 ms, and all other waiters merge.
-- **Overlapping relays are skipped, not just delayed.** The first version asked them in every full poll, after a delay of up
-  to 2 s, which hides nothing among polls that are minutes apart. A full poll now leaves out up to k−1 of them. They lose
-  their receipts, and anti-entropy deletes their fragments. Skipping them in explicit polls too paid 8 of 10 receipts in a
-  24-relay test with 4 s epochs, so an explicit poll that finds a message still asks them, after the delay. That overlap remains.
+- **Overlapping relays are skipped only if no message is found.** The first version asked them in every full poll, after a
+  delay of up to 2 s, which hides nothing among polls that are minutes apart. The second left out up to k−1 of them, holders
+  included, which paid 8 of 10 receipts in a 24-relay test with 4 s epochs. With three phases an overlap is rare, and every
+  holder is asked (`operator-phases.md`).
 
 ## What failed
 
