@@ -107,8 +107,6 @@ impl Finding {
             None if method == Method::EqualBytes => outcome.trial_count > 0,
             // No rule hides a conversation's rhythm from a shared guard.
             None if goal == Goal::SenderToRecipient => false,
-            // A call that returns a week of messages within seconds must ask some operators for several epochs.
-            None if matches!(experiment.population, Population::AbsentExplicit | Population::AbsentFollowing) => false,
             None => outcome.is_above_chance,
         };
         Self { experiment, goal, method, outcome, is_violation }

@@ -85,7 +85,10 @@ impl Client {
 
     /// Returns the time until the next background poll, exponentially distributed with mean `mean_interval`. With a
     /// fixed period, a relay could recognize the client across days by the phase of its polls.
+    ///
+    /// While routine polls are catching up, the mean is at most three minutes.
     pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
+        let mean_interval = catch_up::limit_poll_interval(self, mean_interval);
         draw_exponential_delay(&mut self.router().fork_rng(), mean_interval)
     }
 

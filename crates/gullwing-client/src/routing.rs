@@ -48,12 +48,14 @@ pub use self::refusals::Priority;
 use self::refusals::Refusals;
 use self::sample::{GuardSet, Samples};
 use self::synchronization::SynchronizationState;
-use crate::store::{Store, StoreError};
+use crate::store::{Store, StoreError, Table};
 
 /// The tables that a backup includes. The clock offset is excluded, because it belongs to the device.
 pub(crate) const BACKUP_TABLES: &[&str] =
     &[sample::SAMPLES.name(), directory::SNAPSHOT.name(), directory::UPDATES.name()];
 
+/// The epoch and the time of the last delivery that came from the forwarding phase.
+const LATE_DELIVERY: Table<(), (Epoch, Timestamp)> = Table::new("late_delivery");
 /// For how long after a delivery a send may be a reply to it.
 const MAX_REPLY_WINDOW: Duration = Duration::from_mins(10);
 
@@ -149,7 +151,7 @@ struct State {
     refusals: Refusals,
     circuits: CircuitTable,
     contacts: ContactLog,
-    /// The epoch and the time of the last delivery that came from the forwarding phase.
+    /// A copy of [`LATE_DELIVERY`].
     late_delivery: Option<(Epoch, Timestamp)>,
     synchronization: SynchronizationState,
 }
@@ -184,7 +186,7 @@ impl Router {
             refusals: Refusals::default(),
             circuits: CircuitTable::default(),
             contacts: ContactLog::default(),
-            late_delivery: None,
+            late_delivery: store.read(|transaction| LATE_DELIVERY.get(transaction, &()))?,
             synchronization: SynchronizationState::default(),
             rng,
         };
@@ -290,12 +292,14 @@ impl Router {
 
     /// Records that a message of `epoch` was delivered. If the forwarding phase stored it, sends avoid that phase for a
     /// while, because a holder of the message could otherwise see the reply leave the client.
-    pub(crate) fn record_delivery(&self, epoch: Epoch) {
+    pub(crate) fn record_delivery(&self, epoch: Epoch) -> Result<(), StoreError> {
         let now = self.now();
         if self.options().avoids_overlaps
             && epoch.phase() == self.genesis().parameters.calendar.get_forwarding_phase(now)
         {
             self.core().state.lock().late_delivery = Some((epoch, now));
+            self.core().store.write(|transaction| LATE_DELIVERY.put(transaction, &(), &(epoch, now)))?;
         }
+        Ok(())
     }
 }

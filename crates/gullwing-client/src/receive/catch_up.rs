@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::placement::Placement;
@@ -28,6 +29,8 @@ const MAX_ISOLATED_POLL_COUNT: u8 = 3;
 /// The share of routine polls that visit a postponed epoch. If it were 1, the position of a visit among a client's
 /// polls would be predictable, and a guard that stores the epoch could match the two (`journal/linkability.md`).
 const CATCH_UP_PROBABILITY: f64 = 1.0 / 3.0;
+/// The longest mean poll interval during a catch-up. Each postponed epoch then takes nine minutes on average.
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_mins(3);
 
 /// What routine polls remember of each other. It changes about twice per epoch.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,6 +43,8 @@ struct PollHistory {
     follows_gap: bool,
     /// Whether the last poll postponed the current epoch, which the next one then must visit.
     has_postponed_current_epoch: bool,
+    /// Whether the last poll postponed an epoch that has no final answer yet.
+    is_catching_up: bool,
 }
 
 impl PollHistory {
@@ -50,6 +55,7 @@ impl PollHistory {
             isolated_poll_count: MAX_ISOLATED_POLL_COUNT,
             follows_gap: false,
             has_postponed_current_epoch: false,
+            is_catching_up: false,
         });
         if previous.epoch == epoch {
             return Self { isolated_poll_count: 0, ..previous };
@@ -63,6 +69,16 @@ impl PollHistory {
             follows_gap,
             ..previous
         }
+    }
+}
+
+/// Returns `mean_interval`, or a shorter one while epochs are postponed.
+pub(super) fn limit_poll_interval(client: &Client, mean_interval: Duration) -> Duration {
+    // The next poll reports a failure of the store.
+    let history = client.store().read(|transaction| POLL_HISTORY.get(transaction, &())).ok().flatten();
+    match history.is_some_and(|history| history.is_catching_up) {
+        true => mean_interval.min(CATCH_UP_POLL_INTERVAL),
+        false => mean_interval,
     }
 }
 
@@ -90,7 +106,7 @@ impl<'a> PollScheduler<'a> {
             return Ok(plans);
         }
         let current_epoch = self.client.router().get_current_epoch();
-        let mut has_postponed_current_epoch = false;
+        let (mut has_postponed_current_epoch, mut is_catching_up) = (false, false);
         let drawn_epoch = self.draw_past_epoch(&plans, current_epoch);
         let is_drawn = |plan: &Plan| Some(plan.address.epoch) == drawn_epoch;
         plans.sort_by_key(|plan| Reverse((is_near_expiry(plan), is_drawn(plan), plan.address.epoch)));
@@ -100,11 +116,14 @@ impl<'a> PollScheduler<'a> {
                 && (self.has_conflict(plan) || (self.needs_draw(plan) && !is_drawn(plan)));
             self.visits.extend((!is_postponed).then(|| (plan.address.epoch, Arc::clone(&plan.placement))));
             has_postponed_current_epoch |= is_postponed && is_current;
+            is_catching_up |= is_postponed && plan.is_unvisited();
             !is_postponed
         });
         let forwarding_phase = self.select_phase(None);
         plans.iter_mut().for_each(|plan| plan.forwarding_phase = forwarding_phase);
-        self.save_history(has_postponed_current_epoch)?;
+        if let Some(history) = self.history {
+            self.save_history(PollHistory { has_postponed_current_epoch, is_catching_up, ..history })?;
+        }
         Ok(plans)
     }
 
@@ -119,9 +138,9 @@ impl<'a> PollScheduler<'a> {
 
     /// Returns whether `plan` is the first visit to an epoch before the previous one, which an earlier poll postponed.
     fn needs_draw(&self, plan: &Plan) -> bool {
-        let is_catching_up =
+        let is_older =
             |history: PollHistory| history.isolated_poll_count == 0 && plan.address.epoch + 1 < history.epoch;
-        self.history.is_some_and(is_catching_up) && plan.is_unvisited() && !self.has_visited(plan.address.epoch)
+        self.history.is_some_and(is_older) && plan.is_unvisited() && !self.has_visited(plan.address.epoch)
     }
 
     fn has_visited(&self, epoch: Epoch) -> bool {
@@ -155,9 +174,7 @@ impl<'a> PollScheduler<'a> {
         self.client.parameters().calendar.select_forwarding_phase(self.client.router().now(), &epochs)
     }
 
-    fn save_history(&mut self, has_postponed_current_epoch: bool) -> Result<(), StoreError> {
-        let Some(history) = self.history else { return Ok(()) };
-        let history = PollHistory { has_postponed_current_epoch, ..history };
+    fn save_history(&mut self, history: PollHistory) -> Result<(), StoreError> {
         if self.stored_history.replace(history) != Some(history) {
             self.client.store().write(|transaction| POLL_HISTORY.put(transaction, &(), &history))?;
         }

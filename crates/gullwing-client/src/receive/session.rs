@@ -229,9 +229,13 @@ impl<'a> Session<'a> {
                 .filter_map(|assembly| commit_assembly(transaction, &self.plan, assembly).transpose())
                 .collect::<Result<Vec<_>, _>>()
         })?;
+        if !deliveries.is_empty()
+            && let Err(error) = self.client.router().record_delivery(self.plan.address.epoch)
+        {
+            tracing::warn!(%error, "the time of a delivery was not saved");
+        }
         deliveries.sort_by_key(|delivery| delivery.message.timestamp);
         for delivery in &deliveries {
-            self.client.router().record_delivery(self.plan.address.epoch);
             self.client.emit_event(|| Event::Delivered(delivery.clone()));
         }
         if !self.plan.is_subscription {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use gullwing_client::PollMode::{self, Full, Routine};
 use gullwing_client::PollReport;
 use gullwing_transport::cell::Destination;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::receive::{assert_acknowledged, save_daily_texts};
@@ -54,16 +54,18 @@ async fn routine_polls_catch_up_on_any_gap_without_giving_a_relay_two_roles() {
         }
         let texts = save_daily_texts(&alice, day_count).await;
         network.publish_directory(&[]);
-        for poll_count in 1.. {
+        let start = Instant::now();
+        loop {
             let is_complete = run_checked_poll(&network, &bob, Routine).await.is_complete;
             let expiring_texts = &texts[..day_count.saturating_sub(5)];
             assert!(bob.list_received_texts().starts_with(expiring_texts), "an epoch near expiry was postponed");
             if is_complete {
                 break;
             }
-            assert!(poll_count < 10 * day_count, "day_count={day_count}");
-            sleep(TIMEOUT).await;
+            assert!(start.elapsed() < 2 * HOUR, "day_count={day_count}");
+            sleep(bob.draw_poll_delay(DAY)).await;
         }
+        assert!((0..10).any(|_| bob.draw_poll_delay(DAY) > HOUR));
         assert_eq!(bob.list_received_texts(), texts);
         assert_acknowledged(&network, day_count);
     }
@@ -76,9 +78,11 @@ async fn a_reply_avoids_the_phase_that_stored_the_message() {
     save_daily_texts(&alice, 2).await;
     assert_eq!(bob.receive_texts(Full).await.len(), 2);
     for expected_phase in [(FIRST_EPOCH + 1).phase(), FIRST_EPOCH.phase()] {
-        bob.save_text("alice", "reply").await;
-        let guard = network.lock().nodes.observations.last().unwrap().guard;
-        assert_eq!(network.genesis.directory.get_relay(guard).unwrap().class.phase, expected_phase);
+        for sender in [&bob, &User::open(&network, bob.store.clone(), rand::random())] {
+            sender.save_text("alice", "reply").await;
+            let guard = network.lock().nodes.observations.last().unwrap().guard;
+            assert_eq!(network.genesis.directory.get_relay(guard).unwrap().class.phase, expected_phase);
+        }
         sleep(HOUR).await;
     }
 }
