@@ -2,6 +2,8 @@
 
 ## TLS or datagrams
 
+This comparison is superseded by the sessions in [poll-cpu.md](poll-cpu.md), which are the default.
+
 In a forwarding microbenchmark a lone cell cost 29 µs over TLS and 12 µs over UDP on a saturated core, and about
 62 µs on either when each cell woke the process. Both were built. A datagram link starts as a TLS link, exports its keys
 from that session, and moves each direction to UDP once a challenge sent that way has been echoed.
