@@ -53,7 +53,8 @@ pub struct LinkabilityOptions {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Rule {
-    /// Removed by giving one operator the records of relays in all six classes.
+    /// Removed by giving one operator the records of relays in all six classes. The clients also fetch no cover,
+    /// which would hide their conversations by itself.
     OneClassPerOperator,
     /// Removed by adding an identifier of the client to each of its requests.
     NothingSharedBetweenCircuits,

@@ -111,6 +111,9 @@ pub(super) async fn record_population(
 ) -> anyhow::Result<Vec<Record>> {
     let routing_options = RoutingOptions {
         avoids_overlaps: experiment.removed_rule != Some(Rule::AvoidOverlaps),
+        mean_cover_interval: RoutingOptions::default()
+            .mean_cover_interval
+            .filter(|_| experiment.removed_rule != Some(Rule::OneClassPerOperator)),
         ..RoutingOptions::default()
     };
     let plan = plan_world(experiment.population, options.relay_count, options.pair_count, routing_options, seed);

@@ -182,7 +182,8 @@ impl<'a> PollScheduler<'a> {
     }
 }
 
-fn is_near_expiry(plan: &Plan) -> bool {
+/// Returns whether the device may not poll again before the epoch of `plan` expires.
+pub(super) fn is_near_expiry(plan: &Plan) -> bool {
     let calendar = &plan.directory.parameters().calendar;
     plan.now + calendar.epoch_duration() * EXPIRY_MARGIN_EPOCHS >= calendar.get_expiry(plan.address.epoch)
 }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::acknowledgements::AcknowledgementQueue;
 use super::assembler::{Assembler, Assembly, Rejection};
+use super::catch_up::is_near_expiry;
 use super::cover;
 use super::inbox::commit_assembly;
 use super::plan::{Plan, Scope};
@@ -56,8 +57,11 @@ impl<'a> Session<'a> {
             direction: Direction::Receive,
             address: plan.key.address(),
         };
-        let priority =
-            if plan.is_explicit { Priority::Foreground } else { plan.progress.starvation.get_priority(plan.now) };
+        let priority = if plan.is_explicit || is_near_expiry(&plan) {
+            Priority::Foreground
+        } else {
+            plan.progress.starvation.get_priority(plan.now)
+        };
         let exchange = match plan.forwarding_phase {
             Some(phase) => client.router().open_exchange_in_phase(circuit_key, phase),
             None => client.router().open_exchange(circuit_key),

@@ -8,7 +8,7 @@ use gullwing_protocol::directory::RelayIndex;
 use tokio::time::{Instant, sleep};
 
 use crate::device::{Device, find_route};
-use crate::network::TestNetwork;
+use crate::network::{DAY, TestNetwork};
 use crate::user::{User, create_conversation};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -175,5 +175,21 @@ async fn a_send_finds_the_one_guard_of_its_sample_that_admits_it() {
         while device.send_bytes(0, 10).await.is_err() {
             assert!(started_at.elapsed() < Duration::from_secs(30));
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_cannot_fail_the_last_routine_poll_before_an_expiry() {
+    // Both iterations have the same seeds, so the first one finds the guard that refuses in the second.
+    let mut guard: Option<RelayIndex> = None;
+    for _ in 0..2 {
+        let (network, alice, bob) = create_conversation();
+        alice.save_text("bob", "text").await;
+        sleep(7 * DAY).await;
+        network.lock().connections.clear();
+        network.lock().faults.guards_refusing_connections.extend(guard);
+        assert_eq!(bob.receive_texts(PollMode::Routine).await, ["text"]);
+        let first_guard = network.lock().connections[0];
+        assert_eq!(*guard.get_or_insert(first_guard), first_guard);
     }
 }
