@@ -113,7 +113,11 @@ fn evaluate_guards(
         shared_fraction: shared_count as f64 / conversation_count,
         paired_fraction: paired_count as f64 / conversation_count,
         outcome: total.summarize(),
-        cover_detection_rate: detection_rates.into_iter().sum::<Option<f64>>().filter(|_| has_defences).map(|sum| sum / 2.0),
+        cover_detection_rate: detection_rates
+            .into_iter()
+            .sum::<Option<f64>>()
+            .filter(|_| has_defences)
+            .map(|sum| sum / 2.0),
     }
 }
 

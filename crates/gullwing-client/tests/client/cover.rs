@@ -74,3 +74,17 @@ async fn no_send_guard_carries_both_directions_even_if_it_is_connected() {
     }
     assert_eq!(all_reply_guards.len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn cover_adds_no_relay_to_a_full_poll_of_many_epochs() {
+    let mut fetched_epochs = Vec::new();
+    for serves_cover in [false, true] {
+        let (network, _, bob) = create_conversation();
+        network.lock().nodes.storage.serves_cover = serves_cover;
+        sleep(6 * 24 * HOUR).await;
+        bob.run_poll(Full).await;
+        assert_eq!(take_cover_count(&network) > 0, serves_cover);
+        fetched_epochs.push(network.lock().nodes.storage.fetched_epochs.clone());
+    }
+    assert_eq!(fetched_epochs[0], fetched_epochs[1]);
+}
