@@ -82,7 +82,7 @@ most 2.2 points. The partner sends 4 messages a day; a quiet client gets no othe
 - *Padding* a poll to the cover's count beats *adding* the cover (20 against 64), and costs less.
 - The wrong guess was that bursts always help. They cost a polling client something, and are kept for pushed ones.
 - Exact copies know the simulated users' habits, which real software would not.
-- Cover buys time and no more: about five times as much for a polling client, and less for a pushed one.
+- Cover buys time and no more: over seven times as much for a quiet polling client, and less for a pushed one.
 
 With production code at 60 relays, cover took a shared receive guard from 83.7 ± 8.8% to 48.2 ± 12.2% for polling clients,
 and from 91.0 ± 9.4% to 75.0 ± 12.8% for pushed ones. Chance is 14%, and the margins are at 99.99%. An earlier run of 30
