@@ -71,15 +71,17 @@ impl MachineState {
         self.nodes.iter().filter_map(|(_, meter)| meter.get_process_id()).collect()
     }
 
+    fn list_relays(&self) -> impl Iterator<Item = &(NodePlacement, Arc<UsageMeter>)> {
+        self.nodes.iter().filter(|(node, _)| node.role.to_relay().is_some())
+    }
+
     /// Returns the monitoring addresses of the relays.
     pub fn list_relay_metrics_addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        let relays = self.nodes.iter().filter(|(node, _)| node.role.to_relay().is_some());
-        relays.map(|(node, _)| get_metrics_address(self.assignment.listen_ip, node))
+        self.list_relays().map(|(node, _)| get_metrics_address(self.assignment.listen_ip, node))
     }
 
     fn count_relay_files(&self) -> u64 {
-        let relays = self.nodes.iter().filter(|(node, _)| node.role.to_relay().is_some());
-        relays.filter_map(|(_, meter)| meter.get_process_id()).map(count_open_files).sum()
+        self.list_relays().filter_map(|(_, meter)| meter.get_process_id()).map(count_open_files).sum()
     }
 
     /// Applies the coordinator's announcement, and forwards it to every child.

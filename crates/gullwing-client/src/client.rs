@@ -9,7 +9,7 @@ use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::token::SpendableToken;
 use gullwing_protocol::voucher::Voucher;
 use gullwing_runtime::clock::SystemClock;
-use gullwing_transport::socket::TcpSockets;
+use gullwing_transport::socket::SystemSockets;
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -96,7 +96,7 @@ impl Client {
             .ok_or_else(|| StoreError::Corrupt("the genesis record is missing".into()))?;
         Self::new(Environment {
             clock: Arc::new(SystemClock),
-            network: Arc::new(TlsNetwork::for_client(Arc::new(TcpSockets { socks5_proxy: options.socks5_proxy }))),
+            network: Arc::new(TlsNetwork::for_client(Arc::new(SystemSockets { socks5_proxy: options.socks5_proxy }))),
             store,
             rng: rand::make_rng(),
             directory_cache: DirectoryCache::new(Arc::new(genesis)),

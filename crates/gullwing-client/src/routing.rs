@@ -12,6 +12,7 @@ mod download;
 mod exchange;
 mod guard_link;
 mod guard_selection;
+mod guard_set;
 mod options;
 mod overlap;
 mod refusals;
@@ -20,9 +21,8 @@ mod sample;
 mod synchronization;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use gullwing_protocol::directory::{Direction, DirectoryError, DirectoryView, GuardHalf, OperatorClass};
+use gullwing_protocol::directory::{DirectoryError, DirectoryView, GuardHalf, OperatorClass};
 use gullwing_protocol::genesis::{Genesis, NetworkId};
 use gullwing_protocol::time::{Epoch, Phase, Timestamp};
 use gullwing_runtime::clock::Clock;
@@ -41,23 +41,19 @@ use self::clock::ClockOffset;
 pub use self::directory::DirectoryCache;
 pub use self::exchange::{Event, EventKind, Exchange, RequestId};
 use self::guard_link::GuardLinks;
+use self::guard_set::{GuardSet, LATE_DELIVERY};
 pub use self::options::{Hedging, RoutingOptions};
 use self::overlap::ContactLog;
 pub use self::overlap::Overlap;
 pub use self::refusals::Priority;
 use self::refusals::Refusals;
-use self::sample::{GuardSet, Samples};
+use self::sample::Samples;
 use self::synchronization::SynchronizationState;
-use crate::store::{Store, StoreError, Table};
+use crate::store::{Store, StoreError};
 
 /// The tables that a backup includes. The clock offset is excluded, because it belongs to the device.
 pub(crate) const BACKUP_TABLES: &[&str] =
     &[sample::SAMPLES.name(), directory::SNAPSHOT.name(), directory::UPDATES.name()];
-
-/// The epoch and the time of the last delivery that came from the forwarding phase.
-const LATE_DELIVERY: Table<(), (Epoch, Timestamp)> = Table::new("late_delivery");
-/// For how long after a delivery a send may be a reply to it.
-const MAX_REPLY_WINDOW: Duration = Duration::from_mins(10);
 
 /// The reason that a request, a directory update or a directory import failed.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -145,7 +141,7 @@ struct State {
     directory: Arc<DirectoryView>,
     clock_offset: ClockOffset,
     samples: Samples,
-    /// That of the latest send. Token requests accompany a send, so they must not show its time to the other half.
+    /// The half of the latest send. Token requests accompany a send, and must not show its time to the other half.
     guard_half: GuardHalf,
     links: GuardLinks,
     refusals: Refusals,
@@ -159,10 +155,6 @@ struct State {
 impl Core {
     fn get_time(&self, state: &State) -> Timestamp {
         state.clock_offset.correct_time(self.clock.now()).max(state.directory.timestamp())
-    }
-
-    fn get_default_guard_set(&self, class: OperatorClass) -> GuardSet {
-        GuardSet::new(class, self.state.lock().guard_half, &self.options)
     }
 
     fn stop_tasks(&self) {
@@ -254,52 +246,12 @@ impl Router {
     /// Like [`Self::open_exchange`], through the send guards of `half`.
     pub(crate) fn open_exchange_in_half(&self, key: CircuitKey, half: GuardHalf) -> Exchange {
         let class = self.select_class(key.epoch(), key.direction());
-        Exchange::new(self.clone(), CircuitId { subject: key, guard_set: GuardSet::new(class, half, self.options()) })
+        Exchange::new(self.clone(), CircuitId { key, guard_set: GuardSet::new(class, half, self.options()) })
     }
 
     /// Like [`Self::open_exchange`], through the guards and middles of `phase`, which must not store the epoch of `key`.
     pub(crate) fn open_exchange_in_phase(&self, key: CircuitKey, phase: Phase) -> Exchange {
         let guard_set = self.core().get_default_guard_set(OperatorClass { phase, direction: key.direction() });
-        Exchange::new(self.clone(), CircuitId { subject: key, guard_set })
-    }
-
-    /// Makes later token requests and synchronizations use the send guards of `half`.
-    pub(crate) fn set_default_guard_half(&self, half: GuardHalf) {
-        self.core().state.lock().guard_half = half;
-    }
-
-    /// Returns the guards that carry the current epoch's puts through `half`.
-    pub(crate) fn get_send_guard_set(&self, half: GuardHalf) -> GuardSet {
-        GuardSet::new(self.get_current_class(Direction::Send), half, self.options())
-    }
-
-    /// Returns the class of the guards that carry the current epoch's requests in `direction`.
-    pub(crate) fn get_current_class(&self, direction: Direction) -> OperatorClass {
-        self.select_class(self.get_current_epoch(), direction)
-    }
-
-    /// Returns the class of the guards for the mailboxes of `epoch`.
-    fn select_class(&self, epoch: Epoch, direction: Direction) -> OperatorClass {
-        let (calendar, now) = (&self.genesis().parameters.calendar, self.now());
-        let reply_window = MAX_REPLY_WINDOW.min(calendar.epoch_duration() / 8);
-        let late_delivery = self.core().state.lock().late_delivery;
-        let phase = late_delivery
-            .filter(|&(_, time)| direction == Direction::Send && (time..time + reply_window).contains(&now))
-            .and_then(|(delivery_epoch, _)| calendar.select_forwarding_phase(now, &[epoch, delivery_epoch]))
-            .or_else(|| calendar.select_forwarding_phase(now, &[epoch]));
-        OperatorClass { phase: phase.expect("one epoch excludes only one phase"), direction }
-    }
-
-    /// Records that a message of `epoch` was delivered. If the forwarding phase stored it, sends avoid that phase for a
-    /// while, because a holder of the message could otherwise see the reply leave the client.
-    pub(crate) fn record_delivery(&self, epoch: Epoch) -> Result<(), StoreError> {
-        let now = self.now();
-        if self.options().avoids_overlaps
-            && epoch.phase() == self.genesis().parameters.calendar.get_forwarding_phase(now)
-        {
-            self.core().state.lock().late_delivery = Some((epoch, now));
-            self.core().store.write(|transaction| LATE_DELIVERY.put(transaction, &(), &(epoch, now)))?;
-        }
-        Ok(())
+        Exchange::new(self.clone(), CircuitId { key, guard_set })
     }
 }

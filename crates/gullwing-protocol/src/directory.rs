@@ -68,18 +68,6 @@ pub struct OperatorClass {
     pub direction: Direction,
 }
 
-/// One of the two halves into which the operators of a send class are divided as guards.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct GuardHalf(pub bool);
-
-/// Returns the class for a new operator, and the half of it that has fewer active `relays`.
-pub fn assign_operator(relays: &[RelayEntry], receive_class_weight: u8) -> (OperatorClass, GuardHalf) {
-    let class = OperatorClass::select_shortest(relays, receive_class_weight);
-    let members = relays.iter().filter(|relay| relay.class == class && relay.is_active());
-    let count_members = |half| members.clone().filter(|relay| relay.guard_half == GuardHalf(half)).count();
-    (class, GuardHalf(count_members(true) < count_members(false)))
-}
-
 impl OperatorClass {
     /// Every class.
     pub const ALL: [Self; 6] = [
@@ -94,7 +82,7 @@ impl OperatorClass {
     /// Returns the class for a new operator. Classes with fewer than [`MIN_CLASS_OPERATOR_COUNT`] active operators
     /// are filled first, and then the one with the fewest active `relays` for its weight, counting the new relay. A
     /// send class has weight 1.
-    fn select_shortest(relays: &[RelayEntry], receive_class_weight: u8) -> Self {
+    fn select_smallest(relays: &[RelayEntry], receive_class_weight: u8) -> Self {
         let compute_size = |class: &Self| {
             let members = relays.iter().filter(|relay| relay.class == *class && relay.is_active());
             let mut operators = BTreeSet::new();
@@ -105,15 +93,22 @@ impl OperatorClass {
         Self::ALL.into_iter().min_by_key(compute_size).expect("there are six classes")
     }
 
-    /// Returns the class of the guards and middles at the start of `epoch`.
-    pub fn for_circuit(epoch: Epoch, direction: Direction) -> Self {
-        Self { phase: (epoch + 1).phase(), direction }
-    }
-
     /// Returns whether this class may forward in `direction` for the mailboxes of `epoch`.
     pub fn can_forward(self, epoch: Epoch, direction: Direction) -> bool {
         self.phase != epoch.phase() && self.direction == direction
     }
+}
+
+/// One of the two halves into which the operators of a send class are divided as guards.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct GuardHalf(pub bool);
+
+/// Returns the class for a new operator, and the half of it that has fewer active `relays`.
+pub fn assign_operator(relays: &[RelayEntry], receive_class_weight: u8) -> (OperatorClass, GuardHalf) {
+    let class = OperatorClass::select_smallest(relays, receive_class_weight);
+    let members = relays.iter().filter(|relay| relay.class == class && relay.is_active());
+    let count_members = |half| members.clone().filter(|relay| relay.guard_half == GuardHalf(half)).count();
+    (class, GuardHalf(count_members(true) < count_members(false)))
 }
 
 /// How to reach and authenticate a relay or issuer.

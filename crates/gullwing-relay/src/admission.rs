@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView};
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::median_filter::MedianFilter;
 use gullwing_transport::cell::Congestion;
 use parking_lot::Mutex;
 use rand::RngExt as _;
@@ -38,7 +39,7 @@ const MIN_SIGNIFICANT_DELAY: Duration = Duration::from_millis(16);
 
 /// A proportional-integral controller of the admission probability.
 struct Controller {
-    samples: [Duration; WINDOW_LENGTH],
+    delays: MedianFilter<WINDOW_LENGTH>,
     /// The integral term, which converges to the share of the arrivals that the relay can serve.
     base_probability: f64,
     target_delay: Duration,
@@ -46,16 +47,15 @@ struct Controller {
 
 impl Controller {
     fn new() -> Self {
-        Self { samples: [Duration::ZERO; WINDOW_LENGTH], base_probability: 1.0, target_delay: RECEIVE_TARGET_DELAY }
+        Self { delays: MedianFilter::default(), base_probability: 1.0, target_delay: RECEIVE_TARGET_DELAY }
     }
 
     fn get_queueing_delay(&self) -> Duration {
-        *{ self.samples }.select_nth_unstable(WINDOW_LENGTH / 2).1
+        self.delays.compute_median()
     }
 
     fn add_sample(&mut self, delay: Duration, target_delay: Duration) {
-        self.samples.rotate_right(1);
-        self.samples[0] = if delay < MIN_SIGNIFICANT_DELAY { Duration::ZERO } else { delay };
+        self.delays.add_sample(if delay < MIN_SIGNIFICANT_DELAY { Duration::ZERO } else { delay });
         let delay = self.get_queueing_delay();
         let ratio = delay.div_duration_f64(target_delay);
         // Samples become rarer as the delay grows, so each covers more time.
@@ -67,21 +67,21 @@ impl Controller {
 
     /// `overdue_time` is the lateness of the next sample so far. It limits what a burst adds before that sample.
     fn get_admission_probability(&self, overdue_time: Duration) -> f64 {
-        let was_late = !self.samples[0].is_zero();
+        let was_late = !self.delays.samples()[0].is_zero();
         let delay = self.get_queueing_delay().max(if was_late { overdue_time } else { Duration::ZERO });
         let ratio = delay.div_duration_f64(self.target_delay) / PROPORTIONAL_DELAY_RATIO;
         MIN_ADMISSION_PROBABILITY.max(self.base_probability / ratio.max(1.0).powi(2))
     }
 
     fn is_idle(&self) -> bool {
-        self.base_probability >= 1.0 && self.samples.iter().all(Duration::is_zero)
+        self.base_probability >= 1.0 && self.delays.samples().iter().all(Duration::is_zero)
     }
 }
 
 struct AdmissionState {
     controller: Controller,
     next_sample_time: Instant,
-    /// Of the circuits for which the relay is a guard.
+    /// The direction of the circuits for which the relay is a guard.
     direction: Direction,
     /// The shortest standing delay of that direction's request queue since the last sample.
     request_delay: Option<Duration>,
@@ -90,12 +90,12 @@ struct AdmissionState {
 
 /// The relay's admission state, which the listener and the event loop share.
 #[derive(Clone)]
-pub(crate) struct Admission {
+pub(crate) struct AdmissionControl {
     state: Arc<Mutex<AdmissionState>>,
     metrics: Arc<Metrics>,
 }
 
-impl Admission {
+impl AdmissionControl {
     pub(crate) fn new(rng: StdRng, metrics: Arc<Metrics>) -> Self {
         let state = AdmissionState {
             controller: Controller::new(),

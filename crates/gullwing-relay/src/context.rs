@@ -10,7 +10,7 @@ use gullwing_transport::onion::OnionSecret;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use crate::admission::Admission;
+use crate::admission::AdmissionControl;
 use crate::greeting::StatusSource;
 use crate::links::Links;
 use crate::metrics::Metrics;
@@ -24,7 +24,7 @@ pub(crate) struct RelayContext {
     /// The start of the current iteration of the event loop.
     pub(crate) now: Instant,
     pub(crate) links: Links,
-    pub(crate) admission: Admission,
+    pub(crate) admission: AdmissionControl,
     pub(crate) status_source: StatusSource,
     pub(crate) rng: StdRng,
     pub(crate) metrics: Arc<Metrics>,

@@ -25,8 +25,8 @@ use crate::config::RelayConfig;
 use crate::error::RelayError;
 use crate::node::{RelayInputs, run_node};
 
-/// A disk that synchronizes faster than this does so on the relay's thread. That delays other cells no more than a pause
-/// of the event loop does (`journal/message-cost.md`).
+/// A disk that synchronizes faster than this does so on the relay's thread. That delays other cells no more than a
+/// pause of the event loop does (`journal/message-cost.md`).
 const INLINE_SYNC_LIMIT: Duration = Duration::from_millis(8);
 
 /// The key of the account that pays the relay's bond and receives its credit.

@@ -9,14 +9,14 @@ use gullwing_transport::link::Greeting;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::admission::Admission;
+use crate::admission::AdmissionControl;
 
 /// Builds [`Cell::Status`]. The listener uses it outside the event loop, during handshakes.
 #[derive(Clone)]
 pub(crate) struct StatusSource {
     clock: Arc<dyn Clock>,
     directory: watch::Receiver<Arc<DirectoryView>>,
-    admission: Admission,
+    admission: AdmissionControl,
     silent_relays: Arc<Mutex<Vec<RelayIndex>>>,
 }
 
@@ -24,7 +24,7 @@ impl StatusSource {
     pub(crate) fn new(
         clock: Arc<dyn Clock>,
         directory: watch::Receiver<Arc<DirectoryView>>,
-        admission: Admission,
+        admission: AdmissionControl,
     ) -> Self {
         Self { clock, directory, admission, silent_relays: Arc::default() }
     }

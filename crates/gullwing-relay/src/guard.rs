@@ -25,7 +25,7 @@ const REFUSAL_DURATION: Duration = Duration::from_millis(80);
 
 /// The admission decision for a connection's recent cells.
 #[derive(Clone, Copy)]
-struct Session {
+struct ClientSession {
     admission: Result<(), Congestion>,
     expires_at: Instant,
 }
@@ -45,7 +45,7 @@ pub(crate) struct Guard {
     clients: HashMap<LinkId, LinkedHashMap<ClientCircuit, CircuitTag, RandomState>>,
     /// The inverse of `clients`.
     routes: HashMap<CircuitTag, (LinkId, ClientCircuit)>,
-    sessions: HashMap<LinkId, Session>,
+    sessions: HashMap<LinkId, ClientSession>,
 }
 
 impl Guard {
@@ -74,9 +74,9 @@ impl Guard {
         now: Instant,
         admit_session: impl FnOnce() -> Result<(), Congestion>,
     ) -> Result<(), Congestion> {
-        let session = self.sessions.entry(link).or_insert(Session { admission: Ok(()), expires_at: now });
+        let session = self.sessions.entry(link).or_insert(ClientSession { admission: Ok(()), expires_at: now });
         if now > session.expires_at {
-            *session = Session { admission: admit_session(), expires_at: now + REFUSAL_DURATION };
+            *session = ClientSession { admission: admit_session(), expires_at: now + REFUSAL_DURATION };
         }
         if session.admission.is_ok() {
             session.expires_at = now + SESSION_IDLE_TIMEOUT;
@@ -118,7 +118,7 @@ impl Guard {
             // The acknowledgement of a push or of a slow page must not be refused.
             if layer.is_ok() {
                 self.sessions
-                    .insert(*link, Session { admission: Ok(()), expires_at: context.now + SESSION_IDLE_TIMEOUT });
+                    .insert(*link, ClientSession { admission: Ok(()), expires_at: context.now + SESSION_IDLE_TIMEOUT });
             }
             context.links.send_on_link(*link, &Cell::FromGuard { tag: circuit.tag, layer });
         }

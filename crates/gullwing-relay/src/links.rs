@@ -203,7 +203,7 @@ impl Links {
         self.datagrams.as_ref().map_or(Duration::ZERO, DatagramEndpoint::get_round_trip_time)
     }
 
-    /// Sets the relay's own direction. A receive-class relay forwards no sends, so the sessions that it starts can wait.
+    /// Sets the relay's own direction. A receive-class relay forwards no sends, so it starts deferrable sessions.
     pub(crate) fn set_direction(&mut self, direction: Direction) {
         self.datagrams
             .iter_mut()
@@ -211,8 +211,8 @@ impl Links {
     }
 
     /// Reads the sessions that receive-class relays started once per `interval`, or as their packets arrive.
-    pub(crate) fn set_deferral(&mut self, interval: Option<Duration>) {
-        self.datagrams.iter_mut().for_each(|endpoint| endpoint.set_deferral(interval));
+    pub(crate) fn set_deferral_interval(&mut self, interval: Option<Duration>) {
+        self.datagrams.iter_mut().for_each(|endpoint| endpoint.set_deferral_interval(interval));
     }
 
     /// Returns about how many nodes this relay exchanges cells with.

@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::admission::Admission;
+use crate::admission::AdmissionControl;
 use crate::claims::{ClaimsContext, ClaimsStatus, finish_claims, run_claims};
 use crate::config::RelayConfig;
 use crate::context::RelayContext;
@@ -144,7 +144,7 @@ impl Node {
     async fn spawn_data_plane(&mut self, shutdown: CancellationToken) -> Result<tokio::task::Id, RelayError> {
         let network = Arc::clone(&self.inputs.network);
         let metrics = Arc::new(Metrics::register(&mut self.registry));
-        let admission = Admission::new(self.derive_rng(), Arc::clone(&metrics));
+        let admission = AdmissionControl::new(self.derive_rng(), Arc::clone(&metrics));
         self.tasks.spawn(admission.clone().run_controller(self.get_id(), self.directory.subscribe()));
         let status_source =
             StatusSource::new(Arc::clone(&self.inputs.clock), self.directory.subscribe(), admission.clone());

@@ -10,18 +10,18 @@ use tokio::time::Instant;
 
 /// The time between two paced iterations, and so the most that one hop is delayed, on a relay that carries sends.
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
-/// The longest interval of a relay that has seen no sender's request for [`SEND_MEMORY`]. A poll waits up to five
-/// times, which together must not exceed the margin of a client's hedge timer.
+/// The longest interval of a relay that has seen no sender's request for [`SEND_IDLE_TIMEOUT`]. A poll waits up to
+/// five times, which together must not exceed the margin of a client's hedge timer.
 const MAX_RECEIVE_INTERVAL: Duration = Duration::from_millis(12);
 /// A shorter interval is not used: on so fast a network, pauses cost more than their batches save.
 const MIN_RECEIVE_INTERVAL: Duration = Duration::from_millis(4);
-const SEND_MEMORY: Duration = Duration::from_secs(10);
+const SEND_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time over which events are counted for the next decision.
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
 /// The mean number of events per interval below which a pause saves too little.
 const MIN_BATCH_LENGTH: f64 = 2.0;
-/// The interval without sends is at most the round-trip time between relays divided by this. On a fast network, pauses would
-/// otherwise throttle clients that wait for each answer, and with them the batches.
+/// The interval without sends is at most the round-trip time between relays divided by this. On a fast network,
+/// pauses would otherwise throttle clients that wait for each answer, and with them the batches.
 const ROUND_TRIP_DIVISOR: u32 = 4;
 
 /// Blocks the relay's thread for a duration.
@@ -66,18 +66,18 @@ impl Pacer {
             self.receive_interval = if interval < MIN_RECEIVE_INTERVAL { Duration::ZERO } else { interval };
         }
         if has_send_request {
-            self.carries_sends_until = now + SEND_MEMORY;
+            self.carries_sends_until = now + SEND_IDLE_TIMEOUT;
         }
     }
 
     /// Returns the time for which the iteration after the one at `started_at` waits, if it does.
-    pub(crate) fn get_next_iteration(&self, started_at: Instant) -> Option<Instant> {
+    pub(crate) fn get_next_iteration_time(&self, started_at: Instant) -> Option<Instant> {
         let interval = if started_at < self.carries_sends_until { SEND_INTERVAL } else { self.receive_interval };
         self.is_batch_expected(interval).then(|| started_at + interval)
     }
 
     /// Returns the interval at which a relay that cannot pause for that long reads polls, if it defers them.
-    pub(crate) fn get_poll_deferral(&self, now: Instant) -> Option<Duration> {
+    pub(crate) fn get_deferral_interval(&self, now: Instant) -> Option<Duration> {
         Some(self.receive_interval)
             .filter(|&interval| now < self.carries_sends_until && self.is_batch_expected(interval))
     }
@@ -96,7 +96,7 @@ mod tests {
         let mut pacer = Pacer::new(drop);
         let now = pacer.period_start + MEASUREMENT_PERIOD;
         pacer.record_input(event_rate / 10, has_send_request, now, || Duration::from_millis(round_trip_ms));
-        pacer.get_next_iteration(now).map(|time| (time - now).as_millis())
+        pacer.get_next_iteration_time(now).map(|time| (time - now).as_millis())
     }
 
     #[test]
@@ -113,7 +113,7 @@ mod tests {
         let now = pacer.period_start + MEASUREMENT_PERIOD;
         pacer.record_input(60, true, now, || Duration::from_millis(50));
         assert_eq!(
-            [now, now + SEND_MEMORY].map(|time| pacer.get_poll_deferral(time)),
+            [now, now + SEND_IDLE_TIMEOUT].map(|time| pacer.get_deferral_interval(time)),
             [Some(MAX_RECEIVE_INTERVAL), None]
         );
     }

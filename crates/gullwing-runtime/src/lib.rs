@@ -7,6 +7,7 @@ pub mod clock;
 pub mod config;
 pub mod disk;
 pub mod files;
+pub mod median_filter;
 #[cfg(feature = "simulation")]
 pub mod memory_disk;
 pub mod monitoring;

@@ -143,8 +143,8 @@ impl DatagramEndpoint {
     }
 
     /// Receives deferrable packets once per `interval`, or as they arrive.
-    pub fn set_deferral(&mut self, interval: Option<Duration>) {
-        self.socket.set_deferral(interval);
+    pub fn set_deferral_interval(&mut self, interval: Option<Duration>) {
+        self.socket.set_deferral_interval(interval);
     }
 
     /// Stops sending datagrams to `peer` until one arrives from it, or a new handshake succeeds.
@@ -162,7 +162,7 @@ impl DatagramEndpoint {
 
     /// Returns the median duration of the latest handshakes, each of which is one round trip, or zero at first.
     pub fn get_round_trip_time(&self) -> Duration {
-        self.handshakes.get_median_duration()
+        self.handshakes.durations.compute_median()
     }
 
     /// Returns the number of relays that had a handshake within about the lifetime of a session.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gullwing_runtime::clock::{Clock, SystemClock};
 
-use crate::socket::{Sockets, TcpSockets};
+use crate::socket::{Sockets, SystemSockets};
 
 /// A machine's calendar clock and sockets.
 #[derive(Clone)]
@@ -17,6 +17,6 @@ pub struct Host {
 
 impl Default for Host {
     fn default() -> Self {
-        Self { clock: Arc::new(SystemClock), sockets: Arc::new(TcpSockets::default()) }
+        Self { clock: Arc::new(SystemClock), sockets: Arc::new(SystemSockets::default()) }
     }
 }

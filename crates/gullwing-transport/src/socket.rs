@@ -36,10 +36,10 @@ pub trait DatagramSocket: Send {
     /// Reads one datagram into `buffer`, and returns its source.
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>>;
     /// Permits the socket to deliver *deferrable* datagrams, those whose first byte is odd, only once per `interval`.
-    fn set_deferral(&mut self, _interval: Option<Duration>) {}
+    fn set_deferral_interval(&mut self, _interval: Option<Duration>) {}
 }
 
-/// A source of byte streams. Addresses have the form `host:port`.
+/// A source of byte streams and datagram sockets. Addresses have the form `host:port`.
 #[async_trait]
 pub trait Sockets: Send + Sync + 'static {
     /// Connects to `address`. The caller applies the timeout.
@@ -54,13 +54,13 @@ pub trait Sockets: Send + Sync + 'static {
 
 /// The operating system's TCP and UDP.
 #[derive(Debug, Clone, Default)]
-pub struct TcpSockets {
+pub struct SystemSockets {
     /// The `host:port` of a SOCKS5 proxy for all outgoing connections. The proxy resolves host names.
     pub socks5_proxy: Option<String>,
 }
 
 #[async_trait]
-impl Sockets for TcpSockets {
+impl Sockets for SystemSockets {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>> {
         configure_stream(match &self.socks5_proxy {
             None => TcpStream::connect(address).await?,

@@ -7,13 +7,13 @@ use futures::{SinkExt as _, StreamExt as _};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_transport::cell::Congestion;
 use gullwing_transport::link::{Link, LinkProtocol, Network};
-use gullwing_transport::socket::TcpSockets;
+use gullwing_transport::socket::SystemSockets;
 use gullwing_transport::tls::TlsNetwork;
 use tokio::task::JoinHandle;
 
 fn create_node() -> (NodeId, TlsNetwork) {
     let key = SigningKey::generate(&mut rand::rng());
-    (NodeId(key.public_key()), TlsNetwork::for_node(Arc::new(TcpSockets::default()), &key))
+    (NodeId(key.public_key()), TlsNetwork::for_node(Arc::new(SystemSockets::default()), &key))
 }
 
 fn allocate_address() -> String {
@@ -30,7 +30,7 @@ async fn start_server() -> (NodeId, String, JoinHandle<Link>) {
 #[tokio::test]
 async fn identifies_a_node_and_not_a_client() {
     let (node_id, node) = create_node();
-    let client = TlsNetwork::for_client(Arc::new(TcpSockets::default()));
+    let client = TlsNetwork::for_client(Arc::new(SystemSockets::default()));
     for (network, expected_peer) in [(node, Some(node_id)), (client, None)] {
         let (id, address, accepted) = start_server().await;
         let mut link = network.connect(id, &address, LinkProtocol::Cells).await.unwrap();
@@ -56,7 +56,7 @@ async fn greets_a_client_before_reading_the_end_of_its_handshake() {
     let address = allocate_address();
     let greeting = Arc::new(|| Ok(Bytes::from_static(b"greeting")));
     let mut links = server.listen(&address, LinkProtocol::Cells, Some(greeting)).await.unwrap();
-    let client = TlsNetwork::for_client(Arc::new(TcpSockets::default()));
+    let client = TlsNetwork::for_client(Arc::new(SystemSockets::default()));
     // The server is not polled after the client has sent its last handshake message.
     let mut link = tokio::select! {
         link = client.connect(id, &address, LinkProtocol::Cells) => link.unwrap(),
@@ -72,7 +72,7 @@ async fn tells_a_refused_client_the_congestion_and_never_refuses_a_node() {
         let ((id, server), address) = (create_node(), allocate_address());
         let greeting = Arc::new(move || Err(congestion));
         tokio::spawn(server.listen(&address, LinkProtocol::Cells, Some(greeting)).await.unwrap().count());
-        let client = TlsNetwork::for_client(Arc::new(TcpSockets::default()));
+        let client = TlsNetwork::for_client(Arc::new(SystemSockets::default()));
         let error = client.connect(id, &address, LinkProtocol::Cells).await.err().unwrap();
         assert_eq!(error.downcast::<Congestion>().unwrap(), congestion);
         assert!(create_node().1.connect(id, &address, LinkProtocol::Cells).await.is_ok());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, anyhow, ensure};
 use borsh::BorshDeserialize;
-use gullwing_transport::socket::{Sockets as _, TcpSockets};
+use gullwing_transport::socket::{Sockets as _, SystemSockets};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -27,7 +27,7 @@ pub(crate) struct AgentClient {
 }
 
 async fn open_channel(address: &str) -> io::Result<(Channel, Greeting)> {
-    let mut channel = Channel::new(TcpSockets::default().connect(address).await?);
+    let mut channel = Channel::new(SystemSockets::default().connect(address).await?);
     let greeting = channel.receive_message().await?;
     Ok((channel, greeting))
 }

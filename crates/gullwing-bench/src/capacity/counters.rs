@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use gullwing::monitoring_client::{fetch_text, sum_metric};
 
 use crate::machine::MachineState;
+use crate::report::round_hundredths;
 
 const COUNTER_NAMES: [&str; 7] =
     ["received_cells", "key_agreements", "puts", "fetches", "accepted_receipts", "commits", "refusals"];
@@ -23,7 +24,7 @@ impl Counters {
     /// Returns the increase of each counter since `start`, divided by `message_count`.
     pub(super) fn compute_means(&self, start: &Self, message_count: u64) -> BTreeMap<&'static str, f64> {
         let increases = self.0.iter().zip(start.0).map(|(end, start)| end.saturating_sub(start) as f64);
-        let means = increases.map(|increase| (increase * 100.0 / message_count.max(1) as f64).round() / 100.0);
+        let means = increases.map(|increase| round_hundredths(increase / message_count.max(1) as f64));
         COUNTER_NAMES.into_iter().zip(means).collect()
     }
 }

@@ -31,7 +31,7 @@ fn build_history(delivery_times_s: &[f64]) -> History {
 /// The load ends at 100 s and the drain at 120 s. Relays 10 to 12 are the recipient's guards and middles.
 fn compute_verdict(history: &History, workload_text: &str, poll_s: f64) -> Verdict {
     let workload = Workload::parse_partial(workload_text).unwrap();
-    let class = OperatorClass::for_circuit(Epoch(0), Direction::Receive);
+    let class = OperatorClass { phase: Epoch(1).phase(), direction: Direction::Receive };
     let forwarders = [10, 11, 12].map(|relay: u8| Forwarder {
         relay: relay.into(),
         operator: AccountId([relay; 32]),

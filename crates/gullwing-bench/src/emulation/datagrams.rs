@@ -85,7 +85,7 @@ impl DatagramSocket for EmulatedDatagramSocket {
         Poll::Ready(Ok(source))
     }
 
-    fn set_deferral(&mut self, interval: Option<Duration>) {
-        self.socket.set_deferral(interval);
+    fn set_deferral_interval(&mut self, interval: Option<Duration>) {
+        self.socket.set_deferral_interval(interval);
     }
 }

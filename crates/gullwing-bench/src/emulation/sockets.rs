@@ -10,7 +10,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{SinkExt as _, StreamExt as _, stream};
-use gullwing_transport::socket::{ByteStream, DatagramSocket, IncomingStreams, Sockets, TcpSockets, resolve_address};
+use gullwing_transport::socket::{
+    ByteStream, DatagramSocket, IncomingStreams, Sockets, SystemSockets, resolve_address,
+};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWriteExt as _, ReadBuf};
 use tokio::net::TcpStream;
@@ -163,12 +165,12 @@ impl Sockets for EmulatedSockets {
     }
 
     async fn listen(&self, address: &str) -> io::Result<IncomingStreams> {
-        TcpSockets::default().listen(address).await
+        SystemSockets::default().listen(address).await
     }
 
     async fn bind_datagrams(&self, address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
         let Endpoint::Relay(index) = self.endpoint else { return Ok(None) };
-        let socket = TcpSockets::default().bind_datagrams(address).await?;
+        let socket = SystemSockets::default().bind_datagrams(address).await?;
         Ok(socket.map(|socket| Box::new(EmulatedDatagramSocket::new(socket, Arc::clone(&self.emulator), index)) as _))
     }
 }

@@ -16,7 +16,7 @@ use gullwing_protocol::signature::{NodeId, SigningKey};
 use super::keys::{KeySearch, ScalarTable};
 use super::receipts::{Delivery, DeliveryFactory};
 
-/// Tokens are spent evenly over this many epochs. It is even, so that both parities store equally.
+/// Tokens are spent evenly over this many epochs. It is a multiple of three, so all phases store equally.
 const SPENDING_EPOCH_COUNT: u32 = 6;
 
 /// One relay's signed transactions.

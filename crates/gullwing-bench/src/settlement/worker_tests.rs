@@ -23,7 +23,7 @@ use gullwing_relay::store::{SlotStore, Store, StoreLimits};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::ledger_client::LedgerClient;
-use gullwing_transport::socket::TcpSockets;
+use gullwing_transport::socket::SystemSockets;
 use gullwing_transport::tls::TlsNetwork;
 use gullwing_validator::{Sequencer, ServiceInputs, SoloKey};
 use tokio::sync::watch;
@@ -96,7 +96,7 @@ impl Scenario {
         let (group_key, signer) = (SoloKey::generate(&mut rand::make_rng()), TokenSigner::generate(Epoch(0)));
         let (genesis, clock) = (create_genesis(&address, &group_key, &signer), Arc::new(SteppedClock::default()));
         clock.set_time(get_claim_opening(&genesis.parameters, Epoch(0)));
-        let sockets = Arc::new(TcpSockets::default());
+        let sockets = Arc::new(SystemSockets::default());
         let inputs = ServiceInputs {
             genesis: Arc::clone(&genesis),
             identity: derive_key(VALIDATOR_SEED),

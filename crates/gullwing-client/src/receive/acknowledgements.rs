@@ -49,20 +49,24 @@ impl Acknowledgement {
     }
 
     /// Returns `None` if the relay has left the directory.
-    fn submit_request(&self, exchange: &mut Exchange, plan: &Plan, form: Form) -> Option<RequestId> {
+    fn submit_request(&self, exchange: &mut Exchange, plan: &Plan, form: RequestForm) -> Option<RequestId> {
         if self.tombstone.token_id == COVER_TOKEN_ID {
             let build_request = |authorization| Request::AcknowledgeCover(authorization, Padding::default());
             return match form {
-                Form::Compact => Some(exchange.submit(Destination::Relay(self.relay), move |_| build_request(None))),
+                RequestForm::Compact => {
+                    Some(exchange.submit(Destination::Relay(self.relay), move |_| build_request(None)))
+                }
                 _ => submit_authorized_request(exchange, plan, self.relay, move |authorization| {
                     build_request(Some(authorization))
                 }),
             };
         }
         let request_without_authorization = self.receipt.as_ref().and_then(|record| match form {
-            Form::Compact => Some(Request::AcknowledgeCompact(self.tombstone.clone(), record.receipt.clone().into())),
-            Form::WithAuthorization => None,
-            Form::WithManifest => Some(Request::SubmitReceipt(Box::new(record.clone()))),
+            RequestForm::Compact => {
+                Some(Request::AcknowledgeCompact(self.tombstone.clone(), record.receipt.clone().into()))
+            }
+            RequestForm::WithAuthorization => None,
+            RequestForm::WithManifest => Some(Request::SubmitReceipt(Box::new(record.clone()))),
         });
         if let Some(request) = request_without_authorization {
             return Some(exchange.submit(Destination::Relay(self.relay), move |_| request.clone()));
@@ -80,8 +84,8 @@ impl Acknowledgement {
 /// Sends stored acknowledgements during one session.
 #[derive(Default)]
 pub(crate) struct AcknowledgementQueue {
-    waiting: VecDeque<(Acknowledgement, Form)>,
-    in_flight: BTreeMap<RequestId, (Acknowledgement, Form)>,
+    waiting: VecDeque<(Acknowledgement, RequestForm)>,
+    in_flight: BTreeMap<RequestId, (Acknowledgement, RequestForm)>,
     /// Absent until [`Self::start_batching`].
     next_batch_at: Option<Instant>,
     completed: Vec<Acknowledgement>,
@@ -90,7 +94,7 @@ pub(crate) struct AcknowledgementQueue {
 
 /// The requests that can carry an acknowledgement. Each adds what a relay that refused the previous one lacks.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Form {
+enum RequestForm {
     Compact,
     WithAuthorization,
     WithManifest,
@@ -98,7 +102,7 @@ enum Form {
 
 impl AcknowledgementQueue {
     pub(crate) fn extend(&mut self, entries: Vec<Acknowledgement>) {
-        self.waiting.extend(entries.into_iter().map(|entry| (entry, Form::Compact)));
+        self.waiting.extend(entries.into_iter().map(|entry| (entry, RequestForm::Compact)));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -141,11 +145,13 @@ impl AcknowledgementQueue {
         }
         let Some((entry, form)) = self.in_flight.remove(&request_id) else { return };
         match kind {
-            EventKind::Completed(Response::Refused(Refusal::Unauthorized)) if form == Form::Compact => {
-                self.waiting.push_front((entry, Form::WithAuthorization));
+            EventKind::Completed(Response::Refused(Refusal::Unauthorized)) if form == RequestForm::Compact => {
+                self.waiting.push_front((entry, RequestForm::WithAuthorization));
             }
             EventKind::Completed(Response::Refused(Refusal::UnknownManifest)) => match entry.receipt {
-                Some(_) if form != Form::WithManifest => self.waiting.push_front((entry, Form::WithManifest)),
+                Some(_) if form != RequestForm::WithManifest => {
+                    self.waiting.push_front((entry, RequestForm::WithManifest))
+                }
                 _ => self.completed.push(entry),
             },
             EventKind::Completed(Response::Saved | Response::Refused(Refusal::Invalid)) => self.completed.push(entry),

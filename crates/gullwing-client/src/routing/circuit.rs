@@ -19,8 +19,9 @@ pub(super) use self::path::{AttemptId, Delivery, Outcome, Path, PathId, ReplyRou
 use super::RoutingError;
 use super::guard_link::LinkId;
 use super::guard_selection::FAILURE_MEMORY;
+use super::guard_set::GuardSet;
 use super::round_trip::RoundTripEstimator;
-use super::sample::{Growth, GuardSet, Samples};
+use super::sample::{Growth, Samples};
 
 /// The most circuits kept without an exchange, at about 1 KB each. An evicted circuit costs new key encapsulations.
 const MAX_IDLE_CIRCUIT_COUNT: usize = 32;
@@ -65,18 +66,18 @@ impl CircuitKey {
 /// Identifies a circuit. An address that is reached through two phases has an unrelated circuit in each.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
 pub(super) struct CircuitId {
-    pub subject: CircuitKey,
+    pub key: CircuitKey,
     /// The guards. The middles have the same class.
     pub guard_set: GuardSet,
 }
 
 impl CircuitId {
     pub(super) fn epoch(self) -> Epoch {
-        self.subject.epoch()
+        self.key.epoch()
     }
 
     pub(super) fn direction(self) -> Direction {
-        self.subject.direction()
+        self.key.direction()
     }
 }
 
@@ -124,7 +125,7 @@ impl SilentHops {
 }
 
 pub(super) struct Circuit {
-    pub key: CircuitId,
+    pub id: CircuitId,
     exchange_count: usize,
     paths: Vec<Path>,
     middles: Vec<RelayIndex>,
@@ -150,7 +151,7 @@ impl Circuit {
         let is_current = self.middles_version == Some(directory.version());
         let are_all_silent = self.middles.iter().all(|&middle| self.silent_hops.contains(Hop::Middle(middle), now));
         if !is_current || (are_all_silent && self.growth.try_grow(time)) {
-            self.middles = samples.get_middles(directory, self.key, self.growth.get_sample_length());
+            self.middles = samples.get_middles(directory, self.id, self.growth.get_sample_length());
             self.middles_version = Some(directory.version());
         }
         &self.middles
@@ -186,12 +187,12 @@ impl Circuit {
 pub(super) struct CircuitTable(Vec<Circuit>);
 
 impl CircuitTable {
-    /// Creates the circuit `key` if necessary, and keeps it until the matching [`Self::release_circuit`].
-    pub(crate) fn acquire_circuit(&mut self, key: CircuitId) {
-        let mut circuit = match self.0.iter().position(|circuit| circuit.key == key) {
+    /// Creates the circuit `id` if necessary, and keeps it until the matching [`Self::release_circuit`].
+    pub(crate) fn acquire_circuit(&mut self, id: CircuitId) {
+        let mut circuit = match self.0.iter().position(|circuit| circuit.id == id) {
             Some(index) => self.0.remove(index),
             None => Circuit {
-                key,
+                id,
                 exchange_count: 0,
                 paths: Vec::new(),
                 middles: Vec::new(),
@@ -207,8 +208,8 @@ impl CircuitTable {
         self.0.push(circuit);
     }
 
-    pub(crate) fn release_circuit(&mut self, key: CircuitId) {
-        self.get_circuit(key).exchange_count -= 1;
+    pub(crate) fn release_circuit(&mut self, id: CircuitId) {
+        self.get_circuit(id).exchange_count -= 1;
         let mut idle_indexes = (0..self.0.len()).filter(|&index| self.0[index].exchange_count == 0);
         if let Some(oldest_index) = idle_indexes.next()
             && idle_indexes.count() >= MAX_IDLE_CIRCUIT_COUNT
@@ -219,12 +220,12 @@ impl CircuitTable {
 
     /// Erases the keys of the idle circuits of epochs before `epoch`.
     pub(crate) fn remove_idle_before(&mut self, epoch: Epoch) {
-        self.0.retain(|circuit| circuit.exchange_count > 0 || circuit.key.epoch() >= epoch);
+        self.0.retain(|circuit| circuit.exchange_count > 0 || circuit.id.epoch() >= epoch);
     }
 
     /// Returns a circuit that the caller has acquired.
-    pub(crate) fn get_circuit(&mut self, key: CircuitId) -> &mut Circuit {
-        self.0.iter_mut().rfind(|circuit| circuit.key == key).expect("an acquired circuit is never evicted")
+    pub(crate) fn get_circuit(&mut self, id: CircuitId) -> &mut Circuit {
+        self.0.iter_mut().rfind(|circuit| circuit.id == id).expect("an acquired circuit is never evicted")
     }
 
     /// Passes the content of a `FromGuard` cell to the exchanges that wait for it.

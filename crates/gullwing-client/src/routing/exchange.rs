@@ -61,7 +61,7 @@ pub enum EventKind {
 /// It makes progress only within [`Self::next_event`] and [`Self::wait_for_push`]. Dropping it cancels its requests.
 pub struct Exchange {
     router: Router,
-    key: CircuitId,
+    circuit_id: CircuitId,
     priority: Priority,
     next_request_id: u64,
     requests: BTreeMap<RequestId, PendingRequest>,
@@ -76,23 +76,23 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    pub(super) fn new(router: Router, key: CircuitId) -> Self {
+    pub(super) fn new(router: Router, circuit_id: CircuitId) -> Self {
         let core = router.core();
         {
             let state = &mut *core.state.lock();
             let current_epoch = state.directory.parameters().calendar.get_epoch(core.get_time(state));
-            state.circuits.acquire_circuit(key);
+            state.circuits.acquire_circuit(circuit_id);
             state.circuits.remove_idle_before(current_epoch - 1);
             // The expected guard and middle are recorded now, so that exchanges opened together avoid each other's.
-            let guards = state.samples.get_guards(&state.directory, key.guard_set);
-            let circuit = state.circuits.get_circuit(key);
+            let guards = state.samples.get_guards(&state.directory, circuit_id.guard_set);
+            let circuit = state.circuits.get_circuit(circuit_id);
             let middles = circuit.get_middles(&mut state.samples, &state.directory, core.clock.now());
             let connected_guard = state.links.find_responsive_link(&guards, Instant::now()).map(|link| &link.guard);
             let next_guard = guards.iter().find(|&&guard| state.links.get_failure_time(guard).is_none());
             let expected_guards = connected_guard.or(guards.first()).into_iter().chain(connected_guard.or(next_guard));
             let guard_contacts = expected_guards.map(|&guard| (guard, Contact::Guard));
             for (relay, contact) in
-                guard_contacts.chain(middles.first().map(|&middle| (middle, Contact::Middle(key.subject))))
+                guard_contacts.chain(middles.first().map(|&middle| (middle, Contact::Middle(circuit_id.key))))
             {
                 state.contacts.record_contact(relay, contact, Instant::now());
             }
@@ -101,7 +101,7 @@ impl Exchange {
         Self {
             link_changes: core.link_changes.subscribe(),
             router,
-            key,
+            circuit_id,
             priority: Priority::default(),
             next_request_id: 0,
             requests: BTreeMap::new(),
@@ -133,7 +133,7 @@ impl Exchange {
             if has_overlap {
                 start_time += state.rng.random_range(Duration::ZERO..=core.options.max_overlap_delay);
             }
-            state.contacts.record_contact(relay, Contact::Storage(self.key.subject), start_time);
+            state.contacts.record_contact(relay, Contact::Storage(self.circuit_id.key), start_time);
         }
         let id = RequestId(self.next_request_id);
         self.next_request_id += 1;
@@ -145,7 +145,7 @@ impl Exchange {
     pub fn cancel(&mut self, request_id: RequestId) {
         self.events.retain(|event| event.request_id != request_id);
         if let Some(request) = self.requests.remove(&request_id).or_else(|| self.subscriptions.remove(&request_id)) {
-            request.remove_routes(self.router.core().state.lock().circuits.get_circuit(self.key));
+            request.remove_routes(self.router.core().state.lock().circuits.get_circuit(self.circuit_id));
         }
     }
 
@@ -155,7 +155,7 @@ impl Exchange {
         let state = core.state.lock();
         let overlap = match self.is_connected_guard(&state, relay) {
             true => Some(Overlap::Guard),
-            false => state.contacts.get_overlap(&state.directory, self.key.subject, relay),
+            false => state.contacts.get_overlap(&state.directory, self.circuit_id.key, relay),
         };
         overlap.filter(|_| core.options.avoids_overlaps)
     }
@@ -173,7 +173,7 @@ impl Exchange {
     /// Returns whether `relay` was recently late or unreachable on this circuit.
     pub fn is_silent(&self, relay: RelayIndex) -> bool {
         let hop = Hop::Destination(Destination::Relay(relay));
-        self.router.core().state.lock().circuits.get_circuit(self.key).silent_hops.contains(hop, Instant::now())
+        self.router.core().state.lock().circuits.get_circuit(self.circuit_id).silent_hops.contains(hop, Instant::now())
     }
 
     /// Returns `relays` in their order, except that those that the guard reports and then silent ones come last.
@@ -188,9 +188,9 @@ impl Exchange {
     /// poll asks. Fetches ignore reports, because a guard could steer them to relays that hold nothing.
     fn list_reported_relays(&self, relays: &[RelayIndex]) -> Vec<RelayIndex> {
         let state = &mut *self.router.core().state.lock();
-        let guards = state.samples.get_guards(&state.directory, self.key.guard_set);
+        let guards = state.samples.get_guards(&state.directory, self.circuit_id.guard_set);
         let (Direction::Send, Some(link)) =
-            (self.key.direction(), state.links.find_responsive_link(&guards, Instant::now()))
+            (self.circuit_id.direction(), state.links.find_responsive_link(&guards, Instant::now()))
         else {
             return Vec::new();
         };
@@ -222,7 +222,7 @@ impl Exchange {
             request.attempts.last().is_some_and(|attempt| state.links.get_link(attempt.link_id).is_some())
         };
         if !self.subscriptions.values().all(is_connected) {
-            let circuit = state.circuits.get_circuit(self.key);
+            let circuit = state.circuits.get_circuit(self.circuit_id);
             std::mem::take(&mut self.subscriptions).values().for_each(|request| request.remove_routes(circuit));
         }
         !self.subscriptions.is_empty()
@@ -269,7 +269,7 @@ impl Exchange {
             return None;
         }
         let link_retry_time = self.transmit_due_requests(state, now);
-        let circuit = state.circuits.get_circuit(self.key);
+        let circuit = state.circuits.get_circuit(self.circuit_id);
         let timers = self.requests.values().flat_map(|request| request.list_timers(circuit, &state.links));
         timers.flatten().filter(|&time| time > now).chain(link_retry_time).min()
     }
@@ -278,8 +278,8 @@ impl Exchange {
 impl Drop for Exchange {
     fn drop(&mut self) {
         let circuits = &mut self.router.core().state.lock().circuits;
-        let circuit = circuits.get_circuit(self.key);
+        let circuit = circuits.get_circuit(self.circuit_id);
         self.requests.values().chain(self.subscriptions.values()).for_each(|request| request.remove_routes(circuit));
-        circuits.release_circuit(self.key);
+        circuits.release_circuit(self.circuit_id);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::{RelayEntry, RelayIndex};
-use gullwing_transport::cell::Cell;
+use gullwing_transport::cell::{Cell, SESSION_IDLE_TIMEOUT};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -15,8 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 use self::task::LinkTask;
 use super::Core;
 use super::clock::{ClockReading, ClockSample};
+use super::guard_set::GuardSet;
 use super::round_trip::RoundTripEstimator;
-use super::sample::GuardSet;
 
 /// The time allowed for the TCP and TLS handshakes, and for the answer to a probe.
 pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -96,6 +96,11 @@ impl GuardLink {
     pub(crate) fn get_probe_deadline(&self) -> Option<Instant> {
         let sent_at = self.probe_sent_at.filter(|&sent_at| sent_at >= self.last_received_at)?;
         Some(sent_at + self.round_trip.get_timeout() + self.queueing_allowance)
+    }
+
+    /// Returns whether a cell at `time` is certain to be in the session that the guard admitted with the handshake.
+    pub(crate) fn is_in_first_session(&self, time: Instant) -> bool {
+        self.opened_at.is_some_and(|opened_at| time < opened_at + SESSION_IDLE_TIMEOUT)
     }
 
     /// Returns this link's share of a request's timeout.

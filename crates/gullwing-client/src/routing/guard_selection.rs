@@ -8,9 +8,9 @@ use tokio::time::{Instant, timeout_at};
 
 use super::clock::ClockReading;
 use super::guard_link::{GuardLink, GuardLinks, LINK_TIMEOUT, LinkId};
+use super::guard_set::GuardSet;
 use super::overlap::Contact;
 use super::refusals::{Priority, RefusalRecord};
-use super::sample::GuardSet;
 use super::synchronization::is_clock_disputed;
 use super::{Core, Router, RoutingError, State};
 
@@ -155,13 +155,13 @@ fn remove_opposite_half(
 ) {
     let is_in_set = |guard: &&RelayIndex| set.contains(&state.directory, **guard);
     let preferred_guards = &guards[..guards.iter().take_while(is_in_set).count()];
-    let may_work = |&guard: &RelayIndex| match state.links.find_link(guard) {
+    let may_be_usable = |&guard: &RelayIndex| match state.links.find_link(guard) {
         Some(link) => link.is_responsive(now),
         None if state.refusals.get_record(set, now).is_some_and(|record| record.is_persistent(guard)) => false,
-        None => state.links.get_failure_time(guard).is_none_or(|time| now >= time + FAILURE_MEMORY),
+        None => !has_recent_failure(&state.links, guard, now),
     };
     let hedge_time = get_hedge_time(&state.links, preferred_guards, parallel_count, priority);
-    if hedge_time.is_some_and(|time| now < time) || preferred_guards.iter().any(may_work) {
+    if hedge_time.is_some_and(|time| now < time) || preferred_guards.iter().any(may_be_usable) {
         guards.truncate(preferred_guards.len());
     }
 }
@@ -203,7 +203,10 @@ fn find_next_guard(
     unconnected_guards
         .filter(|&guard| links.get_failure_time(guard).is_none_or(|time| time < query.started_at))
         .min_by_key(|&guard| {
-            let has_failed = links.get_failure_time(guard).is_some_and(|time| now < time + FAILURE_MEMORY);
-            (refusals.and_then(|record| record.get_rank(guard)), has_failed)
+            (refusals.and_then(|record| record.get_rank(guard)), has_recent_failure(links, guard, now))
         })
+}
+
+fn has_recent_failure(links: &GuardLinks, guard: RelayIndex, now: Instant) -> bool {
+    links.get_failure_time(guard).is_some_and(|time| now < time + FAILURE_MEMORY)
 }

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::guard_link::LINK_TIMEOUT;
 use super::guard_selection::FAILURE_MEMORY;
-use super::sample::GuardSet;
+use super::guard_set::GuardSet;
 use super::{Backoff, RoutingError};
 
 const MIN_FOREGROUND_DELAY: Duration = Duration::from_millis(200);

@@ -8,7 +8,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::directory::{Direction, DirectoryView, GuardHalf, OperatorClass, RelayEntry, RelayIndex};
+use gullwing_protocol::directory::{DirectoryView, OperatorClass, RelayEntry, RelayIndex};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::time::Timestamp;
 use itertools::Itertools as _;
@@ -16,8 +16,8 @@ use rand::RngExt as _;
 use rand::rngs::StdRng;
 use siphasher::sip::SipHasher24;
 
-use super::RoutingOptions;
 use super::circuit::CircuitId;
+use super::guard_set::GuardSet;
 use crate::store::{Store, StoreError, Table};
 
 pub(super) const SAMPLES: Table<(), Samples> = Table::new("relay_samples");
@@ -52,30 +52,6 @@ impl Growth {
             *self = Self { added_count: self.added_count.saturating_add(1), grown_at: time };
         }
         is_due
-    }
-}
-
-/// The relays from which one guard sample is drawn: a receive class, or half of a send class. Two correspondents
-/// write to each other through opposite halves, so that no guard sees both a message and its reply.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct GuardSet {
-    pub class: OperatorClass,
-    half: Option<GuardHalf>,
-}
-
-impl GuardSet {
-    pub(crate) fn new(class: OperatorClass, half: GuardHalf, options: &RoutingOptions) -> Self {
-        Self { class, half: (class.direction == Direction::Send && options.separates_send_guards).then_some(half) }
-    }
-
-    pub(super) fn contains(self, directory: &DirectoryView, relay: RelayIndex) -> bool {
-        directory
-            .get_relay(relay)
-            .is_some_and(|entry| entry.class == self.class && self.half.is_none_or(|half| half == entry.guard_half))
-    }
-
-    fn get_opposite(self) -> Option<Self> {
-        Some(Self { half: Some(GuardHalf(!self.half?.0)), ..self })
     }
 }
 
@@ -168,14 +144,14 @@ impl Samples {
         self.is_modified |= growth.added_count > 0;
     }
 
-    /// Returns the first `length` middles of the circuit `key`, in order of preference.
-    pub(crate) fn get_middles(&mut self, directory: &DirectoryView, key: CircuitId, length: usize) -> Vec<RelayIndex> {
-        let sets = [Some(key.guard_set), key.guard_set.get_opposite()].into_iter().flatten();
+    /// Returns the first `length` middles of the circuit `id`, in order of preference.
+    pub(crate) fn get_middles(&mut self, directory: &DirectoryView, id: CircuitId, length: usize) -> Vec<RelayIndex> {
+        let sets = [Some(id.guard_set), id.guard_set.get_opposite()].into_iter().flatten();
         let guards: Vec<_> =
             sets.flat_map(|set| self.get_guards(directory, set).into_iter().take(PRIMARY_GUARD_COUNT)).collect();
         let guard_operators: Vec<_> = get_entries(directory, &guards).map(|guard| guard.operator).collect();
-        let put_opening = directory.parameters().calendar.get_put_opening(key.epoch());
-        let ranking_key = compute_hash("gullwing/v1/middle-rank", &(self.secret, key));
+        let put_opening = directory.parameters().calendar.get_put_opening(id.epoch());
+        let ranking_key = compute_hash("gullwing/v1/middle-rank", &(self.secret, id));
         let get_tier = &|relay: &RelayEntry| {
             let is_newer_than_address = relay.activity_changes.first().is_some_and(|&time| time > put_opening);
             let penalty = match guard_operators.iter().position(|&operator| operator == relay.operator) {
@@ -186,7 +162,7 @@ impl Samples {
             (penalty, is_newer_than_address)
         };
         let middles = (0..=2).cartesian_product([false, true]).flat_map(|tier| {
-            rank_relays(directory, key.guard_set.class, ranking_key).filter(move |relay| get_tier(relay) == tier)
+            rank_relays(directory, id.guard_set.class, ranking_key).filter(move |relay| get_tier(relay) == tier)
         });
         middles.unique_by(|relay| relay.operator).take(length).map(|relay| relay.index).collect()
     }

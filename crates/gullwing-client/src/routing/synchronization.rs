@@ -74,7 +74,7 @@ impl Router {
                 return Ok(());
             }
         }
-        core.synchronize_with_four_guards().await
+        core.synchronize_with_non_storage_classes().await
     }
 }
 
@@ -105,7 +105,7 @@ impl Core {
         let core = self.clone();
         state.synchronization.task = Some(AbortOnDropHandle::new(tokio::spawn(async move {
             let result = if is_clock_disputed {
-                Box::pin(core.synchronize_with_four_guards()).await
+                Box::pin(core.synchronize_with_non_storage_classes()).await
             } else {
                 core.update_directory(status).await
             };
@@ -129,7 +129,7 @@ impl Core {
 
     /// Sets the clock to the median of one guard per class, which have distinct operators, and takes the newest
     /// directory that one of them serves. The current epoch's storage is left out, because a request follows.
-    async fn synchronize_with_four_guards(self: &Arc<Self>) -> Result<(), RoutingError> {
+    async fn synchronize_with_non_storage_classes(self: &Arc<Self>) -> Result<(), RoutingError> {
         let time = self.get_time(&self.state.lock());
         let storage_phase = self.directory_cache.genesis().parameters.calendar.get_epoch(time).phase();
         let classes = OperatorClass::ALL.into_iter().filter(|class| class.phase != storage_phase);

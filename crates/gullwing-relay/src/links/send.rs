@@ -52,7 +52,7 @@ impl Links {
         let frame = cell.encode();
         let length = frame.len();
         match self.enqueue_frame(id, frame) {
-            Ok(()) => self.count_sent_bytes(length),
+            Ok(()) => self.record_sent_bytes(length),
             Err(_) => _ = self.metrics.dropped_cells.inc(),
         }
     }
@@ -67,7 +67,7 @@ impl Links {
         Some(&self.entries.get(&self.peers.get(node)?.link?)?.connection)
     }
 
-    fn count_sent_bytes(&mut self, length: usize) {
+    fn record_sent_bytes(&mut self, length: usize) {
         self.charge_bytes(length);
         self.metrics.sent_bytes.inc_by(length as u64);
     }
@@ -87,7 +87,7 @@ impl Links {
         } else {
             self.staged_frames.entry(node.id).or_default().push(frame);
         }
-        self.count_sent_bytes(length);
+        self.record_sent_bytes(length);
         Ok(())
     }
 

@@ -20,7 +20,7 @@ const MAX_CACHE_AGE: Duration = Duration::from_secs(600);
 /// cost a volunteer's disk 2 to 5 GB a day.
 const WRITE_BYTES_PER_SECOND: usize = 4096;
 /// The length of a file, about 400 relays, up to which every change is written at once.
-const UNLIMITED_FILE_LENGTH: usize = 64 << 10;
+const MAX_UNTHROTTLED_FILE_LENGTH: usize = 64 << 10;
 
 /// Returns the cached directory, or the genesis directory if there is no valid one. Fails on a newer file format.
 pub fn load_directory(genesis: &Genesis, disk: &dyn Disk) -> io::Result<Arc<DirectoryView>> {
@@ -63,7 +63,7 @@ pub(super) async fn cache_directory(disk: &dyn Disk, mut directory: watch::Recei
         let current = Arc::clone(&directory.borrow_and_update());
         if is_cache_outdated(&cached, &current) {
             let content = append_checksum(current.encode_file());
-            let pause_s = content.len().saturating_sub(UNLIMITED_FILE_LENGTH) / WRITE_BYTES_PER_SECOND;
+            let pause_s = content.len().saturating_sub(MAX_UNTHROTTLED_FILE_LENGTH) / WRITE_BYTES_PER_SECOND;
             match replace_file(disk, FILE_NAME, &content).await {
                 Ok(_) => cached = current,
                 Err(error) => tracing::warn!(%error, version = current.version(), "cannot cache the directory"),

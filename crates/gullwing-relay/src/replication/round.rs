@@ -22,7 +22,7 @@ const AUDIT_PERIOD: u32 = 32;
 /// One in this many rounds lists every token.
 const EXHAUSTIVE_PERIOD: u32 = 512;
 /// The round intervals after which the same member can delay a repair again by failing during a scan.
-const EXCUSE_PERIOD: u32 = 10;
+const SCAN_FAILURE_COOLDOWN_ROUNDS: u32 = 10;
 /// The consecutive unfinished rounds after which a round stops waiting for peers to act.
 const MAX_WAIT_ROUND_COUNT: u32 = 3;
 /// The most defects for which a round asks for tombstones by token.
@@ -46,7 +46,7 @@ pub(super) struct GroupHistory {
     /// Since when each undecided member has given no summary.
     undecided_since: BTreeMap<RelayIndex, Instant>,
     /// When the failure of each member during a scan last explained a missing index.
-    excused_at: BTreeMap<RelayIndex, Instant>,
+    scan_failure_times: BTreeMap<RelayIndex, Instant>,
 }
 
 pub(super) struct RoundOutcome {
@@ -113,15 +113,16 @@ impl GroupHistory {
         counts.is_none_or(|counts| counts.get(relay) != Some(&0))
     }
 
-    /// Returns the number of members that failed during `scan`, and were not excused recently. They may have begun a
+    /// Returns the number of members that failed during `scan`, and are not in their cooldown. They may have begun a
     /// restart after their summary, so each explains one missing index for one round.
-    fn excuse_failed_members(&mut self, node: &Node, scan: &IndexScan) -> usize {
-        self.excused_at.retain(|_, time| time.elapsed() < node.timers.round_interval * EXCUSE_PERIOD);
-        let previous_count = self.excused_at.len();
+    fn record_scan_failures(&mut self, node: &Node, scan: &IndexScan) -> usize {
+        self.scan_failure_times
+            .retain(|_, time| time.elapsed() < node.timers.round_interval * SCAN_FAILURE_COOLDOWN_ROUNDS);
+        let previous_count = self.scan_failure_times.len();
         for &relay in &scan.failed_members {
-            self.excused_at.entry(relay).or_insert_with(Instant::now);
+            self.scan_failure_times.entry(relay).or_insert_with(Instant::now);
         }
-        self.excused_at.len() - previous_count
+        self.scan_failure_times.len() - previous_count
     }
 
     /// Returns whether a member has gained or lost a large part of the group since the last scan.
@@ -155,7 +156,7 @@ async fn restore_redundancy(group_view: &GroupView<'_>, history: &mut GroupHisto
     let mut undecided_holder_count = history.count_undecided_holders(group_view);
     let is_exhaustive = history.update_fragment_counts(group_view) || history.is_exhaustive || is_retiring;
     let mut scan = scan_indexes(group_view, is_exhaustive).await;
-    undecided_holder_count += history.excuse_failed_members(node, &scan);
+    undecided_holder_count += history.record_scan_failures(node, &scan);
     let is_overdue = history.unfinished_round_count >= MAX_WAIT_ROUND_COUNT;
     look_up_tombstones(group_view, &list_possibly_deleted(&scan, is_overdue)).await;
     let erased_prefixes: BTreeSet<_> =

@@ -55,7 +55,7 @@ impl Target {
 
     /// Returns a guard and a middle for `direction`.
     pub fn get_forwarders(&self, direction: Direction) -> [&RelayEntry; 2] {
-        let indexes = self.directory.get_active_relays(OperatorClass::for_circuit(self.epoch, direction));
+        let indexes = self.directory.get_active_relays(OperatorClass { phase: (self.epoch + 1).phase(), direction });
         [0, 1].map(|position| self.directory.get_relay(indexes[position]).unwrap())
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::median_filter::MedianFilter;
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConnection, ConnectionCommon, ServerConfig, ServerConnection};
 use tokio::time::Instant;
@@ -43,7 +44,7 @@ impl Dial {
     }
 }
 
-struct Accepted {
+struct AcceptedHandshake {
     connection: ServerConnection,
     source: SocketAddr,
     started_at: Instant,
@@ -53,8 +54,8 @@ pub(super) struct Handshakes {
     identity: Arc<CertifiedKey>,
     server_config: Arc<ServerConfig>,
     pub dials: BTreeMap<SessionId, Dial>,
-    accepted: HashMap<SessionId, Box<Accepted>>,
-    durations: [Duration; DURATION_SAMPLE_COUNT],
+    accepted: HashMap<SessionId, Box<AcceptedHandshake>>,
+    pub durations: MedianFilter<DURATION_SAMPLE_COUNT>,
 }
 
 impl Handshakes {
@@ -65,7 +66,7 @@ impl Handshakes {
             server_config,
             dials: BTreeMap::new(),
             accepted: HashMap::new(),
-            durations: Default::default(),
+            durations: MedianFilter::default(),
         }
     }
 
@@ -98,30 +99,20 @@ impl Handshakes {
         }
         let mut connection = ServerConnection::new(Arc::clone(&self.server_config)).ok()?;
         let answer = exchange_flights(&mut connection, flight).filter(|answer| !answer.is_empty())?;
-        self.accepted.insert(id, Box::new(Accepted { connection, source, started_at: now }));
+        self.accepted.insert(id, Box::new(AcceptedHandshake { connection, source, started_at: now }));
         Some(answer)
     }
 
     /// Reads an initiator's last flight, which proves its identity and that it receives at its address. A handshake
     /// that fails counts towards [`MAX_ACCEPTED_COUNT`] until its timeout.
     pub(super) fn finish_accepted(&mut self, id: SessionId, flight: &[u8], now: Instant) -> Option<Session> {
-        let Accepted { connection, source, started_at } = &mut **self.accepted.get_mut(&id)?;
+        let AcceptedHandshake { connection, source, started_at } = &mut **self.accepted.get_mut(&id)?;
         exchange_flights(connection, flight)?;
         let session =
             Session::new(get_peer_identity(connection)?, *source, Side::Responder, export_keys(connection)?, now);
-        let duration = now - *started_at;
-        self.record_duration(duration);
+        self.durations.add_sample(now - *started_at);
         self.accepted.remove(&id);
         Some(session)
-    }
-
-    pub(super) fn record_duration(&mut self, duration: Duration) {
-        self.durations.rotate_right(1);
-        self.durations[0] = duration;
-    }
-
-    pub(super) fn get_median_duration(&self) -> Duration {
-        *{ self.durations }.select_nth_unstable(DURATION_SAMPLE_COUNT / 2).1
     }
 
     pub(super) fn remove_expired(&mut self, now: Instant) {

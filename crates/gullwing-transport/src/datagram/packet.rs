@@ -12,13 +12,15 @@ use bytes::Bytes;
 
 use crate::cell::MAX_CELL_LENGTH;
 
+/// The session id, packet number, received count and tag.
+const DATA_OVERHEAD_LENGTH: usize = 4 + 4 + 2 + 16;
 /// The length of a data packet with the longest cell.
-pub const MAX_DATAGRAM_LENGTH: usize = MAX_CELL_LENGTH + 26;
+pub const MAX_DATAGRAM_LENGTH: usize = MAX_CELL_LENGTH + DATA_OVERHEAD_LENGTH;
 
 /// Names a session in both directions. The initiator draws it at random.
 pub(super) type SessionId = NonZeroU32;
 
-/// A step in the life of a session. The first three carry the flights of a TLS handshake.
+/// Starts or ends a session. The first three carry the flights of a TLS handshake.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) enum ControlMessage {
     Hello(Vec<u8>),

@@ -106,7 +106,7 @@ impl DatagramEndpoint {
     fn handle_accept(&mut self, id: SessionId, flight: &[u8], now: Instant) {
         let Some(mut dial) = self.handshakes.dials.remove(&id) else { return };
         let Some((session, last_flight)) = dial.finish(flight, now) else { return self.fail_dial(dial) };
-        self.handshakes.record_duration(now - dial.started_at);
+        self.handshakes.durations.add_sample(now - dial.started_at);
         self.insert_session(id, session).record_success(now);
         self.send_buffer.extend(ControlMessage::Finish(last_flight).encode(id));
         self.send_packets(id, &dial.frames);

@@ -24,13 +24,13 @@ const BUFFER_LENGTH: usize = 4 << 20;
 
 type SharedSocket = Arc<std::net::UdpSocket>;
 
-/// What makes a socket worth reading.
-enum Trigger {
+/// The event on which a socket is read.
+enum ReadTrigger {
     Readiness(AsyncFd<SharedSocket>),
     Timer(Pin<Box<Sleep>>, Duration),
 }
 
-impl Trigger {
+impl ReadTrigger {
     /// Registers for reading only, because every sent datagram would otherwise cause a writability event.
     #[expect(deprecated, reason = "sound for an owned socket that is never replaced")]
     fn register_socket(socket: &SharedSocket) -> io::Result<Self> {
@@ -40,7 +40,7 @@ impl Trigger {
 
 struct Receiver {
     socket: SharedSocket,
-    trigger: Trigger,
+    trigger: ReadTrigger,
 }
 
 impl Receiver {
@@ -50,7 +50,7 @@ impl Receiver {
         let _ = socket.set_recv_buffer_size(BUFFER_LENGTH);
         let _ = socket.set_send_buffer_size(BUFFER_LENGTH);
         let socket = Arc::new(socket.into());
-        Ok(Self { trigger: Trigger::register_socket(&socket)?, socket })
+        Ok(Self { trigger: ReadTrigger::register_socket(&socket)?, socket })
     }
 
     /// Calls `read` when the trigger fires, until it would block.
@@ -61,14 +61,14 @@ impl Receiver {
     ) -> Poll<io::Result<T>> {
         loop {
             match &mut self.trigger {
-                Trigger::Readiness(registration) => {
+                ReadTrigger::Readiness(registration) => {
                     let mut readiness = ready!(registration.poll_read_ready(context))?;
                     match read(&self.socket) {
                         Poll::Pending => readiness.clear_ready(),
                         result => return result,
                     }
                 }
-                Trigger::Timer(timer, interval) => {
+                ReadTrigger::Timer(timer, interval) => {
                     ready!(timer.poll_unpin(context));
                     match read(&self.socket) {
                         Poll::Pending => timer.as_mut().reset(Instant::now() + *interval),
@@ -132,16 +132,18 @@ impl DatagramSocket for UdpSocket {
         })
     }
 
-    fn set_deferral(&mut self, interval: Option<Duration>) {
+    fn set_deferral_interval(&mut self, interval: Option<Duration>) {
         let Some(Receiver { socket, trigger }) = &mut self.deferrable else { return };
         match (&mut *trigger, interval) {
-            (Trigger::Readiness(_), None) => {}
-            (Trigger::Readiness(_), Some(interval)) => {
-                *trigger = Trigger::Timer(Box::pin(tokio::time::sleep(interval)), interval)
+            (ReadTrigger::Readiness(_), None) => {}
+            (ReadTrigger::Readiness(_), Some(interval)) => {
+                *trigger = ReadTrigger::Timer(Box::pin(tokio::time::sleep(interval)), interval)
             }
-            (Trigger::Timer(_, current), Some(interval)) => *current = interval,
+            (ReadTrigger::Timer(_, current), Some(interval)) => *current = interval,
             // If the registration fails, the timer continues.
-            (Trigger::Timer(..), None) => _ = Trigger::register_socket(socket).map(|readiness| *trigger = readiness),
+            (ReadTrigger::Timer(..), None) => {
+                _ = ReadTrigger::register_socket(socket).map(|readiness| *trigger = readiness)
+            }
         }
     }
 }
@@ -161,13 +163,13 @@ mod tests {
     async fn defers_only_datagrams_whose_first_byte_is_odd() {
         let mut socket = UdpSocket::bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
         let address = socket.urgent.socket.local_addr().unwrap();
-        socket.set_deferral(Some(Duration::from_secs(3600)));
+        socket.set_deferral_interval(Some(Duration::from_secs(3600)));
         [1, 2].into_iter().for_each(|byte| socket.send_to(&[byte], address));
         assert_eq!(receive_byte(&mut socket).await, 2);
         assert_eq!(receive_byte(&mut socket).now_or_never(), None);
-        socket.set_deferral(None);
+        socket.set_deferral_interval(None);
         assert_eq!(receive_byte(&mut socket).await, 1);
-        socket.set_deferral(Some(Duration::from_millis(1)));
+        socket.set_deferral_interval(Some(Duration::from_millis(1)));
         for byte in [3, 5] {
             assert_eq!(receive_byte(&mut socket).now_or_never(), None);
             socket.send_to(&[byte], address);

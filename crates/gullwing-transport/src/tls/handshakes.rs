@@ -35,7 +35,7 @@ pub(super) fn run_handshakes<T: Send + 'static>(
                     return Poll::Ready(Some(output));
                 }
             }
-            // In the kernel's backlog a connection would be neither served nor refused, and its client would dial again.
+            // A connection in the kernel's backlog is neither served nor refused, so its client would dial again.
             let Some((index, handshake)) = std::task::ready!(unconstrained(handshakes.next()).poll_unpin(context))
             else {
                 return if tasks.is_empty() { Poll::Ready(None) } else { Poll::Pending };

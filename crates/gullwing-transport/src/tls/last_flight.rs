@@ -45,7 +45,7 @@ impl LastFlightBuffer {
         }
     }
 
-    fn poll_release(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+    fn poll_write_held_bytes(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.stage = Stage::Established;
         while !self.held_bytes.is_empty() {
             match ready!(Pin::new(&mut self.stream).poll_write(context, &self.held_bytes))? {
@@ -90,7 +90,7 @@ impl AsyncWrite for LastFlightBuffer {
                 self.stage = Stage::Established;
                 return Poll::Ready(io::Write::write_vectored(&mut self.held_bytes, slices));
             }
-            Stage::Established => ready!(self.poll_release(context))?,
+            Stage::Established => ready!(self.poll_write_held_bytes(context))?,
             Stage::FirstFlight => {}
         }
         Pin::new(&mut self.stream).poll_write_vectored(context, slices)
@@ -103,7 +103,7 @@ impl AsyncWrite for LastFlightBuffer {
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         match self.stage {
             Stage::LastFlight => return Poll::Ready(Ok(())),
-            Stage::FirstRequest | Stage::Established => ready!(self.poll_release(context))?,
+            Stage::FirstRequest | Stage::Established => ready!(self.poll_write_held_bytes(context))?,
             Stage::FirstFlight => {}
         }
         ready!(Pin::new(&mut self.stream).poll_flush(context))?;
@@ -112,7 +112,7 @@ impl AsyncWrite for LastFlightBuffer {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.poll_release(context))?;
+        ready!(self.poll_write_held_bytes(context))?;
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

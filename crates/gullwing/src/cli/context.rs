@@ -8,7 +8,7 @@ use anyhow::Context as _;
 use directories::ProjectDirs;
 use gullwing_protocol::directory::{AddressError, validate_address};
 use gullwing_transport::host::Host;
-use gullwing_transport::socket::TcpSockets;
+use gullwing_transport::socket::SystemSockets;
 use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
@@ -37,7 +37,7 @@ impl Context {
 
     /// Returns a host whose connections honour `--socks5`.
     pub(super) fn build_host(&self) -> Host {
-        Host { sockets: Arc::new(TcpSockets { socks5_proxy: self.socks5_proxy.clone() }), ..Host::default() }
+        Host { sockets: Arc::new(SystemSockets { socks5_proxy: self.socks5_proxy.clone() }), ..Host::default() }
     }
 }
 

@@ -214,6 +214,7 @@ mod tests {
     use rand::{RngExt as _, SeedableRng as _};
 
     use super::*;
+    use crate::linkability::shared_guard::traffic::ObservedCell;
 
     /// Gives each pair 3 messages at common times, and each client 60 cover bursts that last `cover_duration_ms`.
     fn build_record(seed: u64, cover_duration_ms: u32) -> GuardRecord {
@@ -222,7 +223,8 @@ mod tests {
             (0..burst_count).map(move |_| {
                 let mut burst = Burst::default();
                 (burst.start_time, burst.has_message) = (Duration::from_secs(rng.random_range(0..600)), has_message);
-                burst.shape.cells = vec![(duration_ms, false, 1357); ENVELOPE_FRAGMENT_COUNT];
+                let cell = ObservedCell { offset_ms: duration_ms, is_from_client: false, length: 1357 };
+                burst.shape.cells = vec![cell; ENVELOPE_FRAGMENT_COUNT];
                 burst
             })
         };

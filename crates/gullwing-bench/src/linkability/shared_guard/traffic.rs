@@ -19,24 +19,30 @@ use crate::simulate::world::World;
 /// A longer silence ends a burst.
 const MAX_BURST_GAP: Duration = Duration::from_secs(1);
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct ObservedCell {
+    /// The time since the first cell of its burst.
+    pub offset_ms: u32,
+    pub is_from_client: bool,
+    pub length: u16,
+}
+
 /// What a guard can measure of a burst. A connection without a circuit, as a spare guard sees it, has an empty shape.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub(super) struct Shape {
-    /// Each circuit cell's milliseconds since the first, whether it came from the client, and its length.
-    pub cells: Vec<(u32, bool, u16)>,
+    pub cells: Vec<ObservedCell>,
 }
 
 impl Shape {
     pub(super) fn count_fragments(&self, direction: Direction) -> usize {
-        let is_fragment = |&&(_, is_from_client, length): &&(u32, bool, u16)| {
-            is_from_client == (direction == Direction::Send) && usize::from(length) > FRAGMENT_CELL_LENGTH
+        let is_fragment = |cell: &&ObservedCell| {
+            cell.is_from_client == (direction == Direction::Send) && usize::from(cell.length) > FRAGMENT_CELL_LENGTH
         };
         self.cells.iter().filter(is_fragment).count()
     }
 
     pub(super) fn remove_times(&self) -> Self {
-        let mut cells: Vec<_> =
-            self.cells.iter().map(|&(_, is_from_client, length)| (0, is_from_client, length)).collect();
+        let mut cells: Vec<_> = self.cells.iter().map(|&cell| ObservedCell { offset_ms: 0, ..cell }).collect();
         cells.sort_unstable();
         Self { cells }
     }
@@ -76,11 +82,11 @@ fn record_packet(records: &mut [GuardRecord], route: Route, packet: Packet<'_>, 
         && let Ok(Cell::ToGuard { layer, .. } | Cell::FromGuard { layer: Ok(layer), .. }) = Cell::decode(frame)
     {
         let offset = time - *burst.first_cell_time.get_or_insert(time);
-        burst.shape.cells.push((
-            offset.as_millis() as u32,
-            route.source == Machine::Client(client),
-            layer.len() as u16,
-        ));
+        burst.shape.cells.push(ObservedCell {
+            offset_ms: offset.as_millis() as u32,
+            is_from_client: route.source == Machine::Client(client),
+            length: layer.len() as u16,
+        });
     }
     bursts.push(burst);
 }

@@ -1,7 +1,7 @@
 //! The handling of responses, refusals and timeouts, and the attribution of a failure to one hop.
 
 use gullwing_protocol::request::Response;
-use gullwing_transport::cell::{Congestion, ForwardFailure, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::cell::{Congestion, ForwardFailure};
 use tokio::time::Instant;
 
 use super::request::{Attempt, AttemptState, MAX_ATTEMPT_COUNT, Page, PendingRequest};
@@ -30,7 +30,7 @@ impl Exchange {
         };
         let Some(attempt_index) = request.attempts.iter().position(|attempt| attempt.id == attempt_id) else { return };
         let attempt = &mut request.attempts[attempt_index];
-        let (circuit, now) = (state.circuits.get_circuit(self.key), Instant::now());
+        let (circuit, now) = (state.circuits.get_circuit(self.circuit_id), Instant::now());
         match outcome {
             Outcome::Response(response) => self.handle_response(state, request_id, attempt_index, response),
             _ if attempt.state != AttemptState::Sent => {}
@@ -61,14 +61,14 @@ impl Exchange {
     /// Backs off, and keeps the guard, since another would cost a handshake and new channels. A guard that refuses
     /// what an honest one admits, or refuses persistently, is replaced.
     fn handle_refused_session(&self, state: &mut State, attempt: &Attempt, congestion: Congestion, now: Instant) {
-        let (circuit, guard) = (state.circuits.get_circuit(self.key), attempt.id.path_id.guard);
+        let (circuit, guard) = (state.circuits.get_circuit(self.circuit_id), attempt.id.path_id.guard);
         if circuit.refusal_times.last().is_some_and(|&time| attempt.sent_at <= time) {
             return;
         }
         circuit.refusal_times.push(now);
-        state.refusals.record_refusal(self.key.guard_set, guard, congestion, &mut state.rng);
-        let opened_at = state.links.get_link(attempt.link_id).and_then(|link| link.opened_at);
-        let is_first_session = opened_at.is_some_and(|time| attempt.sent_at < time + SESSION_IDLE_TIMEOUT);
+        state.refusals.record_refusal(self.circuit_id.guard_set, guard, congestion, &mut state.rng);
+        let is_first_session =
+            state.links.get_link(attempt.link_id).is_some_and(|link| link.is_in_first_session(attempt.sent_at));
         if is_first_session || circuit.refusal_times.len() > MAX_REFUSED_SESSION_COUNT {
             circuit.silent_hops.insert(Hop::Guard(guard), now);
             circuit.refusal_times = vec![now];
@@ -77,7 +77,7 @@ impl Exchange {
 
     fn handle_response(&mut self, state: &mut State, request_id: RequestId, attempt_index: usize, response: Response) {
         let Some(request) = self.requests.get_mut(&request_id) else { return };
-        let (circuit, now) = (state.circuits.get_circuit(self.key), Instant::now());
+        let (circuit, now) = (state.circuits.get_circuit(self.circuit_id), Instant::now());
         let attempt = &mut request.attempts[attempt_index];
         let link_round_trip_time =
             state.links.get_link(attempt.link_id).map(|link| link.round_trip.smoothed()).unwrap_or_default();
@@ -85,7 +85,7 @@ impl Exchange {
         if !is_push && std::mem::replace(&mut attempt.state, AttemptState::Answered) != AttemptState::Answered {
             circuit.relay_round_trip.add_sample((now - attempt.sent_at).saturating_sub(link_round_trip_time));
             if !std::mem::take(&mut circuit.refusal_times).is_empty() {
-                state.refusals.clear_record(self.key.guard_set);
+                state.refusals.clear_record(self.circuit_id.guard_set);
             }
         }
         let fragment_event = attempt.page.add_response(response);
@@ -123,7 +123,7 @@ impl Exchange {
 
     /// Fails the requests whose deadline has passed, and schedules a retry of those whose last attempt is late.
     pub(super) fn handle_timeouts(&mut self, state: &mut State, now: Instant) {
-        let circuit = state.circuits.get_circuit(self.key);
+        let circuit = state.circuits.get_circuit(self.circuit_id);
         let is_expired = |request: &&PendingRequest| request.deadline.is_some_and(|deadline| deadline <= now);
         while let Some(request) = self.requests.values().find(is_expired) {
             self.fail_request(circuit, request.id, RoutingError::Timeout);

@@ -138,7 +138,7 @@ impl PendingRequest {
 
     pub(crate) fn extend_deadline(&mut self, circuit: &Circuit, link_round_trip_time: Duration, now: Instant) {
         let min_timeout =
-            if circuit.key.direction() == Direction::Send { MIN_SEND_TIMEOUT } else { MIN_RECEIVE_TIMEOUT };
+            if circuit.id.direction() == Direction::Send { MIN_SEND_TIMEOUT } else { MIN_RECEIVE_TIMEOUT };
         let relay_timeout = circuit.relay_round_trip.get_timeout().min(min_timeout);
         self.deadline = Some(now + min_timeout.max(link_round_trip_time * 8 + relay_timeout * 2));
     }

@@ -31,9 +31,9 @@ impl Exchange {
         if request_ids.is_empty() {
             return None;
         }
-        let excluded_guards = &state.circuits.get_circuit(self.key).silent_hops.list_guards(now);
-        let parallel_count = self.router.core().options.get_dial_count(self.key.direction());
-        let (set, priority) = (self.key.guard_set, self.priority);
+        let excluded_guards = &state.circuits.get_circuit(self.circuit_id).silent_hops.list_guards(now);
+        let parallel_count = self.router.core().options.get_dial_count(self.circuit_id.direction());
+        let (set, priority) = (self.circuit_id.guard_set, self.priority);
         let query = LinkQuery { set, priority, started_at, parallel_count, excluded_guards };
         match self.router.core().select_link(state, &query, now) {
             LinkSelection::Ready(link_id) => self.transmit_requests(state, &request_ids, link_id, now),
@@ -42,7 +42,7 @@ impl Exchange {
                 return Some(retry_time);
             }
             LinkSelection::Pending(_) | LinkSelection::Unavailable => {
-                state.circuits.get_circuit(self.key).silent_hops.remove_guards();
+                state.circuits.get_circuit(self.circuit_id).silent_hops.remove_guards();
                 self.fail_without_guard(state);
             }
             LinkSelection::Refused => self.fail_without_guard(state),
@@ -51,22 +51,22 @@ impl Exchange {
     }
 
     fn fail_without_guard(&mut self, state: &mut State) {
-        let error = state.refusals.get_link_error(self.key.guard_set);
+        let error = state.refusals.get_link_error(self.circuit_id.guard_set);
         while let Some(&request_id) = self.requests.keys().next() {
-            self.fail_request(state.circuits.get_circuit(self.key), request_id, error.clone());
+            self.fail_request(state.circuits.get_circuit(self.circuit_id), request_id, error.clone());
         }
     }
 
     /// Stalled requests are retried one at a time until a reply arrives, so that overloaded relays, which look
     /// like silent ones, do not get every request many times.
     fn list_due_requests(&self, state: &mut State, now: Instant) -> Vec<RequestId> {
-        let circuit = &*state.circuits.get_circuit(self.key);
+        let circuit = &*state.circuits.get_circuit(self.circuit_id);
         let stalled_requests = self.requests.values().filter(|request| request.is_stalled(circuit));
         let probe = stalled_requests.min_by_key(|request| (request.transmit_time.is_some(), request.attempts.len()));
         let probe_id = probe.map(|request| request.id);
         let is_in_flight = |request: &&PendingRequest| !request.attempts.is_empty() && !request.is_late;
         let window_length =
-            if self.key.direction() == Direction::Send { SEND_WINDOW_LENGTH } else { RECEIVE_WINDOW_LENGTH };
+            if self.circuit_id.direction() == Direction::Send { SEND_WINDOW_LENGTH } else { RECEIVE_WINDOW_LENGTH };
         let free_count = window_length.saturating_sub(self.requests.values().filter(is_in_flight).count());
         let due_requests = self.requests.values().filter(|request| {
             request.is_due(&state.links, now) && (Some(request.id) == probe_id || !request.is_stalled(circuit))
@@ -78,7 +78,7 @@ impl Exchange {
 
     fn transmit_requests(&mut self, state: &mut State, request_ids: &[RequestId], link_id: LinkId, now: Instant) {
         let paths = self.rank_paths(state, link_id, now);
-        let preferred_path = paths.first().and_then(|&id| state.circuits.get_circuit(self.key).get_path(id));
+        let preferred_path = paths.first().and_then(|&id| state.circuits.get_circuit(self.circuit_id).get_path(id));
         let is_path_live =
             preferred_path.and_then(|path| path.last_reply_at).is_some_and(|at| now < at + LIVENESS_PERIOD);
         let mut forwards = BTreeMap::<PathId, Vec<Forward>>::new();
@@ -89,7 +89,7 @@ impl Exchange {
             let copy_count = if is_retry || is_path_live {
                 1
             } else {
-                self.router.core().options.get_copy_count(self.key.direction())
+                self.router.core().options.get_copy_count(self.circuit_id.direction())
             };
             let result = (0..copy_count).try_for_each(|_| {
                 let (path_id, forward) = self.seal_attempt(state, request_id, &paths, link_id, now)?;
@@ -97,12 +97,12 @@ impl Exchange {
                 Ok(())
             });
             if let Err(error) = result {
-                self.fail_request(state.circuits.get_circuit(self.key), request_id, error);
+                self.fail_request(state.circuits.get_circuit(self.circuit_id), request_id, error);
             }
         }
         let Some(link) = state.links.get_link(link_id) else { return };
         for (path_id, forwards) in forwards {
-            let path = state.circuits.get_circuit(self.key).get_path(path_id);
+            let path = state.circuits.get_circuit(self.circuit_id).get_path(path_id);
             if let Some(Err(error)) = path.map(|path| path.send_forwards(forwards, link, &mut state.rng)) {
                 tracing::debug!(%error, "a cell was not sent");
             }
@@ -119,7 +119,7 @@ impl Exchange {
         let is_status_current =
             link.status.is_some_and(|status| status.received_at.device_time.0.abs_diff(device_time.0) < interval_ms);
         let idle_time = now - link.last_received_at;
-        let is_send = self.key.direction() == Direction::Send;
+        let is_send = self.circuit_id.direction() == Direction::Send;
         if !is_status_current
             || (is_send && idle_time >= LIVENESS_PERIOD)
             || (has_retry && idle_time >= link.round_trip.get_timeout())
@@ -134,7 +134,7 @@ impl Exchange {
             return Vec::new();
         };
         let get_operator = |relay| state.directory.get_relay(relay).map(|entry| entry.operator);
-        let circuit = state.circuits.get_circuit(self.key);
+        let circuit = state.circuits.get_circuit(self.circuit_id);
         let mut middles =
             circuit.get_middles(&mut state.samples, &state.directory, self.router.core().clock.now()).to_vec();
         middles.retain(|&middle| get_operator(middle) != get_operator(guard));
@@ -147,7 +147,7 @@ impl Exchange {
     /// The first retry is a failover, and keeps the timeout. Later ones back off with jitter, and stalled requests
     /// back off together.
     fn draw_timeout_factor(&self, state: &mut State, request_id: RequestId, now: Instant) -> f64 {
-        let circuit = state.circuits.get_circuit(self.key);
+        let circuit = state.circuits.get_circuit(self.circuit_id);
         let count_backoffs =
             |request: &PendingRequest| request.count_attempts(|attempt| attempt.sent_at < now).checked_sub(2);
         if count_backoffs(&self.requests[&request_id]).is_none() {
@@ -171,7 +171,7 @@ impl Exchange {
         let request = self.requests.get_mut(&request_id).expect("only outstanding requests are due");
         let count_uses = |path_id: &&PathId| request.count_attempts(|attempt| attempt.id.path_id == **path_id);
         let path_id = *paths.iter().min_by_key(count_uses).ok_or(RoutingError::NoMiddle)?;
-        let circuit = state.circuits.get_circuit(self.key);
+        let circuit = state.circuits.get_circuit(self.circuit_id);
         let path = circuit.get_or_create_path(path_id, &state.directory, &mut state.rng)?;
         let build_request = |binding| {
             let content = (request.build_request)(binding);
@@ -187,7 +187,7 @@ impl Exchange {
         request.transmit_time = None;
         let page = Page::default();
         request.attempts.push(Attempt { id, link_id, sent_at: now, state: AttemptState::Sent, timeout_factor, page });
-        state.contacts.record_contact(path_id.middle, Contact::Middle(self.key.subject), now);
+        state.contacts.record_contact(path_id.middle, Contact::Middle(self.circuit_id.key), now);
         Ok((path_id, forward))
     }
 }

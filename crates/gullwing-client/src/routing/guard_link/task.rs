@@ -6,14 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt as _;
 use gullwing_protocol::directory::{NodeDescriptor, RelayIndex};
-use gullwing_transport::cell::{Cell, Congestion, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::cell::{Cell, Congestion};
 use gullwing_transport::link::{FrameStream, Link, LinkProtocol, write_frames};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{GuardLink, LINK_TIMEOUT, LinkId, PREFERENCE_DELAY_DIVISOR};
 use crate::routing::clock::ClockReading;
-use crate::routing::sample::{GuardSet, SAMPLE_LENGTH};
+use crate::routing::guard_set::GuardSet;
+use crate::routing::sample::SAMPLE_LENGTH;
 use crate::routing::{Core, State};
 
 pub(super) struct LinkTask {
@@ -103,7 +104,7 @@ impl LinkTask {
     fn handle_refusal(&self, state: &mut State, congestion: Congestion) {
         state.links.remove_link(self.id);
         let guards = state.samples.get_guards(&state.directory, self.set);
-        let has_admitted = |link: &GuardLink| link.opened_at.is_some_and(|time| time.elapsed() < SESSION_IDLE_TIMEOUT);
+        let has_admitted = |link: &GuardLink| link.is_in_first_session(Instant::now());
         if !guards.iter().filter_map(|&guard| state.links.find_link(guard)).any(has_admitted) {
             state.refusals.record_refusal(self.set, self.guard, congestion, &mut state.rng);
         }

@@ -1,0 +1,87 @@
+//! Selects the phase and the half of the guards that carry an exchange.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::{Direction, DirectoryView, GuardHalf, OperatorClass, RelayIndex};
+use gullwing_protocol::time::{Epoch, Timestamp};
+
+use super::{Core, Router, RoutingOptions};
+use crate::store::{StoreError, Table};
+
+/// The epoch and the time of the last delivery that came from the forwarding phase.
+pub(super) const LATE_DELIVERY: Table<(), (Epoch, Timestamp)> = Table::new("late_delivery");
+/// For how long after a delivery a send may be a reply to it.
+const MAX_REPLY_WINDOW: Duration = Duration::from_mins(10);
+
+/// The relays from which one guard sample is drawn: a receive class, or half of a send class. Two correspondents
+/// write to each other through opposite halves, so that no guard sees both a message and its reply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct GuardSet {
+    pub class: OperatorClass,
+    half: Option<GuardHalf>,
+}
+
+impl GuardSet {
+    pub(crate) fn new(class: OperatorClass, half: GuardHalf, options: &RoutingOptions) -> Self {
+        Self { class, half: (class.direction == Direction::Send && options.separates_send_guards).then_some(half) }
+    }
+
+    pub(super) fn contains(self, directory: &DirectoryView, relay: RelayIndex) -> bool {
+        directory
+            .get_relay(relay)
+            .is_some_and(|entry| entry.class == self.class && self.half.is_none_or(|half| half == entry.guard_half))
+    }
+
+    pub(super) fn get_opposite(self) -> Option<Self> {
+        Some(Self { half: Some(GuardHalf(!self.half?.0)), ..self })
+    }
+}
+
+impl Core {
+    pub(super) fn get_default_guard_set(&self, class: OperatorClass) -> GuardSet {
+        GuardSet::new(class, self.state.lock().guard_half, &self.options)
+    }
+}
+
+impl Router {
+    /// Makes later token requests and synchronizations use the send guards of `half`.
+    pub(crate) fn set_default_guard_half(&self, half: GuardHalf) {
+        self.core().state.lock().guard_half = half;
+    }
+
+    /// Returns the guards that carry the current epoch's puts through `half`.
+    pub(crate) fn get_send_guard_set(&self, half: GuardHalf) -> GuardSet {
+        GuardSet::new(self.get_current_class(Direction::Send), half, self.options())
+    }
+
+    /// Returns the class of the guards that carry the current epoch's requests in `direction`.
+    pub(crate) fn get_current_class(&self, direction: Direction) -> OperatorClass {
+        self.select_class(self.get_current_epoch(), direction)
+    }
+
+    /// Returns the class of the guards for the mailboxes of `epoch`.
+    pub(super) fn select_class(&self, epoch: Epoch, direction: Direction) -> OperatorClass {
+        let (calendar, now) = (&self.genesis().parameters.calendar, self.now());
+        let reply_window = MAX_REPLY_WINDOW.min(calendar.epoch_duration() / 8);
+        let late_delivery = self.core().state.lock().late_delivery;
+        let phase = late_delivery
+            .filter(|&(_, time)| direction == Direction::Send && (time..time + reply_window).contains(&now))
+            .and_then(|(delivery_epoch, _)| calendar.select_forwarding_phase(now, &[epoch, delivery_epoch]))
+            .or_else(|| calendar.select_forwarding_phase(now, &[epoch]));
+        OperatorClass { phase: phase.expect("one epoch excludes only one phase"), direction }
+    }
+
+    /// Records that a message of `epoch` was delivered. If the forwarding phase stored it, sends avoid that phase for a
+    /// while, because a holder of the message could otherwise see the reply leave the client.
+    pub(crate) fn record_delivery(&self, epoch: Epoch) -> Result<(), StoreError> {
+        let now = self.now();
+        if self.options().avoids_overlaps
+            && epoch.phase() == self.genesis().parameters.calendar.get_forwarding_phase(now)
+        {
+            self.core().state.lock().late_delivery = Some((epoch, now));
+            self.core().store.write(|transaction| LATE_DELIVERY.put(transaction, &(), &(epoch, now)))?;
+        }
+        Ok(())
+    }
+}
