@@ -46,7 +46,7 @@ part of the round-trip estimate is per circuit for the same reason.
 Without this rule, one operator could be the guard of the first and the middle of the second.
 
 **A message is sealed only once a guard is connected.** A token can appear under one address only, so each new epoch
-costs a pending message a new token. Sealing first, as the design listed it, would have cost an offline phone a token
+costs a pending message a new token. Sealing first, as first planned, would have cost an offline phone a token
 per pending envelope per day for fragments that never left it.
 
 **The clock is the median of one guard per class.** Classes have disjoint operators, so the four samples are

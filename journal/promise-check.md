@@ -47,7 +47,7 @@ Only 7 saved messages were undelivered at the relays' first power loss, so it is
 
 ## The run on 34 machines
 
-A second checker, who wrote neither the product nor this tool, repeated that run once, with 5-epoch claim and audit
+That run was repeated once, with 5-epoch claim and audit
 windows and 200 s of load. The client machines had two cores, and the ledger's recorder had its own machine. It took 10
 minutes and 6.0 core-hours. All 14 checks passed, including the stricter coverage check below, which was written before the
 record was read.
@@ -97,7 +97,7 @@ record was read.
 
 ## Review of the changed fault tests
 
-The second checker reviewed items 4 and 6, and the corrections of the [simulator's harness](simulator.md).
+A model that wrote none of them reviewed items 4 and 6, and the corrections of the [simulator's harness](simulator.md).
 
 | Change | Finding | Action |
 | --- | --- | --- |
@@ -109,7 +109,7 @@ The second checker reviewed items 4 and 6, and the corrections of the [simulator
 Seeds 0 to 999 pass the stricter simulator. It checks that an honest claim is paid, but not that it is paid in full; the
 promise check does.
 
-A third reader, who wrote none of them, reviewed those three tightenings and the load generator's rule for second seals.
+A second model review covered those three tightenings and the load generator's rule for second seals.
 
 | Check | Finding | Action |
 | --- | --- | --- |

@@ -49,8 +49,8 @@ A second series used a later client, which sends a spare put:
 B gains 3% per message. Its gain per poll is within the noise, but it turns three cells to the phone into one.
 C and F gain 11% and 21% per message, and cost 17% to 20% per poll, which is most of a real network's load. Neither
 was measured through a rollover. E's gain at saturation is within the noise, and it adds 4 ms to the median send.
-C, E and F are in `experiments/` as `event-loop-pacing.patch`, `commit-interval.patch` and `wake-up-moderation.patch`.
-D is `--cfg curve25519_dalek_backend="avx512"`.
+C, E and F are in `experiments/` as `event-loop-pacing.patch`, `commit-interval.patch` and `wake-up-moderation.patch`,
+which apply to commit d3ab245. D is `--cfg curve25519_dalek_backend="avx512"`.
 A later design of F, with intervals that depend on the traffic, is in [poll-cpu.md](poll-cpu.md).
 
 Every variant has HPKE on AWS-LC's X25519 and TLS with X25519 only. These two were not measured by themselves. They

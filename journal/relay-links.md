@@ -16,8 +16,8 @@ from that session, and moves each direction to UDP once a challenge sent that wa
 | Datagrams | 437 (430-439) | 251 (246-251) | 39 (34-40) | 1,124 (1,098-1,141) |
 
 Datagrams lose 10% on busy links, where TLS puts several cells in one write, and tie on quiet ones. They also lack
-congestion control. They remain behind `datagram_links`. The comparison has 24 relays, no packet loss and no `sendmmsg`,
-so thousands of quiet or lossy links may give another result.
+congestion control. Their code and `--datagram-links` are at commit 987f74e. The comparison has 24 relays, no packet
+loss and no `sendmmsg`, so thousands of quiet or lossy links may give another result.
 
 ## Failure detection
 

@@ -89,11 +89,11 @@ of 41 seeds made a spare copy in a rolling restart.
 - The third row was the first guess for the second, and did not cure it. It was removed again when a test for it passed
   without it, and seed 1 then failed. That test had stopped the best-ranked holder, which the scan takes for the first
   candidate, so the real one waited for its turn.
-- The first excuse applied whenever a member had not failed the previous scan. A second reader showed that two members
+- The first excuse applied whenever a member had not failed the previous scan. A model review showed that two members
   that fail in turn then block every repair, and that an excuse restarted the takeover timeouts. A member is now excused
   once in ten round intervals, and the timeouts keep running.
 - The test of a member that claims the missing index began to fail: its liar is an honest relay with rewritten answers,
-  which now reached its turn and really rebuilt the index. It has a full disk now. A second reader found that as strict.
+  which now reached its turn and really rebuilt the index. It has a full disk now. The same review found that as strict.
 
 With 300 seeds, before the limit on excuses, the replication tests had one other failure of repair: on 3 seeds, the
 replacement of a lying holder. Seed 7 made 51 copies of 50 fragments. The probable cause, not confirmed, is that helpers

@@ -185,7 +185,7 @@ impl Operator {
         token_id.is_none().then_some(trace)
     }
 
-    /// A peer's tombstone shows when the recipient was online, even to a holder that the recipient skips.
+    /// A peer's tombstone shows when the recipient was online, even to a holder that it did not ask.
     fn observe_peer_message(&mut self, bytes: &[u8], time_ms: u64) {
         for subject in bytes.array_windows().filter_map(|window| self.token_addresses.get(window)) {
             self.record.get_mut(subject).into_iter().for_each(|trace| trace.times_ms.push(time_ms));

@@ -25,7 +25,7 @@ use crate::monitoring_client::fetch_text;
 pub(super) enum RelayCommand {
     /// Create a relay's keys and config.toml
     Init {
-        /// The address on which to accept links
+        /// The address on which to listen, for both TCP and UDP
         #[arg(long, value_name = "HOST:PORT", default_value = "0.0.0.0:7400")]
         listen: String,
         /// The address at which clients and other relays reach this relay
