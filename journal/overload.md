@@ -44,7 +44,7 @@ Load 3 (12,000 devices), cumulative:
 | One task per handshake | 512 | 8.0 / 19.0 | 6,500 refusals/s of connections that were seconds old |
 | Drain the accept backlog; gain per second, not per sample; a proportional term; slower third dial | 1,679 | 0.89 / 2.5 | Not measured separately |
 
-Other work then doubled the capacity and concentrated the recipients on 6 of the 30 relays. Load 3 became 24,000 devices
+Other changes then doubled the capacity and concentrated the recipients on 6 of the 30 relays. Load 3 became 24,000 devices
 and 3,858 messages:
 
 | Version | Delivered | Send p50 / p99, s | Guards' delay is under control |

@@ -20,7 +20,7 @@ the virtual machine has no hardware counters to confirm it. Fewer wake-ups need 
 
 ## Method
 
-A 32-vCPU AMD EPYC virtual machine with a load average near 100 from compilers. Absolute figures moved by 50% between
+A 32-vCPU AMD EPYC virtual machine with a load average near 100 from other jobs. Absolute figures moved by 50% between
 runs, so the variants of a row ran **at the same time** on 3 to 6 cores each. Differences under 10% per poll are noise.
 
 - *Poll*: the second empty poll of `gullwing-bench capacity`, 8 at a time. rnostr's figure has the same closed loop
@@ -30,9 +30,9 @@ runs, so the variants of a row ran **at the same time** on 3 to 6 cores each. Di
 
 | Change | Poll, µs: without, with | Rollover, s: without, with | Kept |
 | --- | --- | --- | --- |
-| Everything below that was kept, and other work of the same day | 1,088 (990-1,176), 710 (622-744) | 55.0, 34.8 | |
+| Everything below that was kept, and the other changes since 987f74e | 1,088 (990-1,176), 710 (622-744) | 55.0, 34.8 | |
 | Link I/O in the event loop instead of a task and two channels per link, with UDP | 1,353 and 1,396; 1,341 and 1,202 | | yes |
-| The same without UDP, and the other work | | 55.0, 46.1 | |
+| The same without UDP, and the other changes | | 55.0, 46.1 | |
 | UDP sessions instead of TCP | 922 (728-1,178), 860 (782-1,130) | 50.8, 49.8 | yes, for large networks |
 | mimalloc | 886 (776-1,016), 860 (782-1,130) | | yes; 6.5% of the samples became 5.6% |
 | SHA-256 cipher suites | 998 (828-1,080), 884 (824-1,020) | | yes; 4.6% of the samples became 1% |

@@ -172,6 +172,11 @@ impl Calendar {
             .min_by_key(|&phase| (phase != self.get_forwarding_phase(time), phase == self.get_epoch(time).phase()))
     }
 
+    /// Returns whether the fragments of `epoch` expire at most `epoch_count` epochs after `time`.
+    pub fn expires_within(&self, epoch: Epoch, epoch_count: u32, time: Timestamp) -> bool {
+        self.get_expiry(epoch) <= time + self.epoch_duration() * epoch_count
+    }
+
     /// Returns the first instant of `epoch`.
     pub fn get_start(&self, epoch: Epoch) -> Timestamp {
         Timestamp(self.origin.0.saturating_add(self.epoch_ms.saturating_mul(epoch.0.into())))

@@ -184,6 +184,5 @@ impl<'a> PollScheduler<'a> {
 
 /// Returns whether the device may not poll again before the epoch of `plan` expires.
 pub(super) fn is_near_expiry(plan: &Plan) -> bool {
-    let calendar = &plan.directory.parameters().calendar;
-    plan.now + calendar.epoch_duration() * EXPIRY_MARGIN_EPOCHS >= calendar.get_expiry(plan.address.epoch)
+    plan.directory.parameters().calendar.expires_within(plan.address.epoch, EXPIRY_MARGIN_EPOCHS, plan.now)
 }

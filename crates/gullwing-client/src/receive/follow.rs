@@ -98,7 +98,7 @@ impl Client {
     /// its phase.
     fn needs_catch_up_delay(&self, address: AddressId) -> Result<bool, StoreError> {
         let (calendar, now) = (self.parameters().calendar, self.router().now());
-        let is_expiring = |epoch| calendar.get_expiry(epoch) <= now + calendar.epoch_duration();
+        let is_expiring = |epoch| calendar.expires_within(epoch, 1, now);
         let current_epoch = calendar.get_epoch(now);
         if address.epoch >= current_epoch || is_expiring(address.epoch) {
             return Ok(false);

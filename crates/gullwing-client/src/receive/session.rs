@@ -90,15 +90,7 @@ impl<'a> Session<'a> {
     ) -> Result<Vec<Delivery>, StoreError> {
         self.load_pending_fragments();
         self.sources = list_sources(&self.exchange, &self.plan);
-        let cover = cover::plan_cover(self.client, &self.plan, push_duration)?;
-        // Cover is collected from all its holders like a message, and is not worth a request to an overlapping relay.
-        if !self
-            .sources
-            .iter()
-            .any(|source| source.is_first_choice && self.exchange.get_overlap(source.relay).is_some())
-        {
-            self.sources.iter_mut().filter(|source| source.is_first_choice).for_each(|source| source.cover = cover);
-        }
+        self.assign_cover(push_duration)?;
         self.acknowledgements.extend(mem::take(&mut self.plan.acknowledgements));
         self.run_until_idle(deadline).await?;
         Ok(mem::take(&mut self.delivered))
@@ -198,6 +190,16 @@ impl<'a> Session<'a> {
             self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, Some(search_start));
         source.record_fragment(result.ok());
         self.has_unknown_issuer_key |= result == Err(Rejection::UnknownIssuerKey);
+    }
+
+    fn assign_cover(&mut self, push_duration: Duration) -> Result<(), StoreError> {
+        let cover = cover::plan_cover(self.client, &self.plan, push_duration)?;
+        // Cover is collected from all its holders like a message, and is not worth a request to an overlapping relay.
+        let mut holders = self.sources.iter().filter(|source| source.is_first_choice);
+        if holders.all(|source| self.exchange.get_overlap(source.relay).is_none()) {
+            self.sources.iter_mut().filter(|source| source.is_first_choice).for_each(|source| source.cover = cover);
+        }
+        Ok(())
     }
 
     fn handle_cover_fragment(&mut self, relay: RelayIndex, fragment: &CoverFragment) {

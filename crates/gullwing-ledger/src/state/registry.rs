@@ -1,4 +1,4 @@
-//! Registered relays: their bonds, reachability votes, salts and classes.
+//! Registered relays: their bonds, reachability votes, salts, classes and guard halves.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -97,7 +97,7 @@ pub(crate) struct Registry {
     /// Relays whose bonds were returned. Without this, anyone could replay a registration.
     removed_ids: BTreeSet<NodeId>,
     /// An operator keeps its class and half for good.
-    pub classes: BTreeMap<AccountId, (OperatorClass, GuardHalf)>,
+    pub assignments: BTreeMap<AccountId, (OperatorClass, GuardHalf)>,
     next_index: u32,
     fault_count: usize,
 }
@@ -114,7 +114,7 @@ impl Registry {
         Self {
             relays: entries.iter().map(|entry| (entry.node.id, build_registration(entry))).collect(),
             removed_ids: BTreeSet::new(),
-            classes: entries.iter().map(|entry| (entry.operator, (entry.class, entry.guard_half))).collect(),
+            assignments: entries.iter().map(|entry| (entry.operator, (entry.class, entry.guard_half))).collect(),
             next_index: entries.last().map_or(0, |entry| entry.index.0 + 1),
             fault_count,
         }
@@ -176,7 +176,7 @@ impl Registry {
                 (Err(position), Some(salt)) => {
                     self.next_index += u32::from(relay.index.replace(index).is_none());
                     let (class, guard_half) = *self
-                        .classes
+                        .assignments
                         .entry(relay.operator)
                         .or_insert_with(|| assign_operator(entries, parameters.receive_class_weight));
                     let entry = RelayEntry {

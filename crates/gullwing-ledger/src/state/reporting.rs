@@ -55,7 +55,7 @@ impl State {
             node: relay.node.clone(),
             operator: relay.operator,
             index: relay.index,
-            class: self.registry.classes.get(&relay.operator).map(|&(class, _)| class),
+            class: self.registry.assignments.get(&relay.operator).map(|&(class, _)| class),
             state: relay.get_state(directory),
             reachable_vote_count: relay.reachable_votes.len() as u32,
             next_sequence: self.get_next_sequence(id),
