@@ -109,11 +109,15 @@ impl Refusals {
         record.guards.retain(|&other| other != guard);
         record.guards.push(guard);
         if now >= record.foreground_retry_time {
-            let background_delay =
-                if congestion == Congestion::Mild { SHORT_BACKGROUND_DELAY } else { LONG_BACKGROUND_DELAY };
+            let background_delay = match congestion {
+                // One guard's claim must not stop the failover to the next.
+                _ if record.refusal_count == 0 => Duration::ZERO,
+                Congestion::Mild => rng.random_range(SHORT_BACKGROUND_DELAY),
+                Congestion::Severe => rng.random_range(LONG_BACKGROUND_DELAY),
+            };
             record.refusal_count = record.refusal_count.saturating_add(1);
             record.foreground_retry_time = now + record.backoff.next_delay(rng);
-            record.background_retry_time = now + rng.random_range(background_delay);
+            record.background_retry_time = now + background_delay;
         }
     }
 

@@ -143,18 +143,24 @@ async fn routine_polls_leave_a_guard_that_falsely_reports_overload() {
 
 #[tokio::test(start_paused = true)]
 async fn a_guard_cannot_starve_a_client_that_restarts_between_polls() {
-    for (is_congestion_mild, expected_counts) in [(true, [1, 0]), (false, [0, 1])] {
+    // Every iteration has the same seeds, so the earlier ones find the second guard.
+    let mut guards = Vec::new();
+    for (guard_count, is_congestion_mild, expected_counts) in
+        [(1, true, [1, 0]), (1, false, [1, 0]), (2, false, [0, 1])]
+    {
         let (network, alice, mut bob) = create_conversation();
         bob.run_poll(PollMode::Routine).await;
-        let guard = network.lock().connections[0];
+        guards.push(network.lock().connections[0]);
         alice.save_text("bob", "text").await;
-        network.lock().faults.guards_refusing_connections.insert(guard);
+        network.lock().connections.clear();
+        network.lock().faults.guards_refusing_connections.extend(&guards[..guard_count]);
         network.lock().faults.is_congestion_mild = is_congestion_mild;
         for expected_count in expected_counts {
             bob = User::open(&network, bob.store.clone(), 3);
             sleep(Duration::from_secs(900)).await;
             assert_eq!(bob.receive_texts(PollMode::Routine).await.len(), expected_count);
         }
+        guards = network.lock().connections.clone();
     }
 }
 
