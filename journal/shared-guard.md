@@ -32,7 +32,7 @@ halves, and a bit of the pair's shared secret gives each direction its own. It c
 | --- | --- | --- |
 | No defence | 31.8% of 900 | 71.8% of 600 |
 | Halves by a bit of the operator's key | 1.3% of 1,500 | not run |
-| Halves balanced by the ledger (chosen) | 0 of 900; none shared a guard | 0 of 600; none shared a guard |
+| Halves balanced by the ledger (built) | 0 of 900; none shared a guard | 0 of 600; none shared a guard |
 
 The polling clients show about one send guard each, not two, so the first figure is low. The likely cause is that they
 suspend before a token refill ends, and the token request of each send connects to one guard only.
@@ -41,9 +41,10 @@ The costs:
 
 - A client with contacts in both halves shows its IP address to twice as many send guards, each with part of its traffic,
   and needs two connections where one would have done.
-- It bends the rule that a client has about five guards per class and that no choice depends on the mailbox. A send class
-  now has two samples, and the choice depends on the pair. The rule's purpose holds, because the bit is keyed like the
-  ranking of middles: it is random to everyone but the two correspondents.
+- It departs from the design's fixed rule that, by default, a client has about five guards per class and no choice depends
+  on the mailbox. A send class has two samples, and the choice depends on the pair. **It is therefore off by default**
+  (`separates_send_guards`). The rule's purpose seems to hold, because the bit is random to everyone but the two
+  correspondents, so these figures are an argument for amending the rule.
 
 Halves by key bit needed no format change, but one class of seven operators in eight then has a half of at most one.
 Alternating by order of arrival would flip later operators whenever an entry leaves the directory.

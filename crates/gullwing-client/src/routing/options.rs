@@ -37,8 +37,9 @@ pub struct RoutingOptions {
     pub max_overlap_delay: Duration,
     /// What a send duplicates from the start.
     pub hedging: Hedging,
-    /// Whether two correspondents write to each other through disjoint sets of guards. Without it a shared guard can
-    /// pair them (`journal/shared-guard.md`), so it is turned off only to measure that.
+    /// Whether two correspondents write to each other through disjoint sets of guards. No send guard can then pair
+    /// them. It is off because the choice of guard must not depend on the recipient by default, and because twice as
+    /// many send guards see the client. Turn it on at both ends if pairing is the greater risk (`journal/shared-guard.md`).
     pub separates_send_guards: bool,
     /// The mean time between the cover envelopes of each mailbox. Without them a receive guard sees when each message
     /// arrives (`journal/shared-guard.md`). Another value distinguishes a client, so it is changed only to measure that.
@@ -69,7 +70,7 @@ impl Default for RoutingOptions {
             avoids_overlaps: true,
             max_overlap_delay: Duration::from_millis(250),
             hedging: Hedging::default(),
-            separates_send_guards: true,
+            separates_send_guards: false,
             mean_cover_interval: Some(Duration::from_mins(36)),
         }
     }

@@ -1,8 +1,11 @@
 //! The defences against a guard that two correspondents share.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use gullwing_client::PollMode::{Full, Routine};
+use gullwing_client::routing::RoutingOptions;
+use gullwing_client::store::MemoryStore;
 use gullwing_protocol::directory::RelayIndex;
 use tokio::time::sleep;
 
@@ -63,10 +66,13 @@ async fn list_send_guards(network: &TestNetwork, sender: &User, name: &str, reci
 
 #[tokio::test(start_paused = true)]
 async fn no_send_guard_carries_both_directions_even_if_it_is_connected() {
-    let (network, _, bob) = create_conversation();
+    let network = TestNetwork::new();
+    let options = RoutingOptions { separates_send_guards: true, ..RoutingOptions::default() };
+    let create_user = |seed| User::with_options(&network, Arc::new(MemoryStore::default()), seed, options.clone());
+    let bob = create_user(2);
     let mut all_reply_guards = BTreeSet::new();
     for seed in 10..50 {
-        let contact = User::new(&network, seed);
+        let contact = create_user(seed);
         let guards = list_send_guards(&network, &contact, "bob", &bob).await;
         let reply_guards = list_send_guards(&network, &bob, &format!("contact-{seed}"), &contact).await;
         assert!(guards.is_disjoint(&reply_guards), "seed={seed}");

@@ -63,13 +63,22 @@ impl User {
     }
 
     pub fn open(network: &TestNetwork, store: Arc<dyn Store>, seed: u64) -> Self {
+        Self::with_options(network, store, seed, RoutingOptions::default())
+    }
+
+    pub fn with_options(
+        network: &TestNetwork,
+        store: Arc<dyn Store>,
+        seed: u64,
+        routing_options: RoutingOptions,
+    ) -> Self {
         let environment = Environment {
             clock: Arc::new(network.clone()),
             network: Arc::new(network.clone()),
             store: store.clone(),
             rng: StdRng::seed_from_u64(seed),
             directory_cache: DirectoryCache::new(network.genesis.clone()),
-            routing_options: RoutingOptions::default(),
+            routing_options,
         };
         Self { client: Client::new(environment).unwrap(), store, network: network.clone() }
     }
