@@ -116,6 +116,13 @@ class CheckTest(unittest.TestCase):
         self.events["notification"]["client"] = "carol"
         self.assert_failed_checks("P3 recipients")
 
+    def test_relay_of_another_phase_fails_unless_the_send_reached_its_epoch(self) -> None:
+        self.events["send"]["time"] = self.events["saved"]["time"] = 71
+        self.events["pause"]["time"] = 75
+        self.assert_failed_checks("P6 phases")
+        self.events["send"]["time"] = 69
+        self.assert_failed_checks()
+
     def test_more_receipts_than_fragments_fails(self) -> None:
         self.claim["leaf_count"] = self.claim["state"]["unique_leaf_count"] = 2
         self.assert_failed_checks("P4 credit limit")

@@ -61,6 +61,14 @@ def check_recipients(run: Run) -> Iterator[str]:
             yield f"{message} was delivered to {item['client']}"
 
 
+def check_storage_phases(run: Run) -> Iterator[str]:
+    """A message is saved only on the phase that stores its epoch, however many relays of that phase have failed."""
+    for message in run.messages.values():
+        phases = {phase for relay, phase in run.network.relay_phases.items() if relay in message.relays}
+        if phases and not phases <= (expected := run.network.get_storage_phases(message.sent_at, message.saved_at)):
+            yield f"{message} is saved on phases {sorted(phases)}, expected {sorted(expected)}"
+
+
 def get_remaining_fragment_counts(run: Run) -> dict[str, int]:
     """Returns each relay's first fragment count between the erasure deadline and the final polls."""
     return {

@@ -4,6 +4,8 @@ import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
+PHASES = ("zero", "one", "two")
+
 
 @dataclass(frozen=True)
 class Network:
@@ -19,6 +21,10 @@ class Network:
 
     def get_epoch(self, unix_time: float) -> int:
         return int((unix_time - self.origin_s) // self.epoch_s)
+
+    def get_storage_phases(self, start: float, end: float) -> set[str]:
+        """Returns the phases that store the epochs from Unix time `start` to `end`."""
+        return {PHASES[epoch % len(PHASES)] for epoch in range(self.get_epoch(start), self.get_epoch(end) + 1)}
 
 
 def read_network(path: Path) -> Network:

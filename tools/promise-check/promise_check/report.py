@@ -41,6 +41,7 @@ CHECKS = {
     "P5 erasure": message_checks.check_erasure,
     "P5 honest claims": credit_checks.check_honest_claims,
     "P5 receipts": credit_checks.check_receipts,
+    "P6 phases": message_checks.check_storage_phases,
     "P7 supply": credit_checks.check_supply,
     "recovery": message_checks.check_recovery,
     "coverage": check_coverage,
