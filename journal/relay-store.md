@@ -49,3 +49,19 @@ the slot decides a match. Receipts have no index, only a flag in the tombstone r
   acknowledged the retry. Recovery now rewrites journal slots.
 - A single "closed up to epoch e" marker would let one boot with a clock a year ahead refuse puts for a year. The marker
   is a list of ranges.
+
+## Restart time
+
+Three alternated runs on one core, with 3 million fragments, tombstones and receipts. Each time includes the 2.1 s wait.
+
+| Version | User CPU | Cached | Uncached | Uncached, four cores |
+| --- | --- | --- | --- | --- |
+| Before | 6.2–8.1 s | 8.6–10.1 s | 12.2–21.5 s | 14.2–17.3 s |
+| Only a fragment's keys are decoded, and lookups are batched (one run) | 6.5–6.8 s | 9.7 s | 13.5 s | |
+| Also four readers, and a prefetch loop for the hash tables (together) | 4.6–6.0 s | 7.8–8.9 s | 10.9–11.9 s | 6.9–7.4 s |
+
+Decoding looked like 30% of the profile, and removing it gained a tenth. Batching alone did not overlap the cache misses,
+which were then a third of the time: the hashes have to be computed first, in a loop of their own.
+
+One core with a cold cache still misses 10 s, of which 4.5 s are in the kernel. Only an index file avoids reading every
+slot. It was not built: it would need a second write for each deletion, and its mailbox tags would have to be erased too.

@@ -76,3 +76,16 @@ the loss: 30 λ³T² per unit of time instead of 10 λ³T², at a departure rate
 | 70 to 87 s at compression 12 | 1.2% to 1.8% | about 4% to 5% |
 
 The compressed runs lost one recipient's messages of 40, or 2.5%, which is consistent with both columns.
+
+## Measuring the survival
+
+A whole network is the wrong unit. A week of 30 relays and 30 groups takes 16 minutes and is a handful of independent
+trials, and a larger network pays for idle relays and for the directory. One group with only its replication code took 13 s
+a week. Nearly all of that was rounds in which nothing differs, so they are skipped in multiples of the round interval,
+which keeps the timers' phases. Unlike compression, that leaves the chance of overlapping departures unchanged.
+
+The runs were stopped by the time available, not by their results: 3,000 weeks on earlier code, and 3,800 on the documented
+code, both without a loss. The first set would not have reported a repair that never ended, as a second reader noticed.
+
+An idle relay woke five times a second. Its event loop now ticks every 3 s, and its store maintenance every 4 s. The gain was
+not measured by itself.
