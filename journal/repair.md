@@ -99,3 +99,16 @@ With 300 seeds, before the limit on excuses, the replication tests had one other
 replacement of a lying holder. Seed 7 made 51 copies of 50 fragments. The probable cause, not confirmed, is that helpers
 reserve an index only for a new grant, so a retry can coincide with the takeover. Reserving it for retries too would let
 one requester block the index for good, so that stays.
+
+## Candidates that were used up without a copy
+
+The test on real processes timed out a second time: the fifth repair on 12 storage relays never ended, and no spare copy
+had been made. So raising the timer floors had not been the cure. Two causes gave that symptom on simulated time. The
+failed run's files were gone, so it is not known which of them occurred there.
+
+| Cause | Candidates lost, of 4 | Change |
+| --- | --- | --- |
+| Candidates start together, as after a stall. Helpers refuse all but one, but their probes see each other's tentative grants and store them | 3 | Probes report tentative grants separately. They still cause refusals, but are never stored |
+| The helpers' fsync stalls. The 2 s reservation ends, and each next candidate gets a grant and times out | 3 | The reservation lasts through the commit, and then as long again. A retry with a stalled commit renews it |
+
+A candidate that does get a grant and then fails is still bound to that index.

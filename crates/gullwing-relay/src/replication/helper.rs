@@ -1,6 +1,6 @@
 //! The holder's side of a repair: the checks that limit a lying requester to one index, and the masked term.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use gullwing_protocol::directory::RelayIndex;
@@ -21,13 +21,20 @@ const MAX_CACHED_KEY_COUNT: usize = 8192;
 /// fragment, probes still show the index as missing, and a duplicate would use up a candidate.
 const EXCLUSIVE_GRANT_DURATION: Duration = Duration::from_secs(2);
 
+/// A new grant, whose index is refused to other requesters.
+struct Reservation {
+    grant: Grant,
+    /// `None` while the grant is being committed.
+    expires_at: Option<Instant>,
+}
+
 pub(super) struct HelperState {
     identity: SigningKey,
     pairwise_keys: Mutex<HashMap<NodeId, PairwiseKey>>,
     /// One entry for each request whose probe is in progress.
     tentative_grants: Mutex<Vec<(TokenPrefix, Grant)>>,
-    /// The new grants of the last [`EXCLUSIVE_GRANT_DURATION`], oldest first.
-    recent_grants: Mutex<VecDeque<(Instant, TokenPrefix, Grant)>>,
+    /// By token and index.
+    reservations: Mutex<HashMap<(TokenPrefix, u8), Reservation>>,
 }
 
 impl HelperState {
@@ -36,7 +43,7 @@ impl HelperState {
             identity,
             pairwise_keys: Mutex::default(),
             tentative_grants: Mutex::default(),
-            recent_grants: Mutex::default(),
+            reservations: Mutex::default(),
         }
     }
 
@@ -47,11 +54,15 @@ impl HelperState {
     }
 
     fn is_granted_to_another(&self, prefix: TokenPrefix, grant: Grant) -> bool {
-        let mut recent_grants = self.recent_grants.lock();
-        while recent_grants.pop_front_if(|(time, ..)| time.elapsed() >= EXCLUSIVE_GRANT_DURATION).is_some() {}
-        recent_grants
-            .iter()
-            .any(|&(_, other_prefix, other)| other_prefix == prefix && other.index == grant.index && other != grant)
+        let (mut reservations, now) = (self.reservations.lock(), Instant::now());
+        reservations.retain(|_, reservation| reservation.expires_at.is_none_or(|time| now < time));
+        reservations.get(&(prefix, grant.index)).is_some_and(|reservation| reservation.grant != grant)
+    }
+
+    fn reserve_index(&self, prefix: TokenPrefix, new_grant: Option<Grant>, expires_at: Option<Instant>) {
+        self.reservations
+            .lock()
+            .extend(new_grant.map(|grant| ((prefix, grant.index), Reservation { grant, expires_at })));
     }
 
     fn get_pairwise_key(&self, peer: &NodeId) -> Result<PairwiseKey, RepairError> {
@@ -128,12 +139,22 @@ pub(super) async fn compute_term(
     let session = RepairSession { requester: requester.node.id, missing_index, helpers, nonce };
     let get_key = |peer: &NodeId| node.helper.get_pairwise_key(peer);
     let term = compute_masked_term(&session, node.parameters.coding, &node.id, &fragment, get_key).ok()?;
-    node.helper.recent_grants.lock().extend(new_grant.map(|grant| (Instant::now(), prefix, grant)));
     if grants != stored_grants {
         node.replica().set_grants(group, prefix, &grants).ok()?;
     }
-    node.commit_in_group().await.ok()?;
-    Some(term)
+    node.helper.reserve_index(prefix, new_grant, None);
+    let commit_started_at = Instant::now();
+    let result = node.commit_in_group().await;
+    // After a slow commit the request may have timed out, and its retry must come first. No other retry renews the
+    // reservation, or one requester could block the index.
+    let commit_duration = commit_started_at.elapsed();
+    let reserved_grant = new_grant.or((commit_duration > EXCLUSIVE_GRANT_DURATION).then_some(grant));
+    node.helper.reserve_index(
+        prefix,
+        reserved_grant,
+        Some(Instant::now() + EXCLUSIVE_GRANT_DURATION + commit_duration),
+    );
+    result.ok().map(|()| term)
 }
 
 /// Returns a token's manifest if the operator of `requester` has a grant for it. The manifest has the address, which

@@ -43,6 +43,9 @@ pub(super) struct Probe {
     /// In rank order.
     pub holders: Vec<Holder>,
     member_operators: Vec<AccountId>,
+    /// The grants that several holders have recorded or are considering. They cause refusals, but are not stored,
+    /// because that would bind a refused requester to an index that it never received.
+    possible_grants: Vec<Grant>,
 }
 
 /// Asks the other members of `group` about a token, and stores the tombstones that they return.
@@ -57,9 +60,11 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     let responses =
         join_all(peers.iter().map(|peer| node.rpc.call_peer(peer.index, group, Request::ProbeToken(prefix)))).await;
     let (mut holders, had_fragment) = (Vec::new(), node.has_fragment(group, prefix));
+    let mut reports = Vec::new();
     for (peer, response) in peers.into_iter().zip(responses) {
         match response {
-            Some(Response::Holding { index, grants }) if index < node.fragment_count() => {
+            Some(Response::Holding { index, grants, tentative_grants }) if index < node.fragment_count() => {
+                reports.push((peer.operator, [grants.as_slice(), &tentative_grants].concat()));
                 holders.push(Holder {
                     relay: peer.index,
                     operator: peer.operator,
@@ -74,7 +79,9 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     if had_fragment && !node.has_fragment(group, prefix) {
         node.maintenance_requested.notify_one();
     }
-    Probe { prefix, holders, member_operators }
+    let possible_grants =
+        find_corroborated(reports.iter().map(|(operator, grants)| (*operator, grants.as_slice()))).collect();
+    Probe { prefix, holders, member_operators, possible_grants }
 }
 
 impl Probe {
@@ -103,9 +110,9 @@ impl Probe {
         Some(grants)
     }
 
-    /// Returns whether `grants` let `operator` have `index`.
+    /// Returns whether `grants`, and those that the holders are considering, let `operator` have `index`.
     pub(crate) fn is_allowed(&self, grants: &[Grant], operator: &AccountId, index: u8) -> bool {
         let grant = Grant::new(self.prefix, operator, index);
-        !grants.iter().any(|other| other.conflicts_with(&grant))
+        !grants.iter().chain(&self.possible_grants).any(|other| other.conflicts_with(&grant))
     }
 }

@@ -138,9 +138,9 @@ pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Re
         }
         Request::FindTombstones(ref prefixes) => find_tombstones(node, group, prefixes)?,
         Request::ProbeToken(prefix) => match replica.read_held_fragment(group, prefix)? {
-            Some(mut held) => {
-                held.grants.extend(node.helper.list_tentative_grants(prefix));
-                Response::Holding { index: held.fragment.index, grants: held.grants }
+            Some(held) => {
+                let tentative_grants = node.helper.list_tentative_grants(prefix).collect();
+                Response::Holding { index: held.fragment.index, grants: held.grants, tentative_grants }
             }
             None => find_tombstones(node, group, &[prefix])?,
         },

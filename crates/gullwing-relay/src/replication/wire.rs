@@ -117,8 +117,10 @@ pub enum Response {
     Holding {
         /// The index for which the relay counts.
         index: u8,
-        /// The token's grants that the relay has recorded or is considering.
+        /// The token's grants that the relay has recorded.
         grants: Vec<Grant>,
+        /// Those that it is considering, and may refuse.
+        tentative_grants: Vec<Grant>,
     },
     /// The manifest of the relay's fragment.
     Manifest(Box<Manifest>),

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use gullwing_relay::replication::wire::{Message, Request};
+use gullwing_relay::replication::wire::{Header, Message, Request, TermRequest};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use rand::rngs::StdRng;
@@ -73,6 +73,42 @@ async fn the_next_candidate_takes_over_from_a_full_one() {
     cluster.relays[&5].disk.set_capacity(Some(0));
     cluster.remove_relay(0).await;
     cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 6]);
+}
+
+/// Without a new directory, the departures of ranks 1 to 4 need every candidate that did not replace rank 0.
+async fn assert_no_candidate_is_used_up(mut cluster: Cluster, envelopes: &[Envelope]) {
+    for rank in 1..5 {
+        sleep_seconds(240).await;
+        cluster.stop_relay(rank);
+    }
+    sleep_seconds(240).await;
+    cluster.assert_holders(envelopes, &[5, 6, 7, 8, 9]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn candidates_that_start_together_and_are_refused_can_take_other_indexes() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.stop_relay(0);
+    let helpers = (1..4).map(|index| (get_ranked_relay(index.into()), index)).collect();
+    let request = TermRequest { prefix: (&envelopes[0].id).into(), missing_index: 0, helpers, nonce: [0; 16] };
+    let messages = [Message::Request { id: 0, group: GROUP, request: Request::GetTerm(request) }];
+    for candidate in 5..9 {
+        for helper in 1..4 {
+            cluster.inject_packet(candidate, helper, pack_messages(Header::default(), &messages).remove(0)).await;
+        }
+        sleep(Duration::from_millis(5)).await;
+    }
+    assert_no_candidate_is_used_up(cluster, &envelopes).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_commit_of_the_helpers_uses_up_no_candidate() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.stop_relay(0);
+    (1..5).for_each(|rank| cluster.relays[&rank].disk.set_sync_latency(Duration::from_secs(50)));
+    sleep_seconds(100).await;
+    (1..5).for_each(|rank| cluster.relays[&rank].disk.set_sync_latency(Duration::ZERO));
+    assert_no_candidate_is_used_up(cluster, &envelopes).await;
 }
 
 #[tokio::test(start_paused = true)]
