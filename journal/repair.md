@@ -95,8 +95,8 @@ of 41 seeds made a spare copy in a rolling restart.
 - The test of a member that claims the missing index began to fail: its liar is an honest relay with rewritten answers,
   which now reached its turn and really rebuilt the index. It has a full disk now. The same review found that as strict.
 
-With 300 seeds, before the limit on excuses, the replication tests had one other failure of repair: on 3 seeds, the
-replacement of a lying holder. Seed 7 made 51 copies of 50 fragments. The probable cause, not confirmed, is that helpers
+With 300 seeds, only the test that replaces a lying holder still failed, on 3. Once nothing was repaired within the hour, as
+random audits allow in about 0.4% of runs. Twice there were spare copies, 2 and 8 of 50. Their probable cause, not confirmed, is that helpers
 reserve an index only for a new grant, so a retry can coincide with the takeover. Reserving it for retries too would let
 one requester block the index for good, so that stays.
 

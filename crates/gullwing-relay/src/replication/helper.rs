@@ -59,10 +59,13 @@ impl HelperState {
         reservations.get(&(prefix, grant.index)).is_some_and(|reservation| reservation.grant != grant)
     }
 
-    fn reserve_index(&self, prefix: TokenPrefix, new_grant: Option<Grant>, expires_at: Option<Instant>) {
-        self.reservations
-            .lock()
-            .extend(new_grant.map(|grant| ((prefix, grant.index), Reservation { grant, expires_at })));
+    /// Never shortens a reservation: the requests that waited for one commit end together, the most recent last.
+    fn reserve_index(&self, prefix: TokenPrefix, grant: Option<Grant>, expires_at: Option<Instant>) {
+        let (Some(grant), mut reservations) = (grant, self.reservations.lock()) else { return };
+        let reservation = reservations.entry((prefix, grant.index)).or_insert(Reservation { grant, expires_at });
+        if reservation.grant == grant {
+            reservation.expires_at = reservation.expires_at.max(expires_at);
+        }
     }
 
     fn get_pairwise_key(&self, peer: &NodeId) -> Result<PairwiseKey, RepairError> {
