@@ -41,8 +41,7 @@ clients sets the chance level, so compare rows of equal size.
 (b) stayed above chance. A skipped guard that holds a fragment still gets the tombstone from its peers within a minute,
 and sees which of its clients polled in that minute. The fifth row isolates this.
 
-Nothing was done for (c). A shared guard sees when each client sends or receives a full-size cell, and hiding that takes
-cover traffic. Only 0.1 MB of an active phone's 2 MB budget is unused.
+`shared-guard.md` covers (c).
 
 ## Mistakes in the harness
 

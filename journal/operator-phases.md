@@ -65,7 +65,10 @@ the generator's lag, which shows how busy the machine was.
 | Two phases | 581 / 656 | 1,229 | 10,697 | 1,128 | 14 |
 
 The median falls because a connected sender keeps its guard across the rollover. That reconnection now happens an hour
-earlier, without the surge of polls. The p99 figures follow the lag more than the design. The expected return of
+earlier, without the surge of polls. In one run across that instant, the slowest send took 1,326 ms in the second before
+it, then 675, 624 and 571 ms. That run's delivery p99 of 2,355 ms was not investigated.
+
+The p99 figures follow the lag more than the design. The expected return of
 `poll_to_delivered` to 958 ms did not show. A likely reason, not isolated: one dead guard is now 1 in 14, not 1 in 20.
 
 ## The ratio of receive to send relays
