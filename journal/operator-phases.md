@@ -40,7 +40,7 @@ The margin of (b) is about 3.4 with three seeds.
   2 to 30 s after it had served the message. For those of the idle phase, it saw the client's few detours a poll or two
   from its own visit. Each fix removes one, and neither is enough alone.
 - Postponing trades against loss: an epoch can expire while the device is offline again. So nothing is postponed within
-  two epochs of expiry, or by a device that polls rarely, is online only between gaps, or follows only briefly. A review
+  two epochs of expiry, or by a device that polls rarely, is online only between gaps, or follows only briefly. A model review
   then found a phone that is online for one hour between two gaps, with four polls. `draw_poll_delay` now averages at
   most three minutes during a catch-up. A device that leaves within minutes, for days, can still lose an old epoch.
 - Cover envelopes cancelled what skipping is left. A catch-up collected them from all five holders, its own guard

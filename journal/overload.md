@@ -60,8 +60,8 @@ On separate machines, a run of 300 relays and 160,000 devices went from 21,491 `
 table's changes. `rollover-overload.toml` with relays on 20 four-core machines delivered all 57,175 messages at a p99 of
 619 ms. Its busiest machine was at 62%, so that run shows capacity and not admission control.
 
-The second row let one severe refusal end a routine poll. One lying guard could then fail every second poll, against the
-design's rule of immediate failover. A poll now always tries again after its first refusal.
+The second row let one severe refusal end a routine poll. One lying guard could then fail every second poll, although failover
+must be immediate. A poll now always tries again after its first refusal.
 
 ## Wrong guesses
 

@@ -41,10 +41,10 @@ The costs:
 
 - A client with contacts in both halves shows its IP address to twice as many send guards, each with part of its traffic,
   and needs two connections where one would have done.
-- It departs from the design's fixed rule that, by default, a client has about five guards per class and no choice depends
+- It departs from the fixed requirement that, by default, a client has about five guards per class and no choice depends
   on the mailbox. A send class has two samples, and the choice depends on the pair. **It is therefore off by default**
-  (`separates_send_guards`). The rule's purpose seems to hold, because the bit is random to everyone but the two
-  correspondents, so these figures are an argument for amending the rule.
+  (`separates_send_guards`). The requirement's purpose seems to hold, because the bit is random to everyone but the two
+  correspondents, so these figures are an argument for amending it.
 
 Halves by key bit needed no format change, but one class of seven operators in eight then has a half of at most one.
 Alternating by order of arrival would flip later operators whenever an entry leaves the directory.

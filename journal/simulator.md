@@ -85,7 +85,7 @@ a week. Nearly all of that was rounds in which nothing differs, so they are skip
 which keeps the timers' phases. Unlike compression, that leaves the chance of overlapping departures unchanged.
 
 The runs were stopped by the time available, not by their results: 3,000 weeks on earlier code, and 3,800 on the documented
-code, both without a loss. The first set would not have reported a repair that never ended, as a second reader noticed.
+code, both without a loss. The first set would not have reported a repair that never ended, as a model review found.
 
 An idle relay woke five times a second. Its event loop now ticks every 3 s, and its store maintenance every 4 s. The gain was
 not measured by itself.

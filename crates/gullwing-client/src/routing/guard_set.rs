@@ -14,8 +14,8 @@ pub(super) const LATE_DELIVERY: Table<(), (Epoch, Timestamp)> = Table::new("late
 /// For how long after a delivery a send may be a reply to it.
 const MAX_REPLY_WINDOW: Duration = Duration::from_mins(10);
 
-/// The relays from which one guard sample is drawn: a receive class, or half of a send class. Two correspondents
-/// write to each other through opposite halves, so that no guard sees both a message and its reply.
+/// The relays from which one guard sample is drawn: a class, or half of a send class with
+/// [`RoutingOptions::separates_send_guards`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct GuardSet {
     pub class: OperatorClass,

@@ -76,7 +76,7 @@ async fn the_next_candidate_takes_over_from_a_full_one() {
 }
 
 /// Without a new directory, the departures of ranks 1 to 4 need every candidate that did not replace rank 0.
-async fn assert_no_candidate_is_used_up(mut cluster: Cluster, envelopes: &[Envelope]) {
+async fn assert_candidates_remain_eligible(mut cluster: Cluster, envelopes: &[Envelope]) {
     for rank in 1..5 {
         sleep_seconds(240).await;
         cluster.stop_relay(rank);
@@ -98,17 +98,17 @@ async fn candidates_that_start_together_and_are_refused_can_take_other_indexes()
         }
         sleep(Duration::from_millis(5)).await;
     }
-    assert_no_candidate_is_used_up(cluster, &envelopes).await;
+    assert_candidates_remain_eligible(cluster, &envelopes).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stalled_commit_of_the_helpers_uses_up_no_candidate() {
+async fn candidates_remain_eligible_after_a_stalled_commit_of_the_helpers() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
     cluster.stop_relay(0);
     (1..5).for_each(|rank| cluster.relays[&rank].disk.set_sync_latency(Duration::from_secs(50)));
     sleep_seconds(100).await;
     (1..5).for_each(|rank| cluster.relays[&rank].disk.set_sync_latency(Duration::ZERO));
-    assert_no_candidate_is_used_up(cluster, &envelopes).await;
+    assert_candidates_remain_eligible(cluster, &envelopes).await;
 }
 
 #[tokio::test(start_paused = true)]
