@@ -56,7 +56,7 @@ overload fixes.
   destroyed machine. 7,101 of 7,218 messages were saved (134 had their sender on a failed machine), 6,958 delivered, 149
   pending and 33,163 fragments credited. The p99 includes the senders inside the partition.
 
-fleet-reduced.toml has 200 devices per machine. That is an extrapolation from these rows, not a measurement.
+`scaling.md` has the later runs, on up to 1,000 machines.
 
 ## steady.toml on a contended machine
 

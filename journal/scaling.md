@@ -1,0 +1,102 @@
+# From 60 to 3,000 relays
+
+The results are in `docs/scaling.md`. This entry has what led to them.
+
+## Problem
+
+On one-core machines, relay CPU per poll was 4.3 ms with 30 relays and 6.5 to 9.1 ms with 300, and 100 machines saturated
+at 800 devices each. Those runs differed in load per relay as well as in size, and reported totals only.
+`--load-series` now records each 5 s, and the scaling workloads have a stage of polls, one of first messages and one of
+repeated messages.
+
+## Most of the growth was a difference in load
+
+At equal load per relay, and before any change to the relay, the cost did not grow. One run each, on one 8-core machine:
+
+| Relays | Poll, ms | Message, ms | Open files | Machine utilization |
+| --- | --- | --- | --- | --- |
+| 60 | 2.92 | 15.9 | 4,400 | 6% |
+| 300 | 2.34 | 12.6 | 65,000 | 20% |
+| 1,000 | 2.62 | 8.1 | 381,000 | 66% |
+
+A message cannot really become cheaper. The likely cause is that waking an idle virtual core costs more than switching on
+a busy one, which favours the large sizes. The final series therefore scales the cores with the relays, and shows growth.
+Its cost per message is a difference of two noisy figures on a shared machine: 1,000 relays measured above 3,000, and the
+ratio of 1.49 is no margin.
+
+What does grow:
+
+| Work | Growth | Action |
+| --- | --- | --- |
+| Links | 810 relays had 980,000 open files | Datagram sessions (`poll-cpu.md`) |
+| A client's ranking of middles | A SHA-256 hash of each relay of a class and a full sort, per circuit and directory version | SipHash and a heap from which only the first few are taken. Not measured by itself. |
+| The directory cache | 0.5 to 1.2 MB rewritten for most versions: 2 to 5 GB a day, by arithmetic | At most about 4 kB/s. After a crash, a large network's cache can be 5 minutes old. |
+| Anti-entropy | Requests of different groups stop sharing packets | Unchanged. Repair depends on its period, and spreading the rounds would lose the batching that remains. |
+| Catch-up at a start | A session with each of about 550 peers | Unchanged. A wiped relay with a slow clock cannot tell that it is not new. The load generator spaces the starts instead. |
+| Heartbeats, directory service | 0.06 to 0.27 cores for all services | None needed |
+
+## The devices
+
+A fifth of the device profile was Edwards arithmetic: every poll derived the mailbox's public keys and the epoch's key
+again, and repeated one signature per relay. With these cached, a poll on an open connection fell from 843 µs (773–881) to
+621 µs (603–656), in three alternated runs of 2,000 devices. The rest is X25519 for new circuits, the kernel, and a flat
+tail. Memory, about 55 kB per device in a rollover, never limited a run and was not reduced.
+
+## Rehearsals on one-core machines
+
+Three relays per machine, 2 minutes with a rollover and churn, one run per row. The coordinator's machine had 2 to 8 cores.
+
+| Code | Machines | Devices each | Rollover p99, ms | Relay CPU per poll, ms | p95 utilization | `lost` |
+| --- | --- | --- | --- | --- | --- | --- |
+| TLS links, two phases | 9 | 1,000 | 754 | 3.9 | 74% | 0 |
+| | 270 | 400 | 650 | 7.8 | 60% | 0 |
+| Datagrams, three phases | 100 | 1,000 | 617 | 3.5 | 74% | 0 |
+| | 100, 4 fail | 1,600 | 18,547 | | 100% | 21,491 of 34,920 |
+| And admission control | 100, 4 fail | 1,600 | 940 | 2.9 | 98% | 0 |
+| | 264 | 1,000 | 677 | 3.8 | 80% | 0 |
+| | 1,000 | 1,000 | 26,886 | 4.3 | 100% | 12,966 of 173,395 |
+
+- With three phases, two ninths of the machines forward every poll, and after a rollover each poll asks two epochs. Their
+  packet rate quadruples in the window. From the third row on, the forwarding machines had no devices.
+- The fourth row is a congestion collapse: the devices' machines also stayed at 100% through the drain. The fifth is the
+  same workload.
+- `rollover-overload.toml`, with the relays on 20 four-core machines and the devices on 30 (d1739ce), saved and delivered
+  all 57,175 messages at a rollover p99 of 619 ms. One guard had 14,398 links, of a limit of 16,000.
+
+## The fleet run
+
+I expected 264 machines to predict 1,000, and that was wrong, as 10 had not predicted 100. Above 256 machines this
+network opens a tunnel per pair on demand, in about 30 ms, and again after half a minute without traffic. A sampled
+forwarding machine was 95% busy at 1,000 devices per machine, of which its relays had 14 points; the rest was tunnels and
+time stolen by the host. Its guard refused 80 to 98% of new clients, and 42 machines had missing tunnels. That run also left
+798 messages unsaved. Its drain lay inside the rollover window, and whether the messages would have arrived later was not
+tested.
+
+The full run therefore had 500 devices per machine, and none on the 45 machines that had shown tunnel faults. Sizes
+between 500 and 1,000 were not tried. The 30 machines that were failed had no devices, so no send is excluded.
+
+| Interval, s | Stage | Median of each second's p99, ms |
+| --- | --- | --- |
+| 0–60 | Warm-up: 143 relays are dead but listed, and no forwarding session is open. One second reached 13 s. | 1,618 |
+| 60–240 | Base load | 1,124 |
+| 240–440 | Peak | 923 |
+| 440–480 | Relays probe their next hops | 712 |
+| 480–503 | Rollover window | 943 |
+| 503–540 | The same, with failing machines | 1,028 |
+| 540–600 | The machines return | 939 |
+| 600–720 | Peak | 697 |
+
+The tail falls as the load rises, which points to the opening of sessions and tunnels and not to queueing. The run cannot
+separate the two. The target was already missed in the window before the first machine was failed.
+
+Five sends, all scheduled after 850 s, were not saved. The sender of the first was on a machine that hundreds of its
+peers could not reach at the end of the run. The report names only the first, so the same cause is likely but not shown
+for the other four.
+
+## Failures and open problems
+
+- The first attempt at 3,000 relays on one machine got a third of the CPU, and was stopped in setup. A datagram
+  handshake that is late falls back to TCP, so a starved relay does both: there were 776,000 sockets. The second attempt
+  still had 660,000 open files, so part of its relays' traffic used TLS links.
+- A 270-machine rehearsal of 9 minutes was launched before its binary was built, and the machines idled. The fleet run was
+  thus the first on several machines to outlast the deletion deadline.

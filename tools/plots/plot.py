@@ -1,0 +1,87 @@
+"""Draws the scaling and fleet plots of docs/ from the series in docs/data, and prints the scaling table."""
+
+import json
+from collections import defaultdict
+from pathlib import Path
+from statistics import median
+from typing import Any
+
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+
+Row = dict[str, Any]
+
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+# The stages of workloads/scaling/relays-*.toml, in seconds.
+POLL_STAGE, FIRST_MESSAGE_STAGE, MESSAGE_STAGE = range(10, 30), range(30, 40), range(70, 110)
+MAX_COST_RATIO = 1.5
+# The stages of workloads/fleet.toml, in seconds.
+WARMUP_END, PEAK_STAGE, ROLLOVER_WINDOW = 60, (240, 720), (480, 540)
+TARGET_P99_MS = 900
+
+
+def read_rows(path: Path) -> list[Row]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def sum_field(rows: list[Row], field: str, stage: range) -> float:
+    return float(sum(row[field] for row in rows if row["time_s"] in stage))
+
+
+def compute_costs_ms(rows: list[Row]) -> dict[str, float]:
+    """Returns the relay CPU time of each operation. That of a poll includes all idle and background work."""
+    poll_s = sum_field(rows, "relay_cpu_s", POLL_STAGE) / sum_field(rows, "poll_count", POLL_STAGE)
+    costs_ms = {"poll": 1e3 * poll_s}
+    for operation, stage in [("message", MESSAGE_STAGE), ("first message", FIRST_MESSAGE_STAGE)]:
+        message_cpu_s = sum_field(rows, "relay_cpu_s", stage) - poll_s * sum_field(rows, "poll_count", stage)
+        costs_ms[operation] = 1e3 * message_cpu_s / sum_field(rows, "send_count", stage)
+    return costs_ms
+
+
+def draw_costs(axes: Axes, operation: str, costs_by_size: dict[int, list[float]]) -> None:
+    sizes = sorted(costs_by_size)
+    medians = [median(costs_by_size[size]) for size in sizes]
+    axes.plot(sizes, medians)
+    for size in sizes:
+        axes.plot([size] * len(costs_by_size[size]), costs_by_size[size], "C0.")
+        print(f"{operation}, {size} relays:", ", ".join(f"{cost:.2f}" for cost in sorted(costs_by_size[size])), "ms")
+    axes.axhline(MAX_COST_RATIO * medians[0], color="black", linestyle=":", label=f"{MAX_COST_RATIO} × smallest")
+    axes.set(xscale="log", xlabel="relays", ylabel=f"relay CPU per {operation} (ms)", ylim=(0, None))
+    axes.set_xticks(sizes, [str(size) for size in sizes])
+    axes.legend(loc="lower right")
+
+
+def plot_scaling() -> None:
+    costs: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for path in (DOCS_DIRECTORY / "data/scaling").glob("relays-*.jsonl"):
+        for operation, cost_ms in compute_costs_ms(read_rows(path)).items():
+            costs[operation][int(path.stem.split("-")[1])].append(cost_ms)
+    figure = Figure(figsize=(9, 3), layout="constrained")
+    for axes, (operation, costs_by_size) in zip(figure.subplots(1, len(costs)), costs.items(), strict=True):
+        draw_costs(axes, operation, costs_by_size)
+    figure.savefig(DOCS_DIRECTORY / "scaling.png")
+
+
+def plot_fleet() -> None:
+    figure = Figure(figsize=(9, 5), layout="constrained")
+    latency_axes, load_axes = figure.subplots(2, sharex=True, height_ratios=[3, 2])
+    for axes, name, field, percentiles in [
+        (latency_axes, "latency", "send_to_saved", ["p50", "p99"]),
+        (load_axes, "load", "machine_utilization", ["p50", "p95", "max"]),
+    ]:
+        rows = [row for row in read_rows(DOCS_DIRECTORY / f"data/fleet/{name}.jsonl") if row["time_s"] >= WARMUP_END]
+        axes.axvspan(*PEAK_STAGE, color="0.95")
+        axes.axvspan(*ROLLOVER_WINDOW, color="0.85")
+        for percentile in percentiles:
+            axes.plot([row["time_s"] for row in rows], [row[field][percentile] for row in rows], label=percentile, lw=1)
+    latency_axes.axhline(TARGET_P99_MS, color="black", linestyle=":", label="p99 target")
+    latency_axes.set(ylabel="send to saved (ms)", ylim=(0, None), title="light: peak load, dark: rollover window")
+    load_axes.set(xlabel="time (s)", ylabel="machine utilization", ylim=(0, 1.02))
+    for axes in figure.axes:
+        axes.legend(loc="lower left", ncols=3)
+    figure.savefig(DOCS_DIRECTORY / "fleet-latency.png")
+
+
+if __name__ == "__main__":
+    plot_scaling()
+    plot_fleet()
