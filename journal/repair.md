@@ -111,4 +111,6 @@ failed run's files were gone, so it is not known which of them occurred there.
 | Candidates start together, as after a stall. Helpers refuse all but one, but their probes see each other's tentative grants and store them | 3 | Probes report tentative grants separately. They still cause refusals, but are never stored |
 | The helpers' fsync stalls. The 2 s reservation ends, and each next candidate gets a grant and times out | 3 | The reservation lasts through the commit, and then as long again. A retry with a stalled commit renews it |
 
-A candidate that does get a grant and then fails is still bound to that index.
+A candidate that does get a grant and then fails is still bound to that index, and the test of a stalled fsync still fails
+with 1 of 300 seeds (13). The test on real processes then passed 9 of 9 runs, which proves little for so rare a failure. The
+survival measurement was repeated: 3,000 new weeks without a loss, and the longest repair took 92 s.
