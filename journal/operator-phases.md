@@ -82,3 +82,8 @@ The same workload with 40,000 devices, one run each. CPU is in percent of a core
 
 The default stays 2. A weight of 4 relieves the busiest relays by only 14%, while each send guard would see, and each
 failed one would delay, half as many senders again.
+
+## With disjoint send guards off
+
+The figures above had `separates_send_guards` on. The default run at 88b54bc, with it off, gave the same verdicts: (b) was
+10.7 against 10.1 for routine polls (9.8 with it on), and only full polls after a gap were above chance.
