@@ -5,7 +5,8 @@
 
 ## Every run
 
-All runs use the development profile, 24 relays, 4 validators and an issuer. Local runs have 8 clients, 6 s epochs and
+All runs have 4 validators and an issuer, and all but that on 37 machines use the development profile. There are 24 relays
+up to local 8, and 36 in later local runs. Local runs have 8 clients, 6 s epochs and
 66 s of load, on 32 shared vCPUs at a load average of 20 to 120. *Stale* fragments were delivered while their relay was
 unreachable and had not expired by the erasure deadline. *Remaining* is what all relays stored then.
 
@@ -21,6 +22,12 @@ unreachable and had not expired by the erasure deadline. *Remaining* is what all
 | 34 machines | 10763ea | 6,752 | 6,752 | 6,752 | 0.08 / 23.1 s | 471 | 0 / 0 | 425 of 426 | 31,808 / 44,060 | Passed |
 | Local 7 | 1bedf32 | 927 | 927 | 927 | 0.07 / 0.58 s | 106 | 0 / 0 | 194 | 4,028 / 5,300 | Passed |
 | Local 8 | 138a571 | 916 | 916 | 916 | 0.11 / 0.49 s | 131 | 0 / 0 | 222 | 4,044 / 5,280 | Passed |
+| Local 9 | d90d851 | 884 | 879 | 879 | 0.19 / 0.63 s | 152 | 0 / 0 | 303 | 4,283 / 4,995 | Passed |
+| Local 10 | d90d851, frequent cover | 910 | 909 | 909 | 0.21 / 0.75 s | 136 | 0 / 0 | 310 | 4,601 / 5,205 | Passed |
+| Local 11 | 3127b66 | 5,678 | 5,673 | 5,673 | 0.23 / 3.9 s | 1,164 | 0 / 0 | 256 | 27,599 / 32,205 | Passed |
+| 37 machines | 51814bf | 6,660 | 6,660 | 6,660 | 0.18 / 19.2 s | 622 | 0 / 0 | 423 of 426 | 36,499 / 42,495 | Passed |
+| Local 12 | 51814bf | 5,574 | 5,566 | 5,566 | 0.25 / 4.5 s | 962 | 0 / 2 | 259 | 26,966 / 31,885 | Passed |
+| Local 13 | 9211e79 | 937 | 937 | 937 | 0.17 / 0.61 s | 162 | 0 / 0 | 296 | 4,760 / 5,360 | Passed |
 
 No completed run lost, repeated, altered or misdelivered a message, and the balances always summed to the supply. Each
 unsaved send had returned no result, as is expected when its daemon is killed.
@@ -69,6 +76,48 @@ record was read.
 - All relays stored 0 fragments 5 s after the last heal.
 - The one failed claim is that of a relay that was destroyed between its claim and its audit.
 - 393 sends first returned `pending`. The longest, 60 s, began with the partition, and its sender was then paused.
+
+## Three phases, datagram sessions, admission control and cover
+
+Another checker, who wrote none of these changes, made the runs from local 9 on. No check, limit or timing was relaxed. One
+check is new: a message is saved only on the phase that stores its epoch. It was applied to the record of local 9 afterwards.
+
+- The faults still hit holders. In local 13, the wiped relays held fragments of 23 undelivered messages, those with old
+  disks of 44, and the last paused and killed ones of 96 and 118. The four earlier relay faults hit almost no undelivered
+  message, since every recipient is then online, so they test only failover.
+- At the default rate, a run has about one cover envelope or none. Local 10 therefore used a build whose `mean_cover_interval`
+  was 0.5 s instead of 36 minutes. No cover was delivered as a message, and no fragment remained. The record does not count
+  cover envelopes, and its credit limit has 13% of slack.
+- Local 11 and 12 used `--rate 100`. In local 12 the relays also shared one core until a fault restarted them. Some guard refused
+  over 90% of its clients in 2 of 19 samples during the load, so this tests short refusals, not a sustained overload.
+
+### The run on 37 machines
+
+One core each, a release build and an MTU of 1,500: 27 relays, 4 validators, an issuer, the ledger's recorder, and 16 clients
+on 4 machines. The load was a nominal 40 messages a second for 200 s, with 10 s epochs and 5-epoch claim and audit windows. It
+ran once, and took 9 minutes and 5 core-hours. All 15 checks passed.
+
+| Seconds into the load | Fault |
+| --- | --- |
+| 1 to 28 | Of each relay's packets, 3% lost, 5% duplicated and 10% reordered |
+| 7, 294 | Power loss on all validators, the second time with a bare quorum |
+| 15 | Power loss on the issuer |
+| 22 to 54 | Two client machines without power |
+| 48, 122, 271 | Power loss on all relays |
+| 68 to 92 | A partition into halves across two rollovers, with 2 validators and 8 clients on each side |
+| 97 to 128 | A client machine paused |
+| 98 to 116 | A relay of each phase and a validator paused, for 15 s each |
+| 126 to 136 | A relay of each phase and a validator destroyed |
+| 173 to 198 | Two relays of each phase partitioned |
+
+- Both partitions cut UDP. Each relay's machine sent the recorder two datagrams a second, and exactly those of the other side
+  stopped arriving. The relays' `datagram_cells_total` shows that they used sessions.
+- At the relays' first two power losses, 440 and 728 saved messages were undelivered, of which 16 and 24 had been saved in the
+  last second. All arrived within 14 s, although the three relays that were destroyed 4 to 6 s after the second one held
+  fragments of 66, 271 and 125 undelivered messages.
+- The three failed claims are those of destroyed relays, with `missing_response`.
+- 293 sends first returned `pending`, and the longest took 61 s. After the first partition healed, the last pending sends of
+  running clients took 8 to 12 s more.
 
 ## What failed, and why
 
