@@ -51,6 +51,38 @@ repair would have needed several coinciding faults to show. So the simulator als
 after the faults end, and in half of the seeds one device reads nothing until then. Tests remove the fsync, repair,
 deletion, issuance and audit responses in turn, and each trips its check.
 
+## Two failures on later code
+
+**Seed 735, `unrepaired`: fixed.** With 4-of-7 on eight relays, relay 8 lost index 6 with its disk and was the only
+candidate. Relay 11 had index 5 and answered again after a partition, but the directory still listed it as inactive. So both
+indexes counted as missing, and relay 8 asked for the lower one. Seven seconds later relay 11 counted again, and the grant
+for 5 barred relay 8 from 6 for good. The duplicate of index 1 in the report only explains why there was no other candidate.
+
+Candidates now take the indexes that no answering relay has first.
+`the_only_candidate_rebuilds_a_lost_index_and_not_that_of_an_inactive_holder` fails without that. A holder that is silent
+during the repair and returns later can still use up a candidate, as `docs/replication.md` states.
+
+**Seed 1714, `late_deletion`: not fixed.** The coding is 2-of-3, and two messages had the same history.
+
+| Time | Event |
+| --- | --- |
+| 115 to 123 s | The epoch closes with the message pending. Two relays have fragments of its first seal |
+| By 141 s | Repair completes the first seal |
+| 138 s and 189 s | The senders save a second seal in a later epoch |
+| 181 to 194 s | Two of each second seal's three holders lose their disks, within 13 s and 3 s. One fragment remains |
+| 340 s | The recipient delivers the first seal, which is then erased everywhere |
+
+The message id is inside the envelope, so the recipient cannot relate the remaining fragment to the delivered message. It
+signs no tombstone, and the fragment and its address stay until they expire. The checker is right by the workload format's
+definition, and is unchanged.
+
+| Option | Why not |
+| --- | --- |
+| The recipient or the holder deletes an envelope with fewer than k fragments | Loses a saved message whose other holders are only offline |
+| The sender deletes it | It has erased its keys, and does not know that the other seal was delivered |
+| The checker exempts envelopes with fewer than k fragments | Also hides a tombstone that missed one holder, unless limited to undelivered seals, and is less strict even then |
+| A tag in the private manifest, keyed by the message id and bound to the token, that the recipient tests against its deliveries | Would fix it, and the fragments of an interrupted first seal too. Not built: it changes the format, authorizes deletion without decryption, and needs an analysis of what a seized phone could link |
+
 ## A week of churn
 
 `docs/simulation.md` has the figures. With 36 relays and 108 groups the run had not finished after 30 minutes, because

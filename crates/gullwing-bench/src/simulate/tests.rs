@@ -13,12 +13,22 @@ use super::world::{World, WorldPlan, run_simulation};
 use super::*;
 use crate::plan::Defect;
 
+/// Seeds whose violations were fixed. `journal/simulator.md` describes each.
+const REGRESSION_SEEDS: [u64; 1] = [735];
+
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise() {
     let report = run_seeds(&SimulateOptions { first_seed: 0, seed_count: 32, seed: None, thread_count: None });
     assert_eq!(report.failed_seeds, BTreeMap::new());
     let Totals { delivered, credited_fragments, failed_claims, .. } = report.counts;
     assert!(delivered > 200 && credited_fragments > delivered && failed_claims > 0, "{report:?}");
+}
+
+#[test]
+fn regression_seeds_have_no_violation() {
+    for seed in REGRESSION_SEEDS {
+        assert_eq!(supervise_seed(seed).violations, Vec::<String>::new(), "seed {seed}");
+    }
 }
 
 #[test]

@@ -158,9 +158,11 @@ impl RepairBatch<'_> {
             self.group_view.members.iter().filter(|member| member.is_candidate && !is_holder(member.index));
         let (position, local) = candidates.find_position(|member| member.is_local)?;
         let grants = probe.merge_grants(Vec::new())?;
-        let indexes: Vec<_> = (0..self.group_view.node.fragment_count())
+        let mut indexes: Vec<_> = (0..self.group_view.node.fragment_count())
             .filter(|&index| !probe.is_index_held(index, None) && probe.is_allowed(&grants, &local.operator, index))
             .collect();
+        // The indexes of uncounted holders go last. Such a holder may count again, and a grant cannot be revoked.
+        indexes.sort_by_key(|&index| probe.holders.iter().any(|holder| holder.index == index));
         probe.holders.retain(|holder| holder.operator != local.operator);
         Some((indexes[position.checked_rem(indexes.len())?], grants))
     }

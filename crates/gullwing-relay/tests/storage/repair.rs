@@ -112,6 +112,21 @@ async fn candidates_remain_eligible_after_a_stalled_commit_of_the_helpers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_only_candidate_rebuilds_a_lost_index_and_not_that_of_an_inactive_holder() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.set_filter(|sender, _, message| {
+        sender <= 5 || !matches!(message, Message::Request { request: Request::GetTerm(_), .. })
+    });
+    cluster.stop_relay(4);
+    cluster.toggle_activity(4).await;
+    cluster.toggle_activity(0).await;
+    sleep_seconds(50).await;
+    cluster.toggle_activity(0).await;
+    sleep_seconds(120).await;
+    cluster.assert_holders(&envelopes, &[0, 1, 2, 3, 5]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn keeps_unrecoverable_fragments_and_repairs_when_a_holder_returns() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(20).await;
     cluster.set_filter(|sender, receiver, _| sender != 0 && receiver != 0);
