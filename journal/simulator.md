@@ -51,7 +51,7 @@ repair would have needed several coinciding faults to show. So the simulator als
 after the faults end, and in half of the seeds one device reads nothing until then. Tests remove the fsync, repair,
 deletion, issuance and audit responses in turn, and each trips its check.
 
-## Two failures on later code
+## Three failures on later code
 
 **Seed 735, `unrepaired`: fixed.** With 4-of-7 on eight relays, relay 8 lost index 6 with its disk and was the only
 candidate. Relay 11 had index 5 and answered again after a partition, but the directory still listed it as inactive. So both
@@ -61,6 +61,12 @@ for 5 barred relay 8 from 6 for good. The duplicate of index 1 in the report onl
 Candidates now take the indexes that no answering relay has first.
 `the_only_candidate_rebuilds_a_lost_index_and_not_that_of_an_inactive_holder` fails without that. A holder that is silent
 during the repair and returns later can still use up a candidate, as `docs/replication.md` states.
+
+**Seed 6871, `unrepaired`: not fixed.** It is that remaining case, with 4-of-7 on nine relays. While three holders were
+silent, the candidates rebuilt their indexes 1, 2 and 3, and not index 5, which a damaged disk had lost. The holder of 2 then
+returned without its fragment, still bound to 2. So the envelope stays at six indexes until a new member joins. A candidate
+cannot tell a silent holder's index from a lost one, unless an earlier repair recorded it. Preferring the indexes without a
+grant would use that record, but was not tried.
 
 **Seed 1714, `late_deletion`: not fixed.** The coding is 2-of-3, and two messages had the same history.
 
