@@ -25,3 +25,14 @@ resent everything and ignored late acknowledgements.
 For comparison, one run of steady at 9e410c9, directly after the baseline's: 262 / 572 / 579 ms to saved, 266 / 836 /
 1,029 ms to delivered, 924 + 10.8 s of CPU and 119,766 bytes per device. It left 9,834 fragments undeleted, against 1, all
 within their deadline: holders that the recipient skips wait for anti-entropy.
+
+## Later versions
+
+`rollover.toml`, three runs of each. The first two rows were alternated with each other, and the third with the baseline. The
+first run of 987f74e had a starved host, with a schedule lag of 2.5 s.
+
+| Commit | Rollover send to saved, p99 | Poll to delivered, p99 | Relay CPU, s |
+| --- | --- | --- | --- |
+| 987f74e: two phases, TCP links | 10,650, 590, 592 | 15,458, 1,208, 1,211 | 814, 731, 807 |
+| 48ec050: three phases, datagrams, batching, admission control, cover | 585, 593, 573 | 1,457, 1,442, 1,379 | 422, 375, 375 |
+| 51814bf: longer poll batches, one send guard sample | 572, 573, 572 | 1,483, 1,486, 1,392 | 311, 338, 317 |

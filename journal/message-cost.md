@@ -112,3 +112,14 @@ request, one slot read per acknowledgement instead of two.
   1.2 µs of a busy link, probably in cache misses: 24 processes and 10,000 connections share three cores.
 - That every send had a spare put. The sixth put was a timer hedge that the benchmark's own queues caused.
 - That holding replies would save four cells per send. A paced middle already combined most of them.
+
+## On an idle machine
+
+Three alternated runs with the same flags. Commit 12b690f saturates the servers and has none of the product changes. It
+still counts idle recipients and validators while a hedged copy waits for anti-entropy, so only the figures without that wait
+compare the products.
+
+| Commit | Messages per core-second | The same without the wait for deletion | Empty poll, µs | Saved p99 at half the rate, ms |
+| --- | --- | --- | --- | --- |
+| 12b690f | 280, 253, 286 | 479, 426, 453 | 940, 939, 1,031 | 113, 67, 64 |
+| 5f250c4 | 584, 677, 630 | 613, 706, 660 | 785, 860, 910 | 29, 39, 36 |

@@ -1,4 +1,4 @@
-"""Draws the scaling and fleet plots of docs/ from the series in docs/data, and prints the scaling table."""
+"""Draws the plots of docs/ from the series in docs/data, and prints the scaling table."""
 
 import json
 from collections import defaultdict
@@ -17,6 +17,8 @@ POLL_STAGE, FIRST_MESSAGE_STAGE, MESSAGE_STAGE = range(10, 30), range(30, 40), r
 MAX_COST_RATIO = 1.5
 # The stages of workloads/fleet.toml, in seconds.
 WARMUP_END, PEAK_STAGE, ROLLOVER_WINDOW = 60, (240, 720), (480, 540)
+# The same for workloads/rollover.toml.
+SMALL_WARMUP_END, SMALL_ROLLOVER_WINDOW = 15, (50, 110)
 TARGET_P99_MS = 900
 
 
@@ -82,6 +84,20 @@ def plot_fleet() -> None:
     figure.savefig(DOCS_DIRECTORY / "fleet-latency.png")
 
 
+def plot_rollover() -> None:
+    figure = Figure(figsize=(9, 3), layout="constrained")
+    axes = figure.subplots()
+    rows = [row for row in read_rows(DOCS_DIRECTORY / "data/rollover.jsonl") if row["time_s"] >= SMALL_WARMUP_END]
+    axes.axvspan(*SMALL_ROLLOVER_WINDOW, color="0.85", label="rollover window")
+    for percentile in ["p50", "p99"]:
+        axes.plot([row["time_s"] for row in rows], [row["send_to_saved"][percentile] for row in rows], label=percentile)
+    axes.axhline(TARGET_P99_MS, color="black", linestyle=":", label="p99 target")
+    axes.set(xlabel="time (s)", ylabel="send to saved (ms)", ylim=(0, None))
+    axes.legend(loc="lower left", ncols=4)
+    figure.savefig(DOCS_DIRECTORY / "rollover-latency.png")
+
+
 if __name__ == "__main__":
     plot_scaling()
     plot_fleet()
+    plot_rollover()
