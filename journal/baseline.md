@@ -34,5 +34,5 @@ first run of 987f74e had a starved host, with a schedule lag of 2.5 s.
 | Commit | Rollover send to saved, p99 | Poll to delivered, p99 | Relay CPU, s |
 | --- | --- | --- | --- |
 | 987f74e: two phases, TCP links | 10,650, 590, 592 | 15,458, 1,208, 1,211 | 814, 731, 807 |
-| 48ec050: three phases, datagrams, batching, admission control, cover | 585, 593, 573 | 1,457, 1,442, 1,379 | 422, 375, 375 |
-| 51814bf: longer poll batches, one send guard sample | 572, 573, 572 | 1,483, 1,486, 1,392 | 311, 338, 317 |
+| f21766d: three phases, datagrams, batching, admission control, cover | 585, 593, 573 | 1,457, 1,442, 1,379 | 422, 375, 375 |
+| 908e6be: longer poll batches, one send guard sample | 572, 573, 572 | 1,483, 1,486, 1,392 | 311, 338, 317 |

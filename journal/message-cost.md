@@ -122,4 +122,4 @@ compare the products.
 | Commit | Messages per core-second | The same without the wait for deletion | Empty poll, µs | Saved p99 at half the rate, ms |
 | --- | --- | --- | --- | --- |
 | 12b690f | 280, 253, 286 | 479, 426, 453 | 940, 939, 1,031 | 113, 67, 64 |
-| 5f250c4 | 584, 677, 630 | 613, 706, 660 | 785, 860, 910 | 29, 39, 36 |
+| 5bd069c | 584, 677, 630 | 613, 706, 660 | 785, 860, 910 | 29, 39, 36 |

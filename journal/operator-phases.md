@@ -85,5 +85,5 @@ failed one would delay, half as many senders again.
 
 ## With disjoint send guards off
 
-The figures above had `separates_send_guards` on. The default run at 88b54bc, with it off, gave the same verdicts: (b) was
+The figures above had `separates_send_guards` on. The default run at 471d233, with it off, gave the same verdicts: (b) was
 10.7 against 10.1 for routine polls (9.8 with it on), and only full polls after a gap were above chance.

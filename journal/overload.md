@@ -86,6 +86,6 @@ Admission control does not help when the load generator is what starves. With re
 schedule lagged by 14 s, relays refused almost nothing, and 861 messages were `lost`. `steady.toml` on four contended cores
 lagged by 30 s and counted 16,052.
 
-`churn.toml --settle` at 88b54bc, beside seven other workloads and 20 simulator threads, lagged by 494 ms. It ended with 383 of
+`churn.toml --settle` at 471d233, beside seven other workloads and 20 simulator threads, lagged by 494 ms. It ended with 383 of
 40,244 messages unsaved, 1 `lost` and 38 `late_deletion`. Saves nearly stopped between 60 and 80 s, and that was not diagnosed. A
 second run without that load lagged by 8 ms, saved everything and had no violation.

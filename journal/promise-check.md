@@ -22,12 +22,12 @@ unreachable and had not expired by the erasure deadline. *Remaining* is what all
 | 34 machines | 10763ea | 6,752 | 6,752 | 6,752 | 0.08 / 23.1 s | 471 | 0 / 0 | 425 of 426 | 31,808 / 44,060 | Passed |
 | Local 7 | 1bedf32 | 927 | 927 | 927 | 0.07 / 0.58 s | 106 | 0 / 0 | 194 | 4,028 / 5,300 | Passed |
 | Local 8 | 138a571 | 916 | 916 | 916 | 0.11 / 0.49 s | 131 | 0 / 0 | 222 | 4,044 / 5,280 | Passed |
-| Local 9 | d90d851 | 884 | 879 | 879 | 0.19 / 0.63 s | 152 | 0 / 0 | 303 | 4,283 / 4,995 | Passed |
-| Local 10 | d90d851, frequent cover | 910 | 909 | 909 | 0.21 / 0.75 s | 136 | 0 / 0 | 310 | 4,601 / 5,205 | Passed |
-| Local 11 | 3127b66 | 5,678 | 5,673 | 5,673 | 0.23 / 3.9 s | 1,164 | 0 / 0 | 256 | 27,599 / 32,205 | Passed |
-| 37 machines | 51814bf | 6,660 | 6,660 | 6,660 | 0.18 / 19.2 s | 622 | 0 / 0 | 423 of 426 | 36,499 / 42,495 | Passed |
-| Local 12 | 51814bf | 5,574 | 5,566 | 5,566 | 0.25 / 4.5 s | 962 | 0 / 2 | 259 | 26,966 / 31,885 | Passed |
-| Local 13 | 9211e79 | 937 | 937 | 937 | 0.17 / 0.61 s | 162 | 0 / 0 | 296 | 4,760 / 5,360 | Passed |
+| Local 9 | ce7531e | 884 | 879 | 879 | 0.19 / 0.63 s | 152 | 0 / 0 | 303 | 4,283 / 4,995 | Passed |
+| Local 10 | ce7531e, frequent cover | 910 | 909 | 909 | 0.21 / 0.75 s | 136 | 0 / 0 | 310 | 4,601 / 5,205 | Passed |
+| Local 11 | d06fca0 | 5,678 | 5,673 | 5,673 | 0.23 / 3.9 s | 1,164 | 0 / 0 | 256 | 27,599 / 32,205 | Passed |
+| 37 machines | 908e6be | 6,660 | 6,660 | 6,660 | 0.18 / 19.2 s | 622 | 0 / 0 | 423 of 426 | 36,499 / 42,495 | Passed |
+| Local 12 | 908e6be | 5,574 | 5,566 | 5,566 | 0.25 / 4.5 s | 962 | 0 / 2 | 259 | 26,966 / 31,885 | Passed |
+| Local 13 | 108eafd | 937 | 937 | 937 | 0.17 / 0.61 s | 162 | 0 / 0 | 296 | 4,760 / 5,360 | Passed |
 
 No completed run lost, repeated, altered or misdelivered a message, and the balances always summed to the supply. Each
 unsaved send had returned no result, as is expected when its daemon is killed.

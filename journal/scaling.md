@@ -60,7 +60,7 @@ Three relays per machine, 2 minutes with a rollover and churn, one run per row. 
   packet rate quadruples in the window. From the third row on, the forwarding machines had no devices.
 - The fourth row is a congestion collapse: the devices' machines also stayed at 100% through the drain. The fifth is the
   same workload.
-- `rollover-overload.toml`, with the relays on 20 four-core machines and the devices on 30 (d1739ce), saved and delivered
+- `rollover-overload.toml`, with the relays on 20 four-core machines and the devices on 30 (a4544bb), saved and delivered
   all 57,175 messages at a rollover p99 of 619 ms. One guard had 14,398 links, of a limit of 16,000.
 
 ## The fleet run
