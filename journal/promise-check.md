@@ -177,3 +177,5 @@ Up to local 6, the median send took 20 to 40 ms in the first epoch, and 1.1 to 1
 machines. The 90th percentile was often 2.0 s, which suggested the random delay for overlapping operators: with 12 relays
 of a parity and short epochs, most of them overlap. Since that delay is at most 250 ms, a run's median is about 0.1 s, and
 the 90th percentile is often 0.3 s. Other code changed too, so the cause has not been isolated.
+
+A local run at a507e69, after the last repair fix, saved and delivered 920 messages without a violation.

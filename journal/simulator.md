@@ -127,3 +127,5 @@ code, both without a loss. The first set would not have reported a repair that n
 
 An idle relay woke five times a second. Its event loop now ticks every 3 s, and its store maintenance every 4 s. The gain was
 not measured by itself.
+
+Seeds 0 to 9,999 ran again at a507e69, after the fix for 735. Only 1714 and 6871 failed.
