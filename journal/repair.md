@@ -70,7 +70,7 @@ stalled round and a postponed acknowledgement.
 
 The clue was that both deliveries were at 23 s. A repair helper that found a tombstone in its probe removed the fragment
 from its index, refused the term and never committed. On a busy relay the next put commits. After the last request,
-only the checkpoint did, every 30 s: at about 24 s and 54 s of that run. Maintenance now commits at least once a second,
+only the checkpoint did, every 30 s: at about 24 s and 54 s of that run. Each maintenance tick now commits,
 whichever path erased. `a_helper_that_finds_a_tombstone_erases_the_fragment_from_its_files` fails without that.
 The two failed runs were not traced, so their attribution to this fault rests on the timing.
 
