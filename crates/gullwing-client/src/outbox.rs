@@ -5,7 +5,7 @@ mod transmission;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::message::{MessageId, MessageKind, split_message};
+use gullwing_protocol::message::{MessageId, MessageKind, MessageSeed, split_message};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::TokenId;
@@ -30,6 +30,7 @@ pub(crate) const UNCLAIMED_REPORTS: Table<MessageId, SendReport> = Table::new("u
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutboxRecord {
     id: MessageId,
+    seed: MessageSeed,
     contact_id: ContactId,
     kind: MessageKind,
     sent_at: Timestamp,
@@ -44,7 +45,8 @@ impl OutboxRecord {
         body: &[u8],
         rng: &mut StdRng,
     ) -> Self {
-        Self { id: MessageId(rng.random()), contact_id, kind, sent_at, body: body.to_vec() }
+        let seed = MessageSeed(rng.random());
+        Self { id: seed.derive_id(), seed, contact_id, kind, sent_at, body: body.to_vec() }
     }
 
     pub(crate) fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
@@ -155,7 +157,7 @@ impl Client {
                 .filter(|mailbox| mailbox.last_epoch.is_none_or(|last_epoch| epoch <= last_epoch))
                 .ok_or(ClientError::ContactWithoutMailbox(contact.name))?;
             let record = OutboxRecord::new(contact.id, MessageKind::Content, now, body, &mut rng);
-            split_message(record.id, record.kind, now, body, self.parameters().coding)?;
+            split_message(record.seed, record.kind, now, body, self.parameters().coding)?;
             record.save(transaction)?;
             let history_record =
                 HistoryRecord { contact_id: contact.id, mailbox: mailbox.name, timestamp: now, body: record.body };

@@ -8,9 +8,9 @@ use crate::request::MAX_PAYLOAD_LENGTH;
 use crate::verification::check_condition;
 
 /// The encoded length of a put, without its shard and the entries of its two hash lists.
-const PUT_OVERHEAD: usize = 454;
+const PUT_OVERHEAD: usize = 470;
 /// One receipt hash and one fragment hash.
-const MANIFEST_LENGTH_PER_FRAGMENT: usize = 64;
+const MANIFEST_LENGTH_PER_FRAGMENT: usize = 60;
 /// The least message bytes per envelope. It bounds a 64 KiB message to 256 tokens.
 const MIN_BODY_CAPACITY: usize = 256;
 

@@ -130,8 +130,9 @@ pub fn seal_envelope(
     let shards = complete_shards(coding, (0..).zip(envelope.chunks(coding.shard_length()).map(<[u8]>::to_vec)))?;
     let fragment_hashes = shards.iter().map(|shard| compute_fragment_hash(shard)).collect();
     let receipt_hashes = derive_receipt_hashes(&envelope_secret, recipient, coding);
-    let manifest =
-        sign_manifest(token, epoch, input.group, receipt_hashes, PrivateManifest { address, fragment_hashes });
+    let seal_tag = input.part.seed.derive_tag_key().compute_tag(&token.token().compute_id());
+    let private = PrivateManifest { address, fragment_hashes, seal_tag };
+    let manifest = sign_manifest(token, epoch, input.group, receipt_hashes, private);
     Ok((0..).zip(shards).map(|(index, data)| Fragment { manifest: manifest.clone(), index, data }).collect())
 }
 

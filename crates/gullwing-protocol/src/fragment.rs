@@ -5,18 +5,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::define_bytes_type;
 use crate::directory::PlacementGroup;
 use crate::genesis::{Coding, Parameters};
-use crate::hash::compute_hash;
+use crate::hash::{compute_hash, compute_truncated_hash};
 use crate::mailbox::MailboxAddress;
 use crate::placement::compute_placement_group;
 use crate::receipt::ReceiptHash;
+use crate::seal_tag::SealTag;
 use crate::signature::Signature;
 use crate::time::Epoch;
 use crate::token::{SpendableToken, Token, TokenVerifier};
 use crate::verification::{Prepared, VerifyError, check_condition, define_verified_type};
 
 define_bytes_type!(
-    /// The hash of one fragment's data.
-    redacted FragmentHash, 32
+    /// The hash of one fragment's data. Its 112 bits of collision resistance match the tokens' RSA modulus.
+    redacted FragmentHash, 28
 );
 
 /// The part of a manifest that an audit publishes.
@@ -43,6 +44,8 @@ pub struct PrivateManifest {
     pub address: MailboxAddress,
     /// One hash per fragment index.
     pub fragment_hashes: Vec<FragmentHash>,
+    /// Identifies the message to a recipient that has already received it.
+    pub seal_tag: SealTag,
 }
 
 /// The description of an envelope that each of its fragments carries.
@@ -106,7 +109,7 @@ impl PrivateManifest {
 
 /// Returns the entry of [`PrivateManifest::fragment_hashes`] for `shard`.
 pub fn compute_fragment_hash(shard: &[u8]) -> FragmentHash {
-    FragmentHash(compute_hash("gullwing/v1/fragment", shard))
+    FragmentHash(compute_truncated_hash("gullwing/v1/fragment", shard))
 }
 
 /// Spends `token` on a manifest.

@@ -26,6 +26,14 @@ pub fn compute_hash(label: &'static str, value: &(impl BorshSerialize + ?Sized))
     writer.0.finalize().into()
 }
 
+/// Returns the first `LENGTH` bytes of [`compute_hash`].
+pub fn compute_truncated_hash<const LENGTH: usize>(
+    label: &'static str,
+    value: &(impl BorshSerialize + ?Sized),
+) -> [u8; LENGTH] {
+    *compute_hash(label, value).first_chunk().expect("LENGTH is at most 32")
+}
+
 /// Returns the Borsh encoding of `value`.
 pub fn encode_value(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     borsh::to_vec(value).expect("a vector accepts every write")

@@ -22,6 +22,7 @@ pub mod placement;
 pub mod receipt;
 pub mod repair;
 pub mod request;
+pub mod seal_tag;
 mod secret;
 pub mod signature;
 pub mod text_code;

@@ -6,15 +6,33 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::define_bytes_type;
 use crate::genesis::Coding;
+use crate::hash::compute_truncated_hash;
+use crate::seal_tag::SealTagKey;
 use crate::time::Timestamp;
 
 /// The longest message in bytes.
 pub const MAX_MESSAGE_LENGTH: usize = 64 << 10;
 
 define_bytes_type!(
-    /// The sender's random identifier of a message. It is unique per sender only, and relays never see it.
+    /// The identifier of a message, which both parties keep. Relays never see it.
     public MessageId, 16
 );
+define_bytes_type!(
+    /// The sender's random secret of a message. Only the outbox stores it, until the message is saved.
+    redacted MessageSeed, 16
+);
+
+impl MessageSeed {
+    /// Returns the message's id.
+    pub fn derive_id(&self) -> MessageId {
+        MessageId(compute_truncated_hash("gullwing/v1/message-id", self))
+    }
+
+    /// Returns the key of the tags of all the message's envelopes.
+    pub fn derive_tag_key(&self) -> SealTagKey {
+        SealTagKey(compute_truncated_hash("gullwing/v1/seal-tag-key", self))
+    }
+}
 
 /// What a message is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,8 +46,8 @@ pub enum MessageKind {
 /// The share of a message that one envelope carries.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MessagePart {
-    /// The message's id, which is kept when the message is sealed again.
-    pub id: MessageId,
+    /// The message's seed, which is kept when the message is sealed again.
+    pub seed: MessageSeed,
     /// The message's kind.
     pub kind: MessageKind,
     /// When the sender claims to have written the message.
@@ -69,7 +87,7 @@ pub struct MessageTooLong {
 
 /// Divides `body` into one or more parts. `coding` must have passed [`crate::coding::validate_coding`].
 pub fn split_message(
-    id: MessageId,
+    seed: MessageSeed,
     kind: MessageKind,
     sent_at: Timestamp,
     body: &[u8],
@@ -81,7 +99,7 @@ pub fn split_message(
     let chunks = if body.is_empty() { vec![body] } else { body.chunks(coding.body_capacity()).collect() };
     let part_count = u16::try_from(chunks.len()).expect("a valid coding needs at most 256 parts");
     let build_part = |(part_index, chunk): (u16, &[u8])| MessagePart {
-        id,
+        seed,
         kind,
         sent_at,
         part_index,

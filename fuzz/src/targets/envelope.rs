@@ -9,7 +9,7 @@ use gullwing_protocol::genesis::NetworkId;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
-use gullwing_protocol::message::{MessageId, MessageKind, split_message};
+use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::SpendableToken;
 
@@ -46,7 +46,7 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
 
 pub(super) fn list_samples() -> Vec<Vec<u8>> {
     let coding = GENESIS.parameters.coding;
-    let parts = split_message(MessageId([7; 16]), MessageKind::Content, Timestamp(9), &[1; 2000], coding).unwrap();
+    let parts = split_message(MessageSeed([7; 16]), MessageKind::Content, Timestamp(9), &[1; 2000], coding).unwrap();
     let advertised_key = KeyChain::generate(Epoch(0), &mut create_rng()).advertise_key(Epoch(0));
     parts.iter().map(|part| encode_value(&(coding, advertised_key, part))).collect()
 }

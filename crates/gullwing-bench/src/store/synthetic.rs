@@ -5,6 +5,7 @@ use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::receipt::{Receipt, ReceiptHash, ReceiptKey, ReceiptPreimage, ReceiptRecord};
+use gullwing_protocol::seal_tag::SealTag;
 use gullwing_protocol::signature::Signature;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKeyId, Token};
@@ -35,8 +36,11 @@ pub(super) fn generate_fragment(
         private_hash: generate_bytes(rng),
         signature: Signature(generate_bytes(rng)),
     };
-    let private =
-        PrivateManifest { address, fragment_hashes: indexes.map(|_| FragmentHash(generate_bytes(rng))).collect() };
+    let private = PrivateManifest {
+        address,
+        fragment_hashes: indexes.map(|_| FragmentHash(generate_bytes(rng))).collect(),
+        seal_tag: SealTag(generate_bytes(rng)),
+    };
     let mut data = vec![0; parameters.coding.shard_length()];
     rng.fill_bytes(&mut data);
     Fragment { manifest: Manifest { public, private }, index: 0, data }

@@ -221,7 +221,8 @@ impl Client {
             let previous_sender = contact
                 .previous_local_mailbox
                 .map_or(Ok(None), |mailbox_id| MAILBOX_SECRETS.get(transaction, &mailbox_id))?;
-            let parts = split_message(id, record.kind, record.sent_at, &record.body, self.parameters().coding)?;
+            let parts =
+                split_message(record.seed, record.kind, record.sent_at, &record.body, self.parameters().coding)?;
             Ok(Some(PreparedMessage { id, parts, contact, sender, previous_sender }))
         })
     }

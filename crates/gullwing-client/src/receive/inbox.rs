@@ -135,7 +135,8 @@ fn accept_envelope(
     envelope: &OpenedEnvelope,
     token_id: TokenId,
 ) -> Result<Option<Delivery>, StoreError> {
-    let MessagePart { id, kind, sent_at, part_index, part_count, ref body } = envelope.part;
+    let MessagePart { seed, kind, sent_at, part_index, part_count, ref body } = envelope.part;
+    let id = seed.derive_id();
     if DELIVERED_IDS.contains(transaction, &id)? {
         return Ok(None);
     }

@@ -13,7 +13,7 @@ use gullwing_protocol::directory::GuardHalf;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::envelope::{SealInput, seal_envelope};
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
-use gullwing_protocol::message::{MessageId, MessageKind, split_message};
+use gullwing_protocol::message::{MessageId, MessageKind, MessageSeed, split_message};
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::SpendableToken;
@@ -97,7 +97,9 @@ impl Device {
     /// Makes one attempt to send message `id` with `length` bytes.
     pub async fn send_bytes(&self, id: u8, length: usize) -> Result<Saved, SendError> {
         let (id, parameters) = (MessageId([id; 16]), &self.router.genesis().parameters);
-        let parts = split_message(id, MessageKind::Content, Timestamp(0), &vec![0; length], parameters.coding).unwrap();
+        let parts =
+            split_message(MessageSeed(id.0), MessageKind::Content, Timestamp(0), &vec![0; length], parameters.coding)
+                .unwrap();
         let seal = |epoch, tokens: &[SpendableToken]| {
             let seal_part = |(part, token)| {
                 let input = SealInput {

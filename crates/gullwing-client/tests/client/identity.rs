@@ -9,7 +9,7 @@ use gullwing_protocol::envelope::{SealInput, open_envelope, seal_envelope};
 use gullwing_protocol::fragment::{VerifiedFragment, verify_fragment};
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::MailboxSecret;
-use gullwing_protocol::message::{MessageId, MessageKind, MessagePart, split_message};
+use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_message};
 use gullwing_protocol::placement::compute_placement_group;
 use tokio::time::sleep;
 
@@ -87,7 +87,7 @@ async fn parts_in_two_mailboxes_neither_form_a_message_nor_change_a_conversation
     bob.create_mailbox("pseudonym").unwrap();
     let coding = network.genesis.parameters.coding;
     let body = vec![b'x'; coding.body_capacity() + 1];
-    let parts = split_message(MessageId([1; 16]), MessageKind::Content, network.get_time(), &body, coding).unwrap();
+    let parts = split_message(MessageSeed([1; 16]), MessageKind::Content, network.get_time(), &body, coding).unwrap();
     for (mailbox, part) in std::iter::zip(["default", "pseudonym"], &parts) {
         store_part(&network, &alice, &bob, mailbox, part);
         assert!(bob.receive_texts(Full).await.is_empty());

@@ -13,7 +13,7 @@ use gullwing_protocol::fragment::{PublicManifest, verify_fragment};
 use gullwing_protocol::genesis::{Coding, GenesisPlan, NetworkId};
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::MailboxSecret;
-use gullwing_protocol::message::{MessageId, MessageKind, split_message};
+use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
 use gullwing_protocol::receipt::{ReceiptRecord, ReceiptSigner};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKey, IssuerKeyId, SpendableToken};
@@ -32,7 +32,7 @@ impl Delivery {
     pub fn new(token: &SpendableToken, rng: &mut StdRng) -> Self {
         let (coding, epoch) = (Coding { required_count: 3, fragment_count: 5 }, Epoch(2));
         let mailbox = MailboxSecret::generate(rng);
-        let parts = split_message(MessageId([0; 16]), MessageKind::Content, ORIGIN, b"text", coding).unwrap();
+        let parts = split_message(MessageSeed([0; 16]), MessageKind::Content, ORIGIN, b"text", coding).unwrap();
         let input = SealInput {
             network_id: &NetworkId([0; 32]),
             coding,

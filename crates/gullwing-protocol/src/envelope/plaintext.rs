@@ -89,7 +89,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::message::{MessageId, MessageKind, split_message};
+    use crate::message::{MessageKind, MessageSeed, split_message};
     use crate::time::Timestamp;
 
     const CODING: Coding = Coding { required_count: 3, fragment_count: 5 };
@@ -101,7 +101,7 @@ mod tests {
 
     fn build_content(sender: &MailboxSecret, previous_sender: &MailboxSecret) -> Content {
         let part =
-            split_message(MessageId([0; 16]), MessageKind::Content, Timestamp(0), b"text", CODING).unwrap().remove(0);
+            split_message(MessageSeed([0; 16]), MessageKind::Content, Timestamp(0), b"text", CODING).unwrap().remove(0);
         Content { sender: *sender.keys(), previous_sender: Some(*previous_sender.keys()), advertised_key: None, part }
     }
 
@@ -124,7 +124,7 @@ mod tests {
     #[test]
     fn rejects_parts_of_no_valid_message() {
         let [author, _, recipient] = create_mailboxes();
-        for (part_index, part_count, body_length) in [(0, 0, 1), (2, 2, 1), (0, 64, 1), (62, 63, 127), (0, 1, 1056)] {
+        for (part_index, part_count, body_length) in [(0, 0, 1), (2, 2, 1), (0, 63, 1), (61, 62, 450), (0, 1, 1068)] {
             let mut content = build_content(&author, &author);
             content.part = MessagePart { part_index, part_count, body: vec![0; body_length], ..content.part };
             let result = decode_plaintext(&encode_as(&author, &content, &recipient), &INFO, CODING, &recipient);

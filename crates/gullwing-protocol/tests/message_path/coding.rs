@@ -53,10 +53,10 @@ fn rejects_unsupported_codings() {
 fn splits_messages_up_to_the_length_limit() {
     let fixture = Fixture::new();
     let part = &fixture.part;
-    let split_body = |body: &[u8]| split_message(part.id, part.kind, part.sent_at, body, fixture.parameters.coding);
+    let split_body = |body: &[u8]| split_message(part.seed, part.kind, part.sent_at, body, fixture.parameters.coding);
     let body: Vec<u8> = (0..=250).cycle().take(MAX_MESSAGE_LENGTH + 1).collect();
     assert_eq!(split_body(&body), Err(MessageTooLong { length: MAX_MESSAGE_LENGTH + 1 }));
-    for (length, expected_count) in [(0, 1), (1024, 1), (1055, 1), (1056, 2), (MAX_MESSAGE_LENGTH, 63)] {
+    for (length, expected_count) in [(0, 1), (1024, 1), (1067, 1), (1068, 2), (MAX_MESSAGE_LENGTH, 62)] {
         let parts = split_body(&body[..length]).unwrap();
         assert_eq!(parts.len(), expected_count);
         let transfer_part = |part| {

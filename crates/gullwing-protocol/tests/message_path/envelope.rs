@@ -3,6 +3,8 @@ use gullwing_protocol::envelope::{OpenError, SealInput};
 use gullwing_protocol::fragment::compute_fragment_hash;
 use gullwing_protocol::key_chain::{AdvertisedKey, KEY_LIFETIME_EPOCHS};
 use gullwing_protocol::mailbox::MailboxSecret;
+use gullwing_protocol::message::MessageSeed;
+use gullwing_protocol::seal_tag::SealTagKey;
 use gullwing_protocol::time::Epoch;
 
 use crate::fixture::{EPOCH, Fixture, list_subsets};
@@ -78,5 +80,20 @@ fn rejects_an_advertised_key_that_would_make_replies_fail() {
         let advertised_key = Some(AdvertisedKey { last_epoch: EPOCH, key: EncryptionKey(point.to_montgomery().0) });
         let fragments = fixture.seal_input(SealInput { advertised_key, ..fixture.build_input() });
         assert_eq!(fixture.open_fragments(&fragments).unwrap_err(), OpenError::Malformed);
+    }
+}
+
+#[test]
+fn tags_each_seal_differently_and_only_for_its_own_token_and_message() {
+    let mut fixture = Fixture::new();
+    let [(first_token_id, first_tag), (second_token_id, second_tag)] = [(); 2].map(|()| {
+        fixture.token = fixture.signer.mint_token(&mut rand::rng());
+        (fixture.token.token().compute_id(), fixture.seal_part()[0].manifest.private.seal_tag)
+    });
+    let key = fixture.part.seed.derive_tag_key();
+    assert!(key.matches_tag(&first_token_id, &first_tag) && key.matches_tag(&second_token_id, &second_tag));
+    assert!(!key.matches_tag(&second_token_id, &first_tag));
+    for other_key in [MessageSeed([8; 16]).derive_tag_key(), SealTagKey(fixture.part.seed.derive_id().0)] {
+        assert!(!other_key.matches_tag(&first_token_id, &first_tag));
     }
 }

@@ -5,7 +5,7 @@ use gullwing_protocol::fragment::{Fragment, sign_manifest, verify_fragment};
 use gullwing_protocol::genesis::{NetworkId, Parameters};
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::MailboxSecret;
-use gullwing_protocol::message::{MessageId, MessageKind, MessagePart, split_message};
+use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_message};
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::signature::NodeId;
@@ -38,7 +38,8 @@ impl Fixture {
     pub fn new() -> Self {
         let parameters = Parameters::new(Calendar::new(Timestamp(0), 86_400_000));
         let signer = TokenSigner::from_pkcs8(EPOCH, include_bytes!("test-issuer-key.der")).unwrap();
-        let parts = split_message(MessageId([7; 16]), MessageKind::Content, Timestamp(9), b"hello", parameters.coding);
+        let parts =
+            split_message(MessageSeed([7; 16]), MessageKind::Content, Timestamp(9), b"hello", parameters.coding);
         Self {
             verifier: TokenVerifier::new(signer.public_key()).unwrap(),
             token: signer.mint_token(&mut create_rng()),

@@ -50,8 +50,29 @@ fn opens_the_specified_envelope() {
     assert_eq!((&opened.part, &opened.sender), (&fixture.part, fixture.sender.keys()));
 
     let token_id = manifest.public.token.compute_id();
+    assert_eq!(manifest.private.seal_tag, opened.part.seed.derive_tag_key().compute_tag(&token_id));
+    assert_vector("message_id", &opened.part.seed.derive_id());
     assert_vector("issuer_key", fixture.signer.public_key());
     assert_vector("nullifier", &compute_nullifier(&token_id, 2));
     assert_vector("receipt", &opened.receipt_signer.sign_receipt(2, &RELAY_ID));
     assert_vector("tombstone", &fixture.recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_tombstone(token_id));
+}
+
+#[test]
+#[ignore = "prints new vectors for docs/protocol.md, after a change of the envelope's format"]
+fn prints_the_vectors_of_a_new_envelope() {
+    let fixture = Fixture::new();
+    let (fragments, token_id) = (fixture.seal_part(), fixture.token.token().compute_id());
+    let epoch_key = fixture.recipient.derive_epoch_key(&NETWORK_ID, EPOCH);
+    for (name, bytes) in [
+        ("message_id", encode_value(&fixture.part.seed.derive_id())),
+        ("manifest", encode_value(&fragments[0].manifest)),
+        ("envelope", fragments[..3].iter().flat_map(|fragment| fragment.data.clone()).collect()),
+        ("nullifier", encode_value(&compute_nullifier(&token_id, 2))),
+        ("receipt", encode_value(&fixture.build_record().receipt)),
+        ("tombstone", encode_value(&epoch_key.sign_tombstone(token_id))),
+    ] {
+        println!("{name}:");
+        bytes.chunks(56).for_each(|line| println!("  {}", hex::encode(line)));
+    }
 }

@@ -6,6 +6,7 @@ use borsh::BorshDeserialize;
 use gullwing_protocol::fragment::{Fragment, FragmentHash, Manifest};
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::receipt::ReceiptHash;
+use gullwing_protocol::seal_tag::SealTag;
 use gullwing_protocol::signature::Signature;
 use gullwing_protocol::token::{IssuerKeyId, MODULUS_LENGTH, TokenId, compute_token_id};
 
@@ -37,6 +38,7 @@ impl FragmentKeys {
         skip_values::<([u8; 32], Signature)>(1, bytes)?;
         let address = MailboxAddress::deserialize(bytes)?;
         skip_values::<FragmentHash>(u32::deserialize(bytes)?, bytes)?;
+        skip_values::<SealTag>(1, bytes)?;
         let token_id = compute_token_id(&issuer_key_id, &one_time_key);
         Ok(Self { token_id, issuer_key_id, group, address, index: u8::deserialize(bytes)? })
     }

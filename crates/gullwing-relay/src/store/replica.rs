@@ -6,12 +6,11 @@ use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::IssuerEntry;
 use gullwing_protocol::fragment::Fragment;
-use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::tombstone::Tombstone;
 
-use super::inventory::truncate_hash;
 use super::state::{State, StoredFragment};
 use super::tombstone_table::{TombstoneRecord, TombstoneTable};
 use super::{Digest, GroupId, Inventory, KeyRange, PutOutcome, SlotStore, Store as _, StoreError, TokenPrefix};
@@ -31,7 +30,7 @@ pub struct Grant {
 impl Grant {
     /// Returns the grant of `index` of the token with `prefix` to `operator`.
     pub fn new(prefix: TokenPrefix, operator: &AccountId, index: u8) -> Self {
-        Self { operator_tag: truncate_hash(compute_hash("gullwing/v1/repair-grant", &(prefix, operator))), index }
+        Self { operator_tag: compute_truncated_hash("gullwing/v1/repair-grant", &(prefix, operator)), index }
     }
 
     /// Returns whether the two grants give one operator different indexes.

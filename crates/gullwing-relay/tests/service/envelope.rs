@@ -7,7 +7,7 @@ use gullwing_protocol::envelope::{SealInput, open_envelope, seal_envelope};
 use gullwing_protocol::fragment::{Fragment, verify_fragment};
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::{EpochKey, MailboxSecret};
-use gullwing_protocol::message::{MessageId, MessageKind, split_message};
+use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::receipt::ReceiptSigner;
 use gullwing_protocol::request::Response;
@@ -70,7 +70,7 @@ impl Target {
 
     pub fn seal_with_token(&self, mailbox: &Mailbox, token: &SpendableToken) -> Envelope {
         let coding = self.directory.parameters().coding;
-        let parts = split_message(MessageId(rand::random()), MessageKind::Content, Timestamp(0), b"text", coding);
+        let parts = split_message(MessageSeed(rand::random()), MessageKind::Content, Timestamp(0), b"text", coding);
         let input = SealInput {
             network_id: self.directory.network_id(),
             coding,

@@ -10,7 +10,7 @@ use gullwing_protocol::genesis::{
     FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, NetworkId, Parameters, build_genesis,
 };
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
-use gullwing_protocol::message::{MessageId, MessageKind, split_message};
+use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
 use gullwing_protocol::receipt::{Receipt, ReceiptKey, ReceiptPreimage, ReceiptRecord};
 use gullwing_protocol::signature::{AccountId, Signature, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
@@ -78,8 +78,8 @@ impl Envelope {
         let secret = MailboxSecret::from_bytes([mailbox_number; 32]);
         let coding = GENESIS.parameters.coding;
         let input = SealInput {
-            part: &split_message(MessageId(rng.random()), MessageKind::Content, Timestamp(0), b"text", coding).unwrap()
-                [0],
+            part: &split_message(MessageSeed(rng.random()), MessageKind::Content, Timestamp(0), b"text", coding)
+                .unwrap()[0],
             network_id: &NETWORK_ID,
             sender: &secret,
             recipient: secret.keys(),
