@@ -18,6 +18,7 @@ mod retry_schedule;
 mod session;
 mod sources;
 mod starvation;
+mod superseded;
 
 use std::time::Duration;
 

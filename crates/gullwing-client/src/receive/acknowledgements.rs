@@ -44,6 +44,18 @@ pub(crate) struct Acknowledgement {
 }
 
 impl Acknowledgement {
+    /// Returns an acknowledgement without a receipt.
+    pub(super) fn new(envelope_id: EnvelopeId, relay: RelayIndex, address: AddressId, tombstone: &Tombstone) -> Self {
+        Self {
+            envelope_id,
+            relay,
+            address,
+            tombstone: tombstone.clone(),
+            receipt: None,
+            retry: RetrySchedule::default(),
+        }
+    }
+
     pub(crate) fn key(&self) -> (EnvelopeId, RelayIndex) {
         (self.envelope_id, self.relay)
     }

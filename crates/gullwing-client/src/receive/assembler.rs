@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
-use gullwing_protocol::fragment::{Fragment, VerifiedFragment, verify_put};
+use gullwing_protocol::fragment::{Fragment, PublicManifest, VerifiedFragment, verify_put};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::token::TokenId;
@@ -22,6 +22,12 @@ define_bytes_type!(
     /// The hash of a manifest. Unlike a token id, it differs between envelopes that reuse one token.
     redacted EnvelopeId, 32
 );
+
+impl From<&PublicManifest> for EnvelopeId {
+    fn from(manifest: &PublicManifest) -> Self {
+        Self(compute_hash("gullwing/v1/envelope-id", manifest))
+    }
+}
 
 /// Why a fragment was skipped.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -109,7 +115,7 @@ impl Assembler {
         if manifest.public.epoch != key.epoch() || manifest.private.address != key.address() {
             return Err(Rejection::Invalid);
         }
-        let id = EnvelopeId(compute_hash("gullwing/v1/envelope-id", &manifest.public));
+        let id = EnvelopeId::from(&manifest.public);
         let token_id = manifest.public.token.compute_id();
         let fragment = if let Some(assembly) = self.assemblies.get(&id) {
             assembly.fragments[0].verify_sibling(fragment, directory.parameters().coding)
@@ -135,6 +141,10 @@ impl Assembler {
         if !assembly.relays.contains(&relay) {
             assembly.record_relay(relay, Some(search_start));
         }
+    }
+
+    pub(crate) fn remove_assembly(&mut self, id: EnvelopeId) {
+        self.assemblies.remove(&id);
     }
 
     /// Drops the unopened cover envelopes for which `should_discard`.

@@ -15,7 +15,7 @@ use super::assembler::{Assembly, EnvelopeId};
 use super::cover;
 use super::plan::Plan;
 use super::progress::AddressId;
-use super::retry_schedule::RetrySchedule;
+use super::superseded::{self, IncompleteSeal};
 use crate::contacts::{ContactId, identify_sender};
 use crate::event::{Delivery, PendingMessage};
 use crate::history::{HISTORY, HistoryRecord, MessageDirection};
@@ -37,14 +37,14 @@ pub(crate) const BACKUP_TABLES: &[&str] =
 #[derive(BorshSerialize, BorshDeserialize)]
 struct EnvelopeRecord {
     epoch: Epoch,
-    /// Absent if the envelope did not decrypt.
+    /// Absent if the envelope was discarded unread.
     receipt_signer: Option<ReceiptSigner>,
     paid_relays: BTreeMap<u8, RelayIndex>,
 }
 
 impl EnvelopeRecord {
-    fn new(plan: &Plan, receipt_signer: Option<ReceiptSigner>) -> Self {
-        Self { epoch: plan.address.epoch, receipt_signer, paid_relays: BTreeMap::new() }
+    fn new(address: AddressId, receipt_signer: Option<ReceiptSigner>) -> Self {
+        Self { epoch: address.epoch, receipt_signer, paid_relays: BTreeMap::new() }
     }
 
     /// Returns the one receipt of `relay`, unless another relay was paid for `index`.
@@ -81,7 +81,7 @@ pub(crate) fn commit_assembly(
             (record, None)
         }
         None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(None),
-        None if assembly.is_cover() => (EnvelopeRecord::new(plan, None), None),
+        None if assembly.is_cover() => (EnvelopeRecord::new(plan.address, None), None),
         None => open_assembly(transaction, plan, assembly)?,
     };
     if is_new {
@@ -93,14 +93,7 @@ pub(crate) fn commit_assembly(
             let receipt = record.issue_receipt(plan, relay, fragment.index)?;
             Some(ReceiptRecord { manifest: fragment.manifest.public.clone(), receipt })
         });
-        let entry = Acknowledgement {
-            envelope_id: assembly.id,
-            relay,
-            address: plan.address,
-            tombstone: tombstone.clone(),
-            receipt,
-            retry: RetrySchedule::default(),
-        };
+        let entry = Acknowledgement { receipt, ..Acknowledgement::new(assembly.id, relay, plan.address, &tombstone) };
         ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
         assembly.acknowledgements.push(entry);
     }
@@ -117,7 +110,9 @@ fn open_assembly(
     let (delivery, receipt_signer) =
         match open_envelope(&assembly.fragments, plan.coding(), &plan.secrets.secret, &plan.secrets.key_chain) {
             Ok(envelope) => {
-                (accept_envelope(transaction, plan, &envelope, assembly.token_id)?, Some(envelope.receipt_signer))
+                let delivery = accept_envelope(transaction, plan, &envelope, assembly.token_id)?;
+                discard_other_seals(transaction, plan, assembly.id, &envelope.part)?;
+                (delivery, Some(envelope.receipt_signer))
             }
             Err(error) => {
                 tracing::debug!(%error, "discarding an envelope");
@@ -126,7 +121,44 @@ fn open_assembly(
                 (None, None)
             }
         };
-    Ok((EnvelopeRecord::new(plan, receipt_signer), delivery))
+    Ok((EnvelopeRecord::new(plan.address, receipt_signer), delivery))
+}
+
+/// Discards the incomplete seals of the message that `part`, of the envelope `opened_id`, completes.
+fn discard_other_seals(
+    transaction: &mut dyn Transaction,
+    plan: &Plan,
+    opened_id: EnvelopeId,
+    part: &MessagePart,
+) -> Result<(), StoreError> {
+    let is_delivered =
+        part.kind == MessageKind::Control || DELIVERED_IDS.contains(transaction, &part.seed.derive_id())?;
+    let mut seals = superseded::record_opened_part(transaction, plan.address, part, is_delivered)?;
+    seals.retain(|seal| seal.envelope_id != opened_id);
+    discard_seals(transaction, plan, &seals)
+}
+
+/// Queues the tombstones of `seals`, which are of any epoch of the mailbox of `plan`, and marks them as opened.
+///
+/// The next visit to each address sends them. Sending them at once would relate the two seals by their timing.
+pub(super) fn discard_seals(
+    transaction: &mut dyn Transaction,
+    plan: &Plan,
+    seals: &[IncompleteSeal],
+) -> Result<(), StoreError> {
+    for &IncompleteSeal { address, envelope_id, token_id, ref relays, .. } in seals {
+        // The queued acknowledgements of an envelope that has opened meanwhile carry receipts.
+        if is_envelope_committed(transaction, envelope_id)? {
+            continue;
+        }
+        ENVELOPES.put(transaction, &envelope_id, &EnvelopeRecord::new(address, None))?;
+        let key = plan.secrets.secret.derive_epoch_key(plan.directory.network_id(), address.epoch);
+        let tombstone = key.sign_tombstone(token_id);
+        for entry in relays.iter().map(|&relay| Acknowledgement::new(envelope_id, relay, address, &tombstone)) {
+            ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
+        }
+    }
+    Ok(())
 }
 
 fn accept_envelope(
@@ -176,6 +208,11 @@ fn accept_envelope(
     Ok(Some(Delivery { message: record.into_message(history_key, contact.name), token_ids }))
 }
 
+/// Returns whether the envelope `id` has been opened or discarded.
+pub(super) fn is_envelope_committed(transaction: &mut dyn Transaction, id: EnvelopeId) -> Result<bool, StoreError> {
+    ENVELOPES.contains(transaction, &id)
+}
+
 pub(crate) fn count_discarded_envelopes(transaction: &mut dyn Transaction) -> Result<u64, StoreError> {
     Ok(DISCARDED_COUNT.get(transaction, &())?.unwrap_or(0))
 }
@@ -194,5 +231,5 @@ pub(crate) fn list_partial_messages(transaction: &mut dyn Transaction) -> Result
 pub(crate) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
     ENVELOPES.delete_matching(transaction, |_, record| record.epoch < oldest_epoch)?;
     PARTIAL_MESSAGES.delete_matching(transaction, |_, partial| partial.newest_epoch < oldest_epoch)?;
-    Ok(())
+    superseded::delete_expired_records(transaction, oldest_epoch)
 }

@@ -9,6 +9,8 @@ use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::time::{Epoch, Timestamp};
 
+use super::assembler::EnvelopeId;
+use super::inbox::is_envelope_committed;
 use super::retry_schedule::RetrySchedule;
 use super::starvation::StarvationTimer;
 use crate::event::PendingMessage;
@@ -31,6 +33,10 @@ pub(crate) struct AddressId {
 pub(crate) struct PendingEnvelope(pub Vec<(RelayIndex, Fragment)>);
 
 impl PendingEnvelope {
+    pub(crate) fn compute_id(&self) -> Option<EnvelopeId> {
+        self.0.first().map(|(_, fragment)| EnvelopeId::from(&fragment.manifest.public))
+    }
+
     fn count_indexes(&self) -> usize {
         count_distinct(self.0.iter().map(|(_, fragment)| fragment.index))
     }
@@ -75,14 +81,20 @@ pub(crate) fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> usize {
     items.collect::<BTreeSet<_>>().len()
 }
 
-/// Reports the pending envelopes of all addresses that are still open.
+/// Reports the pending envelopes of all addresses that are still open, without those that were discarded.
 pub(crate) fn list_pending_envelopes(
     transaction: &mut dyn Transaction,
     coding: Coding,
 ) -> Result<Vec<PendingMessage>, StoreError> {
-    let records = PROGRESS.list(transaction)?;
-    let reports = records.iter().flat_map(|(address, progress)| {
-        progress.pending.iter().map(|envelope| envelope.build_report(address.epoch, coding))
-    });
-    Ok(reports.collect())
+    let mut reports = Vec::new();
+    for (address, progress) in PROGRESS.list(transaction)? {
+        for envelope in progress.pending {
+            if let Some(id) = envelope.compute_id()
+                && !is_envelope_committed(transaction, id)?
+            {
+                reports.push(envelope.build_report(address.epoch, coding));
+            }
+        }
+    }
+    Ok(reports)
 }

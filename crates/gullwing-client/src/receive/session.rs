@@ -16,10 +16,12 @@ use super::acknowledgements::AcknowledgementQueue;
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::catch_up::is_near_expiry;
 use super::cover;
-use super::inbox::commit_assembly;
+use super::inbox::{commit_assembly, discard_seals};
 use super::plan::{Plan, Scope};
+use super::progress::PendingEnvelope;
 use super::retry_schedule::RetrySchedule;
 use super::sources::{PAGE_LENGTH, Source, SourceState, list_sources};
+use super::superseded::record_pending_envelopes;
 use crate::Client;
 use crate::event::{Delivery, Event};
 use crate::routing::{self, CircuitKey, EventKind, Exchange, Priority};
@@ -345,11 +347,28 @@ impl<'a> Session<'a> {
         if plan.scope == Scope::All && self.has_enough_answers() {
             progress.last_full_poll = Some(plan.now);
         }
+        if progress.pending != plan.progress.pending {
+            self.discard_superseded_envelopes(&mut progress.pending)?;
+        }
+        let plan = &mut self.plan;
         for envelope in progress.pending.iter().filter(|envelope| !plan.progress.pending.contains(envelope)) {
             self.client.emit_event(|| Event::Pending(envelope.build_report(plan.address.epoch, plan.coding())));
         }
-        self.plan.is_retrying_pending = false;
-        self.plan.save_progress(self.client, progress)
+        plan.is_retrying_pending = false;
+        plan.save_progress(self.client, progress)
+    }
+
+    /// Removes the `pending` envelopes whose messages are delivered. The next visit sends their tombstones.
+    fn discard_superseded_envelopes(&mut self, pending: &mut Vec<PendingEnvelope>) -> Result<(), StoreError> {
+        let seals = self.client.store().write(|transaction| {
+            let seals = record_pending_envelopes(transaction, self.plan.address, pending)?;
+            discard_seals(transaction, &self.plan, &seals).map(|()| seals)
+        })?;
+        for seal in seals {
+            self.assembler.remove_assembly(seal.envelope_id);
+            pending.retain(|envelope| envelope.compute_id() != Some(seal.envelope_id));
+        }
+        Ok(())
     }
 }
 

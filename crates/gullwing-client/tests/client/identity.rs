@@ -13,7 +13,7 @@ use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_me
 use gullwing_protocol::placement::compute_placement_group;
 use tokio::time::sleep;
 
-use crate::network::{DAY, FIRST_EPOCH, TOKEN_SIGNER, TestNetwork};
+use crate::network::{DAY, TOKEN_SIGNER, TestNetwork};
 use crate::user::{TIMEOUT, User, create_conversation};
 
 async fn receive_message(user: &User) -> Message {
@@ -57,9 +57,17 @@ async fn a_notice_to_another_mailbox_does_not_change_a_conversation() {
     assert_eq!([answer.contact, answer.mailbox], ["bob", "default"]);
 }
 
-/// Stores one part of a message on the relays of the `mailbox` of `recipient`.
-fn store_part(network: &TestNetwork, sender: &User, recipient: &User, mailbox: &str, part: &MessagePart) {
-    let (network_id, parameters, epoch) = (&sender.network_id(), &network.genesis.parameters, FIRST_EPOCH);
+/// Stores `fragment_count` fragments of a new seal of `part` on the relays of the `mailbox` of `recipient`.
+pub fn store_part(
+    network: &TestNetwork,
+    sender: &User,
+    recipient: &User,
+    mailbox: &str,
+    part: &MessagePart,
+    fragment_count: usize,
+) {
+    let (network_id, parameters) = (&sender.network_id(), &network.genesis.parameters);
+    let epoch = parameters.calendar.get_epoch(network.get_time());
     let recipient = &recipient.get_link(Some(mailbox)).unwrap().keys;
     let group = compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
     let input = SealInput {
@@ -76,7 +84,9 @@ fn store_part(network: &TestNetwork, sender: &User, recipient: &User, mailbox: &
     };
     let fragments = seal_envelope(&input, &TOKEN_SIGNER.mint_token(&mut rand::rng()), &mut rand::rng()).unwrap();
     let nodes = &mut network.lock().nodes;
-    for (relay, fragment) in nodes.directory.get_placement(epoch, group).preference_list.iter().zip(fragments) {
+    for (relay, fragment) in
+        nodes.directory.get_placement(epoch, group).preference_list.iter().zip(fragments).take(fragment_count)
+    {
         nodes.fragments.entry(*relay).or_default().push(fragment);
     }
 }
@@ -89,13 +99,13 @@ async fn parts_in_two_mailboxes_neither_form_a_message_nor_change_a_conversation
     let body = vec![b'x'; coding.body_capacity() + 1];
     let parts = split_message(MessageSeed([1; 16]), MessageKind::Content, network.get_time(), &body, coding).unwrap();
     for (mailbox, part) in std::iter::zip(["default", "pseudonym"], &parts) {
-        store_part(&network, &alice, &bob, mailbox, part);
+        store_part(&network, &alice, &bob, mailbox, part, 5);
         assert!(bob.receive_texts(Full).await.is_empty());
     }
     assert_eq!(bob.run_poll(Full).await.pending.len(), 2);
     assert_eq!(bob.list_contacts().unwrap()[0].mailbox, "default");
 
-    store_part(&network, &alice, &bob, "pseudonym", &parts[0]);
+    store_part(&network, &alice, &bob, "pseudonym", &parts[0], 5);
     assert_eq!(receive_message(&bob).await.body, body);
     assert!(bob.run_poll(Full).await.pending.is_empty());
     assert_eq!(bob.list_contacts().unwrap()[0].mailbox, "pseudonym");

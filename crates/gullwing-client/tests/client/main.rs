@@ -13,6 +13,7 @@ mod privacy;
 mod receive;
 mod storage;
 mod store;
+mod superseded;
 mod synchronization;
 mod tokens;
 mod user;

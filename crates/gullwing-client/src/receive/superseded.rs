@@ -1,0 +1,153 @@
+//! The deletion of envelopes that have fewer than k fragments, once another seal of their message has been delivered.
+//!
+//! Either may be seen first, so both are stored until they expire, and each pair is tested once, when its second half
+//! arrives. Nothing here depends on another mailbox: a sender could otherwise test whether two have one owner.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::message::MessagePart;
+use gullwing_protocol::seal_tag::{SealTag, SealTagKey};
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::TokenId;
+
+use super::assembler::EnvelopeId;
+use super::progress::{AddressId, PendingEnvelope};
+use crate::mailboxes::MailboxId;
+use crate::store::{StoreError, Table, Transaction};
+
+/// The most keys per mailbox, and so the most hashes for one incomplete envelope. The oldest key is overwritten, and
+/// the other seals of its message are left to expire.
+const MAX_KEY_COUNT: u16 = 4096;
+
+/// A ring buffer per mailbox of the keys of delivered messages, each with the newest epoch of its message.
+const TAG_KEYS: Table<(MailboxId, u16), (Epoch, SealTagKey)> = Table::new("tag_keys");
+const NEXT_KEY_INDEXES: Table<MailboxId, (Epoch, u16)> = Table::new("next_tag_key_indexes");
+/// The indexes of the opened parts, by mailbox, key and part count, until the key moves to [`TAG_KEYS`]. Unlike the
+/// inbox's partial messages, this includes a message that another mailbox has already delivered.
+const OPENED_PARTS: Table<(MailboxId, SealTagKey, u16), (Epoch, BTreeSet<u16>)> = Table::new("opened_parts");
+/// The pending envelopes of each address, also after it is closed. Their number bounds the hashes for one delivery.
+const INCOMPLETE_SEALS: Table<AddressId, Vec<IncompleteSeal>> = Table::new("incomplete_seals");
+
+/// What recognizing and deleting an unopened envelope needs.
+#[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct IncompleteSeal {
+    pub address: AddressId,
+    pub envelope_id: EnvelopeId,
+    pub token_id: TokenId,
+    pub relays: Vec<RelayIndex>,
+    tag: SealTag,
+}
+
+impl IncompleteSeal {
+    fn new(address: AddressId, PendingEnvelope(fragments): &PendingEnvelope) -> Option<Self> {
+        let manifest = &fragments.first()?.1.manifest;
+        Some(Self {
+            address,
+            envelope_id: EnvelopeId::from(&manifest.public),
+            token_id: manifest.public.token.compute_id(),
+            relays: fragments.iter().map(|(relay, _)| *relay).collect(),
+            tag: manifest.private.seal_tag,
+        })
+    }
+
+    fn matches_key(&self, key: &SealTagKey) -> bool {
+        key.matches_tag(&self.token_id, &self.tag)
+    }
+}
+
+/// Records that `part` was opened at `address`. If the message `is_delivered` and this mailbox has had all its parts,
+/// returns its incomplete seals for deletion.
+pub(super) fn record_opened_part(
+    transaction: &mut dyn Transaction,
+    address: AddressId,
+    part: &MessagePart,
+    is_delivered: bool,
+) -> Result<Vec<IncompleteSeal>, StoreError> {
+    let (mailbox_id, key) = (address.mailbox_id, part.seed.derive_tag_key());
+    let parts_key = (mailbox_id, key, part.part_count);
+    let (epoch, mut indexes) = OPENED_PARTS.get(transaction, &parts_key)?.unwrap_or_default();
+    let epoch = epoch.max(address.epoch);
+    indexes.insert(part.part_index);
+    if !is_delivered || indexes.len() < part.part_count.into() {
+        return OPENED_PARTS.put(transaction, &parts_key, &(epoch, indexes)).map(|()| Vec::new());
+    }
+    OPENED_PARTS.delete(transaction, &parts_key)?;
+    let (newest_epoch, index) = NEXT_KEY_INDEXES.get(transaction, &mailbox_id)?.unwrap_or_default();
+    NEXT_KEY_INDEXES.put(
+        transaction,
+        &mailbox_id,
+        &(newest_epoch.max(epoch), index.wrapping_add(1) % MAX_KEY_COUNT),
+    )?;
+    TAG_KEYS.put(transaction, &(mailbox_id, index), &(epoch, key))?;
+
+    let mut superseded = Vec::new();
+    for (address, mut seals) in INCOMPLETE_SEALS.list(transaction)? {
+        let seal_count = seals.len();
+        superseded.extend(seals.extract_if(.., |seal| address.mailbox_id == mailbox_id && seal.matches_key(&key)));
+        if seals.len() < seal_count {
+            save_seals(transaction, address, seals)?;
+        }
+    }
+    Ok(superseded)
+}
+
+/// Replaces the incomplete seals of `address` by `envelopes`, and returns those of delivered messages for deletion.
+pub(super) fn record_pending_envelopes(
+    transaction: &mut dyn Transaction,
+    address: AddressId,
+    envelopes: &[PendingEnvelope],
+) -> Result<Vec<IncompleteSeal>, StoreError> {
+    let tested_seals = INCOMPLETE_SEALS.get(transaction, &address)?.unwrap_or_default();
+    let is_new = |seal: &IncompleteSeal| !tested_seals.contains(seal);
+    let seals: Vec<_> = envelopes.iter().filter_map(|envelope| IncompleteSeal::new(address, envelope)).collect();
+    let mut keys = if seals.iter().any(is_new) { TAG_KEYS.list(transaction)? } else { Vec::new() };
+    keys.retain(|((mailbox_id, _), _)| *mailbox_id == address.mailbox_id);
+    let (superseded, seals) =
+        seals.into_iter().partition(|seal| is_new(seal) && keys.iter().any(|(_, (_, key))| seal.matches_key(key)));
+    save_seals(transaction, address, seals)?;
+    Ok(superseded)
+}
+
+fn save_seals(
+    transaction: &mut dyn Transaction,
+    address: AddressId,
+    seals: Vec<IncompleteSeal>,
+) -> Result<(), StoreError> {
+    if seals.is_empty() {
+        INCOMPLETE_SEALS.delete(transaction, &address).map(drop)
+    } else {
+        INCOMPLETE_SEALS.put(transaction, &address, &seals)
+    }
+}
+
+pub(super) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+    TAG_KEYS.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;
+    NEXT_KEY_INDEXES.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;
+    OPENED_PARTS.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;
+    INCOMPLETE_SEALS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use gullwing_protocol::message::{MessageKind, MessageSeed};
+    use gullwing_protocol::time::Timestamp;
+
+    use super::*;
+    use crate::store::{AccessMode, MemoryStore, Store as _};
+
+    #[test]
+    fn bounds_the_keys_of_a_flooded_mailbox_and_keeps_those_of_another() {
+        let store = MemoryStore::default();
+        let mut transaction = store.begin_transaction(AccessMode::Write).unwrap();
+        for index in 0..2 * u128::from(MAX_KEY_COUNT) {
+            let address = AddressId { mailbox_id: MailboxId([u8::from(index > 0); _]), epoch: Epoch(0) };
+            let (seed, kind) = (MessageSeed(index.to_le_bytes()), MessageKind::Content);
+            let part =
+                MessagePart { seed, kind, sent_at: Timestamp(0), part_index: 0, part_count: 1, body: Vec::new() };
+            record_opened_part(transaction.as_mut(), address, &part, true).unwrap();
+        }
+        assert_eq!(TAG_KEYS.count(transaction.as_mut()).unwrap(), usize::from(MAX_KEY_COUNT) + 1);
+    }
+}

@@ -1,0 +1,120 @@
+//! The deletion of seals with fewer than k fragments.
+
+use gullwing_client::PollMode::{Full, Routine};
+use gullwing_client::store::AccessMode;
+use gullwing_protocol::fragment::sign_manifest;
+use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_message};
+use tokio::time::sleep;
+
+use crate::identity::store_part;
+use crate::network::{DAY, TOKEN_SIGNER, TestNetwork};
+use crate::receive::assert_acknowledged;
+use crate::user::{User, create_conversation};
+
+fn build_parts(network: &TestNetwork, seed: u8, part_count: usize) -> Vec<MessagePart> {
+    let coding = network.genesis.parameters.coding;
+    let body = vec![b'x'; coding.body_capacity() * part_count];
+    split_message(MessageSeed([seed; 16]), MessageKind::Content, network.get_time(), &body, coding).unwrap()
+}
+
+/// Polls twice, and returns the numbers of deliveries, of pending reports and of fragments on the relays.
+async fn poll_and_count(network: &TestNetwork, user: &User) -> (usize, usize, usize) {
+    let report = user.run_poll(Full).await;
+    user.run_poll(Routine).await;
+    (report.delivered.len(), report.pending.len(), network.lock().nodes.count_fragments())
+}
+
+async fn skip_days(network: &TestNetwork, user: &User, day_count: u32) {
+    user.suspend();
+    sleep(DAY * day_count).await;
+    network.publish_directory(&[]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_an_abandoned_seal_of_an_open_or_closed_epoch_after_the_delivery() {
+    for is_closed in [false, true] {
+        let (network, alice, bob) = create_conversation();
+        let part = &build_parts(&network, 1, 1)[0];
+        store_part(&network, &alice, &bob, "default", part, 2);
+        skip_days(&network, &bob, 1).await;
+        if is_closed {
+            assert_eq!(poll_and_count(&network, &bob).await, (0, 0, 2));
+        }
+        store_part(&network, &alice, &bob, "default", part, 5);
+        assert_eq!(poll_and_count(&network, &User::open(&network, bob.store.clone(), 3)).await, (1, 0, 0));
+        assert_acknowledged(&network, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_a_later_incomplete_seal_pays_a_complete_one_and_keeps_another_message() {
+    let (network, alice, bob) = create_conversation();
+    let part = &build_parts(&network, 1, 1)[0];
+    store_part(&network, &alice, &bob, "default", part, 5);
+    assert_eq!(poll_and_count(&network, &bob).await, (1, 0, 0));
+    skip_days(&network, &bob, 1).await;
+    for (part, fragment_count) in [(part, 1), (part, 5), (&build_parts(&network, 2, 1)[0], 2)] {
+        store_part(&network, &alice, &bob, "default", part, fragment_count);
+    }
+    assert_eq!(poll_and_count(&network, &bob).await, (0, 1, 2));
+    assert_eq!(network.lock().nodes.storage.receipts.len(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_every_incomplete_part_until_the_whole_message_is_delivered() {
+    let (network, alice, bob) = create_conversation();
+    let parts = build_parts(&network, 1, 2);
+    for (part_index, fragment_count) in [(0, 2), (1, 2), (0, 5)] {
+        store_part(&network, &alice, &bob, "default", &parts[part_index], fragment_count);
+    }
+    assert_eq!(poll_and_count(&network, &bob).await, (0, 3, 4));
+    store_part(&network, &alice, &bob, "default", &parts[1], 5);
+    assert_eq!(poll_and_count(&network, &bob).await, (1, 0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletions_in_one_mailbox_do_not_show_a_delivery_in_another() {
+    for is_delivered_elsewhere in [false, true] {
+        let (network, alice, bob) = create_conversation();
+        bob.create_mailbox("pseudonym").unwrap();
+        let parts = build_parts(&network, 1, 2);
+        store_part(&network, &alice, &bob, "pseudonym", &parts[0], 1);
+        bob.run_poll(Full).await;
+        for part in parts.iter().filter(|_| is_delivered_elsewhere) {
+            store_part(&network, &alice, &bob, "default", part, 5);
+        }
+        bob.run_poll(Full).await;
+        store_part(&network, &alice, &bob, "pseudonym", &parts[1], 1);
+        for (part, expected_fragment_count) in std::iter::zip(&parts, [2, 0]) {
+            store_part(&network, &alice, &bob, "pseudonym", part, 5);
+            assert_eq!(poll_and_count(&network, &bob).await.2, expected_fragment_count);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copied_tag_does_not_show_that_its_message_was_delivered() {
+    let (network, alice, bob) = create_conversation();
+    let holder = alice.save_text("bob", "hello").await[0];
+    let mut copy = network.lock().nodes.fragments[&holder][0].clone();
+    let (token, public) = (TOKEN_SIGNER.mint_token(&mut rand::rng()), copy.manifest.public);
+    copy.manifest = sign_manifest(&token, public.epoch, public.group, public.receipt_hashes, copy.manifest.private);
+    network.lock().nodes.fragments.entry(holder).or_default().push(copy);
+    assert_eq!(poll_and_count(&network, &bob).await, (1, 1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn erases_the_tag_keys_with_the_retention() {
+    let (network, alice, bob) = create_conversation();
+    for (seed, part_count, fragment_count) in [(1, 1, 5), (2, 2, 5), (3, 1, 2)] {
+        store_part(&network, &alice, &bob, "default", &build_parts(&network, seed, part_count)[0], fragment_count);
+    }
+    for (day_count, expected_count) in [(0, 1), (9, 0)] {
+        skip_days(&network, &bob, day_count).await;
+        bob.run_poll(Full).await;
+        let mut transaction = bob.store.begin_transaction(AccessMode::Read).unwrap();
+        for table in ["tag_keys", "next_tag_key_indexes", "opened_parts", "incomplete_seals"] {
+            assert_eq!(transaction.count_records(table).unwrap(), expected_count, "{table}");
+        }
+    }
+}
