@@ -1,6 +1,7 @@
 //! The calendar and the network of a workload, as one node or device sees them.
 
 mod datagrams;
+mod device_channel;
 mod sockets;
 mod stages;
 
@@ -56,14 +57,15 @@ impl Emulator {
         Arc::new(EmulatedClock { emulator: Arc::clone(self), endpoint })
     }
 
-    /// Returns the clock and sockets of a server. Its sockets are plain TCP if there is nothing to inject.
-    pub(crate) fn build_server_host(self: &Arc<Self>, endpoint: Endpoint) -> Host {
+    fn has_emulated_servers(&self) -> bool {
         let workload = &self.plan.workload;
+        workload.relay_rtt_ms > 0.0 || workload.has_event(EventKind::Delay) || workload.has_event(EventKind::Partition)
+    }
+
+    /// Returns the clock and sockets of a server. Its sockets are the system's if there is nothing to inject.
+    pub(crate) fn build_server_host(self: &Arc<Self>, endpoint: Endpoint) -> Host {
         let mut host = Host { clock: self.build_clock(endpoint), ..Host::default() };
-        if workload.relay_rtt_ms > 0.0
-            || workload.has_event(EventKind::Delay)
-            || workload.has_event(EventKind::Partition)
-        {
+        if self.has_emulated_servers() {
             host.sockets = Arc::new(EmulatedSockets::new(Arc::clone(self), endpoint, Arc::default()));
         }
         host

@@ -5,6 +5,7 @@
 
 mod affinity;
 pub mod agent;
+mod arrival_queue;
 pub mod bandwidth;
 pub mod capacity;
 mod channel;

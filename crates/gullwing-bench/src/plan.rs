@@ -39,6 +39,33 @@ pub enum Defect {
     IgnoreTombstones,
 }
 
+/// Whether devices can use UDP.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum, BorshSerialize, BorshDeserialize)]
+pub(crate) enum UdpAccess {
+    /// Datagrams are delivered.
+    #[default]
+    On,
+    /// Datagrams are dropped silently, as by a firewall.
+    Blocked,
+    /// Devices have no datagram sockets, as behind a proxy.
+    Off,
+}
+
+/// Conditions between devices and relays that the workload format does not have.
+#[derive(Debug, Clone, Copy, Default, clap::Args, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DeviceNetwork {
+    /// The fraction of the devices' datagrams and TCP writes that is lost, in each direction.
+    #[arg(long = "device-loss", default_value_t = 0.0, value_parser = parse_loss_fraction)]
+    pub loss_fraction: f64,
+    /// Whether devices can use UDP.
+    #[arg(long = "device-udp", default_value = "on")]
+    pub udp: UdpAccess,
+}
+
+fn parse_loss_fraction(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|fraction| (0.0..1.0).contains(fraction)).ok_or("expected a number from 0 to below 1")
+}
+
 /// The input from which each process derives the layout, the timeline and its part of the schedule.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RunPlan {
@@ -52,12 +79,21 @@ pub(crate) struct RunPlan {
     pub defect: Option<Defect>,
     /// The cores of each machine to which its relays are confined.
     pub relay_core_count: Option<NonZero<u16>>,
+    /// The devices' packet loss and access to UDP.
+    pub device_network: DeviceNetwork,
 }
 
 impl RunPlan {
     /// Plans a run without a defect on a network that is founded now.
     pub(crate) fn new(workload: Workload, hosts: Vec<HostEntry>) -> Self {
-        Self { workload, hosts, genesis_time: SystemClock.now(), defect: None, relay_core_count: None }
+        Self {
+            workload,
+            hosts,
+            genesis_time: SystemClock.now(),
+            defect: None,
+            relay_core_count: None,
+            device_network: DeviceNetwork::default(),
+        }
     }
 
     /// Returns the default genesis parameters for the workload's calendar and size.

@@ -22,7 +22,7 @@ use crate::agent::{AgentClient, Request, bind_private_loopback, serve_agent};
 use crate::checker::CreditTally;
 use crate::devices::{NetworkAccess, count_tokens};
 use crate::emulation::{Emulator, Stages, get_unix_time_us};
-use crate::plan::{Defect, HostEntry, RunPlan, parse_hosts};
+use crate::plan::{Defect, DeviceNetwork, HostEntry, RunPlan, parse_hosts};
 use crate::provision::provision_machines;
 use crate::report::Report;
 use crate::schedule::{MessageSchedule, ScheduledMessage};
@@ -59,6 +59,8 @@ pub struct RunOptions {
     /// Confine the relays to this many cores, and the devices and services to the others, to overload only the relays.
     #[arg(long)]
     relay_core_count: Option<NonZero<u16>>,
+    #[command(flatten)]
+    device_network: DeviceNetwork,
     /// Inject a bug, to show that the checker detects it.
     #[arg(long)]
     defect: Option<Defect>,
@@ -79,8 +81,9 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<Report> {
 }
 
 async fn run_on_hosts(options: &RunOptions, workload: Workload, hosts: Vec<HostEntry>) -> anyhow::Result<Report> {
-    let RunOptions { defect, relay_core_count, .. } = *options;
-    let emulator = Emulator::new(RunPlan { defect, relay_core_count, ..RunPlan::new(workload, hosts) })?;
+    let RunOptions { defect, relay_core_count, device_network, .. } = *options;
+    let emulator =
+        Emulator::new(RunPlan { defect, relay_core_count, device_network, ..RunPlan::new(workload, hosts) })?;
     check_event_placement(&emulator)?;
     let connections = emulator.plan.hosts.iter().map(|host| AgentClient::connect(host.format_address(host.port)));
     let (agents, listen_ips): (Vec<_>, Vec<_>) = try_join_all(connections).await?.into_iter().unzip();

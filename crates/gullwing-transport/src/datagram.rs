@@ -25,6 +25,8 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::NodeId;
+use rand::RngExt as _;
+use rand::rngs::StdRng;
 use rustls::sign::CertifiedKey;
 use tokio::time::Instant;
 
@@ -57,6 +59,7 @@ pub struct DatagramEndpoint {
     send_buffer: Vec<u8>,
     swept_at: Instant,
     starts_deferrable_sessions: bool,
+    rng: StdRng,
 }
 
 impl DatagramEndpoint {
@@ -71,7 +74,13 @@ impl DatagramEndpoint {
             send_buffer: Vec::new(),
             swept_at: Instant::now(),
             starts_deferrable_sessions: false,
+            rng: rand::make_rng(),
         }
+    }
+
+    /// Draws session ids from `rng`.
+    pub fn with_rng(self, rng: StdRng) -> Self {
+        Self { rng, ..self }
     }
 
     /// Sends the encoded cells `frames` to `relay`, or keeps them for its handshake. Returns false if the caller must
@@ -111,7 +120,7 @@ impl DatagramEndpoint {
             if self.send_buffer.len() > MAX_DATAGRAM_LENGTH {
                 self.socket.send_to(self.send_buffer.drain(..prefix_length).as_slice(), session.address);
             }
-            self.socket.send_to(self.send_buffer.drain(..).as_slice(), session.address);
+            self.socket.send_frames_to(self.send_buffer.drain(..).as_slice(), group, session.address);
         }
         if !self.send_buffer.is_empty() {
             self.socket.send_to(self.send_buffer.drain(..).as_slice(), session.address);
@@ -122,16 +131,23 @@ impl DatagramEndpoint {
         self.sessions.contains_key(&id) || self.handshakes.contains(id)
     }
 
+    /// The lowest bit of the id is that of each data packet's first byte.
+    fn draw_session_id(&mut self) -> SessionId {
+        loop {
+            let id: SessionId = self.rng.random();
+            if (id.get() % 2 == 1) == self.starts_deferrable_sessions && !self.is_id_used(id) {
+                return id;
+            }
+        }
+    }
+
     fn dial_if_due(&mut self, relay: &NodeDescriptor, now: Instant) {
         if self.list_sessions(&relay.id).any(|(_, session)| now < session.received_at + STALL_TIMEOUT)
             || self.peers.get(&relay.id).is_some_and(|peer| now < peer.next_dial_at)
         {
             return;
         }
-        // The lowest bit of the id is that of each data packet's first byte.
-        let is_suitable =
-            |id: &SessionId| (id.get() % 2 == 1) == self.starts_deferrable_sessions && !self.is_id_used(*id);
-        let id = std::iter::repeat_with(rand::random).find(is_suitable).expect("the iterator is endless");
+        let id = self.draw_session_id();
         self.peers.entry(relay.id).or_insert_with(|| Peer::new(now)).record_dial(id, now);
         self.handshakes.add_dial(id, relay.id, now);
         self.lookups.push(self.socket.resolve_address(&relay.address).map(move |result| (id, result)).boxed());

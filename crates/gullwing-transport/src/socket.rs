@@ -10,6 +10,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, StreamExt as _};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -33,10 +34,22 @@ pub trait DatagramSocket: Send {
     fn resolve_address(&self, address: &str) -> BoxFuture<'static, io::Result<SocketAddr>>;
     /// Sends `datagram` without waiting, or drops it. `address` is a resolved one, or the source of a datagram.
     fn send_to(&mut self, datagram: &[u8], address: SocketAddr);
+    /// Sends `datagram`, which is the encryption of `frames`. Only a simulated network reads `frames`.
+    fn send_frames_to(&mut self, datagram: &[u8], _frames: &[Bytes], address: SocketAddr) {
+        self.send_to(datagram, address);
+    }
     /// Reads one datagram into `buffer`, and returns its source.
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>>;
     /// Permits the socket to deliver *deferrable* datagrams, those whose first byte is odd, only once per `interval`.
     fn set_deferral_interval(&mut self, _interval: Option<Duration>) {}
+}
+
+/// A connected datagram socket. It may lose, repeat or reorder datagrams.
+pub trait DatagramChannel: Send {
+    /// Sends `datagram` without waiting, or drops it. It may still arrive after the channel is dropped.
+    fn send(&mut self, datagram: &[u8]) -> io::Result<()>;
+    /// Returns the next datagram. `ConnectionRefused` means that the peer's port is closed.
+    fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Vec<u8>>>;
 }
 
 /// A source of byte streams and datagram sockets. Addresses have the form `host:port`.
@@ -49,6 +62,10 @@ pub trait Sockets: Send + Sync + 'static {
     /// Binds a datagram socket to `address`, or returns `None` if this source has none.
     async fn bind_datagrams(&self, _address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
         Ok(None)
+    }
+    /// Opens a datagram channel to `address`, or fails with `Unsupported` if this source has none.
+    async fn connect_datagrams(&self, _address: &str) -> io::Result<Box<dyn DatagramChannel>> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 }
 

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{SinkExt as _, StreamExt as _, stream};
 use gullwing_transport::socket::{
-    ByteStream, DatagramSocket, IncomingStreams, Sockets, SystemSockets, resolve_address,
+    ByteStream, DatagramChannel, DatagramSocket, IncomingStreams, Sockets, SystemSockets, resolve_address,
 };
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWriteExt as _, ReadBuf};
@@ -24,6 +24,8 @@ use tokio_util::sync::{CancellationToken, PollSender};
 
 use super::Emulator;
 use super::datagrams::EmulatedDatagramSocket;
+use super::device_channel::{ChannelForwarder, connect_socket};
+use crate::plan::UdpAccess;
 use crate::timeline::Endpoint;
 use crate::workload::EventKind;
 
@@ -75,22 +77,37 @@ impl Path {
         Self { emulator: Arc::clone(emulator), source, destination, last_transmission: Instant::now() }
     }
 
-    pub(super) fn is_partitioned(&self, instant: Instant) -> bool {
+    fn is_partitioned(&self, instant: Instant) -> bool {
         let mut partitions = self.emulator.timeline.list_partitions(self.source, self.destination);
         self.emulator.clock.get_time(instant).is_some_and(|time| partitions.any(|interval| interval.contains(&time)))
     }
 
-    pub(super) fn get_delay(&self, instant: Instant) -> Duration {
+    fn has_device(&self) -> bool {
+        [self.source, self.destination].iter().any(|endpoint| matches!(endpoint, Endpoint::Device(_)))
+    }
+
+    /// Returns whether a packet that is sent at `instant` is lost.
+    fn draw_loss(&self, instant: Instant) -> bool {
+        let loss_fraction = if self.has_device() { self.emulator.plan.device_network.loss_fraction } else { 0.0 };
+        self.is_partitioned(instant) || rand::random_bool(loss_fraction)
+    }
+
+    /// Returns the arrival time of a datagram, unless it is lost.
+    pub(super) fn draw_arrival(&self, sent_at: Instant) -> Option<Instant> {
+        let is_blocked = self.has_device() && self.emulator.plan.device_network.udp == UdpAccess::Blocked;
+        (!is_blocked && !self.draw_loss(sent_at)).then(|| sent_at + self.get_delay(sent_at))
+    }
+
+    fn get_delay(&self, instant: Instant) -> Duration {
         let Emulator { plan, timeline, clock, .. } = &*self.emulator;
-        let has_device = [self.source, self.destination].iter().any(|endpoint| matches!(endpoint, Endpoint::Device(_)));
-        let round_trip_ms = if has_device { plan.workload.device_rtt_ms } else { plan.workload.relay_rtt_ms };
+        let round_trip_ms = if self.has_device() { plan.workload.device_rtt_ms } else { plan.workload.relay_rtt_ms };
         let added_ms = clock.get_time(instant).map(|time| timeline.sum_values(self.source, EventKind::Delay, time));
         Duration::from_secs_f64((round_trip_ms / 2.0 + added_ms.unwrap_or_default()) / 1e3)
     }
 
     async fn wait_for_arrival(&mut self, written_at: Instant, mut retransmission_timeout: Duration) {
         self.last_transmission = self.last_transmission.max(written_at);
-        while self.is_partitioned(self.last_transmission) {
+        while self.draw_loss(self.last_transmission) {
             self.last_transmission += retransmission_timeout;
             retransmission_timeout = MAX_RETRANSMISSION_TIMEOUT.min(retransmission_timeout * 2);
         }
@@ -172,6 +189,28 @@ impl Sockets for EmulatedSockets {
         let Endpoint::Relay(index) = self.endpoint else { return Ok(None) };
         let socket = SystemSockets::default().bind_datagrams(address).await?;
         Ok(socket.map(|socket| Box::new(EmulatedDatagramSocket::new(socket, Arc::clone(&self.emulator), index)) as _))
+    }
+
+    async fn connect_datagrams(&self, address: &str) -> io::Result<Box<dyn DatagramChannel>> {
+        let (Endpoint::Device(device), UdpAccess::On | UdpAccess::Blocked) =
+            (self.endpoint, self.emulator.plan.device_network.udp)
+        else {
+            return Err(io::ErrorKind::Unsupported.into());
+        };
+        let connectivity = self.connectivity.lock().clone();
+        if connectivity.is_cancelled() {
+            return Err(io::ErrorKind::NetworkUnreachable.into());
+        }
+        let server = self.emulator.servers_by_address.get(address).ok_or(io::ErrorKind::HostUnreachable)?;
+        let forwarder = ChannelForwarder {
+            socket: connect_socket(device, server.resolve_address(address).await?).await?,
+            outbound: Path::new(&self.emulator, self.endpoint, server.endpoint),
+            inbound: Path::new(&self.emulator, server.endpoint, self.endpoint),
+            has_trailer: self.emulator.has_emulated_servers(),
+            connectivity,
+            byte_count: Arc::clone(&self.byte_count),
+        };
+        Ok(forwarder.open_channel())
     }
 }
 

@@ -1,9 +1,9 @@
+use std::future::poll_fn;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use gullwing_transport::socket::{ByteStream, Sockets as _};
-use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
-use tokio::net::TcpListener;
+use gullwing_transport::socket::{ByteStream, DatagramChannel, DatagramSocket, Sockets as _};
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _, ReadBuf};
 
 use super::*;
 use crate::plan::HostEntry;
@@ -20,7 +20,7 @@ struct Fixture {
 }
 
 async fn start_fixture(workload_text: &str) -> Fixture {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = crate::agent::bind_private_loopback().await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
@@ -69,6 +69,69 @@ async fn breaks_connections_while_disconnected() {
     sockets.reconnect();
     assert!(exchange_byte(&mut stream).await.is_err());
     assert_eq!(exchange_byte(&mut sockets.connect(&address).await.unwrap()).await.unwrap(), 7);
+}
+
+async fn bind_relay_socket(fixture: &Fixture) -> Box<dyn DatagramSocket> {
+    let sockets = fixture.emulator.build_server_host(Endpoint::Relay(0)).sockets;
+    sockets.bind_datagrams(&fixture.address).await.unwrap().unwrap()
+}
+
+/// Returns the next datagram, and sends it back.
+async fn echo_datagram(socket: &mut dyn DatagramSocket) -> Vec<u8> {
+    let mut storage = [0; 16];
+    let mut buffer = ReadBuf::new(&mut storage);
+    let source = poll_fn(|context| socket.poll_receive(context, &mut buffer)).await.unwrap();
+    socket.send_to(buffer.filled(), source);
+    buffer.filled().to_vec()
+}
+
+async fn receive_datagram(channel: &mut dyn DatagramChannel) -> std::io::Result<Vec<u8>> {
+    poll_fn(|context| channel.poll_receive(context)).await
+}
+
+#[tokio::test]
+async fn delays_and_counts_datagrams_in_both_directions() {
+    for workload_text in ["relay_rtt_ms = 0", "relay_rtt_ms = 50"] {
+        let fixture = start_fixture(workload_text).await;
+        let mut socket = bind_relay_socket(&fixture).await;
+        let mut channel = fixture.sockets.connect_datagrams(&fixture.address).await.unwrap();
+        let sent_at = Instant::now();
+        channel.send(&[2, 3]).unwrap();
+        assert_eq!(echo_datagram(&mut *socket).await, [2, 3]);
+        assert!(sent_at.elapsed() >= Duration::from_millis(75));
+        assert_eq!(receive_datagram(&mut *channel).await.unwrap(), [2, 3]);
+        assert!(sent_at.elapsed() >= Duration::from_millis(150));
+
+        channel.send(&[4]).unwrap();
+        drop(channel);
+        assert_eq!(echo_datagram(&mut *socket).await, [4]);
+        assert_eq!(fixture.byte_count.load(Ordering::Relaxed), 5);
+    }
+}
+
+#[tokio::test]
+async fn drops_datagrams_silently_across_a_partition_and_to_a_stopped_relay() {
+    let partitioned = start_fixture("device_rtt_ms = 0\nevent = [{kind = 'partition', device_range = [0, 1]}]").await;
+    let mut socket = bind_relay_socket(&partitioned).await;
+    tokio::spawn(async move { echo_datagram(&mut *socket).await });
+    for fixture in [partitioned, start_fixture("device_rtt_ms = 0").await] {
+        let mut channel = fixture.sockets.connect_datagrams(&fixture.address).await.unwrap();
+        channel.send(&[2]).unwrap();
+        let result = tokio::time::timeout(Duration::from_millis(200), receive_datagram(&mut *channel)).await;
+        assert!(result.is_err(), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn breaks_datagram_channels_while_disconnected() {
+    let Fixture { sockets, address, .. } = start_fixture("").await;
+    let mut channel = sockets.connect_datagrams(&address).await.unwrap();
+    sockets.disconnect();
+    assert!(sockets.connect_datagrams(&address).await.is_err());
+    sockets.reconnect();
+    assert!(channel.send(&[2]).is_err());
+    assert!(receive_datagram(&mut *channel).await.is_err());
+    assert!(sockets.connect_datagrams(&address).await.is_ok());
 }
 
 #[tokio::test]
