@@ -97,7 +97,8 @@ impl Population {
         receivers.shutdown().await;
         tokio::time::sleep(Duration::from_secs(self.options.min_tail_s.into())).await;
         let deletion_deadline = self.machine.emulator().plan.workload.get_deletion_deadline();
-        timeout(deletion_deadline, self.wait_for_deletions()).await.unwrap_or(Ok(()))?;
+        let deletion_timeout = self.options.deletion_timeout_s.map(|seconds| Duration::from_secs(seconds.into()));
+        timeout(deletion_timeout.unwrap_or(deletion_deadline), self.wait_for_deletions()).await.unwrap_or(Ok(()))?;
         let deletion_tail_s = clock.now().as_seconds() - end[0];
         let deletion_tail_cpu_s = relay_usage.advance_to(self.machine.read_usage()[0]).cpu_s;
 
