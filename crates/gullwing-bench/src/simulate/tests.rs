@@ -14,7 +14,7 @@ use super::*;
 use crate::plan::Defect;
 
 /// Seeds whose violations were fixed. `journal/simulator.md` describes each.
-const REGRESSION_SEEDS: [u64; 1] = [735];
+const REGRESSION_SEEDS: [u64; 3] = [735, 1714, 6871];
 
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise() {

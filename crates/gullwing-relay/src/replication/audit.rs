@@ -46,18 +46,21 @@ impl Suspicions {
     }
 
     /// Excludes up to `max_count` corroborated suspects. The bound limits what framing honest members can achieve.
+    /// Returns whether one of them is new.
     pub(crate) fn update_exclusions<'a>(
         &mut self,
         group: GroupId,
         reports: impl Iterator<Item = (AccountId, &'a [RelayIndex])>,
         max_count: usize,
-    ) {
+    ) -> bool {
         let relays: Vec<_> = find_corroborated(reports).take(max_count).collect();
+        let has_new_exclusion = relays.iter().any(|&relay| !self.is_excluded(group, relay));
         if relays.is_empty() {
             self.exclusions.remove(&group);
         } else {
             self.exclusions.insert(group, relays);
         }
+        has_new_exclusion
     }
 
     pub(crate) fn remove_epochs_before(&mut self, oldest_epoch: Epoch) {
@@ -75,7 +78,7 @@ pub(super) fn list_suspected_peers(group_view: &GroupView<'_>) -> BTreeSet<Relay
     relays
 }
 
-/// Audits k of the other holders of a token that this relay stores, preferring `suspected_peers`.
+/// Audits the other holders of a token that this relay stores, `suspected_peers` first, until a set of them fails.
 pub(super) async fn audit_token(
     group_view: &GroupView<'_>,
     prefix: TokenPrefix,
@@ -99,13 +102,19 @@ pub(super) async fn audit_token(
         is_correct
     };
     let helper_sets = list_helper_sets(&probe.holders, node.required_count());
-    let Some((first_set, other_sets)) = helper_sets.split_first() else { return };
-    if test_helpers(first_set).await {
-        return;
-    }
-    let comparisons: Vec<_> = other_sets
+    let mut passed_relays = BTreeSet::new();
+    let failed_set = loop {
+        let has_unaudited_holder =
+            |set: &&Vec<&Holder>| set.iter().any(|holder| !passed_relays.contains(&holder.relay));
+        let Some(helpers) = helper_sets.iter().find(has_unaudited_holder) else { return };
+        if !test_helpers(helpers).await {
+            break helpers;
+        }
+        passed_relays.extend(helpers.iter().map(|holder| holder.relay));
+    };
+    let comparisons: Vec<_> = helper_sets
         .iter()
-        .filter_map(|set| Some((set, find_replaced_helper(first_set, set)?)))
+        .filter_map(|set| Some((set, find_replaced_helper(failed_set, set)?)))
         .take(MAX_COMPARISON_COUNT)
         .collect();
     for (helpers, replaced_helper) in comparisons {
@@ -119,9 +128,11 @@ pub(super) async fn audit_token(
     }
 }
 
-/// Returns the member of `first_set` that `other_set` lacks, if there is exactly one.
-fn find_replaced_helper(first_set: &[&Holder], other_set: &[&Holder]) -> Option<RelayIndex> {
-    let replaced =
-        first_set.iter().map(|holder| holder.relay).filter(|&relay| other_set.iter().all(|other| other.relay != relay));
+/// Returns the member of `failed_set` that `other_set` lacks, if there is exactly one.
+fn find_replaced_helper(failed_set: &[&Holder], other_set: &[&Holder]) -> Option<RelayIndex> {
+    let replaced = failed_set
+        .iter()
+        .map(|holder| holder.relay)
+        .filter(|&relay| other_set.iter().all(|other| other.relay != relay));
     itertools::Itertools::exactly_one(replaced).ok()
 }

@@ -1,7 +1,10 @@
 //! The members of a group that take part in one round.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
 use gullwing_protocol::directory::{RelayEntry, RelayIndex};
+use gullwing_protocol::placement::Placement;
 use gullwing_protocol::signature::AccountId;
 
 use super::node::Node;
@@ -24,6 +27,7 @@ pub(super) struct Member {
 pub(super) struct GroupView<'a> {
     pub node: &'a Node,
     pub group: GroupId,
+    pub placement: Arc<Placement>,
     /// In rank order.
     pub members: Vec<Member>,
     /// The number of active members that gave no summary.
@@ -32,6 +36,8 @@ pub(super) struct GroupView<'a> {
     pub undecided_members: Vec<RelayIndex>,
     /// Whether one of them refused, as it does until its directory lists this relay as a member.
     pub has_refusal: bool,
+    /// Whether a member has stopped counting in this round, because it failed audits.
+    pub has_new_exclusion: bool,
 }
 
 impl<'a> GroupView<'a> {
@@ -47,10 +53,12 @@ impl<'a> GroupView<'a> {
         let mut group_view = Self {
             node,
             group,
+            placement: directory.get_placement(group.epoch, group.group),
             members: Vec::new(),
             absent_count: 0,
             undecided_members: Vec::new(),
             has_refusal: false,
+            has_new_exclusion: false,
         };
         let mut summaries = Vec::new();
         for (relay, response) in relays.into_iter().zip(responses) {
@@ -66,15 +74,14 @@ impl<'a> GroupView<'a> {
             }
         }
         let reports = summaries.iter().map(|(relay, summary)| (relay.operator, summary.suspects.as_slice()));
-        node.suspicions.lock().update_exclusions(
+        group_view.has_new_exclusion = node.suspicions.lock().update_exclusions(
             group,
             reports,
             usize::from(node.fragment_count()) - node.required_count(),
         );
-        let placement = directory.get_placement(group.epoch, group.group);
         for (relay, summary) in summaries {
             let is_counted = node.is_counted(group, relay);
-            let is_candidate = is_counted && placement.preference_list.contains(&relay.index);
+            let is_candidate = is_counted && group_view.placement.preference_list.contains(&relay.index);
             group_view.members.push(Member {
                 index: relay.index,
                 operator: relay.operator,

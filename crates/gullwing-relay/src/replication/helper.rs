@@ -1,40 +1,30 @@
 //! The holder's side of a repair: the checks that limit a lying requester to one index, and the masked term.
 
 use std::collections::{BTreeSet, HashMap};
-use std::time::Duration;
+use std::pin::pin;
 
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::Manifest;
 use gullwing_protocol::repair::{PairwiseKey, RepairError, RepairSession, compute_masked_term};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::node::Node;
 use super::probe::{Probe, probe_token};
+use super::reservations::{RESERVATION_DURATION, Reservations};
 use super::wire::TermRequest;
-use crate::store::{Grant, GroupId, HeldFragment, MAX_GRANT_COUNT, TokenPrefix};
+use crate::store::{Grant, GroupId, HeldFragment, MAX_GRANT_COUNT, StoreError, TokenPrefix};
 
 /// The number of cached pairwise keys, of 64 bytes each, at which the cache is emptied.
 const MAX_CACHED_KEY_COUNT: usize = 8192;
-/// For how long after a new grant its index is refused to other requesters. Until the first requester has stored the
-/// fragment, probes still show the index as missing, and a duplicate would use up a candidate.
-const EXCLUSIVE_GRANT_DURATION: Duration = Duration::from_secs(2);
-
-/// A new grant, whose index is refused to other requesters.
-struct Reservation {
-    grant: Grant,
-    /// `None` while the grant is being committed.
-    expires_at: Option<Instant>,
-}
 
 pub(super) struct HelperState {
     identity: SigningKey,
     pairwise_keys: Mutex<HashMap<NodeId, PairwiseKey>>,
-    /// One entry for each request whose probe is in progress.
-    tentative_grants: Mutex<Vec<(TokenPrefix, Grant)>>,
-    /// By token and index.
-    reservations: Mutex<HashMap<(TokenPrefix, u8), Reservation>>,
+    /// One grant for each request whose probe is in progress.
+    tentative_grants: Mutex<HashMap<TokenPrefix, Vec<Grant>>>,
+    reservations: Mutex<Reservations>,
 }
 
 impl HelperState {
@@ -48,24 +38,17 @@ impl HelperState {
     }
 
     pub(crate) fn list_tentative_grants(&self, prefix: TokenPrefix) -> impl Iterator<Item = Grant> + use<> {
-        let grants: BTreeSet<_> =
-            self.tentative_grants.lock().iter().filter(|entry| entry.0 == prefix).map(|entry| entry.1).collect();
+        let grants: BTreeSet<_> = self.tentative_grants.lock().get(&prefix).into_iter().flatten().copied().collect();
         grants.into_iter().take(MAX_GRANT_COUNT)
     }
 
-    fn is_granted_to_another(&self, prefix: TokenPrefix, grant: Grant) -> bool {
-        let (mut reservations, now) = (self.reservations.lock(), Instant::now());
-        reservations.retain(|_, reservation| reservation.expires_at.is_none_or(|time| now < time));
-        reservations.get(&(prefix, grant.index)).is_some_and(|reservation| reservation.grant != grant)
-    }
-
-    /// Never shortens a reservation: the requests that waited for one commit end together, the most recent last.
-    fn reserve_index(&self, prefix: TokenPrefix, grant: Option<Grant>, expires_at: Option<Instant>) {
-        let (Some(grant), mut reservations) = (grant, self.reservations.lock()) else { return };
-        let reservation = reservations.entry((prefix, grant.index)).or_insert(Reservation { grant, expires_at });
-        if reservation.grant == grant {
-            reservation.expires_at = reservation.expires_at.max(expires_at);
-        }
+    /// Returns a mask of the reserved ones of a token's `fragment_count` indexes.
+    pub(crate) fn get_reserved_mask(&self, prefix: TokenPrefix, fragment_count: u8) -> u16 {
+        let reservations = self.reservations.lock();
+        (0..fragment_count)
+            .filter(|&index| reservations.get_grant(prefix, index).is_some())
+            .map(|index| 1 << index)
+            .sum()
     }
 
     fn get_pairwise_key(&self, peer: &NodeId) -> Result<PairwiseKey, RepairError> {
@@ -83,11 +66,15 @@ impl HelperState {
 /// Probes a token while other relays' probes see `grant`. If a requester asks two disjoint sets of helpers for
 /// different indexes at once, the helper that starts last therefore sees the other set's grants, and refuses.
 async fn probe_with_tentative_grant(node: &Node, group: GroupId, prefix: TokenPrefix, grant: Grant) -> Probe {
-    node.helper.tentative_grants.lock().push((prefix, grant));
+    node.helper.tentative_grants.lock().entry(prefix).or_default().push(grant);
     let probe = probe_token(node, group, prefix).await;
     let mut tentative_grants = node.helper.tentative_grants.lock();
-    let position = tentative_grants.iter().position(|entry| *entry == (prefix, grant));
-    tentative_grants.swap_remove(position.expect("each call removes the entry that it added"));
+    let grants = tentative_grants.entry(prefix).or_default();
+    let position = grants.iter().position(|other| *other == grant);
+    grants.swap_remove(position.expect("each call removes the grant that it added"));
+    if grants.is_empty() {
+        tentative_grants.remove(&prefix);
+    }
     probe
 }
 
@@ -124,14 +111,13 @@ pub(super) async fn compute_term(
             .await;
     // Nothing is awaited from the end of the probe until the grant is stored, so no other request can interleave.
     let HeldFragment { fragment, grants: stored_grants } = node.replica().read_held_fragment(group, prefix).ok()??;
-    let new_grant = Some(grant).filter(|grant| !stored_grants.contains(grant));
-    let grants = probe.merge_grants(stored_grants.iter().copied().chain(new_grant).collect())?;
-    let are_helpers_confirmed = helpers.iter().all(|&(relay, index)| {
-        relay.node.id == node.id
-            || probe.holders.iter().any(|holder| (holder.relay, holder.index) == (relay.index, index))
-    });
+    let is_new_grant = !stored_grants.contains(&grant);
+    let grants = probe.merge_grants(stored_grants.iter().copied().chain(is_new_grant.then_some(grant)).collect())?;
+    let are_helpers_confirmed =
+        helpers.iter().all(|&(relay, index)| relay.node.id == node.id || probe.get_index(relay.index) == Some(index));
     if !are_helpers_confirmed
-        || node.helper.is_granted_to_another(prefix, grant)
+        || (is_new_grant && probe.is_in_minority)
+        || node.helper.reservations.lock().get_grant(prefix, missing_index).is_some_and(|other| other != grant)
         || probe.is_index_held(missing_index, Some(requester.index))
         || !participants().all(|(relay, index)| probe.is_allowed(&grants, &relay.operator, index))
     {
@@ -145,19 +131,21 @@ pub(super) async fn compute_term(
     if grants != stored_grants {
         node.replica().set_grants(group, prefix, &grants).ok()?;
     }
-    node.helper.reserve_index(prefix, new_grant, None);
-    let commit_started_at = Instant::now();
-    let result = node.commit_in_group().await;
-    // After a slow commit the request may have timed out, and its retry must come first. No other retry renews the
-    // reservation, or one requester could block the index.
-    let commit_duration = commit_started_at.elapsed();
-    let reserved_grant = new_grant.or((commit_duration > EXCLUSIVE_GRANT_DURATION).then_some(grant));
-    node.helper.reserve_index(
-        prefix,
-        reserved_grant,
-        Some(Instant::now() + EXCLUSIVE_GRANT_DURATION + commit_duration),
-    );
-    result.ok().map(|()| term)
+    commit_grant(node, prefix, grant, is_new_grant).await.ok().map(|()| term)
+}
+
+/// Commits under a reservation. A retry gets one only if the commit stalls, or one requester could block the index.
+async fn commit_grant(node: &Node, prefix: TokenPrefix, grant: Grant, is_new: bool) -> Result<(), StoreError> {
+    let (started_at, mut commit) = (Instant::now(), pin!(node.commit_in_group()));
+    if !is_new && let Ok(result) = timeout(RESERVATION_DURATION, &mut commit).await {
+        return result;
+    }
+    let is_reserved = node.helper.reservations.lock().start_commit(prefix, grant);
+    let result = commit.await;
+    if is_reserved {
+        node.helper.reservations.lock().finish_commit(prefix, grant.index, started_at.elapsed());
+    }
+    result
 }
 
 /// Returns a token's manifest if the operator of `requester` has a grant for it. The manifest has the address, which

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{RelayEntry, RelayIndex};
 use gullwing_protocol::signature::AccountId;
+use tokio::time::Instant;
 
 use super::node::Node;
 use super::tombstones::apply_tombstones;
@@ -42,6 +43,9 @@ pub(super) struct Probe {
     pub prefix: TokenPrefix,
     /// In rank order.
     pub holders: Vec<Holder>,
+    /// Whether this relay may be cut off from a larger side of the group, whose grants it cannot see.
+    pub is_in_minority: bool,
+    reserved_mask: u16,
     member_operators: Vec<AccountId>,
     /// The grants that several holders have recorded or are considering. They cause refusals, but are not stored,
     /// because that would bind a refused requester to an index that it never received.
@@ -54,16 +58,20 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     let mut peers = node.list_members(&directory, group);
     let member_operators = peers.iter().map(|relay| relay.operator).collect();
     // Rounds keep testing the silent members. Waiting for them here would add a timeout to every repair.
-    peers.retain(|relay| {
-        relay.node.id != node.id && node.rpc.get_peer_status(relay.index).get_silence_duration().is_none()
-    });
+    let get_silence_start = |relay: &RelayEntry| node.rpc.get_peer_status(relay.index).get_silence_start();
+    peers.retain(|relay| relay.node.id != node.id);
+    let active_peer_count = peers.iter().filter(|relay| relay.is_active()).count();
+    let mut absent_peers: Vec<_> = peers.extract_if(.., |relay| get_silence_start(relay).is_some()).collect();
     let responses =
         join_all(peers.iter().map(|peer| node.rpc.call_peer(peer.index, group, Request::ProbeToken(prefix)))).await;
     let (mut holders, had_fragment) = (Vec::new(), node.has_fragment(group, prefix));
-    let mut reports = Vec::new();
+    let (mut reports, mut reserved_mask) = (Vec::new(), 0);
     for (peer, response) in peers.into_iter().zip(responses) {
         match response {
-            Some(Response::Holding { index, grants, tentative_grants }) if index < node.fragment_count() => {
+            Some(Response::Holding { index, grants, tentative_grants, reserved_mask: mask })
+                if index < node.fragment_count() =>
+            {
+                reserved_mask |= mask;
                 reports.push((peer.operator, [grants.as_slice(), &tentative_grants].concat()));
                 holders.push(Holder {
                     relay: peer.index,
@@ -73,6 +81,7 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
                     grants,
                 });
             }
+            None => absent_peers.push(peer),
             response => _ = apply_tombstones(node, group, peer.index, response.as_ref()),
         }
     }
@@ -81,10 +90,35 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     }
     let possible_grants =
         find_corroborated(reports.iter().map(|(operator, grants)| (*operator, grants.as_slice()))).collect();
-    Probe { prefix, holders, member_operators, possible_grants }
+    let silence_starts = absent_peers.into_iter().filter(|peer| peer.is_active()).map(get_silence_start);
+    let silence_starts = silence_starts.map(|start| start.unwrap_or_else(Instant::now)).collect();
+    let is_in_minority = is_minority_side(node, active_peer_count, silence_starts);
+    Probe { prefix, holders, is_in_minority, reserved_mask, member_operators, possible_grants }
+}
+
+/// Returns whether at least k peers fell silent together, and are as many as the members that remain besides a requester.
+///
+/// A requester may reach both sides of a partition, so one side must refuse it. Members that leave one at a time never
+/// stop repairs, even with no validator running.
+fn is_minority_side(node: &Node, active_peer_count: usize, mut silence_starts: Vec<Instant>) -> bool {
+    let side_size = node.required_count().max(active_peer_count - silence_starts.len());
+    // A whole round can pass before a silence is noticed.
+    let max_spread = node.timers.round_interval + node.timers.retry_interval;
+    silence_starts.sort_unstable();
+    silence_starts.windows(side_size).any(|starts| starts[side_size - 1] - starts[0] < max_spread)
 }
 
 impl Probe {
+    /// Returns the index that `relay` says that it has.
+    pub(crate) fn get_index(&self, relay: RelayIndex) -> Option<u8> {
+        self.holders.iter().find(|holder| holder.relay == relay).map(|holder| holder.index)
+    }
+
+    /// Returns whether a holder says that it reserves `index` for one requester.
+    pub(crate) fn is_index_reserved(&self, index: u8) -> bool {
+        self.reserved_mask >> index & 1 == 1
+    }
+
     /// Returns whether a counted peer other than `requester` has `index`.
     pub(crate) fn is_index_held(&self, index: u8, requester: Option<RelayIndex>) -> bool {
         self.holders.iter().any(|holder| holder.is_counted && holder.index == index && Some(holder.relay) != requester)

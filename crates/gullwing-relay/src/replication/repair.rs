@@ -16,10 +16,11 @@ use tokio::time::{Instant, sleep};
 
 use super::group_view::GroupView;
 use super::index_scan::Defect;
+use super::index_selection::{is_repair_in_progress, select_index};
 use super::node::Node;
 use super::probe::{Holder, Probe, probe_token};
 use super::wire::{Request, Response, TermRequest};
-use crate::store::{Grant, GroupId, PutOutcome, StoreError, TokenPrefix};
+use crate::store::{GroupId, PutOutcome, StoreError, TokenPrefix};
 
 /// The mean time between the starts of two repairs: 1,000 fragments per second.
 const REPAIR_SPACING: Duration = Duration::from_millis(1);
@@ -28,6 +29,8 @@ const REPAIR_BURST: Duration = Duration::from_millis(128);
 const MAX_CONCURRENT_REPAIRS: usize = 128;
 /// The most sets of helpers that are tried for one token in one round.
 const MAX_ATTEMPT_COUNT: usize = 10;
+/// The round intervals for which a takeover waits for a repair whose helpers have stalled. One of them may be lying.
+const MAX_DEFERRAL_ROUNDS: u32 = 3;
 /// The most subsets of a token's holders that are examined for distinct indexes and operators.
 const MAX_SUBSET_COUNT: usize = 512;
 
@@ -87,23 +90,21 @@ pub(super) async fn request_shard(
     if failed_helpers.is_empty() { Ok(combine_terms(node.parameters.coding, &terms)) } else { Err(failed_helpers) }
 }
 
-/// When this relay first saw each defect that a better-ranked candidate should repair.
+/// When this relay first saw each defect for which it is a candidate.
 pub(super) type DefectTimes = BTreeMap<TokenPrefix, Instant>;
 
 /// Rebuilds the `defects` for which it is this relay's turn. With m indexes missing, the first m candidates start at
 /// once, and each further m one takeover timeout later.
 pub(super) async fn repair_defects(group_view: &GroupView<'_>, defects: &[Defect], first_seen_times: &mut DefectTimes) {
     let previous_times = std::mem::take(first_seen_times);
-    let mut due_prefixes = Vec::new();
+    let (timers, mut due_prefixes) = (group_view.node.timers, Vec::new());
     for defect in defects {
         let Some(position) = defect.candidate_position else { continue };
         let turn = (usize::from(position) / defect.missing_count) as u32;
         let first_seen_at = previous_times.get(&defect.prefix).copied().unwrap_or_else(Instant::now);
-        if turn > 0 {
-            first_seen_times.insert(defect.prefix, first_seen_at);
-        }
-        if first_seen_at.elapsed() >= group_view.node.timers.takeover_timeout * turn {
-            due_prefixes.push(defect.prefix);
+        first_seen_times.insert(defect.prefix, first_seen_at);
+        if let Some(delay) = first_seen_at.elapsed().checked_sub(timers.takeover_timeout * turn) {
+            due_prefixes.push((defect.prefix, delay < timers.round_interval * MAX_DEFERRAL_ROUNDS));
         }
     }
     let batch = &RepairBatch {
@@ -113,10 +114,10 @@ pub(super) async fn repair_defects(group_view: &GroupView<'_>, defects: &[Defect
     };
     futures::stream::iter(due_prefixes)
         .take_while(|_| std::future::ready(Instant::now() < *batch.deadline.lock()))
-        .for_each_concurrent(MAX_CONCURRENT_REPAIRS, |prefix| async move {
+        .for_each_concurrent(MAX_CONCURRENT_REPAIRS, |(prefix, may_wait)| async move {
             let _permit = group_view.node.repair_limiter.acquire_permit().await;
             // Boxed, so that a repair that waits for a permit takes little memory.
-            if Box::pin(batch.repair_token(prefix)).await.is_err() {
+            if Box::pin(batch.repair_token(prefix, may_wait)).await.is_err() {
                 *batch.deadline.lock() = Instant::now();
             }
         })
@@ -132,12 +133,19 @@ struct RepairBatch<'a> {
 }
 
 impl RepairBatch<'_> {
-    async fn repair_token(&self, prefix: TokenPrefix) -> Result<(), StoreError> {
+    async fn repair_token(&self, prefix: TokenPrefix, may_wait: bool) -> Result<(), StoreError> {
         let GroupView { node, group, .. } = *self.group_view;
         let mut probe = probe_token(node, group, prefix).await;
-        let Some((index, grants)) = self.select_index(&mut probe).filter(|_| !node.has_fragment(group, prefix)) else {
+        let Some(grants) = probe.merge_grants(Vec::new()) else { return Ok(()) };
+        let Some(index) = select_index(self.group_view, &probe, &grants) else { return Ok(()) };
+        if node.has_fragment(group, prefix)
+            || (may_wait && is_repair_in_progress(self.group_view, &probe, &grants, index))
+        {
             return Ok(());
-        };
+        }
+        // The relays of this operator cannot help it.
+        let local_member = self.group_view.members.iter().find(|member| member.is_local);
+        probe.holders.retain(|holder| local_member.is_none_or(|member| member.operator != holder.operator));
         let successful_helpers = self.successful_helpers.lock().clone();
         probe.holders.sort_by_key(|holder| (!successful_helpers.contains(&holder.relay), !holder.is_counted));
         if let Some(fragment) = self.rebuild_fragment(&probe, index).await
@@ -148,23 +156,6 @@ impl RepairBatch<'_> {
             node.metrics.repaired_fragments.inc();
         }
         Ok(())
-    }
-
-    /// Returns the missing index that this relay should take, and the grants to store with it. Removes the holders
-    /// of this relay's operator, which cannot help it.
-    fn select_index(&self, probe: &mut Probe) -> Option<(u8, Vec<Grant>)> {
-        let is_holder = |relay| probe.holders.iter().any(|holder| holder.relay == relay);
-        let mut candidates =
-            self.group_view.members.iter().filter(|member| member.is_candidate && !is_holder(member.index));
-        let (position, local) = candidates.find_position(|member| member.is_local)?;
-        let grants = probe.merge_grants(Vec::new())?;
-        let mut indexes: Vec<_> = (0..self.group_view.node.fragment_count())
-            .filter(|&index| !probe.is_index_held(index, None) && probe.is_allowed(&grants, &local.operator, index))
-            .collect();
-        // The indexes of uncounted holders go last. Such a holder may count again, and a grant cannot be revoked.
-        indexes.sort_by_key(|&index| probe.holders.iter().any(|holder| holder.index == index));
-        probe.holders.retain(|holder| holder.operator != local.operator);
-        Some((indexes[position.checked_rem(indexes.len())?], grants))
     }
 
     async fn rebuild_fragment(&self, probe: &Probe, index: u8) -> Option<Fragment> {

@@ -18,7 +18,9 @@ use super::wire::Request;
 use crate::store::{GroupId, KeyRange, TokenPrefix};
 
 /// One in this many rounds audits a random token.
-const AUDIT_PERIOD: u32 = 32;
+const AUDIT_PERIOD: u32 = 64;
+/// The most rounds between two audits, which bounds the time for which a holder can claim fragments that it lacks.
+const MAX_AUDIT_INTERVAL_ROUNDS: u32 = 48;
 /// One in this many rounds lists every token.
 const EXHAUSTIVE_PERIOD: u32 = 512;
 /// The round intervals after which the same member can delay a repair again by failing during a scan.
@@ -37,6 +39,7 @@ pub(super) struct GroupHistory {
     /// so they are not trusted when there is other evidence of a loss.
     pub is_exhaustive: bool,
     pub unfinished_round_count: u32,
+    rounds_since_audit: u32,
     fetched_digests: FetchedDigests,
     defect_times: DefectTimes,
     /// The fragment count of each counted member at the last scan.
@@ -64,6 +67,10 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
     let mut group_view = GroupView::collect(node, group).await;
     if history.has_newly_silent_holder(&group_view) {
         notify_candidates(&group_view).await;
+    }
+    // Helpers that still count the excluded member refuse its index, while the others' grants bind the requester.
+    if group_view.has_new_exclusion {
+        send_round_requests(&group_view, group_view.list_peers().map(|peer| (peer.index, false)).collect()).await;
     }
     history.expire_undecided_members(&mut group_view);
     let erased_count = node.metrics.erased_stale_fragments.get();
@@ -167,7 +174,9 @@ async fn restore_redundancy(group_view: &GroupView<'_>, history: &mut GroupHisto
     let are_tombstones_replicated = request_rounds(group_view, &scan, is_exhaustive).await;
     // An undecided member only suspends a defect. Otherwise it could restart the takeover timeouts at will.
     let suspended_times = (undecided_holder_count > 0).then(|| history.defect_times.clone());
-    repair_defects(group_view, &scan.defects, &mut history.defect_times).await;
+    if !group_view.has_new_exclusion {
+        repair_defects(group_view, &scan.defects, &mut history.defect_times).await;
+    }
     history.defect_times.extend(suspended_times.into_iter().flatten());
     history.is_exhaustive = is_exhaustive && (!scan.defects.is_empty() || undecided_holder_count > 0);
     if is_retiring {
@@ -178,13 +187,22 @@ async fn restore_redundancy(group_view: &GroupView<'_>, history: &mut GroupHisto
             && may_abandon_tokens
             && (are_tombstones_replicated || is_overdue);
     }
-    let suspected_peers = list_suspected_peers(group_view);
-    let is_audit_due = is_overdue || !suspected_peers.is_empty() || node.rng.lock().random_ratio(1, AUDIT_PERIOD);
-    if is_audit_due && let Some(prefix) = select_audited_token(group_view, &scan) {
-        audit_token(group_view, prefix, &suspected_peers).await;
-    }
+    run_due_audit(group_view, history, &scan, is_overdue).await;
     history.is_exhaustive |= node.rng.lock().random_ratio(1, EXHAUSTIVE_PERIOD);
     scan.defects.is_empty() && undecided_holder_count == 0
+}
+
+async fn run_due_audit(group_view: &GroupView<'_>, history: &mut GroupHistory, scan: &IndexScan, is_overdue: bool) {
+    let suspected_peers = list_suspected_peers(group_view);
+    history.rounds_since_audit = history.rounds_since_audit.saturating_add(1);
+    let is_audit_due = is_overdue
+        || history.rounds_since_audit >= MAX_AUDIT_INTERVAL_ROUNDS
+        || !suspected_peers.is_empty()
+        || group_view.node.rng.lock().random_ratio(1, AUDIT_PERIOD);
+    if is_audit_due && let Some(prefix) = select_audited_token(group_view, &scan) {
+        history.rounds_since_audit = 0;
+        audit_token(group_view, prefix, &suspected_peers).await;
+    }
 }
 
 /// Returns the incomplete tokens whose tombstones are worth asking for. Many defects at once mean a departure, and the

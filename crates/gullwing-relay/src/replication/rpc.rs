@@ -67,6 +67,10 @@ impl PeerStatus {
         self.silence.is_none() && self.last_seen_at.is_some_and(|time| time.elapsed() < duration)
     }
 
+    pub(crate) fn get_silence_start(&self) -> Option<Instant> {
+        self.silence.map(|(start, _)| start)
+    }
+
     /// Returns for how long requests to the peer have timed out, or `None` if it has sent a packet since.
     pub(crate) fn get_silence_duration(&self) -> Option<Duration> {
         self.silence.map(|(start, end)| end - start)

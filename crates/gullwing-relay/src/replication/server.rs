@@ -140,7 +140,8 @@ pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Re
         Request::ProbeToken(prefix) => match replica.read_held_fragment(group, prefix)? {
             Some(held) => {
                 let tentative_grants = node.helper.list_tentative_grants(prefix).collect();
-                Response::Holding { index: held.fragment.index, grants: held.grants, tentative_grants }
+                let reserved_mask = node.helper.get_reserved_mask(prefix, node.fragment_count());
+                Response::Holding { index: held.fragment.index, grants: held.grants, tentative_grants, reserved_mask }
             }
             None => find_tombstones(node, group, &[prefix])?,
         },

@@ -121,6 +121,8 @@ pub enum Response {
         grants: Vec<Grant>,
         /// Those that it is considering, and may refuse.
         tentative_grants: Vec<Grant>,
+        /// Bit i is set while it refuses index i to all requesters but one.
+        reserved_mask: u16,
     },
     /// The manifest of the relay's fragment.
     Manifest(Box<Manifest>),

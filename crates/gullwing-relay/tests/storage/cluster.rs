@@ -1,7 +1,8 @@
 //! The storage relays of one group, on default timers and simulated time. Tests name a relay by its rank.
 //! `GULLWING_TEST_SEED` selects other timer phases and samples.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -81,11 +82,16 @@ type MessageFilter = Box<dyn FnMut(usize, usize, &mut Message) -> bool + Send>;
 struct Links {
     inboxes: BTreeMap<usize, mpsc::Sender<(NodeId, Bytes)>>,
     filter: Option<MessageFilter>,
+    /// The ranks of the two ends of each link that drops every packet, the lower first.
+    cut_links: BTreeSet<(usize, usize)>,
 }
 
 async fn forward_packets(links: Arc<Mutex<Links>>, sender: usize, mut outbound: mpsc::Receiver<(RelayIndex, Bytes)>) {
     while let Some((receiver, packet)) = outbound.recv().await {
         let (receiver, mut links) = (get_rank(receiver), links.lock());
+        if links.cut_links.contains(&(sender.min(receiver), sender.max(receiver))) {
+            continue;
+        }
         let (header, mut messages) = decode_packet(&packet).unwrap();
         if let Some(filter) = &mut links.filter {
             messages.retain_mut(|message| filter(sender, receiver, message));
@@ -205,6 +211,10 @@ impl Cluster {
 
     pub fn set_filter(&self, filter: impl FnMut(usize, usize, &mut Message) -> bool + Send + 'static) {
         self.links.lock().filter = Some(Box::new(filter));
+    }
+
+    pub fn cut_links(&self, lower_ranks: Range<usize>, upper_ranks: Range<usize>) {
+        self.links.lock().cut_links = itertools::iproduct!(lower_ranks, upper_ranks).collect();
     }
 
     pub async fn inject_packet(&self, sender: usize, receiver: usize, packet: Bytes) {

@@ -85,6 +85,35 @@ async fn a_requester_obtains_only_one_index_and_only_a_missing_one() {
     assert!(obtain_shard(&cluster, 8, envelope, 1, helpers).await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_requester_that_reaches_both_sides_of_a_partition_obtains_one_index() {
+    let (cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let (envelope, sides) = (&envelopes[0], [[(0, 0), (1, 1), (2, 2)], [(3, 3), (4, 4), (5, 2)]]);
+    cluster.put_fragments(&envelopes, 2, 5).await;
+    cluster.relays[&9].disk.set_capacity(Some(0));
+    cluster.cut_links(0..3, 3..9);
+    assert!(!obtain_shard(&cluster, 9, envelope, 3, sides[0]).await);
+    assert!(obtain_shard(&cluster, 9, envelope, 0, sides[1]).await);
+    sleep_seconds(600).await;
+    assert!(!obtain_shard(&cluster, 9, envelope, 3, sides[0]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_reservation_delays_only_a_takeover_and_only_for_a_time() {
+    for (full_rank, expected_rank, delay_s) in [(6, 5, 0), (5, 6, 200)] {
+        let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+        cluster.relays[&full_rank].disk.set_capacity(Some(0));
+        rewrite_responses(&cluster, 1, |response| {
+            if let Response::Holding { reserved_mask, .. } = response {
+                *reserved_mask = u16::MAX;
+            }
+        });
+        cluster.remove_relay(0).await;
+        sleep_seconds(delay_s).await;
+        cluster.assert_holders(&envelopes, &[1, 2, 3, 4, expected_rank]);
+    }
+}
+
 async fn obtain_manifest(cluster: &Cluster, rank: usize, holder_rank: usize, envelope: &Envelope) -> bool {
     let has_manifest = Arc::new(Mutex::new(false));
     let result = Arc::clone(&has_manifest);
@@ -168,7 +197,8 @@ async fn repairs_although_a_member_claims_the_missing_index_when_probed() {
     cluster.relays[&9].disk.set_capacity(Some(0));
     rewrite_responses(&cluster, 9, |response| {
         if let Response::Tombstones(_) = response {
-            *response = Response::Holding { index: 0, grants: Vec::new(), tentative_grants: Vec::new() };
+            *response =
+                Response::Holding { index: 0, grants: Vec::new(), tentative_grants: Vec::new(), reserved_mask: 0 };
         }
     });
     cluster.remove_relay(0).await;

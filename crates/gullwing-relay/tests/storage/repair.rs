@@ -111,12 +111,17 @@ async fn candidates_remain_eligible_after_a_stalled_commit_of_the_helpers() {
     assert_candidates_remain_eligible(cluster, &envelopes).await;
 }
 
+/// Emulates a network without candidates beyond `last_rank`.
+fn drop_term_requests_above_rank(cluster: &Cluster, last_rank: usize) {
+    cluster.set_filter(move |sender, _, message| {
+        sender <= last_rank || !matches!(message, Message::Request { request: Request::GetTerm(_), .. })
+    });
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_only_candidate_rebuilds_a_lost_index_and_not_that_of_an_inactive_holder() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
-    cluster.set_filter(|sender, _, message| {
-        sender <= 5 || !matches!(message, Message::Request { request: Request::GetTerm(_), .. })
-    });
+    drop_term_requests_above_rank(&cluster, 5);
     cluster.stop_relay(4);
     cluster.toggle_activity(4).await;
     cluster.toggle_activity(0).await;
@@ -124,6 +129,50 @@ async fn the_only_candidate_rebuilds_a_lost_index_and_not_that_of_an_inactive_ho
     cluster.toggle_activity(0).await;
     sleep_seconds(120).await;
     cluster.assert_holders(&envelopes, &[0, 1, 2, 3, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_holder_rebuilds_its_own_index_and_not_that_of_a_silent_holder() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    drop_term_requests_above_rank(&cluster, 4);
+    let disk = cluster.stop_relay(1);
+    cluster.start_relay(3, MemoryDisk::default()).await;
+    sleep_seconds(120).await;
+    cluster.start_relay(1, disk).await;
+    cluster.assert_holders(&envelopes, &[0, 1, 2, 3, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_free_candidate_leaves_a_wiped_holder_the_index_to_which_it_is_bound() {
+    let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+    drop_term_requests_above_rank(&cluster, 5);
+    for index in 0..5 {
+        cluster.put_fragments(&envelopes, index, index + 1).await;
+    }
+    // The audits record each holder's index.
+    sleep_seconds(3600).await;
+    cluster.stop_relay(4);
+    cluster.toggle_activity(4).await;
+    cluster.start_relay(1, MemoryDisk::default()).await;
+    cluster.start_relay(0, MemoryDisk::default()).await;
+    cluster.relays[&1].disk.set_capacity(Some(0));
+    sleep_seconds(30).await;
+    cluster.relays[&1].disk.set_capacity(None);
+    sleep_seconds(90).await;
+    cluster.assert_holders(&envelopes, &[0, 1, 2, 3, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repairs_within_two_minutes_after_half_of_the_members_leave_together() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(20).await;
+    let ranks = [0, 3, 7, 8, 9];
+    ranks.into_iter().for_each(|rank| drop(cluster.stop_relay(rank)));
+    sleep_seconds(90).await;
+    for rank in ranks {
+        cluster.toggle_activity(rank).await;
+    }
+    sleep_seconds(30).await;
+    assert!(envelopes.iter().all(|envelope| cluster.count_indexes(envelope, &[]) == 5));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,60 @@
+//! Which of a token's missing indexes a candidate rebuilds.
+//!
+//! A relay can only ever have one index of a token, and a silent holder may return with its own. So the choice must
+//! leave, as far as it can be known, an eligible candidate for each index that is really lost.
+
+use itertools::Itertools as _;
+
+use super::group_view::{GroupView, Member};
+use super::probe::Probe;
+use crate::store::Grant;
+
+/// Returns the index for this relay, given the token's known `grants`. Candidates with equal probes choose different
+/// indexes, as long as there are enough.
+pub(super) fn select_index(group_view: &GroupView<'_>, probe: &Probe, grants: &[Grant]) -> Option<u8> {
+    let mut indexes: Vec<_> =
+        (0..group_view.node.fragment_count()).filter(|&index| !probe.is_index_held(index, None)).collect();
+    let mut claimed_indexes = Vec::new();
+    let mut free_candidates = Vec::new();
+    for member in list_candidates(group_view, probe) {
+        let mut allowed = indexes.iter().copied().filter(|&index| probe.is_allowed(grants, &member.operator, index));
+        match allowed.clone().find(|&index| is_own_index(group_view, probe, grants, member, index)) {
+            Some(index) if member.is_local => return Some(index),
+            Some(index) => claimed_indexes.push(index),
+            None => free_candidates.extend(allowed.next().map(|_| member)),
+        }
+    }
+    let position = free_candidates.iter().position(|member| member.is_local)?;
+    indexes.retain(|&index| probe.is_allowed(grants, &free_candidates[position].operator, index));
+    // The indexes that another relay can restore go last: a candidate, an uncounted holder, or an absent grantee.
+    indexes.sort_by_key(|&index| {
+        let is_served = probe.holders.iter().any(|holder| holder.index == index);
+        (claimed_indexes.contains(&index), is_served, grants.iter().any(|grant| grant.index == index))
+    });
+    Some(indexes[position.checked_rem(indexes.len())?])
+}
+
+/// Returns whether another candidate has a grant of `index`, for which a helper still reserves it. Asking the other
+/// helpers would then bind two candidates to one index.
+pub(super) fn is_repair_in_progress(group_view: &GroupView<'_>, probe: &Probe, grants: &[Grant], index: u8) -> bool {
+    let has_grant = |member: &&Member| grants.contains(&Grant::new(probe.prefix, &member.operator, index));
+    let grantees: Vec<_> = list_candidates(group_view, probe).filter(has_grant).collect();
+    probe.is_index_reserved(index) && !grantees.is_empty() && grantees.iter().all(|member| !member.is_local)
+}
+
+fn list_candidates<'a>(group_view: &'a GroupView<'_>, probe: &'a Probe) -> impl Iterator<Item = &'a Member> {
+    group_view.members.iter().filter(|member| member.is_candidate && probe.get_index(member.index).is_none())
+}
+
+/// Returns whether `member` has probably had `index` before, and lost it with its disk.
+///
+/// No grant records a put. But senders assign the indexes in rank order, so the adjacent members' indexes imply it.
+fn is_own_index(group_view: &GroupView<'_>, probe: &Probe, grants: &[Grant], member: &Member, index: u8) -> bool {
+    if grants.iter().any(|grant| grant.index == index) {
+        return grants.contains(&Grant::new(probe.prefix, &member.operator, index));
+    }
+    group_view.placement.members.iter().tuple_windows().any(|(&previous, &next)| {
+        (next == member.index && probe.get_index(previous).is_some_and(|other| other + 1 == index))
+            || (previous == member.index && probe.get_index(next) == Some(index + 1))
+    })
+}
