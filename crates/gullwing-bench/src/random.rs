@@ -29,6 +29,8 @@ pub enum Stream {
     Payload,
     /// A device's mailbox secret.
     Mailbox,
+    /// The simulator's datagram faults (index 0), and their effect on each packet (index 1).
+    DatagramFaults,
 }
 
 /// Returns the generator of `stream` for the device, relay or message `index`.

@@ -222,16 +222,24 @@ impl Observer {
     }
 
     pub(super) fn inspect_packet(&mut self, route: Route, packet: Packet<'_>, transit: &mut Transit) {
-        let cell = match (route.protocol, packet) {
-            (LinkProtocol::Ledger, _) => return,
-            (_, Packet::Frame(frame)) => Cell::decode(frame).ok(),
-            _ => None,
-        };
-        let is_delayed = self.is_interfering(route, cell.as_ref()) && self.interfere(transit);
-        let time_ms = (self.start.elapsed() + transit.delay).as_millis() as u64;
-        if transit.copy_count == 0 {
+        // What a guard sends in a client's session is observed, and interfered with, as the session's frames.
+        let is_guard_datagram = matches!((packet, route.destination), (Packet::Datagram { .. }, Machine::Client(_)));
+        if route.protocol == LinkProtocol::Ledger || is_guard_datagram {
             return;
         }
+        let mut cells: Vec<_> = packet.list_frames().iter().map(|frame| Cell::decode(frame).ok()).collect();
+        if cells.is_empty() {
+            cells.push(None);
+        }
+        let is_delayed = cells.iter().any(|cell| self.is_interfering(route, cell.as_ref())) && self.interfere(transit);
+        let time_ms = (self.start.elapsed() + transit.delay).as_millis() as u64;
+        if transit.copy_count > 0 {
+            cells.into_iter().for_each(|cell| self.observe_cell(route, cell, time_ms, is_delayed));
+        }
+    }
+
+    /// `cell` is `None` for a packet without one, such as a handshake.
+    fn observe_cell(&mut self, route: Route, cell: Option<Cell>, time_ms: u64, is_delayed: bool) {
         match (route.source, route.destination, cell) {
             (Machine::Client(client), Machine::Relay(guard), cell)
             | (Machine::Relay(guard), Machine::Client(client), cell) => {

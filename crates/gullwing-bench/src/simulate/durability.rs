@@ -100,6 +100,8 @@ async fn run_week(options: DurabilityOptions, has_repair: bool) -> anyhow::Resul
         Parameters { group_count: options.recipient_count, directory_interval_ms: 60_000, ..Parameters::new(calendar) };
     let mut world =
         World::new(&WorldPlan::new(options.seed, parameters, options.relay_count, options.recipient_count + 1))?;
+    // The control drops single cells, which can share a datagram with others.
+    world.network.disable_datagrams();
     world.start_all_machines();
     send_messages(&mut world, &options).await?;
 

@@ -78,7 +78,7 @@ pub fn run_seed(seed: u64, defect: Option<Defect>, alter_world: fn(&mut World)) 
         violations
             .extend(execution.world.list_node_failures().iter().map(|failure| format!("node_failure: {failure}")));
         let totals = Totals {
-            faults: scenario.faults.len() as u64,
+            faults: (scenario.faults.len() + scenario.datagram_faults.as_ref().map_or(0, Vec::len)) as u64,
             sent: counts.scheduled,
             saved: counts.saved,
             delivered: counts.delivered,

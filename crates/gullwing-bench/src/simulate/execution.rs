@@ -11,11 +11,11 @@ use gullwing_runtime::memory_disk::MemoryDisk;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom as _;
-use rand::{Rng as _, RngExt as _};
+use rand::{Rng as _, RngExt as _, SeedableRng as _};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::fault::{DiskState, FaultKind, FaultSchedule, FaultTap, RelayFaults};
-use super::network::{Machine, Packet, Route, Transit};
+use super::network::{Machine, Packet, Route, Tap, Transit};
 use super::recorder::Recorder;
 use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, REPAIR_DEADLINE_S, Scenario};
 use super::storage_checks::{check_acknowledgements, check_repairs};
@@ -23,6 +23,7 @@ use super::world::{SYNC_LATENCY, World, create_disk};
 use crate::history::{Digest, SentMessage};
 use crate::node::dishonest_store::DishonestStore;
 use crate::plan::Defect;
+use crate::random::{Stream, derive_rng};
 use crate::time::Time;
 
 /// Far more than a device spends. A client prefetches in proportion to it, and tokens are costly to simulate.
@@ -66,6 +67,7 @@ impl Execution {
             stopped_machines: BTreeSet::new(),
             backups: BTreeMap::new(),
         };
+        execution.install_datagram_faults(scenario);
         execution.install_hooks(defect);
         (0..scenario.plan.relay_count).for_each(|index| execution.record_relay(index));
         let (world, devices) = (&mut execution.world, 0..scenario.plan.client_count);
@@ -80,6 +82,20 @@ impl Execution {
             }
         }
         Ok(execution)
+    }
+
+    fn install_datagram_faults(&self, scenario: &Scenario) {
+        tracing::debug!(datagram_faults = ?scenario.datagram_faults);
+        let Some(faults) = scenario.datagram_faults.clone() else { return self.world.network.disable_datagrams() };
+        let mut tap = FaultTap {
+            schedule: Arc::new(FaultSchedule { start: self.schedule.start, faults }),
+            rng: StdRng::from_rng(&mut derive_rng(scenario.plan.seed, Stream::DatagramFaults, 1)),
+        };
+        self.world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            if matches!(packet, Packet::Datagram { .. }) {
+                tap.inspect_packet(route, packet, transit);
+            }
+        });
     }
 
     fn install_hooks(&mut self, defect: Option<Defect>) {

@@ -145,7 +145,10 @@ pub(super) struct FaultTap {
 }
 
 impl Tap for FaultTap {
-    fn inspect_packet(&mut self, route: Route, _: Packet<'_>, transit: &mut Transit) {
+    fn inspect_packet(&mut self, route: Route, packet: Packet<'_>, transit: &mut Transit) {
+        if matches!(packet, Packet::SessionFrame(_)) {
+            return;
+        }
         let now = self.schedule.now();
         for fault in self.schedule.faults.iter().filter(|fault| fault.interval.contains(&now)) {
             match (fault.kind, fault.targets.contains(route.source), fault.targets.contains(route.destination)) {

@@ -72,13 +72,16 @@ impl WorldKeys {
 
     /// Returns the identity of `machine`, if it is a server.
     pub fn get_node_id(&self, machine: Machine) -> Option<NodeId> {
-        let identity = match machine {
-            Machine::Relay(index) => &self.relays[index as usize].identity,
-            Machine::Issuer => &self.issuer,
-            Machine::Validator => &self.validator,
-            Machine::Client(_) | Machine::Observer => return None,
-        };
-        Some(NodeId(identity.public_key()))
+        self.get_identity(machine).map(|identity| NodeId(identity.public_key()))
+    }
+
+    pub(crate) fn get_identity(&self, machine: Machine) -> Option<&SigningKey> {
+        match machine {
+            Machine::Relay(index) => Some(&self.relays[index as usize].identity),
+            Machine::Issuer => Some(&self.issuer),
+            Machine::Validator => Some(&self.validator),
+            Machine::Client(_) | Machine::Observer => None,
+        }
     }
 
     pub(crate) fn build_genesis(&self, parameters: Parameters) -> Result<Genesis, GenesisError> {

@@ -1,11 +1,13 @@
 //! An in-memory [`Network`] whose packets [`Tap`]s can observe, delay, drop, repeat and reorder.
 //!
 //! A connection takes two round trips, like TCP with TLS 1.3. A machine that is off is silent. Once it has
-//! restarted, a packet for one of its old links resets that link.
+//! restarted, a packet for one of its old links resets that link. Datagram sessions are the production ones.
 
+mod datagrams;
 mod pipe;
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher as _, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
@@ -15,10 +17,16 @@ use bytes::Bytes;
 use futures::StreamExt as _;
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
-use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_transport::datagram::DatagramEndpoint;
 use gullwing_transport::link::{Greeting, Handshake, Link, LinkProtocol, Network};
+use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, sleep_until};
+
+pub(crate) use self::datagrams::DatagramSockets;
 
 /// The first retransmission timeout of a handshake packet. It doubles, as in TCP.
 const HANDSHAKE_RETRANSMISSION_DELAY: Duration = Duration::from_secs(1);
@@ -60,7 +68,7 @@ impl fmt::Display for Machine {
 /// One direction of a link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Route {
-    /// The link's serial number, common to both directions.
+    /// The link's serial number, common to both directions. Zero for datagrams and their sessions.
     pub link_id: u64,
     /// The link's protocol.
     pub protocol: LinkProtocol,
@@ -85,14 +93,39 @@ pub enum Packet<'a> {
     Frame(&'a Bytes),
     /// The end or reset of a link.
     Close,
+    /// A UDP packet. Its bytes are omitted, because the seed does not determine session keys.
+    Datagram {
+        /// The payload length in bytes.
+        length: usize,
+        /// The frames that it carries between two relays.
+        frames: &'a [Bytes],
+    },
+    /// A frame that a client writes to its datagram session or reads from it. The network affects only the session's
+    /// datagrams. A tap that acts as the guard can delay or drop a frame for the client.
+    SessionFrame(&'a Bytes),
+}
+
+impl<'a> Packet<'a> {
+    /// Returns the frames that the two ends see.
+    pub fn list_frames(self) -> &'a [Bytes] {
+        match self {
+            Self::Frame(frame) | Self::SessionFrame(frame) => std::slice::from_ref(frame),
+            Self::Datagram { frames, .. } => frames,
+            Self::Handshake | Self::Close => &[],
+        }
+    }
 }
 
 impl fmt::Display for Packet<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Frame(frame) => write!(formatter, "Frame(first_byte={:?}, length={})", frame.first(), frame.len()),
-            _ => write!(formatter, "{self:?}"),
+            Self::Datagram { length, .. } => write!(formatter, "Datagram(length={length}) ")?,
+            Self::SessionFrame(_) => formatter.write_str("Session")?,
+            Self::Frame(_) => {}
+            Self::Handshake | Self::Close => write!(formatter, "{self:?}")?,
         }
+        let mut frames = self.list_frames().iter();
+        frames.try_for_each(|frame| write!(formatter, "Frame(first_byte={:?}, length={})", frame.first(), frame.len()))
     }
 }
 
@@ -103,7 +136,7 @@ pub struct Transit {
     pub delay: Duration,
     /// How many times it arrives. Zero drops it. A ledger link never repeats a frame, and fails after a loss.
     pub copy_count: u8,
-    /// Whether later frames wait for it. Always so on a ledger link.
+    /// Whether later frames wait for it. Always so on a ledger link, and never for a datagram.
     pub is_ordered: bool,
 }
 
@@ -140,6 +173,10 @@ struct Hosts {
     by_machine: BTreeMap<Machine, Host>,
     by_address: BTreeMap<String, Machine>,
     link_count: u64,
+    ports: Vec<datagrams::Port>,
+    /// Indexes into `ports`.
+    server_ports: BTreeMap<Machine, usize>,
+    are_datagrams_disabled: bool,
 }
 
 /// The links between all machines of a world. Without a tap, packets arrive at once.
@@ -155,13 +192,28 @@ impl SimulatedNetwork {
         self.taps.lock().push(Box::new(tap));
     }
 
-    /// Turns `machine` on, and returns its access to the network. A server proves `identity`.
-    pub fn start_machine(self: &Arc<Self>, machine: Machine, identity: Option<NodeId>) -> Arc<dyn Network> {
+    /// Gives the machines that start from now on only links.
+    pub fn disable_datagrams(&self) {
+        self.hosts.lock().are_datagrams_disabled = true;
+    }
+
+    /// Turns `machine` on, and returns its access to the network. A server proves the identity of `key`.
+    pub fn start_machine(self: &Arc<Self>, machine: Machine, key: Option<&SigningKey>) -> Arc<dyn Network> {
+        let identity = key.map(|key| NodeId(key.public_key()));
         let mut hosts = self.hosts.lock();
         hosts.by_address.insert(machine.get_address(), machine);
         let host = hosts.by_machine.entry(machine).or_default();
         *host = Host { boot_count: host.boot_count + 1, is_running: true, identity, listener: None };
-        Arc::new(Interface { network: Arc::clone(self), machine, identity, boot_count: host.boot_count })
+        let (boot_count, has_datagrams) = (host.boot_count, !hosts.are_datagrams_disabled);
+        drop(hosts);
+        let sessions = has_datagrams.then(|| {
+            let sockets = Arc::new(DatagramSockets::new(self, machine));
+            Arc::new(match key {
+                Some(key) => TlsNetwork::for_node(sockets, key),
+                None => TlsNetwork::for_client(sockets),
+            })
+        });
+        Arc::new(Interface { network: Arc::clone(self), machine, identity, boot_count, sessions })
     }
 
     /// Turns `machine` off. Its peers are not told.
@@ -212,6 +264,8 @@ struct Interface {
     machine: Machine,
     identity: Option<NodeId>,
     boot_count: u32,
+    /// The source of datagram sessions.
+    sessions: Option<Arc<TlsNetwork>>,
 }
 
 impl Interface {
@@ -262,5 +316,11 @@ impl Network for Interface {
         self.network
             .access_host(self.machine, |host| host.listener = Some(Listener { protocol, greeting, links: sender }));
         Ok(receiver.boxed())
+    }
+
+    async fn bind_datagrams(&self, address: &str) -> io::Result<Option<DatagramEndpoint>> {
+        let Some(sessions) = &self.sessions else { return Ok(None) };
+        let seed = BuildHasherDefault::<DefaultHasher>::new().hash_one((self.identity, self.boot_count));
+        Ok(sessions.bind_datagrams(address).await?.map(|endpoint| endpoint.with_rng(StdRng::seed_from_u64(seed))))
     }
 }

@@ -31,6 +31,8 @@ const DRAIN_POLL_OFFSETS_S: [f64; 4] = [10.0, 50.0, 95.0, 145.0];
 /// The time after the load at which each unread envelope must have n fragments again.
 pub(super) const REPAIR_DEADLINE_S: f64 = 90.0;
 const CLIENT_COUNT: u32 = 3;
+/// The seeds whose machines have UDP.
+const DATAGRAM_SEED_FRACTION: f64 = 0.8;
 
 /// What a device does.
 #[derive(Debug, Clone, Copy)]
@@ -48,6 +50,8 @@ pub(super) struct Scenario {
     /// The time, the device and its operation, in time order.
     pub(super) operations: Vec<(Time, u32, Operation)>,
     pub(super) faults: Vec<Fault>,
+    /// Further faults that apply to UDP only, and so excuse nothing. `None` in a run without UDP.
+    pub(super) datagram_faults: Option<Vec<Fault>>,
 }
 
 fn choose_item<T: Copy>(items: &[T], rng: &mut ScheduleRng) -> T {
@@ -81,13 +85,31 @@ impl Scenario {
             ..Parameters::new(Calendar::new(ORIGIN, EPOCH_S as u64 * 1000))
         };
         let plan = WorldPlan::new(seed, parameters, rng.random_range(24..=30), CLIENT_COUNT);
-        let mut scenario = Self { plan, operations: draw_operations(rng), faults: Vec::new() };
+        let mut scenario = Self { plan, operations: draw_operations(rng), faults: Vec::new(), datagram_faults: None };
         // Each seed uses a few kinds many times, which reaches deeper states than an even mixture does.
         let kinds: Vec<_> = (0..rng.random_range(1..=6)).map(|_| draw_fault_kind(rng)).collect();
         for _ in 0..rng.random_range(2..=16) {
             scenario.faults.push(scenario.draw_fault(choose_item(&kinds, rng), rng));
         }
+        let rng = &mut derive_rng(seed, Stream::DatagramFaults, 0);
+        scenario.datagram_faults = rng
+            .random_bool(DATAGRAM_SEED_FRACTION)
+            .then(|| (0..rng.random_range(0..=4)).map(|_| scenario.draw_datagram_fault(rng)).collect());
         scenario
+    }
+
+    fn draw_datagram_fault(&self, rng: &mut ScheduleRng) -> Fault {
+        let (drops_inbound, drops_outbound) = choose_item(&[(true, true), (true, false), (false, true)], rng);
+        let kinds = [
+            FaultKind::Partition { drops_inbound, drops_outbound },
+            FaultKind::UnreliableLinks { probability: rng.random_range(0.01..0.4) },
+        ];
+        let mut fault = self.draw_fault(choose_item(&kinds, rng), rng);
+        // A firewall can stay for the rest of the run, or for all of it.
+        if matches!(fault.kind, FaultKind::Partition { .. }) && rng.random() {
+            fault.interval = choose_item(&[Time::ZERO, fault.interval.start], rng)..Time::MAX;
+        }
+        fault
     }
 
     fn draw_fault(&self, kind: FaultKind, rng: &mut ScheduleRng) -> Fault {

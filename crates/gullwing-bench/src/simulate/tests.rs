@@ -45,7 +45,7 @@ fn assert_detects(kind: &str, defect: Option<Defect>, alter_world: fn(&mut World
 
 fn drop_frames(world: &mut World, is_dropped: fn(Route, &[u8]) -> bool) {
     world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
-        if matches!(packet, Packet::Frame(frame) if is_dropped(route, frame)) {
+        if packet.list_frames().iter().any(|frame| is_dropped(route, frame)) {
             transit.copy_count = 0;
         }
     });

@@ -144,7 +144,10 @@ impl World {
         let clock = Arc::new(WorldClock::new(genesis.directory.timestamp));
         let network = Arc::new(SimulatedNetwork::default());
         let WorldPlan { device_rtt, relay_rtt, .. } = *plan;
-        network.add_tap(move |route: Route, _: Packet<'_>, transit: &mut Transit| {
+        network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            if matches!(packet, Packet::SessionFrame(_)) {
+                return;
+            }
             let has_device = [route.source, route.destination].iter().any(|end| matches!(end, Machine::Client(_)));
             transit.delay += if has_device { device_rtt } else { relay_rtt } / 2;
         });
@@ -254,7 +257,7 @@ impl World {
 
     /// Starts the node of a machine that is off.
     pub fn start_machine(&mut self, machine: Machine) {
-        let connect = || self.network.start_machine(machine, self.keys.get_node_id(machine));
+        let connect = || self.network.start_machine(machine, self.keys.get_identity(machine));
         match machine {
             Machine::Relay(index) => self.start_relay(index, connect()),
             Machine::Client(index) => self.start_client(index, connect()),

@@ -78,7 +78,7 @@ fn record_packet(records: &mut [GuardRecord], route: Route, packet: Packet<'_>, 
         .pop_if(|burst| time <= burst.end_time + MAX_BURST_GAP)
         .unwrap_or(Burst { start_time: time, ..Burst::default() });
     burst.end_time = time;
-    if let Packet::Frame(frame) = packet
+    if let [frame] = packet.list_frames()
         && let Ok(Cell::ToGuard { layer, .. } | Cell::FromGuard { layer: Ok(layer), .. }) = Cell::decode(frame)
     {
         let offset = time - *burst.first_cell_time.get_or_insert(time);

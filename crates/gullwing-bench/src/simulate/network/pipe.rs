@@ -1,6 +1,5 @@
 //! The frames in flight on a simulated link.
 
-use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -10,21 +9,47 @@ use bytes::Bytes;
 use futures::{Sink, Stream};
 use gullwing_transport::link::{Link, LinkProtocol};
 use parking_lot::Mutex;
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::Instant;
 
 use super::{Packet, Route, SimulatedNetwork};
+use crate::arrival_queue::ArrivalQueue;
+
+/// An [`ArrivalQueue`] that wakes its reader after an insertion.
+pub(super) struct ReceiveQueue<T> {
+    items: ArrivalQueue<T>,
+    reader: Option<Waker>,
+}
+
+impl<T> Default for ReceiveQueue<T> {
+    fn default() -> Self {
+        Self { items: ArrivalQueue::default(), reader: None }
+    }
+}
+
+impl<T> ReceiveQueue<T> {
+    pub(super) fn insert_item(&mut self, arrival: Instant, item: T) {
+        let is_next = self.items.insert_item(arrival, item);
+        if let Some(reader) = self.reader.take_if(|_| is_next) {
+            reader.wake();
+        }
+    }
+
+    pub(super) fn poll_arrival(&mut self, context: &mut Context<'_>) -> Poll<T> {
+        self.reader = Some(context.waker().clone());
+        self.items.poll_arrival(context)
+    }
+}
 
 /// One direction of a link.
 #[derive(Default)]
 struct Pipe {
-    /// In order of arrival. `None` ends the stream.
-    arrivals: VecDeque<(Instant, Option<Bytes>)>,
+    /// `None` ends the stream.
+    arrivals: ReceiveQueue<Option<Bytes>>,
     last_ordered_arrival: Option<Instant>,
     /// Set when a ledger frame is lost, after which no frame may arrive.
     is_broken: bool,
     /// Set when the reader has seen the end of the stream.
     is_finished: bool,
-    reader: Option<Waker>,
 }
 
 impl Pipe {
@@ -33,11 +58,7 @@ impl Pipe {
             arrival = arrival.max(self.last_ordered_arrival.unwrap_or(arrival));
             self.last_ordered_arrival = Some(arrival);
         }
-        let index = self.arrivals.partition_point(|(time, _)| *time <= arrival);
-        self.arrivals.insert(index, (arrival, frame));
-        if let Some(reader) = self.reader.take_if(|_| index == 0) {
-            reader.wake();
-        }
+        self.arrivals.insert_item(arrival, frame);
     }
 }
 
@@ -118,29 +139,17 @@ impl Sink<Bytes> for PipeSink {
     }
 }
 
-struct PipeStream {
-    end: Arc<LinkEnd>,
-    timer: Pin<Box<Sleep>>,
-}
+struct PipeStream(Arc<LinkEnd>);
 
 impl Stream for PipeStream {
     type Item = io::Result<Bytes>;
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        let Self { end, timer } = self.get_mut();
-        let mut pipe = end.incoming.lock();
+        let mut pipe = self.0.incoming.lock();
         if pipe.is_finished {
             return Poll::Ready(None);
         }
-        pipe.reader = Some(context.waker().clone());
-        let Some(&(arrival, _)) = pipe.arrivals.front() else { return Poll::Pending };
-        if arrival > Instant::now() {
-            if timer.deadline() != arrival {
-                timer.as_mut().reset(arrival);
-            }
-            ready!(timer.as_mut().poll(context));
-        }
-        let frame = pipe.arrivals.pop_front().and_then(|(_, frame)| frame);
+        let frame = ready!(pipe.arrivals.poll_arrival(context));
         pipe.is_finished = frame.is_none();
         Poll::Ready(frame.map(Ok))
     }
@@ -158,7 +167,7 @@ pub(super) fn create_links(network: &Arc<SimulatedNetwork>, route: Route, boot_c
             outgoing: Arc::clone(&pipes[local]),
             incoming: Arc::clone(&pipes[remote]),
         });
-        let stream = PipeStream { end: Arc::clone(&end), timer: Box::pin(sleep_until(Instant::now())) };
+        let stream = PipeStream(Arc::clone(&end));
         Link { peer: None, sink: Box::pin(PipeSink(end)), stream: Box::pin(stream) }
     })
 }
