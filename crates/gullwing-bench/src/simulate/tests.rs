@@ -1,9 +1,9 @@
 use std::sync::Arc;
 
-use gullwing_client::SendStatus;
+use gullwing_client::{PollMode, SendStatus};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::Calendar;
-use gullwing_relay::store::{Store, StoreDecorator, StoreError};
+use gullwing_relay::store::{Store, StoreDecorator, StoreError, list_stored_tokens};
 use gullwing_transport::cell::Cell;
 use tokio::time::sleep;
 
@@ -103,6 +103,38 @@ fn messages_survive_departures_only_with_repair() {
     };
     let report = measure_durability(options).unwrap();
     assert!(report.with_repair.delivered == 10 && report.without_repair.delivered < 5, "{report:?}");
+}
+
+#[test]
+fn a_relay_that_returns_epochs_later_to_replaced_peers_erases_its_stale_copy_within_two_minutes() {
+    run_simulation(0, async {
+        let calendar = Calendar::new(scenario::ORIGIN, 600_000);
+        let parameters = Parameters { group_count: 2, directory_interval_ms: 60_000, ..Parameters::new(calendar) };
+        let mut world = World::new(&WorldPlan::new(0, parameters, 24, 2)).unwrap();
+        world.start_all_machines();
+        let ([sender, recipient], timeout) =
+            ([0, 1].map(|device| world.get_client(device).unwrap()), Duration::from_secs(60));
+        sender.add_voucher(&world.create_voucher(1)).unwrap();
+        sender.add_contact("recipient", &world.get_link(1)).unwrap();
+        let holder_id = sender.send("recipient", b"text", timeout).await.unwrap().relays[0];
+        let relays = world.genesis.directory.relays.clone();
+        let holder = relays.iter().find(|relay| relay.node.id == holder_id).unwrap();
+        let machine = Machine::Relay(holder.index.0);
+        world.crash_machine(machine);
+        assert_eq!(recipient.poll(PollMode::Full, timeout).await.unwrap().delivered.len(), 1);
+        for peer in relays.iter().filter(|peer| peer.class.phase == holder.class.phase && peer.index != holder.index) {
+            sleep(Duration::from_secs(300)).await;
+            world.crash_machine(Machine::Relay(peer.index.0));
+            world.replace_relay(peer.index.0);
+            world.start_machine(Machine::Relay(peer.index.0));
+        }
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(list_stored_tokens(&world.get_disk(machine)).unwrap().len(), 1);
+        world.start_machine(machine);
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!(list_stored_tokens(&world.get_disk(machine)).unwrap(), []);
+        assert_eq!(recipient.poll(PollMode::Full, timeout).await.unwrap().delivered, []);
+    });
 }
 
 #[test]

@@ -14,6 +14,18 @@ fn parses_every_workload() {
     paths.iter().for_each(|path| drop(gullwing_bench::workload::Workload::read(path).unwrap()));
 }
 
+/// Genesis gives relay i the phase i mod 3, and a run starts in an epoch of phase 1.
+#[test]
+fn every_relay_fault_includes_a_storage_relay_of_its_first_epoch() {
+    for path in list_workloads("faults") {
+        let workload = gullwing_bench::workload::Workload::read(&path).unwrap();
+        for event in workload.list_events().into_iter().filter(|event| !event.relays.is_empty()) {
+            let phase = (1 + workload.list_rollovers().filter(|time| *time <= event.interval.start).count()) % 3;
+            assert!(event.relays.clone().any(|relay| relay as usize % 3 == phase), "{path:?}: {event:?}");
+        }
+    }
+}
+
 #[test]
 fn exits_with_status_2_for_an_invalid_workload() {
     let workload = write_file("unknown_key = 1");
