@@ -110,7 +110,8 @@ pub(super) async fn compute_term(
         probe_with_tentative_grant(node, group, prefix, (missing_index < node.fragment_count()).then_some(grant)?)
             .await;
     // Nothing is awaited from the end of the probe until the grant is stored, so no other request can interleave.
-    let HeldFragment { fragment, grants: stored_grants } = node.replica().read_held_fragment(group, prefix).ok()??;
+    let HeldFragment { fragment, grants: stored_grants, .. } =
+        node.replica().read_held_fragment(group, prefix).ok()??;
     let is_new_grant = !stored_grants.contains(&grant);
     let grants = probe.merge_grants(stored_grants.iter().copied().chain(is_new_grant.then_some(grant)).collect())?;
     let are_helpers_confirmed =
@@ -157,6 +158,6 @@ pub(super) fn read_granted_manifest(
     prefix: TokenPrefix,
 ) -> Option<Box<Manifest>> {
     let operator = node.get_directory().get_relay(requester)?.operator;
-    let HeldFragment { fragment, grants } = node.replica().read_held_fragment(group, prefix).ok()??;
+    let HeldFragment { fragment, grants, .. } = node.replica().read_held_fragment(group, prefix).ok()??;
     grants.iter().any(|grant| *grant == Grant::new(prefix, &operator, grant.index)).then(|| Box::new(fragment.manifest))
 }

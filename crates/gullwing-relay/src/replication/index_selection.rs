@@ -28,8 +28,11 @@ pub(super) fn select_index(group_view: &GroupView<'_>, probe: &Probe, grants: &[
     indexes.retain(|&index| probe.is_allowed(grants, &free_candidates[position].operator, index));
     // The indexes that another relay can restore go last: a candidate, an uncounted holder, or an absent grantee.
     indexes.sort_by_key(|&index| {
-        let is_served = probe.holders.iter().any(|holder| holder.index == index);
-        (claimed_indexes.contains(&index), is_served, grants.iter().any(|grant| grant.index == index))
+        (
+            claimed_indexes.contains(&index),
+            probe.is_index_served(index),
+            grants.iter().any(|grant| grant.index == index),
+        )
     });
     Some(indexes[position.checked_rem(indexes.len())?])
 }
@@ -53,8 +56,9 @@ fn is_own_index(group_view: &GroupView<'_>, probe: &Probe, grants: &[Grant], mem
     if grants.iter().any(|grant| grant.index == index) {
         return grants.contains(&Grant::new(probe.prefix, &member.operator, index));
     }
-    group_view.placement.members.iter().tuple_windows().any(|(&previous, &next)| {
-        (next == member.index && probe.get_index(previous).is_some_and(|other| other + 1 == index))
-            || (previous == member.index && probe.get_index(next) == Some(index + 1))
-    })
+    !probe.is_index_served(index)
+        && group_view.placement.members.iter().tuple_windows().any(|(&previous, &next)| {
+            (next == member.index && probe.get_index(previous).is_some_and(|other| other + 1 == index))
+                || (previous == member.index && probe.get_index(next) == Some(index + 1))
+        })
 }

@@ -36,6 +36,7 @@ pub(super) struct Holder {
     pub index: u8,
     /// See [`Node::is_counted`].
     pub is_counted: bool,
+    index_mask: u16,
     grants: Vec<Grant>,
 }
 
@@ -68,7 +69,7 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     let (mut reports, mut reserved_mask) = (Vec::new(), 0);
     for (peer, response) in peers.into_iter().zip(responses) {
         match response {
-            Some(Response::Holding { index, grants, tentative_grants, reserved_mask: mask })
+            Some(Response::Holding { index, index_mask, grants, tentative_grants, reserved_mask: mask })
                 if index < node.fragment_count() =>
             {
                 reserved_mask |= mask;
@@ -77,6 +78,7 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
                     relay: peer.index,
                     operator: peer.operator,
                     index,
+                    index_mask,
                     is_counted: node.is_counted(group, peer),
                     grants,
                 });
@@ -112,6 +114,11 @@ impl Probe {
     /// Returns the index that `relay` says that it has.
     pub(crate) fn get_index(&self, relay: RelayIndex) -> Option<u8> {
         self.holders.iter().find(|holder| holder.relay == relay).map(|holder| holder.index)
+    }
+
+    /// Returns whether a holder says that it stores `index`, even if that fragment does not count.
+    pub(crate) fn is_index_served(&self, index: u8) -> bool {
+        self.holders.iter().any(|holder| holder.index_mask >> index & 1 == 1)
     }
 
     /// Returns whether a holder says that it reserves `index` for one requester.

@@ -16,7 +16,7 @@ use super::helper::{compute_term, read_granted_manifest};
 use super::node::Node;
 use super::rpc::TrafficClass;
 use super::wire::{MAX_LISTED_FRAGMENTS, MAX_LISTED_TOMBSTONES, Message, Request, Response, decode_packet};
-use crate::store::{GroupId, StoreError, TokenPrefix};
+use crate::store::{GroupId, HeldFragment, StoreError, TokenPrefix};
 
 /// The work that one peer may cause per second, in units of about 2 µs. Further requests are dropped.
 const PEER_BUDGET: u32 = 100_000;
@@ -138,10 +138,10 @@ pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Re
         }
         Request::FindTombstones(ref prefixes) => find_tombstones(node, group, prefixes)?,
         Request::ProbeToken(prefix) => match replica.read_held_fragment(group, prefix)? {
-            Some(held) => {
+            Some(HeldFragment { fragment, grants, index_mask }) => {
                 let tentative_grants = node.helper.list_tentative_grants(prefix).collect();
                 let reserved_mask = node.helper.get_reserved_mask(prefix, node.fragment_count());
-                Response::Holding { index: held.fragment.index, grants: held.grants, tentative_grants, reserved_mask }
+                Response::Holding { index: fragment.index, index_mask, grants, tentative_grants, reserved_mask }
             }
             None => find_tombstones(node, group, &[prefix])?,
         },

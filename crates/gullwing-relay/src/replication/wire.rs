@@ -117,6 +117,8 @@ pub enum Response {
     Holding {
         /// The index for which the relay counts.
         index: u8,
+        /// Bit i is set if it stores index i.
+        index_mask: u16,
         /// The token's grants that the relay has recorded.
         grants: Vec<Grant>,
         /// Those that it is considering, and may refuse.

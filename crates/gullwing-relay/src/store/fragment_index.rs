@@ -190,6 +190,12 @@ impl FragmentIndex {
         candidates.filter(move |&slot| self.entries[slot as usize].prefix == prefix)
     }
 
+    /// Returns a mask of the stored indexes of the tokens with `prefix`.
+    pub(crate) fn get_index_mask(&self, prefix: TokenPrefix) -> u16 {
+        let get_bit = |slot: u32| 1_u16.unbounded_shl(self.entries[slot as usize].index.into());
+        self.list_token_slots(prefix).fold(0, |mask, slot| mask | get_bit(slot))
+    }
+
     /// Returns the slots of the tokens with `prefix`, in ascending order.
     pub(crate) fn find_token_slots(&self, prefix: TokenPrefix) -> Vec<u32> {
         let mut slots: Vec<_> = self.list_token_slots(prefix).collect();

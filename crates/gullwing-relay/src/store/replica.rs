@@ -57,6 +57,8 @@ pub struct HeldFragment {
     pub fragment: Fragment,
     /// The grants of its token that this relay knows, oldest first.
     pub grants: Vec<Grant>,
+    /// Bit i is set if index i is stored. A sender that finds too few relays gives one of them a second fragment.
+    pub index_mask: u16,
 }
 
 /// The part of a store that the replication task uses. Changes are durable after [`super::Store::commit`].
@@ -138,8 +140,14 @@ impl Replica for SlotStore {
     }
 
     fn read_held_fragment(&self, group: GroupId, prefix: TokenPrefix) -> Result<Option<HeldFragment>, StoreError> {
-        let stored = self.state.lock().read_counted_fragment(group, prefix)?;
-        Ok(stored.map(|stored| HeldFragment { grants: stored.slot.get_grants(), fragment: stored.fragment }))
+        let mut state = self.state.lock();
+        let (stored, index_mask) =
+            (state.read_counted_fragment(group, prefix)?, state.fragments.get_index_mask(prefix));
+        Ok(stored.map(|stored| HeldFragment {
+            grants: stored.slot.get_grants(),
+            fragment: stored.fragment,
+            index_mask,
+        }))
     }
 
     fn set_grants(&self, group: GroupId, prefix: TokenPrefix, grants: &[Grant]) -> Result<(), StoreError> {

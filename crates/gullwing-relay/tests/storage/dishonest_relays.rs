@@ -197,8 +197,13 @@ async fn repairs_although_a_member_claims_the_missing_index_when_probed() {
     cluster.relays[&9].disk.set_capacity(Some(0));
     rewrite_responses(&cluster, 9, |response| {
         if let Response::Tombstones(_) = response {
-            *response =
-                Response::Holding { index: 0, grants: Vec::new(), tentative_grants: Vec::new(), reserved_mask: 0 };
+            *response = Response::Holding {
+                index: 0,
+                index_mask: 1,
+                grants: Vec::new(),
+                tentative_grants: Vec::new(),
+                reserved_mask: 0,
+            };
         }
     });
     cluster.remove_relay(0).await;

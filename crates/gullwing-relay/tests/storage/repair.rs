@@ -132,6 +132,17 @@ async fn the_only_candidate_rebuilds_a_lost_index_and_not_that_of_an_inactive_ho
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_only_candidate_rebuilds_a_lost_index_and_not_the_second_fragment_of_a_holder() {
+    let (cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+    drop_term_requests_above_rank(&cluster, 4);
+    for (index, rank) in [(0, 0), (0, 1), (3, 1), (1, 2), (2, 3)] {
+        cluster.put_fragments(&envelopes, index, rank).await;
+    }
+    sleep_seconds(120).await;
+    assert_eq!(cluster.relays[&4].store.read_fragments(&envelopes[0].id).unwrap(), envelopes[0].fragments[4..]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wiped_holder_rebuilds_its_own_index_and_not_that_of_a_silent_holder() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
     drop_term_requests_above_rank(&cluster, 4);
