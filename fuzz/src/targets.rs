@@ -2,7 +2,9 @@
 
 mod backup;
 mod cell;
+mod client_session;
 mod client_store;
+mod client_stream;
 mod configuration;
 mod consensus;
 mod daemon;
@@ -35,7 +37,9 @@ macro_rules! for_all_targets {
         $callback! {
             backup: 6,
             cell: 256,
+            client_session: 256,
             client_store: 256,
+            client_stream: 256,
             configuration: 128,
             consensus: 256,
             daemon: 128,

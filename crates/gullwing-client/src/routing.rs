@@ -174,7 +174,7 @@ impl Router {
             clock_offset: ClockOffset::load(&*store)?,
             samples: Samples::load_or_create(&*store, &mut rng)?,
             guard_half: GuardHalf(rng.random()),
-            links: GuardLinks::default(),
+            links: GuardLinks::load(&*store)?,
             refusals: Refusals::default(),
             circuits: CircuitTable::default(),
             contacts: ContactLog::default(),

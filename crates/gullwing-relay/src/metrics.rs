@@ -23,6 +23,7 @@ define_metrics! {
         received_cells: Counter = "Cells received",
         received_bytes: Counter = "Bytes in received cells",
         sent_bytes: Counter = "Bytes in sent cells",
+        datagram_connections: Counter = "Clients that completed a handshake over UDP",
         datagram_cells: Counter = "Cells sent to relays over UDP",
         dropped_cells: Counter = "Cells dropped at a full queue or for lack of a route",
         invalid_cells: Counter = "Cells that were malformed, unauthentic or replayed",

@@ -148,11 +148,15 @@ impl Node {
         self.tasks.spawn(admission.clone().run_controller(self.get_id(), self.directory.subscribe()));
         let status_source =
             StatusSource::new(Arc::clone(&self.inputs.clock), self.directory.subscribe(), admission.clone());
-        let greeting = Some(status_source.clone().into_greeting());
-        let incoming = network.listen(&self.inputs.config.listen_address, LinkProtocol::Cells, greeting).await?;
+        let greeting = status_source.clone().into_greeting();
+        let incoming =
+            network.listen(&self.inputs.config.listen_address, LinkProtocol::Cells, Some(greeting.clone())).await?;
         let config = &self.inputs.config;
-        let datagrams =
+        let mut datagrams =
             if config.datagram_links { network.bind_datagrams(&config.listen_address).await? } else { None };
+        if let Some(endpoint) = &mut datagrams {
+            endpoint.accept_clients(greeting);
+        }
         let links = Links::new(network, incoming, datagrams, config, Arc::clone(&metrics));
         let (to_replication, inbound) = mpsc::channel(REPLICATION_QUEUE_LENGTH);
         let (outbound, from_replication) = mpsc::channel(REPLICATION_QUEUE_LENGTH);

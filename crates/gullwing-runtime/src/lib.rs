@@ -11,3 +11,4 @@ pub mod median_filter;
 #[cfg(feature = "simulation")]
 pub mod memory_disk;
 pub mod monitoring;
+pub mod round_trip;

@@ -1,4 +1,4 @@
-//! Cells between relays over UDP.
+//! Cells over UDP.
 //!
 //! A relay has thousands of peers and sends each a cell now and then. A datagram *session* does that without TCP's
 //! acknowledgement packets, file descriptor and buffers, and starts in one round trip. Its keys are exported from a
@@ -6,12 +6,20 @@
 //!
 //! Nothing is retransmitted, since requests are retried end to end. What exceeds a session's small window is left to
 //! the caller's TLS link, as is everything for a peer whose datagrams do not arrive.
+//!
+//! A client's session with its guard has the same handshake and packet protection, without the client's identity.
+//! A phone's network loses packets, so that session carries a reliable [`stream`], and both ends use it as a link.
 
+mod cipher;
+pub(crate) mod client_handshake;
+mod client_listener;
+mod client_session;
 mod handshake;
 mod packet;
 mod peer;
 mod receive;
 mod session;
+pub mod stream;
 
 use std::collections::HashMap;
 use std::io;
@@ -25,17 +33,20 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::NodeId;
+use parking_lot::Mutex;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use rustls::sign::CertifiedKey;
 use tokio::time::Instant;
 
+use self::client_listener::ClientListener;
 use self::handshake::Handshakes;
-pub use self::packet::MAX_DATAGRAM_LENGTH;
+pub use self::packet::{MAX_CLIENT_DATAGRAM_LENGTH, MAX_DATAGRAM_LENGTH};
 use self::packet::{SessionId, group_frames};
 use self::peer::Peer;
 pub use self::session::WINDOW_PACKET_COUNT;
 use self::session::{SESSION_LIFETIME, Session};
+use crate::link::{Greeting, Link};
 use crate::socket::DatagramSocket;
 
 /// For how long frames wait for a handshake.
@@ -46,10 +57,13 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval between the removals of expired sessions.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 
+type SharedSocket = Arc<Mutex<Box<dyn DatagramSocket>>>;
+
 /// One relay's UDP socket and sessions. It has no task: its owner calls [`Self::poll_receive`] and
 /// [`Self::handle_tick`], and sends the frames of [`Self::take_returned_frames`] again.
 pub struct DatagramEndpoint {
-    socket: Box<dyn DatagramSocket>,
+    socket: SharedSocket,
+    clients: Option<ClientListener>,
     sessions: HashMap<SessionId, Box<Session>>,
     peers: HashMap<NodeId, Peer>,
     handshakes: Handshakes,
@@ -65,7 +79,8 @@ pub struct DatagramEndpoint {
 impl DatagramEndpoint {
     pub(crate) fn new(socket: Box<dyn DatagramSocket>, identity: Arc<CertifiedKey>) -> Self {
         Self {
-            socket,
+            socket: Arc::new(Mutex::new(socket)),
+            clients: None,
             sessions: HashMap::new(),
             peers: HashMap::new(),
             handshakes: Handshakes::new(identity),
@@ -81,6 +96,17 @@ impl DatagramEndpoint {
     /// Draws session ids from `rng`.
     pub fn with_rng(self, rng: StdRng) -> Self {
         Self { rng, ..self }
+    }
+
+    /// Starts to accept the sessions of clients, which [`Self::take_client_links`] returns.
+    pub fn accept_clients(&mut self, greeting: Greeting) {
+        self.clients =
+            Some(ClientListener::new(Arc::clone(&self.socket), Arc::clone(&self.handshakes.identity), greeting));
+    }
+
+    /// Returns the links of the clients whose handshake has completed. They receive through [`Self::poll_receive`].
+    pub fn take_client_links(&mut self) -> Vec<Link> {
+        self.clients.as_mut().map(|clients| std::mem::take(&mut clients.accepted_links)).unwrap_or_default()
     }
 
     /// Sends the encoded cells `frames` to `relay`, or keeps them for its handshake. Returns false if the caller must
@@ -118,12 +144,12 @@ impl DatagramEndpoint {
             let prefix_length = self.send_buffer.len();
             session.seal_packet(id, group, &mut self.send_buffer);
             if self.send_buffer.len() > MAX_DATAGRAM_LENGTH {
-                self.socket.send_to(self.send_buffer.drain(..prefix_length).as_slice(), session.address);
+                self.socket.lock().send_to(self.send_buffer.drain(..prefix_length).as_slice(), session.address);
             }
-            self.socket.send_frames_to(self.send_buffer.drain(..).as_slice(), group, session.address);
+            self.socket.lock().send_frames_to(self.send_buffer.drain(..).as_slice(), group, session.address);
         }
         if !self.send_buffer.is_empty() {
-            self.socket.send_to(self.send_buffer.drain(..).as_slice(), session.address);
+            self.socket.lock().send_to(self.send_buffer.drain(..).as_slice(), session.address);
         }
     }
 
@@ -150,7 +176,7 @@ impl DatagramEndpoint {
         let id = self.draw_session_id();
         self.peers.entry(relay.id).or_insert_with(|| Peer::new(now)).record_dial(id, now);
         self.handshakes.add_dial(id, relay.id, now);
-        self.lookups.push(self.socket.resolve_address(&relay.address).map(move |result| (id, result)).boxed());
+        self.lookups.push(self.socket.lock().resolve_address(&relay.address).map(move |result| (id, result)).boxed());
     }
 
     /// Sets whether the packets of the sessions that this endpoint starts are deferrable, in both directions.
@@ -160,7 +186,7 @@ impl DatagramEndpoint {
 
     /// Receives deferrable packets once per `interval`, or as they arrive.
     pub fn set_deferral_interval(&mut self, interval: Option<Duration>) {
-        self.socket.set_deferral_interval(interval);
+        self.socket.lock().set_deferral_interval(interval);
     }
 
     /// Stops sending datagrams to `peer` until one arrives from it, or a new handshake succeeds.
@@ -198,6 +224,7 @@ impl DatagramEndpoint {
             self.returned_frames.push((dial.peer, std::mem::take(&mut dial.frames)));
         }
         self.handshakes.remove_expired(now);
+        self.clients.iter_mut().for_each(|clients| clients.remove_expired(now));
         if now >= self.swept_at + SWEEP_INTERVAL {
             self.remove_expired_sessions(now);
         }

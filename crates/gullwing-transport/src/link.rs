@@ -3,6 +3,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,7 +12,9 @@ use futures::stream::{self, BoxStream};
 use futures::{Sink, StreamExt as _};
 use gullwing_ledger::transaction::MAX_TRANSACTION_LENGTH;
 use gullwing_protocol::signature::NodeId;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use crate::cell::{Congestion, MAX_CELL_LENGTH};
 use crate::datagram::DatagramEndpoint;
@@ -68,6 +71,40 @@ pub struct Link {
     pub stream: FrameStream,
 }
 
+/// A client's link in a datagram session. It makes progress only while its stream is polled.
+pub struct DatagramLink {
+    /// The link, whose first frame is the guard's [`Greeting`].
+    pub link: Link,
+    /// The round-trip time of the handshake, without retransmissions.
+    pub round_trip_time: Duration,
+    /// The link's packet loss.
+    pub loss: LossMonitor,
+}
+
+#[derive(Default)]
+pub(crate) struct LossStatus {
+    /// When a segment was last retransmitted or arrived out of order.
+    pub last_loss_time: Option<Instant>,
+    /// When the acknowledgement of the oldest segment in flight is late.
+    pub overdue_time: Option<Instant>,
+}
+
+/// Tells a delay on a link from one behind it.
+#[derive(Clone, Default)]
+pub struct LossMonitor(Arc<Mutex<LossStatus>>);
+
+impl LossMonitor {
+    pub(crate) fn set_status(&self, status: LossStatus) {
+        *self.0.lock() = status;
+    }
+
+    /// Returns whether the link has repaired a loss since `time`, or lacks an acknowledgement that is due by `now`.
+    pub fn has_loss_since(&self, time: Instant, now: Instant) -> bool {
+        let status = self.0.lock();
+        status.last_loss_time > Some(time) || status.overdue_time.is_some_and(|overdue_time| overdue_time <= now)
+    }
+}
+
 /// The handshake of a connection whose address has answered. Nothing is sent before it is polled.
 pub type Handshake = BoxFuture<'static, io::Result<Link>>;
 
@@ -85,6 +122,17 @@ pub trait Network: Send + Sync + 'static {
     /// Dials `address` and completes the handshake. The caller applies the timeout.
     async fn connect(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Link> {
         self.dial(peer, address, protocol).await?.await
+    }
+
+    /// Opens a client's link to the guard `peer` in one round trip, over UDP. An unanswered hello is repeated after
+    /// `retransmission_timeout`. Fails at once with [`io::ErrorKind::Unsupported`] if the network has no datagrams.
+    async fn connect_datagrams(
+        &self,
+        _peer: NodeId,
+        _address: &str,
+        _retransmission_timeout: Duration,
+    ) -> io::Result<DatagramLink> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     /// Listens on `address`, and yields each link whose handshake succeeds.

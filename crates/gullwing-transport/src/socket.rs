@@ -1,6 +1,7 @@
 //! Unauthenticated byte streams and datagrams.
 
-#[cfg(target_os = "linux")]
+mod channel;
+#[cfg(any(target_os = "linux", target_os = "android"))]
 mod options;
 mod udp;
 
@@ -50,6 +51,8 @@ pub trait DatagramChannel: Send {
     fn send(&mut self, datagram: &[u8]) -> io::Result<()>;
     /// Returns the next datagram. `ConnectionRefused` means that the peer's port is closed.
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Vec<u8>>>;
+    /// Reports that the last received datagram is the peer's newest, so its source is the peer's current port.
+    fn confirm_source(&mut self) {}
 }
 
 /// A source of byte streams and datagram sockets. Addresses have the form `host:port`.
@@ -63,7 +66,8 @@ pub trait Sockets: Send + Sync + 'static {
     async fn bind_datagrams(&self, _address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
         Ok(None)
     }
-    /// Opens a datagram channel to `address`, or fails with `Unsupported` if this source has none.
+    /// Opens a channel to `address` from a new port. Fails at once with [`io::ErrorKind::Unsupported`] if this source
+    /// has none.
     async fn connect_datagrams(&self, _address: &str) -> io::Result<Box<dyn DatagramChannel>> {
         Err(io::ErrorKind::Unsupported.into())
     }
@@ -72,7 +76,8 @@ pub trait Sockets: Send + Sync + 'static {
 /// The operating system's TCP and UDP.
 #[derive(Debug, Clone, Default)]
 pub struct SystemSockets {
-    /// The `host:port` of a SOCKS5 proxy for all outgoing connections. The proxy resolves host names.
+    /// The `host:port` of a SOCKS5 proxy for all outgoing connections. The proxy resolves host names, and a client
+    /// sends no datagram.
     pub socks5_proxy: Option<String>,
 }
 
@@ -102,6 +107,16 @@ impl Sockets for SystemSockets {
         let socket = udp::UdpSocket::bind(resolve_address(address).await?)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot bind UDP {address}: {error}")))?;
         Ok(Some(Box::new(socket)))
+    }
+
+    async fn connect_datagrams(&self, address: &str) -> io::Result<Box<dyn DatagramChannel>> {
+        // A datagram, or the lookup of its address, would bypass the proxy.
+        if self.socks5_proxy.is_some() {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        let channel =
+            tokio::net::lookup_host(address).await?.find_map(|address| channel::UdpChannel::connect(address).ok());
+        Ok(Box::new(channel.ok_or(io::ErrorKind::NetworkUnreachable)?))
     }
 }
 

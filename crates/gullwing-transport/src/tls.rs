@@ -25,7 +25,8 @@ use self::handshakes::run_handshakes;
 use self::last_flight::LastFlightBuffer;
 use crate::cell::MAX_CELL_LENGTH;
 use crate::datagram::DatagramEndpoint;
-use crate::link::{Greeting, Handshake, Link, LinkProtocol, Network};
+use crate::datagram::client_handshake::connect_to_guard;
+use crate::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network};
 use crate::socket::{ByteStream, Sockets};
 
 /// Prevents a busy loop while `accept` fails, as it does at the file descriptor limit.
@@ -68,6 +69,15 @@ impl Network for TlsNetwork {
             stream.get_mut().0.finish_handshake();
             Ok(build_link(Some(peer), stream, protocol.max_response_length(), protocol.max_request_length()))
         }))
+    }
+
+    async fn connect_datagrams(
+        &self,
+        peer: NodeId,
+        address: &str,
+        retransmission_timeout: Duration,
+    ) -> io::Result<DatagramLink> {
+        connect_to_guard(self.sockets.connect_datagrams(address).await?, peer, retransmission_timeout).await
     }
 
     async fn listen(

@@ -1,6 +1,8 @@
 //! TLS links on loopback.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{SinkExt as _, StreamExt as _};
@@ -62,7 +64,7 @@ async fn greets_a_client_before_reading_the_end_of_its_handshake() {
         link = client.connect(id, &address, LinkProtocol::Cells) => link.unwrap(),
         _ = links.next() => panic!("the server finished its handshake first"),
     };
-    let frame = tokio::time::timeout(std::time::Duration::from_secs(30), link.stream.next()).await.unwrap();
+    let frame = tokio::time::timeout(Duration::from_secs(30), link.stream.next()).await.unwrap();
     assert_eq!(frame.unwrap().unwrap(), b"greeting".as_slice());
 }
 
@@ -76,5 +78,19 @@ async fn tells_a_refused_client_the_congestion_and_never_refuses_a_node() {
         let error = client.connect(id, &address, LinkProtocol::Cells).await.err().unwrap();
         assert_eq!(error.downcast::<Congestion>().unwrap(), congestion);
         assert!(create_node().1.connect(id, &address, LinkProtocol::Cells).await.is_ok());
+    }
+}
+
+#[tokio::test]
+async fn sends_a_datagram_only_without_a_proxy() {
+    let guard = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let (address, mut buffer) = (guard.local_addr().unwrap().to_string(), [0; 1]);
+    for (socks5_proxy, expected_error) in [(Some(allocate_address()), Some(ErrorKind::Unsupported)), (None, None)] {
+        let client = TlsNetwork::for_client(Arc::new(SystemSockets { socks5_proxy }));
+        let error = tokio::select! {
+            result = client.connect_datagrams(NodeId([0; 32]), &address, Duration::from_secs(60)) => result.err(),
+            _ = guard.recv(&mut buffer) => None,
+        };
+        assert_eq!(error.map(|error| error.kind()), expected_error);
     }
 }

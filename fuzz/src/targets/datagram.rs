@@ -17,16 +17,19 @@ use crate::run_future;
 /// Three flights of the handshake, and two data packets.
 const DATAGRAM_COUNT: u8 = 5;
 
+pub(super) fn change_datagram(datagram: &[u8], cut_length: u8, mask: &[u8]) -> Vec<u8> {
+    let mut copy = datagram[..datagram.len().saturating_sub(cut_length.into())].to_vec();
+    copy.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+    copy
+}
+
 /// Returns whether every frame arrived.
 async fn check_changed_datagram(bytes: &[u8]) -> bool {
     let [changed_number, cut_length, mask @ ..] = bytes else { return false };
     let mut numbers = 0..;
     let mut add_changed_copy = |mut datagrams: Vec<Vec<u8>>| {
         if let Some(index) = (0..datagrams.len()).find(|_| numbers.next() == Some(changed_number % DATAGRAM_COUNT)) {
-            let mut copy = datagrams[index].clone();
-            copy.truncate(copy.len().saturating_sub((*cut_length).into()));
-            copy.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
-            datagrams.insert(index, copy);
+            datagrams.insert(index, change_datagram(&datagrams[index], *cut_length, mask));
         }
         datagrams
     };

@@ -53,6 +53,7 @@ impl Client {
     }
 
     async fn follow_addresses(&self) -> Result<Infallible, StoreError> {
+        let _push_requirement = self.router().require_pushes();
         let mut followed = BTreeSet::new();
         let mut followers = FuturesUnordered::new();
         let may_postpone = self.replace_long_follow_flag(false)?;

@@ -1,6 +1,8 @@
 //! The links to guards: their tasks, liveness probes and round-trip times.
 
+mod connection;
 mod task;
+mod transport;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,15 +10,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use gullwing_protocol::directory::{RelayEntry, RelayIndex};
 use gullwing_transport::cell::{Cell, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::link::LossMonitor;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::task::LinkTask;
+use self::transport::{Transport, TransportHistory};
 use super::Core;
 use super::clock::{ClockReading, ClockSample};
 use super::guard_set::GuardSet;
 use super::round_trip::RoundTripEstimator;
+use crate::store::{Store, StoreError};
 
 /// The time allowed for the TCP and TLS handshakes, and for the answer to a probe.
 pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -64,6 +69,12 @@ pub(super) struct GuardLink {
     /// The extension of this link's timers for the queueing delay in the guard's last status.
     queueing_allowance: Duration,
     probe_sent_at: Option<Instant>,
+    set: GuardSet,
+    /// The transports that are tried, and once the link is open, the one that it uses.
+    transport: Transport,
+    /// Whether the guard's host has refused the hello, so that the guard is probably down.
+    has_failed_hello: bool,
+    loss: Option<LossMonitor>,
     queue: mpsc::Sender<Bytes>,
     _task: AbortOnDropHandle<()>,
 }
@@ -108,6 +119,16 @@ impl GuardLink {
         self.round_trip.smoothed() + self.queueing_allowance
     }
 
+    /// Returns whether the link is connecting, and the next guard should wait for it.
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.opened_at.is_none() && (!self.has_failed_hello || self.handshake_started_at.is_some())
+    }
+
+    /// Returns whether packet loss on this link may have delayed a cell since `time`. TCP does not tell.
+    pub(crate) fn has_loss_since(&self, time: Instant, now: Instant) -> bool {
+        self.loss.as_ref().is_some_and(|loss| loss.has_loss_since(time, now))
+    }
+
     pub(crate) fn is_responsive(&self, now: Instant) -> bool {
         self.opened_at.is_some() && self.get_probe_deadline().is_none_or(|deadline| now < deadline)
     }
@@ -117,11 +138,12 @@ impl GuardLink {
         let Cell::Status { time, directory_version, queueing_delay_ms, silent_relays } = cell else { return None };
 
         let round_trip_time = if self.opened_at.is_some() {
-            received_at.instant - self.probe_sent_at.take()?
+            let probe_duration = received_at.instant - self.probe_sent_at.take()?;
+            self.round_trip.add_sample(probe_duration);
+            probe_duration
         } else {
             received_at.instant - self.handshake_started_at?
         };
-        self.round_trip.add_sample(round_trip_time);
         self.silent_relays = silent_relays;
         self.queueing_allowance =
             MAX_QUEUEING_ALLOWANCE.min(Duration::from_millis(queueing_delay_ms.into()) * QUEUEING_DELAY_FACTOR);
@@ -139,18 +161,18 @@ pub(super) struct GuardLinks {
     links: Vec<GuardLink>,
     failures: Vec<(RelayIndex, Instant)>,
     next_id: u64,
-    /// Of one of the two steps that open a link: the dial and the handshake.
+    /// Of one step that opens a link: a dial or a handshake.
     pub round_trip: RoundTripEstimator,
-}
-
-impl Default for GuardLinks {
-    fn default() -> Self {
-        let round_trip = RoundTripEstimator::new(INITIAL_ROUND_TRIP_TIME);
-        Self { links: Vec::new(), failures: Vec::new(), next_id: 0, round_trip }
-    }
+    transports: TransportHistory,
 }
 
 impl GuardLinks {
+    pub(crate) fn load(store: &dyn Store) -> Result<Self, StoreError> {
+        let (round_trip, transports) =
+            (RoundTripEstimator::new(INITIAL_ROUND_TRIP_TIME), TransportHistory::load(store)?);
+        Ok(Self { links: Vec::new(), failures: Vec::new(), next_id: 0, round_trip, transports })
+    }
+
     pub(crate) fn get_link(&self, id: LinkId) -> Option<&GuardLink> {
         self.links.iter().find(|link| link.id == id)
     }
@@ -186,12 +208,33 @@ impl GuardLinks {
         self.links.retain(|link| link.get_probe_deadline().is_none_or(|deadline| now < deadline + LINK_TIMEOUT));
     }
 
+    /// Only the first links of `set` try datagrams. A hello makes a guard compute a handshake, whereas a hedged dial can
+    /// still be cancelled, and it also succeeds if the others are late because datagrams are blocked.
+    fn select_transport(&mut self, core: &Core, guard: RelayIndex, set: GuardSet, now: Instant) -> Transport {
+        let (mut connecting_count, mut is_hedge) = (0, false);
+        for link in self.links.iter().filter(|link| link.set == set && !link.is_responsive(now)) {
+            if link.opened_at.is_some() && link.transport == Transport::Datagrams {
+                self.transports.record_failure(link.guard);
+            }
+            connecting_count += 1;
+            is_hedge |= !link.is_awaited() || now >= link.started_at + self.round_trip.get_timeout();
+        }
+        if !core.options.uses_datagrams
+            || is_hedge
+            || connecting_count >= core.options.get_handshake_count(set.class.direction)
+        {
+            return Transport::Tcp;
+        }
+        self.transports.select_transport(guard, set.class.direction)
+    }
+
     /// Starts to connect to `guard`.
     pub(crate) fn start_link(&mut self, core: &Arc<Core>, guard: &RelayEntry, set: GuardSet, now: Instant) {
         let id = LinkId(self.next_id);
         self.next_id += 1;
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
-        let task = LinkTask { core: core.clone(), id, guard: guard.index, set };
+        let transport = self.select_transport(core, guard.index, set, now);
+        let task = LinkTask { core: core.clone(), id, guard: guard.index, set, transport };
         self.links.reserve_exact(1);
         self.links.push(GuardLink {
             id,
@@ -206,25 +249,38 @@ impl GuardLinks {
             last_received_at: now,
             queueing_allowance: Duration::ZERO,
             probe_sent_at: None,
+            set,
+            transport,
+            has_failed_hello: false,
+            loss: None,
             queue,
             _task: AbortOnDropHandle::new(tokio::spawn(task.run(guard.node.clone(), frames))),
         });
     }
 
-    /// Starts the handshake of link `id`, and cancels the dials to the guards in `less_preferred`.
-    fn handle_answer(&mut self, id: LinkId, less_preferred: &[RelayIndex]) {
+    /// Starts the handshake of link `id`, and cancels the dials to the guards in `less_preferred`. If
+    /// `is_fallback`, the guard has owed an answer since the hello.
+    fn handle_answer(&mut self, id: LinkId, is_fallback: bool, less_preferred: &[RelayIndex]) {
         if let Some(link) = self.get_link_mut(id) {
-            link.handshake_started_at = Some(Instant::now());
+            link.handshake_started_at = Some(if is_fallback { link.started_at } else { Instant::now() });
         }
         self.links.retain(|link| link.handshake_started_at.is_some() || !less_preferred.contains(&link.guard));
+    }
+
+    fn record_handshake(&mut self, id: LinkId, round_trip_time: Duration, loss: Option<LossMonitor>) {
+        self.round_trip.add_sample(round_trip_time);
+        if let Some(link) = self.get_link_mut(id) {
+            link.round_trip.add_sample(round_trip_time);
+            link.transport = if loss.is_some() { Transport::Datagrams } else { Transport::Tcp };
+            link.loss = loss;
+        }
     }
 
     /// Marks link `id` as open, and closes the unused links to the guards in `less_preferred`.
     fn handle_open(&mut self, id: LinkId, less_preferred: &[RelayIndex]) {
         let Some(link) = self.get_link_mut(id) else { return };
-        let (guard, connect_time) = (link.guard, link.started_at.elapsed());
+        let guard = link.guard;
         link.opened_at = Some(Instant::now());
-        self.round_trip.add_sample(connect_time / 2);
         self.failures.retain(|&(relay, _)| relay != guard);
         self.links.retain(|link| link.is_selected || !less_preferred.contains(&link.guard));
     }

@@ -37,6 +37,9 @@ pub struct RoutingOptions {
     pub max_overlap_delay: Duration,
     /// What a send duplicates from the start.
     pub hedging: Hedging,
+    /// Whether guard links try UDP first, which saves a round trip (`journal/client-datagrams.md`). They never do
+    /// through a proxy.
+    pub uses_datagrams: bool,
     /// Whether two correspondents write to each other through disjoint sets of guards. No send guard can then pair
     /// them. It is off because the choice of guard must not depend on the recipient by default, and because twice as
     /// many send guards see the client. Turn it on at both ends if pairing is the greater risk (`journal/shared-guard.md`).
@@ -70,6 +73,7 @@ impl Default for RoutingOptions {
             avoids_overlaps: true,
             max_overlap_delay: Duration::from_millis(250),
             hedging: Hedging::default(),
+            uses_datagrams: true,
             separates_send_guards: false,
             mean_cover_interval: Some(Duration::from_mins(36)),
         }

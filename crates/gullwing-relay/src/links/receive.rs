@@ -44,15 +44,18 @@ impl Links {
         while let Poll::Ready(Some(link)) = self.accepted_links.poll_recv(context) {
             self.insert_link(link.peer, ConnectionState::Open(link));
         }
+        // Datagrams make the links of clients ready.
+        self.ready_links.task.take();
+        self.poll_datagrams(context, directory, events);
         self.ready_links.task.register(context.waker());
+        let max_event_count = events.len() + MAX_EVENT_COUNT;
         for _ in 0..self.ready_links.len() {
-            if events.len() < MAX_EVENT_COUNT
+            if events.len() < max_event_count
                 && let Some(id) = self.ready_links.pop_link()
             {
                 self.update_connection(id, |connection| connection.poll_events(id, events));
             }
         }
-        self.poll_datagrams(context, directory, events);
         let is_ready = !events.is_empty() || !self.staged_frames.is_empty() || self.has_unread_input();
         if is_ready { Poll::Ready(()) } else { Poll::Pending }
     }
@@ -68,6 +71,10 @@ impl Links {
         let mut add_event = |peer, cell, length| events.push(LinkEvent::Datagram(peer, cell, length));
         self.has_unread_datagrams =
             (0..MAX_DATAGRAM_COUNT).all(|_| endpoint.poll_receive(context, is_relay, &mut add_event).is_ready());
+        for link in endpoint.take_client_links() {
+            self.metrics.datagram_connections.inc();
+            self.insert_link(None, ConnectionState::Open(link));
+        }
         self.stage_returned_frames();
     }
 }

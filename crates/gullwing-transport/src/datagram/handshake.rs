@@ -1,4 +1,4 @@
-//! The TLS handshakes in progress. Each flight is one datagram, and none is retransmitted.
+//! The TLS handshakes in progress between relays. Each flight is one datagram, and none is retransmitted.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
@@ -12,11 +12,13 @@ use rustls::sign::CertifiedKey;
 use rustls::{ClientConnection, ConnectionCommon, ServerConfig, ServerConnection};
 use tokio::time::Instant;
 
+use super::cipher::{PacketCipher, SessionKeys, Side};
 use super::packet::SessionId;
-use super::session::{Session, SessionKeys, Side};
+use super::session::Session;
 use crate::tls::config::{SERVER_NAME, ServerConfigs, build_client_config, get_peer_identity};
 
-/// The ALPN identifier, which carries the wire format version.
+/// The ALPN identifiers, which carry the wire format version.
+pub(super) const CLIENT_PROTOCOL_NAME: &str = "gullwing-client-cells/1";
 const PROTOCOL_NAME: &str = "gullwing-datagram-cells/1";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-gullwing/v1/datagram-session";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -40,7 +42,7 @@ impl Dial {
     pub(super) fn finish(&mut self, flight: &[u8], now: Instant) -> Option<(Session, Vec<u8>)> {
         let (mut connection, address) = *self.connection.take()?;
         let last_flight = exchange_flights(&mut connection, flight)?;
-        Some((Session::new(self.peer, address, Side::Initiator, export_keys(&connection)?, now), last_flight))
+        Some((Session::new(self.peer, address, export_cipher(&connection, Side::Initiator)?, now), last_flight))
     }
 }
 
@@ -51,7 +53,7 @@ struct AcceptedHandshake {
 }
 
 pub(super) struct Handshakes {
-    identity: Arc<CertifiedKey>,
+    pub identity: Arc<CertifiedKey>,
     server_config: Arc<ServerConfig>,
     pub dials: BTreeMap<SessionId, Dial>,
     accepted: HashMap<SessionId, Box<AcceptedHandshake>>,
@@ -109,7 +111,7 @@ impl Handshakes {
         let AcceptedHandshake { connection, source, started_at } = &mut **self.accepted.get_mut(&id)?;
         exchange_flights(connection, flight)?;
         let session =
-            Session::new(get_peer_identity(connection)?, *source, Side::Responder, export_keys(connection)?, now);
+            Session::new(get_peer_identity(connection)?, *source, export_cipher(connection, Side::Responder)?, now);
         self.durations.add_sample(now - *started_at);
         self.accepted.remove(&id);
         Some(session)
@@ -122,7 +124,7 @@ impl Handshakes {
 }
 
 /// Passes the peer's `flight` to `connection`, and returns the next one.
-fn exchange_flights<Data>(connection: &mut ConnectionCommon<Data>, mut flight: &[u8]) -> Option<Vec<u8>> {
+pub(super) fn exchange_flights<Data>(connection: &mut ConnectionCommon<Data>, mut flight: &[u8]) -> Option<Vec<u8>> {
     // A connection that has failed buffers nothing more.
     connection.process_new_packets().ok()?;
     while !flight.is_empty() {
@@ -136,9 +138,9 @@ fn exchange_flights<Data>(connection: &mut ConnectionCommon<Data>, mut flight: &
     Some(next_flight)
 }
 
-/// Returns the keys of a session, if the handshake of `connection` is complete.
-fn export_keys<Data>(connection: &ConnectionCommon<Data>) -> Option<SessionKeys> {
+/// Returns the cipher of one `side` of a session, if the handshake of `connection` is complete.
+pub(super) fn export_cipher<Data>(connection: &ConnectionCommon<Data>, side: Side) -> Option<PacketCipher> {
     let mut keys = SessionKeys::default();
     connection.export_keying_material(keys.as_flattened_mut(), EXPORTER_LABEL, None).ok()?;
-    (!connection.is_handshaking()).then_some(keys)
+    (!connection.is_handshaking()).then(|| PacketCipher::new(side, keys))
 }

@@ -1,21 +1,30 @@
 //! The layout of a datagram.
 //!
 //! ```text
-//! data:    session id (4) | packet number (4) | AES-256-GCM(received count (2) | cells) | tag (16)
-//! control: zero (4) | session id (4) | message | zero padding, or a data packet after `Finish`
+//! data:    session id (4) | packet number (4) | AES-256-GCM(content) | tag (16)
+//! control: zero (4) | session id (4) | message | zero padding, or a data packet after the last flight
 //! ```
+//!
+//! Between relays the content is the received count (2) and cells. With a client it is a [`super::stream`] packet.
 
 use std::num::NonZeroU32;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::cell::MAX_CELL_LENGTH;
+use crate::cell::{Congestion, MAX_CELL_LENGTH};
 
-/// The session id, packet number, received count and tag.
-const DATA_OVERHEAD_LENGTH: usize = 4 + 4 + 2 + 16;
+/// The session id, packet number and tag.
+pub(super) const SEALING_OVERHEAD_LENGTH: usize = 4 + 4 + 16;
 /// The length of a data packet with the longest cell.
-pub const MAX_DATAGRAM_LENGTH: usize = MAX_CELL_LENGTH + DATA_OVERHEAD_LENGTH;
+pub const MAX_DATAGRAM_LENGTH: usize = SEALING_OVERHEAD_LENGTH + size_of::<u16>() + MAX_CELL_LENGTH;
+/// The longest datagram to or from a client. It fits IPv6's minimum MTU, since a mobile network's is often lower than
+/// a cell needs.
+pub const MAX_CLIENT_DATAGRAM_LENGTH: usize = 1232;
+/// A third of the guard's flight with a status that lists 160 silent relays.
+pub(super) const CLIENT_HELLO_LENGTH: usize = 360;
+
+pub(super) type Cookie = [u8; 32];
 
 /// Names a session in both directions. The initiator draws it at random.
 pub(super) type SessionId = NonZeroU32;
@@ -28,43 +37,67 @@ pub(super) enum ControlMessage {
     Finish(Vec<u8>),
     /// The sender does not have the session, or refuses to start it.
     Reset,
+    /// The flights between a client and its guard. The guard repeats `attempt_index`, so that the client measures
+    /// the round-trip time despite retransmissions.
+    ClientHello {
+        attempt_index: u8,
+        cookie: Option<Cookie>,
+        flight: Vec<u8>,
+    },
+    ClientAccept {
+        attempt_index: u8,
+        flight: Vec<u8>,
+    },
+    ClientFinish {
+        round_trip_ms: u16,
+        flight: Vec<u8>,
+    },
+    /// The guard has too many unfinished handshakes, and accepts the hello only with this cookie.
+    Retry(Cookie),
+    /// The guard does not admit the client.
+    Refuse(Congestion),
 }
 
 impl ControlMessage {
-    /// Returns whether the datagram must have the maximum length. That proves that the path carries every cell, and
-    /// makes no answer longer than its request.
-    fn is_padded(&self) -> bool {
-        matches!(self, Self::Hello(_) | Self::Accept(_))
+    /// Returns the length to which the datagram is padded, which bounds amplification. Between relays it also proves
+    /// that the path carries every cell.
+    fn get_min_length(&self) -> usize {
+        match self {
+            Self::Hello(_) | Self::Accept(_) => MAX_DATAGRAM_LENGTH,
+            Self::ClientHello { .. } => CLIENT_HELLO_LENGTH,
+            _ => 0,
+        }
+    }
+
+    /// Returns the length of the datagram.
+    pub(super) fn get_length(&self) -> usize {
+        let message_length = borsh::object_length(self).expect("a message's length fits usize");
+        self.get_min_length().max(2 * size_of::<SessionId>() + message_length)
     }
 
     pub(super) fn encode(&self, id: SessionId) -> Vec<u8> {
-        let mut datagram = borsh::to_vec(&(0_u32, id, self)).expect("a vector accepts every write");
-        if self.is_padded() {
-            datagram.resize(MAX_DATAGRAM_LENGTH, 0);
-        }
+        let mut datagram = vec![0; self.get_length()];
+        (0_u32, id, self).serialize(&mut datagram.as_mut_slice()).expect("the datagram has the encoded length");
         datagram
     }
 }
 
 /// A received datagram.
-pub(super) enum Packet<'a> {
-    /// The session id and the bytes after it.
-    Data(SessionId, &'a mut [u8]),
-    /// The session id, the message and the bytes after it.
-    Control(SessionId, ControlMessage, &'a mut [u8]),
+pub(super) enum Packet {
+    /// The session id and the offset of the bytes after it.
+    Data(SessionId, usize),
+    /// The session id, the message and the offset of the bytes after it.
+    Control(SessionId, ControlMessage, usize),
 }
 
-impl<'a> Packet<'a> {
-    pub(super) fn parse(datagram: &'a mut [u8]) -> Option<Self> {
-        let is_padded = datagram.len() == MAX_DATAGRAM_LENGTH;
-        let (id, body) = datagram.split_first_chunk_mut()?;
+impl Packet {
+    pub(super) fn parse(datagram: &[u8]) -> Option<Self> {
+        let (id, mut rest) = datagram.split_first_chunk()?;
         if let Some(id) = SessionId::new(u32::from_le_bytes(*id)) {
-            return Some(Self::Data(id, body));
+            return Some(Self::Data(id, size_of::<SessionId>()));
         }
-        let mut rest = &*body;
         let (id, message) = <(SessionId, ControlMessage)>::deserialize(&mut rest).ok()?;
-        let rest_offset = body.len() - rest.len();
-        (is_padded || !message.is_padded()).then(|| Self::Control(id, message, &mut body[rest_offset..]))
+        (datagram.len() >= message.get_min_length()).then(|| Self::Control(id, message, datagram.len() - rest.len()))
     }
 }
 

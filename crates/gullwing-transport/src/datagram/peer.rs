@@ -11,7 +11,7 @@ const MIN_DIAL_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_DIAL_INTERVAL: Duration = Duration::from_secs(600);
 
 pub(super) struct Peer {
-    /// The latest session of each [`super::session::Side`]. It may have ended.
+    /// The latest session of each [`super::cipher::Side`]. It may have ended.
     pub sessions: [Option<SessionId>; 2],
     /// The handshake for which frames wait.
     pub awaited_dial: Option<SessionId>,

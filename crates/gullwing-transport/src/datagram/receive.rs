@@ -29,7 +29,8 @@ impl DatagramEndpoint {
         self.poll_lookups(context);
         let mut storage = [MaybeUninit::uninit(); MAX_DATAGRAM_LENGTH];
         let mut buffer = ReadBuf::uninit(&mut storage);
-        if let Ok(source) = ready!(self.socket.poll_receive(context, &mut buffer))
+        let result = ready!(self.socket.lock().poll_receive(context, &mut buffer));
+        if let Ok(source) = result
             && let Some((peer, mut cells)) = self.handle_datagram(buffer.filled_mut(), source, is_relay)
         {
             let mut remaining_length = cells.len();
@@ -50,7 +51,7 @@ impl DatagramEndpoint {
             if let Ok(address) = result
                 && let Some(flight) = self.handshakes.build_hello(id, address)
             {
-                self.socket.send_to(&ControlMessage::Hello(flight).encode(id), address);
+                self.socket.lock().send_to(&ControlMessage::Hello(flight).encode(id), address);
             }
         }
     }
@@ -64,17 +65,30 @@ impl DatagramEndpoint {
     ) -> Option<(NodeId, &'a [u8])> {
         let now = Instant::now();
         match Packet::parse(datagram)? {
-            Packet::Data(id, body) => return self.handle_data(id, body, source, now),
+            Packet::Data(id, _) => return self.handle_data(id, datagram, source, now),
             Packet::Control(id, ControlMessage::Hello(flight), _) => self.handle_hello(id, &flight, source, now),
             Packet::Control(id, ControlMessage::Accept(flight), _) => self.handle_accept(id, &flight, now),
             Packet::Control(id, ControlMessage::Reset, _) => self.handle_reset(id),
-            Packet::Control(id, ControlMessage::Finish(flight), data_packet) => {
+            Packet::Control(id, ControlMessage::Finish(flight), rest_offset) => {
                 let session = self.handshakes.finish_accepted(id, &flight, now)?;
                 if is_relay(&session.peer) {
                     self.insert_session(id, session);
                 }
-                return self.handle_data(id, data_packet.get_mut(size_of::<SessionId>()..)?, source, now);
+                return self.handle_data(id, &mut datagram[rest_offset..], source, now);
             }
+            Packet::Control(id, ControlMessage::ClientHello { attempt_index, cookie, flight }, _) => {
+                let answer = self.clients.as_mut()?.answer_hello((id, source), attempt_index, cookie, &flight, now)?;
+                self.socket.lock().send_to(&answer.encode(id), source);
+            }
+            Packet::Control(id, ControlMessage::ClientFinish { round_trip_ms, flight }, rest_offset) => {
+                self.clients.as_mut()?.finish_handshake((id, source), round_trip_ms, &flight, now);
+                return self.handle_data(id, &mut datagram[rest_offset..], source, now);
+            }
+            Packet::Control(
+                _,
+                ControlMessage::ClientAccept { .. } | ControlMessage::Retry(_) | ControlMessage::Refuse(_),
+                _,
+            ) => {}
         }
         None
     }
@@ -82,16 +96,20 @@ impl DatagramEndpoint {
     fn handle_data<'a>(
         &mut self,
         id: SessionId,
-        body: &'a mut [u8],
+        packet: &'a mut [u8],
         source: SocketAddr,
         now: Instant,
     ) -> Option<(NodeId, &'a [u8])> {
+        if self.clients.as_ref().is_some_and(|clients| clients.route_datagram(id, packet, source)) {
+            return None;
+        }
+        let body = packet.get_mut(size_of::<SessionId>()..)?;
         if let Some(session) = self.sessions.get_mut(&id) {
             return Some((session.peer, session.open_packet(body, source, now)?));
         }
         let reset = ControlMessage::Reset.encode(id);
         if reset.len() < body.len() {
-            self.socket.send_to(&reset, source);
+            self.socket.lock().send_to(&reset, source);
         }
         None
     }
@@ -99,7 +117,9 @@ impl DatagramEndpoint {
     fn handle_hello(&mut self, id: SessionId, flight: &[u8], source: SocketAddr, now: Instant) {
         if !self.is_id_used(id) {
             let answer = self.handshakes.accept_hello(id, flight, source, now);
-            self.socket.send_to(&answer.map_or(ControlMessage::Reset, ControlMessage::Accept).encode(id), source);
+            self.socket
+                .lock()
+                .send_to(&answer.map_or(ControlMessage::Reset, ControlMessage::Accept).encode(id), source);
         }
     }
 
@@ -129,7 +149,7 @@ impl DatagramEndpoint {
     /// Replaces the peer's session of the same side.
     fn insert_session(&mut self, id: SessionId, session: Session) -> &mut Peer {
         let peer = self.peers.entry(session.peer).or_insert_with(|| Peer::new(session.created_at));
-        if let Some(previous_id) = peer.sessions[session.side as usize].replace(id)
+        if let Some(previous_id) = peer.sessions[session.cipher.side as usize].replace(id)
             && self.sessions.get(&previous_id).is_some_and(|previous| previous.peer == session.peer)
         {
             self.sessions.remove(&previous_id);

@@ -1,6 +1,8 @@
 //! Datagram sessions between two endpoints, over sockets whose packets the tests deliver.
 
+mod clients;
 mod node;
+mod path;
 
 use gullwing_transport::datagram::{MAX_DATAGRAM_LENGTH, WINDOW_PACKET_COUNT};
 

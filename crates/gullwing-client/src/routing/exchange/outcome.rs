@@ -134,7 +134,9 @@ impl Exchange {
         let has_one_destination = destinations.all(|destination| Some(destination) == first_destination);
         for request in self.requests.values_mut() {
             request.resume_slow_attempt(circuit);
-            if request.get_hedge_time(circuit, &state.links).is_none_or(|time| now < time) {
+            if request.get_hedge_time(circuit, &state.links).is_none_or(|time| now < time)
+                || request.try_postpone_timeout(&mut state.links, now)
+            {
                 continue;
             }
             request.transmit_time = Some(now);

@@ -22,6 +22,8 @@ const MAX_PAGE_LENGTH: usize = 1024;
 /// longer, because a new exchange would repeat it and ignore the acknowledgement that is on its way.
 const MIN_SEND_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RECEIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds how much a guard can slow its own replacement by simulating loss, in round trips of its link.
+const MAX_POSTPONED_ROUND_TRIP_COUNT: u32 = 5;
 
 type RequestBuilder = Box<dyn Fn(ChannelBinding) -> Request + Send + Sync>;
 
@@ -52,6 +54,8 @@ pub(crate) struct Attempt {
     pub id: AttemptId,
     pub link_id: LinkId,
     pub sent_at: Instant,
+    /// When its timer was last restarted for a loss on the guard link.
+    pub postponed_at: Option<Instant>,
     pub state: AttemptState,
     /// The multiple of the hedge timeout after which this attempt is late: the backoff and its jitter.
     pub timeout_factor: f64,
@@ -172,9 +176,24 @@ impl PendingRequest {
     pub(crate) fn get_hedge_time(&self, circuit: &mut Circuit, links: &GuardLinks) -> Option<Instant> {
         let attempt = self.attempts.last().filter(|_| self.transmit_time.is_none())?;
         let timeout = links.get_link(attempt.link_id)?.get_expected_delay() + circuit.relay_round_trip.get_timeout();
-        let hedge_time = attempt.sent_at + timeout.mul_f64(attempt.timeout_factor);
+        let hedge_time = attempt.postponed_at.unwrap_or(attempt.sent_at) + timeout.mul_f64(attempt.timeout_factor);
         let last_reply_at = circuit.get_path(attempt.id.path_id)?.last_reply_at;
         Some(last_reply_at.map_or(hedge_time, |time| (time + MIN_MARGIN).clamp(hedge_time, hedge_time + timeout * 4)))
+    }
+
+    /// Restarts the last attempt's timer and probes the guard, if a loss on the guard link explains the delay. The link
+    /// repairs that loss, and no later hop is at fault.
+    pub(crate) fn try_postpone_timeout(&mut self, links: &mut GuardLinks, now: Instant) -> bool {
+        let Some(attempt) = self.attempts.last_mut() else { return false };
+        let Some(link) = links.get_link_mut(attempt.link_id) else { return false };
+        let is_explained = link.is_responsive(now)
+            && now < attempt.sent_at + link.round_trip.get_timeout() * MAX_POSTPONED_ROUND_TRIP_COUNT
+            && link.has_loss_since(attempt.postponed_at.unwrap_or(attempt.sent_at), now);
+        if is_explained {
+            attempt.postponed_at = Some(now);
+            link.send_probe(now);
+        }
+        is_explained
     }
 
     /// Returns the times at which this request needs attention. Some may have passed.

@@ -186,7 +186,15 @@ impl Exchange {
         }
         request.transmit_time = None;
         let page = Page::default();
-        request.attempts.push(Attempt { id, link_id, sent_at: now, state: AttemptState::Sent, timeout_factor, page });
+        request.attempts.push(Attempt {
+            id,
+            link_id,
+            sent_at: now,
+            postponed_at: None,
+            state: AttemptState::Sent,
+            timeout_factor,
+            page,
+        });
         state.contacts.record_contact(path_id.middle, Contact::Middle(self.circuit_id.key), now);
         Ok((path_id, forward))
     }

@@ -7,10 +7,12 @@ use bytes::Bytes;
 use futures::StreamExt as _;
 use gullwing_protocol::directory::{NodeDescriptor, RelayIndex};
 use gullwing_transport::cell::{Cell, Congestion};
-use gullwing_transport::link::{FrameStream, Link, LinkProtocol, write_frames};
+use gullwing_transport::link::{FrameStream, Link, write_frames};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::connection::Connection;
+use super::transport::Transport;
 use super::{GuardLink, LINK_TIMEOUT, LinkId, PREFERENCE_DELAY_DIVISOR};
 use crate::routing::clock::ClockReading;
 use crate::routing::guard_set::GuardSet;
@@ -22,6 +24,7 @@ pub(super) struct LinkTask {
     pub id: LinkId,
     pub guard: RelayIndex,
     pub set: GuardSet,
+    pub transport: Transport,
 }
 
 impl LinkTask {
@@ -55,24 +58,25 @@ impl LinkTask {
         }
     }
 
-    /// Dials the guard, completes the handshake and reads the guard's greeting.
+    /// Connects to the guard and reads its greeting.
     async fn open_link(&self, node: &NodeDescriptor) -> io::Result<Link> {
         let started_at = Instant::now();
-        let handshake = self.core.network.dial(node.id, &node.address, LinkProtocol::Cells).await?;
-        let keeps_other_dials = self.core.options.get_handshake_count(self.set.class.direction) > 1;
-        if !keeps_other_dials {
-            self.wait_for_preferred_guard(started_at).await;
-        }
-        self.handle_answer(&mut self.core.state.lock(), keeps_other_dials);
-        let mut link = handshake.await?;
+        // An open link does not keep the memory of this future.
+        let Connection { mut link, round_trip_time, loss } = Box::pin(self.connect_to_guard(node)).await?;
         let greeting = read_cell(&mut link.stream).await?;
         let received_at = ClockReading::new(&*self.core.clock);
-        if keeps_other_dials {
+        if self.keeps_other_dials() {
             self.wait_for_preferred_guard(started_at).await;
         }
-        self.handle_cell(&mut self.core.state.lock(), greeting, received_at);
-        self.handle_open(&mut self.core.state.lock());
+        let state = &mut *self.core.state.lock();
+        state.links.record_handshake(self.id, round_trip_time, loss);
+        self.handle_cell(state, greeting, received_at);
+        self.handle_open(state);
         Ok(link)
+    }
+
+    fn keeps_other_dials(&self) -> bool {
+        self.core.options.get_handshake_count(self.set.class.direction) > 1
     }
 
     /// Returns the guards that precede this one in its sample, and those that follow it.
@@ -95,9 +99,17 @@ impl LinkTask {
         }
     }
 
-    fn handle_answer(&self, state: &mut State, keeps_other_dials: bool) {
+    /// Handles the answer to the dial that started at `dialed_at`, after an unanswered hello if `is_fallback`.
+    pub(super) async fn handle_answer(&self, dialed_at: Instant, is_fallback: bool) {
+        if !self.keeps_other_dials() {
+            self.wait_for_preferred_guard(dialed_at).await;
+        }
+        let state = &mut *self.core.state.lock();
         let (_, less_preferred) = self.split_sample(state);
-        state.links.handle_answer(self.id, if keeps_other_dials { &[] } else { &less_preferred });
+        state.links.handle_answer(self.id, is_fallback, if self.keeps_other_dials() { &[] } else { &less_preferred });
+        if is_fallback {
+            self.core.link_changes.send_replace(());
+        }
     }
 
     /// Removes the link without blaming its guard, and backs off unless another guard has admitted the client.
@@ -127,6 +139,7 @@ impl LinkTask {
             self.core.link_changes.send_replace(());
         }
         link.last_received_at = now;
+        let is_datagram_response = link.opened_at.is_some() && link.transport == Transport::Datagrams;
         match cell {
             Cell::FromGuard { tag, layer } => state.circuits.handle_response(self.id, tag, layer, now),
             Cell::Status { .. } => {
@@ -137,6 +150,9 @@ impl LinkTask {
             }
             Cell::DirectoryChunk { .. } => state.synchronization.handle_chunk(self.id, cell),
             _ => {}
+        }
+        if is_datagram_response {
+            state.links.transports.record_success(self.guard);
         }
     }
 }

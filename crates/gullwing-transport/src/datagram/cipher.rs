@@ -1,0 +1,93 @@
+//! The protection of a session's data packets.
+
+use aws_lc_rs::aead::{Aad, Nonce};
+use zeroize::Zeroizing;
+
+use super::packet::SessionId;
+use crate::onion::replay::ReplayWindow;
+use crate::onion::{build_nonce, expand_key};
+
+/// Packets per key, which keeps AES-GCM within the usage limit of TLS 1.3.
+const MAX_PACKET_COUNT: u32 = 1 << 27;
+
+/// The initiator's sending key, then the responder's. AES key schedules would take 20 times the memory.
+pub(super) type SessionKeys = Zeroizing<[[u8; 32]; 2]>;
+
+/// The end of a session. The value is the index of its sending key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Side {
+    Initiator = 0,
+    Responder = 1,
+}
+
+pub(super) struct PacketCipher {
+    pub side: Side,
+    keys: SessionKeys,
+    sent_count: u32,
+    replay_window: ReplayWindow,
+}
+
+impl PacketCipher {
+    pub(super) fn new(side: Side, keys: SessionKeys) -> Self {
+        Self { side, keys, sent_count: 0, replay_window: ReplayWindow::default() }
+    }
+
+    pub(super) fn sent_count(&self) -> u32 {
+        self.sent_count
+    }
+
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.sent_count >= MAX_PACKET_COUNT
+    }
+
+    /// Appends a data packet to `datagram`. `write_content` appends its plaintext.
+    pub(super) fn seal_packet(
+        &mut self,
+        id: SessionId,
+        datagram: &mut Vec<u8>,
+        write_content: impl FnOnce(&mut Vec<u8>),
+    ) {
+        datagram.extend(id.get().to_le_bytes());
+        datagram.extend(self.sent_count.to_le_bytes());
+        let content_offset = datagram.len();
+        write_content(datagram);
+        let nonce = Nonce::assume_unique_for_key(build_nonce(self.sent_count));
+        let tag = expand_key(&self.keys[self.side as usize])
+            .seal_in_place_separate_tag(nonce, Aad::empty(), &mut datagram[content_offset..])
+            .expect("a packet is below AES-GCM's length limit");
+        datagram.extend_from_slice(tag.as_ref());
+        self.sent_count += 1;
+    }
+
+    /// Opens the `body` that follows the session id, at most once, and returns its packet number and plaintext.
+    pub(super) fn open_packet<'a>(&mut self, body: &'a mut [u8]) -> Option<(u32, &'a [u8])> {
+        let (number, ciphertext) = body.split_first_chunk_mut()?;
+        let number = u32::from_le_bytes(*number);
+        let nonce = Nonce::assume_unique_for_key(build_nonce(number));
+        let key = expand_key(&self.keys[1 - self.side as usize]);
+        let content = key.open_in_place(nonce, Aad::empty(), ciphertext).ok()?;
+        self.replay_window.insert(number).then_some((number, content))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn opens_an_unchanged_packet_once_and_in_one_direction() {
+        let [mut sender, mut receiver] =
+            [Side::Initiator, Side::Responder].map(|side| PacketCipher::new(side, Zeroizing::new([[1; 32], [2; 32]])));
+        let mut datagram = Vec::new();
+        sender.seal_packet(SessionId::MIN, &mut datagram, |content| content.extend(b"cell"));
+        let body = datagram.split_off(size_of::<SessionId>());
+        for bit_index in 0..body.len() * 8 {
+            let mut changed = body.clone();
+            changed[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert_eq!(receiver.open_packet(&mut changed), None);
+        }
+        assert_eq!(sender.open_packet(&mut body.clone()), None);
+        assert_eq!(receiver.open_packet(&mut body.clone()), Some((0, b"cell".as_slice())));
+        assert_eq!(receiver.open_packet(&mut body.clone()), None);
+    }
+}

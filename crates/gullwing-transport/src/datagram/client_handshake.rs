@@ -1,0 +1,93 @@
+//! A client's handshake with its guard.
+
+use std::io::{self, Read as _};
+use std::time::Duration;
+
+use futures::{StreamExt as _, stream};
+use gullwing_protocol::signature::NodeId;
+use rustls::ClientConnection;
+use tokio::time::{Instant, timeout};
+
+use super::cipher::Side;
+use super::client_session::ClientSession;
+use super::handshake::{CLIENT_PROTOCOL_NAME, exchange_flights, export_cipher};
+use super::packet::{ControlMessage, Packet, SessionId};
+use super::stream::ReliableStream;
+use crate::link::{DatagramLink, LossMonitor};
+use crate::socket::DatagramChannel;
+use crate::tls::config::{SERVER_NAME, build_client_config};
+
+const MAX_HELLO_COUNT: u8 = 8;
+
+/// Opens a session with the guard `peer`. The hello is repeated at intervals that double from
+/// `retransmission_timeout`.
+pub(crate) async fn connect_to_guard(
+    mut channel: Box<dyn DatagramChannel>,
+    peer: NodeId,
+    retransmission_timeout: Duration,
+) -> io::Result<DatagramLink> {
+    let build_error = || io::Error::new(io::ErrorKind::InvalidData, format!("the TLS handshake with {peer} failed"));
+    let config = build_client_config(None, peer, CLIENT_PROTOCOL_NAME);
+    let mut connection = Box::new(ClientConnection::new(config, SERVER_NAME.into()).map_err(io::Error::other)?);
+    let first_flight = exchange_flights(&mut connection, &[]).ok_or_else(build_error)?;
+    // The packets of an even id are not deferrable.
+    let id = SessionId::new(rand::random_range(1..=u32::MAX / 2) * 2).expect("the id is at least 2");
+    let (flight, round_trip_time) = exchange_hellos(&mut *channel, id, &first_flight, retransmission_timeout).await?;
+    let flight = exchange_flights(&mut connection, &flight).ok_or_else(build_error)?;
+    let cipher = export_cipher(&connection, Side::Initiator).ok_or_else(build_error)?;
+    let mut greeting = Vec::new();
+    // The read ends with `WouldBlock`.
+    let _ = connection.reader().read_to_end(&mut greeting);
+
+    let mut session =
+        ClientSession::new(id, channel, cipher, ReliableStream::for_client(round_trip_time, Instant::now()));
+    let round_trip_ms = round_trip_time.as_millis().try_into().unwrap_or(u16::MAX);
+    session.finish_prefix = ControlMessage::ClientFinish { round_trip_ms, flight }.encode(id);
+    let loss = session.loss_monitor.insert(LossMonitor::default()).clone();
+    if greeting.is_empty() {
+        // A long greeting follows the handshake, whose end must therefore be retransmitted.
+        session.stream.write_frame(&[])?;
+    }
+    let mut link = session.into_link(Some(peer));
+    link.stream = stream::iter((!greeting.is_empty()).then(|| Ok(greeting.into()))).chain(link.stream).boxed();
+    Ok(DatagramLink { link, round_trip_time, loss })
+}
+
+/// Returns the guard's flight and the round-trip time.
+async fn exchange_hellos(
+    channel: &mut dyn DatagramChannel,
+    id: SessionId,
+    first_flight: &[u8],
+    mut retransmission_timeout: Duration,
+) -> io::Result<(Vec<u8>, Duration)> {
+    let (mut cookie, mut send_times) = (None, Vec::new());
+    for attempt_index in 0..MAX_HELLO_COUNT {
+        send_times.push(Instant::now());
+        channel
+            .send(&ControlMessage::ClientHello { attempt_index, cookie, flight: first_flight.to_vec() }.encode(id))?;
+        let Ok(answer) = timeout(retransmission_timeout, receive_message(channel, id)).await else {
+            retransmission_timeout *= 2;
+            continue;
+        };
+        match answer? {
+            ControlMessage::ClientAccept { attempt_index, flight } => {
+                return Ok((flight, send_times.get(usize::from(attempt_index)).unwrap_or(&send_times[0]).elapsed()));
+            }
+            ControlMessage::Retry(new_cookie) => cookie = Some(new_cookie),
+            ControlMessage::Refuse(congestion) => return Err(congestion.into()),
+            _ => return Err(io::ErrorKind::ConnectionRefused.into()),
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
+}
+
+async fn receive_message(channel: &mut dyn DatagramChannel, expected_id: SessionId) -> io::Result<ControlMessage> {
+    loop {
+        let datagram = std::future::poll_fn(|context| channel.poll_receive(context)).await?;
+        if let Some(Packet::Control(id, message, _)) = Packet::parse(&datagram)
+            && id == expected_id
+        {
+            return Ok(message);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Sessions between a client and its guard. Durations are simulated.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{SinkExt as _, StreamExt as _, TryStreamExt as _, stream};
+use gullwing_protocol::signature::NodeId;
+use gullwing_transport::cell::{Congestion, MAX_CELL_LENGTH};
+use gullwing_transport::datagram::MAX_CLIENT_DATAGRAM_LENGTH;
+use gullwing_transport::link::{DatagramLink, Greeting, Link};
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::path::{Filter, HELLO_TIMEOUT, ONE_WAY_DELAY, Path, ROUND_TRIP_TIME};
+
+const OTHER_ADDRESS: ([u8; 4], u16) = ([192, 0, 2, 2], 2);
+
+fn build_greeting(length: usize) -> Greeting {
+    Arc::new(move || Ok(vec![7; length].into()))
+}
+
+/// Drops the datagrams, counted in both directions from now, whose bits are set in `mask`.
+fn build_loss_filter(mut mask: u64) -> Filter {
+    Box::new(move |datagram| {
+        let is_lost = mask & 1 == 1;
+        mask >>= 1;
+        vec![(ONE_WAY_DELAY, datagram.to_vec()); usize::from(!is_lost)]
+    })
+}
+
+async fn open_session(path: &Path) -> DatagramLink {
+    let mut session = path.connect_client().await.unwrap();
+    assert_eq!(session.link.stream.next().await.unwrap().unwrap()[0], 7);
+    session
+}
+
+/// Returns a session in which everything is acknowledged.
+async fn start_idle_session() -> (Path, JoinSet<()>, DatagramLink) {
+    let (path, guard) = Path::start(build_greeting(20)).await;
+    let mut session = open_session(&path).await;
+    check_echo(&mut session.link, 1, 9).await.unwrap();
+    assert!(timeout(Duration::from_secs(300), session.link.stream.next()).await.is_err());
+    (path, guard, session)
+}
+
+/// Sends distinct frames, checks that they return in order, and returns the duration.
+async fn check_echo(link: &mut Link, frame_count: usize, length: usize) -> io::Result<Duration> {
+    let (frames, start): (Vec<Bytes>, _) =
+        ((0..frame_count).map(|index| vec![index as u8; length].into()).collect(), Instant::now());
+    let mut source = stream::iter(frames.clone()).map(Ok);
+    let ((), echoes) = tokio::try_join!(
+        link.sink.send_all(&mut source),
+        link.stream.by_ref().take(frame_count).try_collect::<Vec<_>>()
+    )?;
+    assert_eq!(echoes, frames);
+    Ok(start.elapsed())
+}
+
+fn list_datagram_lengths(path: &Path) -> Vec<usize> {
+    let state = path.0.lock();
+    state.client_datagrams.iter().chain(state.guard_datagrams.values().flatten()).map(Vec::len).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_a_request_in_two_round_trips_and_five_datagrams() {
+    let ((path, _guard), start) = (Path::start(build_greeting(20)).await, Instant::now());
+    let mut session = open_session(&path).await;
+    check_echo(&mut session.link, 1, 1000).await.unwrap();
+    assert_eq!((start.elapsed(), session.round_trip_time), (ROUND_TRIP_TIME * 2, ROUND_TRIP_TIME));
+    assert!(!session.loss.has_loss_since(start, Instant::now()));
+    drop(session);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(list_datagram_lengths(&path).len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repairs_the_loss_of_any_one_datagram_within_the_time_of_a_tcp_timeout() {
+    for (frame_count, lost_index) in
+        [1, 5].into_iter().flat_map(|count| (0..3 + 2 * count).map(move |index| (count, index)))
+    {
+        let ((path, _guard), start) = (Path::start(build_greeting(20)).await, Instant::now());
+        path.0.lock().filter = build_loss_filter(1 << lost_index);
+        let mut session = open_session(&path).await;
+        check_echo(&mut session.link, frame_count, 1100).await.unwrap();
+        let delay = start.elapsed() - ROUND_TRIP_TIME * 2;
+        println!("frame_count={frame_count} lost_index={lost_index}: {delay:?}");
+        assert!(delay <= ROUND_TRIP_TIME + HELLO_TIMEOUT);
+        assert_eq!(session.round_trip_time, ROUND_TRIP_TIME);
+        assert!(lost_index != 2 || session.loss.has_loss_since(start, Instant::now()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delivers_every_frame_once_and_in_order_despite_loss_repetition_and_reordering() {
+    for (seed, loss_probability) in [0.0, 0.02, 0.1, 0.2].repeat(5).into_iter().enumerate() {
+        let ((path, _guard), mut rng) = (Path::start(build_greeting(20)).await, StdRng::seed_from_u64(seed as u64));
+        path.0.lock().filter = Box::new(move |datagram| {
+            let copy_count = usize::from(!rng.random_bool(loss_probability)) + usize::from(rng.random_bool(0.02));
+            (0..copy_count).map(|_| (ONE_WAY_DELAY.mul_f64(rng.random_range(1.0..1.2)), datagram.to_vec())).collect()
+        });
+        let duration = check_echo(&mut open_session(&path).await.link, 200, MAX_CELL_LENGTH).await.unwrap();
+        let lengths = list_datagram_lengths(&path);
+        println!("loss_probability={loss_probability}: {duration:?}, {} datagrams", lengths.len());
+        assert_eq!(lengths.iter().max(), Some(&MAX_CLIENT_DATAGRAM_LENGTH));
+        let overhead = lengths.iter().sum::<usize>() as f64 / (400 * MAX_CELL_LENGTH) as f64;
+        assert!(overhead < 1.1 + 3.0 * loss_probability, "overhead={overhead}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fills_a_slow_link_with_a_short_queue() {
+    const BYTE_DURATION: Duration = Duration::from_micros(160);
+    let ((path, _guard), mut idle_time) = (Path::start(build_greeting(20)).await, Instant::now());
+    path.0.lock().filter = Box::new(move |datagram| {
+        let end_time = idle_time.max(Instant::now()) + BYTE_DURATION * datagram.len() as u32;
+        if end_time > Instant::now() + Duration::from_secs(2) {
+            return Vec::new();
+        }
+        idle_time = end_time;
+        vec![(end_time - Instant::now() + ONE_WAY_DELAY, datagram.to_vec())]
+    });
+    let duration = check_echo(&mut open_session(&path).await.link, 200, 1000).await.unwrap();
+    let utilization = (BYTE_DURATION * 400_000).div_duration_f64(duration);
+    assert!(utilization > 0.8, "utilization={utilization}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backs_off_and_fails_when_nothing_is_acknowledged() {
+    let (path, _guard, mut session) = start_idle_session().await;
+    let previous_count = list_datagram_lengths(&path).len();
+    path.0.lock().filter = build_loss_filter(u64::MAX);
+    assert_eq!(check_echo(&mut session.link, 100, 1000).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    assert!(list_datagram_lengths(&path).len() - previous_count < 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn follows_a_new_port_at_once_and_ignores_a_replay_from_another() {
+    let (path, _guard, mut session) = start_idle_session().await;
+    path.0.lock().client_address.set_port(2);
+    let replay_request = async {
+        sleep(ONE_WAY_DELAY + Duration::from_millis(1)).await;
+        let request = path.0.lock().client_datagrams.last().unwrap().clone();
+        path.send_from(SocketAddr::from(([192, 0, 2, 1], 3)), request);
+    };
+    assert_eq!(tokio::join!(check_echo(&mut session.link, 1, 9), replay_request).0.unwrap(), ROUND_TRIP_TIME);
+    // The guard retransmits its unacknowledged response.
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(path.0.lock().guard_datagrams.keys().map(SocketAddr::port).collect::<Vec<_>>(), [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fails_in_one_round_trip_after_a_restart_of_the_guard_or_a_change_of_ip_address() {
+    for is_restart in [false, true] {
+        let (path, _guard, mut session) = start_idle_session().await;
+        let _new_guard = match is_restart {
+            true => path.start_guard(build_greeting(20)).await,
+            false => {
+                path.0.lock().client_address = OTHER_ADDRESS.into();
+                JoinSet::new()
+            }
+        };
+        let start = Instant::now();
+        assert_eq!(check_echo(&mut session.link, 1, 9).await.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+        assert_eq!(start.elapsed(), ROUND_TRIP_TIME);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ends_the_stream_when_the_guard_closes_the_link() {
+    let (_path, guard, mut session) = start_idle_session().await;
+    drop(guard);
+    assert!(session.link.stream.next().await.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_refusal_and_rejects_another_identity() {
+    let (path, _guard) = Path::start(Arc::new(|| Err(Congestion::Severe))).await;
+    assert_eq!(path.connect_client().await.err().unwrap().downcast::<Congestion>().unwrap(), Congestion::Severe);
+    let _guard = path.start_guard(build_greeting(20)).await;
+    assert_eq!(path.connect_to_identity(NodeId([2; 32])).await.err().unwrap().kind(), io::ErrorKind::InvalidData);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_an_unvalidated_address_at_most_three_times_its_bytes() {
+    for (greeting_length, round_trip_count) in [(20, 1), (664, 1), (665, 2), (MAX_CELL_LENGTH, 2)] {
+        let ((path, _guard), start) = (Path::start(build_greeting(greeting_length)).await, Instant::now());
+        let mut session = path.connect_client().await.unwrap();
+        assert_eq!(session.link.stream.next().await.unwrap().unwrap().len(), greeting_length);
+        assert_eq!(start.elapsed(), ROUND_TRIP_TIME * round_trip_count);
+        check_echo(&mut session.link, 1, 1).await.unwrap();
+        let datagrams = path.0.lock().client_datagrams.clone();
+        for datagram in datagrams.iter().flat_map(|datagram| [&datagram[..], &datagram[..datagram.len() * 3 / 4]]) {
+            path.send_from(OTHER_ADDRESS.into(), datagram.to_vec());
+            sleep(Duration::from_secs(60)).await;
+            let answers = path.0.lock().guard_datagrams.remove(&OTHER_ADDRESS.into()).unwrap_or_default();
+            assert!(answers.concat().len() <= 3 * datagram.len());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bounds_unfinished_handshakes_and_admits_a_client_with_a_cookie() {
+    const COOKIE_OFFSET: usize = 10;
+    let handshake_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&handshake_count);
+    let (path, _guard) =
+        Path::start(Arc::new(move || Ok(vec![7, counter.fetch_add(1, Ordering::Relaxed) as u8].into()))).await;
+    check_echo(&mut open_session(&path).await.link, 1, 9).await.unwrap();
+    let hello = path.0.lock().client_datagrams[0].clone();
+    for index in 0..1500_u32 {
+        path.send_from(SocketAddr::from(([0x2001, 0xdb8, 0, 0, 0, 0, 0, index as u16], 1)), hello.clone());
+    }
+    let start = Instant::now();
+    check_echo(&mut open_session(&path).await.link, 1, 9).await.unwrap();
+    assert_eq!(start.elapsed(), ROUND_TRIP_TIME * 3);
+    let has_cookie = |datagram: &&Vec<u8>| datagram.len() == hello.len() && datagram[COOKIE_OFFSET] == 1;
+    let hello_with_cookie = path.0.lock().client_datagrams.iter().find(has_cookie).unwrap().clone();
+    // The first replaces the finished handshake. The cookie in the second is for another address.
+    [hello, hello_with_cookie].into_iter().for_each(|datagram| path.send_from(OTHER_ADDRESS.into(), datagram));
+    sleep(ROUND_TRIP_TIME).await;
+    assert_eq!(handshake_count.load(Ordering::Relaxed), 1 + 1024 + 2);
+}
