@@ -21,7 +21,7 @@ use crate::cell::MAX_CELL_LENGTH;
 use crate::link::LossStatus;
 
 /// The length of a [`Header`] with a segment.
-pub(super) const MAX_HEADER_LENGTH: usize = 4 + 8 + 1 + 4 + 1;
+pub(super) const MAX_HEADER_LENGTH: usize = (4 + 8 + 1) + (1 + 4 + 1 + 1);
 /// The most segments from the first unacknowledged one to the last sent one.
 const MAX_WINDOW_LENGTH: usize = u64::BITS as usize;
 /// The congestion window of a new or idle stream (RFC 6928), and the segments that it can buffer without a permit.
@@ -37,6 +37,8 @@ struct Acknowledgement {
     first_missing_index: u32,
     /// Bit `i` is set if segment `first_missing_index + i` was received.
     received_mask: u64,
+    /// That of the last received segment. It tells a retransmission from its original.
+    transmission_id: u8,
 }
 
 impl Acknowledgement {
@@ -51,6 +53,7 @@ enum PacketKind {
     /// The segment's bytes follow the header. The acknowledgement of an urgent one is not delayed.
     Segment {
         index: u32,
+        transmission_id: u8,
         is_urgent: bool,
     },
     Close,
@@ -145,7 +148,10 @@ impl ReliableStream {
         self.sender.handle_acknowledgement(acknowledgement, now);
         match kind {
             PacketKind::Acknowledgement => {}
-            PacketKind::Segment { index, is_urgent } => self.receiver.handle_segment(index, content, is_urgent, now),
+            PacketKind::Segment { index, transmission_id, is_urgent } => {
+                self.receiver.last_transmission_id = transmission_id;
+                self.receiver.handle_segment(index, content, is_urgent, now);
+            }
             PacketKind::Close => self.is_closed = true,
         }
         Ok(())

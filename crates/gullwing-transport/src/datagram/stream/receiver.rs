@@ -16,6 +16,7 @@ pub(super) struct Receiver {
     pub acknowledgement_time: Option<Instant>,
     /// When a segment last arrived out of order or again.
     pub reordered_at: Option<Instant>,
+    pub last_transmission_id: u8,
     acknowledgement_delay: Duration,
     first_missing_index: u32,
     later_segments: BTreeMap<u32, (Vec<u8>, OwnedSemaphorePermit)>,
@@ -28,6 +29,7 @@ impl Receiver {
         Self {
             acknowledgement_time: None,
             reordered_at: None,
+            last_transmission_id: 0,
             acknowledgement_delay,
             first_missing_index: 0,
             later_segments: BTreeMap::new(),
@@ -67,7 +69,11 @@ impl Receiver {
     pub(super) fn take_acknowledgement(&mut self) -> Acknowledgement {
         self.acknowledgement_time = None;
         let received_mask = self.later_segments.keys().map(|index| 1 << (index - self.first_missing_index)).sum();
-        Acknowledgement { first_missing_index: self.first_missing_index, received_mask }
+        Acknowledgement {
+            first_missing_index: self.first_missing_index,
+            received_mask,
+            transmission_id: self.last_transmission_id,
+        }
     }
 
     pub(super) fn read_frame(&mut self) -> io::Result<Option<Bytes>> {

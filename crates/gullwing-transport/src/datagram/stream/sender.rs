@@ -68,7 +68,14 @@ impl Segment {
     }
 
     fn build_packet(&self) -> (PacketKind, Bytes) {
-        (PacketKind::Segment { index: self.index, is_urgent: self.is_urgent }, self.bytes.clone())
+        (
+            PacketKind::Segment {
+                index: self.index,
+                transmission_id: self.transmission_number as u8,
+                is_urgent: self.is_urgent,
+            },
+            self.bytes.clone(),
+        )
     }
 }
 
@@ -133,12 +140,13 @@ impl Sender {
             let delay = now - segment.sent_at;
             self.progress_time = now;
             self.window.record_acknowledgement();
-            if segment.is_urgent && !segment.is_retransmitted {
+            let is_last_received = acknowledgement.transmission_id == segment.transmission_number as u8;
+            if segment.is_urgent && is_last_received {
                 self.round_trip.add_sample(delay);
                 self.backoff_exponent = 0;
             }
-            // An earlier acknowledgement belongs to the previous transmission.
-            if !segment.is_retransmitted || delay >= self.round_trip.smoothed() / 2 {
+            // Otherwise an earlier transmission may have arrived.
+            if !segment.is_retransmitted || is_last_received {
                 latest_delivery = latest_delivery.max(Some((segment.transmission_number, delay)));
             }
         }
