@@ -9,7 +9,7 @@ use sha2::{Digest as _, Sha512};
 
 use crate::hash::compute_hash;
 use crate::secret::Secret;
-use crate::signature::Signature;
+use crate::signature::{Signature, build_signed_message};
 
 fn hash_to_scalar(label: &'static str, value: &impl BorshSerialize) -> Scalar {
     Scalar::from_bytes_mod_order_wide(&Sha512::digest(compute_hash(label, value)).into())
@@ -59,9 +59,10 @@ impl BlindedSigningKey {
         self.public_key.to_bytes()
     }
 
-    /// Signs `compute_hash(label, content)`.
+    /// Signs like [`crate::signature::SigningKey::sign_value`].
     pub(crate) fn sign_statement(&self, (label, content): (&'static str, impl BorshSerialize)) -> Signature {
-        Signature(raw_sign::<Sha512>(&self.private_key, &compute_hash(label, &content), &self.public_key).to_bytes())
+        let message = build_signed_message(label, &content);
+        Signature(raw_sign::<Sha512>(&self.private_key, &message, &self.public_key).to_bytes())
     }
 }
 

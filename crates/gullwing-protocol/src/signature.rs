@@ -33,6 +33,14 @@ pub struct SignatureError {
     pub label: &'static str,
 }
 
+/// Returns the Ed25519 message for `value`: a zero byte and its hash. The zero is the length of an empty namespace,
+/// which a [`crate::verification::BatchVerifier`] may be unable to omit.
+pub(crate) fn build_signed_message(label: &'static str, value: &impl BorshSerialize) -> [u8; 33] {
+    let mut message = [0; 33];
+    message[1..].copy_from_slice(&compute_hash(label, value));
+    message
+}
+
 /// An Ed25519 private key.
 #[derive(Clone)]
 pub struct SigningKey(Zeroizing<ed25519_zebra::SigningKey>);
@@ -60,9 +68,9 @@ impl SigningKey {
         self.0.verification_key().into()
     }
 
-    /// Signs `compute_hash(label, value)`.
+    /// Signs `compute_hash(label, value)`, preceded by a zero byte.
     pub fn sign_value(&self, label: &'static str, value: &impl BorshSerialize) -> Signature {
-        Signature(self.0.sign(&compute_hash(label, value)).to_bytes())
+        Signature(self.0.sign(&build_signed_message(label, value)).to_bytes())
     }
 }
 
@@ -80,6 +88,6 @@ pub fn verify_signature(
     signature: &Signature,
 ) -> Result<(), SignatureError> {
     ed25519_zebra::VerificationKey::try_from(*public_key)
-        .and_then(|key| key.verify(&signature.0.into(), &compute_hash(label, value)))
+        .and_then(|key| key.verify(&signature.0.into(), &build_signed_message(label, value)))
         .map_err(|_| SignatureError { label })
 }

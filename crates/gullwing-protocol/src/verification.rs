@@ -1,15 +1,14 @@
 //! Verification errors, and the batching of Ed25519 checks.
 //!
 //! A `prepare_*` function performs every check of its `verify_*` counterpart except the Ed25519 equations,
-//! which it defers in a [`Prepared`] value. Checking many together costs about half as much.
+//! which it defers in a [`Prepared`] value. Checking many together costs a fraction as much.
 
 use borsh::BorshSerialize;
 use ed25519_zebra::batch;
 use rand::CryptoRng;
 
-use crate::hash::compute_hash;
 use crate::request::Refusal;
-use crate::signature::Signature;
+use crate::signature::{Signature, build_signed_message};
 use crate::time::Epoch;
 
 /// The check that a fragment, receipt, authorization or tombstone failed.
@@ -96,8 +95,43 @@ macro_rules! define_verified_type {
 }
 pub(crate) use define_verified_type;
 
+/// One Ed25519 equation.
+#[derive(Clone, Copy)]
+pub struct SignedMessage {
+    /// The encoded public key.
+    pub public_key: [u8; 32],
+    /// A zero byte and a hash.
+    pub message: [u8; 33],
+    /// The signature of `message`.
+    pub signature: Signature,
+}
+
+impl SignedMessage {
+    fn to_item(self) -> batch::Item {
+        (self.public_key.into(), self.signature.0.into(), &self.message).into()
+    }
+
+    /// Returns whether the signature is valid under ZIP 215.
+    pub fn is_valid(&self) -> bool {
+        self.to_item().verify_single().is_ok()
+    }
+}
+
+/// Returns `true` only if every signature [is valid](SignedMessage::is_valid). After `false` each is checked by itself.
+pub type BatchVerifier = fn(&[SignedMessage], &mut dyn CryptoRng) -> bool;
+
+/// The [`BatchVerifier`] of the library that also verifies single signatures.
+pub fn verify_portably(items: &[SignedMessage], rng: &mut dyn CryptoRng) -> bool {
+    if let [item] = items {
+        return item.is_valid();
+    }
+    let mut verifier = batch::Verifier::new();
+    items.iter().for_each(|item| verifier.queue(item.to_item()));
+    verifier.verify(rng).is_ok()
+}
+
 struct SignatureCheck {
-    item: batch::Item,
+    item: SignedMessage,
     error: VerifyError,
     passed_in_batch: bool,
 }
@@ -110,7 +144,7 @@ pub struct Prepared<T> {
 }
 
 impl<T> Prepared<T> {
-    /// Withholds `value`, and fails with `error` unless `signature` covers `compute_hash(label, content)`.
+    /// Withholds `value`, and fails with `error` unless `signature` covers `label` and `content`.
     pub(crate) fn new(
         value: T,
         public_key: [u8; 32],
@@ -118,14 +152,14 @@ impl<T> Prepared<T> {
         signature: Signature,
         error: VerifyError,
     ) -> Self {
-        let item = (public_key.into(), signature.0.into(), &compute_hash(label, &content)).into();
+        let item = SignedMessage { public_key, message: build_signed_message(label, &content), signature };
         Self { value, checks: vec![SignatureCheck { item, error, passed_in_batch: false }] }
     }
 
     /// Checks each signature that no [`SignatureBatch`] has accepted, and releases the value.
     pub fn finish(self) -> Result<T, VerifyError> {
         for check in self.checks {
-            check_condition(check.passed_in_batch || check.item.verify_single().is_ok(), check.error)?;
+            check_condition(check.passed_in_batch || check.item.is_valid(), check.error)?;
         }
         Ok(self.value)
     }
@@ -154,19 +188,21 @@ pub struct SignatureBatch<'a> {
 impl<'a> SignatureBatch<'a> {
     /// The most signatures in one equation. Larger equations gain little, and one invalid signature sends
     /// its whole equation to single verification.
-    const MAX_EQUATION_SIZE: usize = 32;
+    const MAX_EQUATION_SIZE: usize = 64;
 
     /// Adds the signatures of `prepared`.
     pub fn add<T>(&mut self, prepared: &'a mut Prepared<T>) {
         self.checks.extend(&mut prepared.checks);
     }
 
-    /// Checks the signatures together. [`Prepared::finish`] then identifies the invalid ones.
-    pub fn verify(mut self, rng: &mut impl CryptoRng) {
-        for checks in self.checks.chunks_mut(Self::MAX_EQUATION_SIZE).filter(|checks| checks.len() > 1) {
-            let mut verifier = batch::Verifier::new();
-            checks.iter().for_each(|check| verifier.queue(check.item.clone()));
-            if verifier.verify(&mut *rng).is_ok() {
+    /// Checks the signatures together with `verifier`. [`Prepared::finish`] then identifies the invalid ones.
+    pub fn verify(mut self, verifier: BatchVerifier, rng: &mut impl CryptoRng) {
+        // Equal sizes avoid a small last equation, whose fixed cost would dominate.
+        let equation_count = self.checks.len().div_ceil(Self::MAX_EQUATION_SIZE).max(1);
+        let equation_size = self.checks.len().div_ceil(equation_count).max(1);
+        for checks in self.checks.chunks_mut(equation_size) {
+            let items: Vec<_> = checks.iter().map(|check| check.item).collect();
+            if verifier(&items, rng) {
                 checks.iter_mut().for_each(|check| check.passed_in_batch = true);
             }
         }
@@ -180,6 +216,6 @@ pub fn verify_batch<T>(
 ) -> Vec<Result<T, VerifyError>> {
     let mut batch = SignatureBatch::default();
     items.iter_mut().flatten().for_each(|prepared| batch.add(prepared));
-    batch.verify(rng);
+    batch.verify(verify_portably, rng);
     items.into_iter().map(|item| item?.finish()).collect()
 }

@@ -2,6 +2,8 @@
 
 mod commit;
 mod delayed_responses;
+#[cfg(target_arch = "x86_64")]
+mod ifma_verifier;
 mod operation;
 mod subscriptions;
 
@@ -17,7 +19,7 @@ use gullwing_protocol::receipt::VerifiedReceipt;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::VerifiedTombstone;
-use gullwing_protocol::verification::{Prepared, SignatureBatch};
+use gullwing_protocol::verification::{BatchVerifier, Prepared, SignatureBatch, verify_portably};
 use gullwing_transport::onion::{DestinationLayer, SequenceNumber};
 use rand::CryptoRng;
 use tokio::time::Instant;
@@ -83,7 +85,7 @@ impl MailboxService {
         for operation in operations.iter_mut().flat_map(|(_, operation)| operation) {
             operation.add_signatures(&mut batch);
         }
-        batch.verify(&mut context.rng);
+        batch.verify(select_verifier(), &mut context.rng);
         for (id, operation) in operations {
             if let Err(refusal) = operation.and_then(|operation| self.apply_operation(context, id, operation)) {
                 self.send_response(context, id, Response::Refused(refusal));
@@ -286,6 +288,15 @@ impl MailboxService {
         self.channels.remove_expired(now);
         self.subscriptions.remove_expired(now);
     }
+}
+
+/// Returns the fastest verifier for this processor.
+fn select_verifier() -> BatchVerifier {
+    #[cfg(target_arch = "x86_64")]
+    if ifma_verifier::is_accelerated() {
+        return ifma_verifier::verify_signatures;
+    }
+    verify_portably
 }
 
 fn compute_group(context: &RelayContext, mailbox: &VerifiedAuthorization) -> PlacementGroup {

@@ -65,6 +65,7 @@ fn prints_the_vectors_of_a_new_envelope() {
     let (fragments, token_id) = (fixture.seal_part(), fixture.token.token().compute_id());
     let epoch_key = fixture.recipient.derive_epoch_key(&NETWORK_ID, EPOCH);
     for (name, bytes) in [
+        ("authorization", encode_value(&epoch_key.sign_authorization(&RELAY_ID, &ChannelBinding([5; 32])))),
         ("message_id", encode_value(&fixture.part.seed.derive_id())),
         ("manifest", encode_value(&fragments[0].manifest)),
         ("envelope", fragments[..3].iter().flat_map(|fragment| fragment.data.clone()).collect()),

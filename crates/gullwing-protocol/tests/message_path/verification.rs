@@ -10,7 +10,7 @@ use gullwing_protocol::request::ChannelBinding;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::verify_tombstone;
-use gullwing_protocol::verification::{SignatureBatch, VerifyError, verify_batch};
+use gullwing_protocol::verification::{SignatureBatch, VerifyError, verify_batch, verify_portably};
 
 use crate::fixture::{EPOCH, Fixture, NETWORK_ID, RELAY_ID, create_rng};
 
@@ -117,7 +117,7 @@ fn a_batch_identifies_exactly_its_invalid_members() {
         let mut batch = SignatureBatch::default();
         batch.add(&mut put);
         batch.add(&mut receipt);
-        batch.verify(&mut create_rng());
+        batch.verify(verify_portably, &mut create_rng());
         assert_eq!((put.finish().is_ok(), receipt.finish().is_ok()), (true, index == 0));
     }
 }
