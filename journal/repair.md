@@ -114,3 +114,44 @@ failed run's files were gone, so it is not known which of them occurred there.
 A candidate that does get a grant and then fails is still bound to that index, and the test of a stalled fsync still fails
 with 1 of 300 seeds (13). The test on real processes then passed 9 of 9 runs, which proves little for so rare a failure. The
 survival measurement was repeated: 3,000 new weeks without a loss, and the longest repair took 92 s.
+
+## The four remaining seeds
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 48 | Audits were memoryless, and each covered three of four holders: no audit of the liar in 0.3% of hours | Each audit covers all holders, at most 48 rounds apart. The random rate is halved |
+| 96, 154 | Candidates acted on an exclusion up to a minute before the helpers knew of it. Those that knew granted, the rest refused, and three candidates were bound to one index. Their retries then coincided | A relay that adopts an exclusion asks all members for a round, and repairs in its next one |
+| 13 | Two helpers had recovered from the stall and two had not. The next candidate found three without a reservation | Probes report reservations, and a takeover waits for them, at most three rounds. A stalled retry reserves during its commit too |
+
+The earlier guess for 96 and 154, a retry without a reservation, was only the last step. Reserving for retries would have hidden
+the bound candidates, and delayed the takeover from a full disk. Seeds 0 to 299 now pass these tests.
+
+## The choice of index
+
+Each relay is bound to one index, so the repairs of a token are a matching that is built online, and a wrong choice is permanent.
+
+| Option | Result |
+| --- | --- |
+| Unbind a relay that says that it lost its fragment | A liar collects k |
+| Record every holder's index after each put | A probe and a slot write per fragment, and none yet for a new envelope |
+| Prefer indexes without a grant | Kept. It knows nothing before the first repair or audit |
+| A candidate takes the index to which it is bound, and the others leave it | Kept |
+| Infer a wiped holder's index from its neighbours, since senders assign in rank order | Kept. It needs no state, and a wrong guess is no worse than the old arbitrary one |
+
+Seed 161 then failed, having passed by luck: the sender had given one relay two fragments, and the only candidate rebuilt the
+one that did not count. Probes now report all stored indexes. One candidate for two silent holders, of which one will return,
+remains a guess.
+
+## Two sets of helpers
+
+A hedged put makes six holders, so with the default coding a relay that reached both sides of a partition obtained two indexes.
+With the one that it can conceal from the sender, that is k. A test reproduced the two.
+
+| Rule for a new grant | Result |
+| --- | --- |
+| Fewer than k active members are silent | Stops repair after the third departure while the validators are down |
+| Fewer than k fell silent together | Built. A test showed that the larger side of a partition then repairs nothing without a new directory |
+| The same, unless the helper's side is the larger | Kept. `docs/replication.md` lists what it leaves open |
+
+A helper cannot tell a departure from a partition, so closing the rest costs repairs whenever the validators are unreachable. That
+would risk saved messages to protect ciphertext.

@@ -62,13 +62,12 @@ Candidates now take the indexes that no answering relay has first.
 `the_only_candidate_rebuilds_a_lost_index_and_not_that_of_an_inactive_holder` fails without that. A holder that is silent
 during the repair and returns later can still use up a candidate, as `docs/replication.md` states.
 
-**Seed 6871, `unrepaired`: not fixed.** It is that remaining case, with 4-of-7 on nine relays. While three holders were
-silent, the candidates rebuilt their indexes 1, 2 and 3, and not index 5, which a damaged disk had lost. The holder of 2 then
-returned without its fragment, still bound to 2. So the envelope stays at six indexes until a new member joins. A candidate
-cannot tell a silent holder's index from a lost one, unless an earlier repair recorded it. Preferring the indexes without a
-grant would use that record, but was not tried.
+**Seed 6871, `unrepaired`: fixed.** With 4-of-7 on nine relays, relay 1 lost index 5 to a damaged disk while three holders
+were silent. It rebuilt index 2, whose holder later returned without its fragment, still bound to 2. Nobody was left for 5.
+The first diagnosis said that a candidate cannot tell a lost index from a silent holder's. The trace showed that the candidate
+was the relay that had lost it, ranked between the holders of 4 and 6. See [the choice of index](repair.md#the-choice-of-index).
 
-**Seed 1714, `late_deletion`: not fixed.** The coding is 2-of-3, and two messages had the same history.
+**Seed 1714, `late_deletion`: fixed.** The coding is 2-of-3, and two messages had the same history.
 
 | Time | Event |
 | --- | --- |
@@ -78,16 +77,7 @@ grant would use that record, but was not tried.
 | 181 to 194 s | Two of each second seal's three holders lose their disks, within 13 s and 3 s. One fragment remains |
 | 340 s | The recipient delivers the first seal, which is then erased everywhere |
 
-The message id is inside the envelope, so the recipient cannot relate the remaining fragment to the delivered message. It
-signs no tombstone, and the fragment and its address stay until they expire. The checker is right by the workload format's
-definition, and is unchanged.
-
-| Option | Why not |
-| --- | --- |
-| The recipient or the holder deletes an envelope with fewer than k fragments | Loses a saved message whose other holders are only offline |
-| The sender deletes it | It has erased its keys, and does not know that the other seal was delivered |
-| The checker exempts envelopes with fewer than k fragments | Also hides a tombstone that missed one holder, unless limited to undelivered seals, and is less strict even then |
-| A tag in the private manifest, keyed by the message id and bound to the token, that the recipient tests against its deliveries | Would fix it, and the fragments of an interrupted first seal too. Not built: it changes the format, authorizes deletion without decryption, and needs an analysis of what a seized phone could link |
+The recipient could not relate the remaining fragment to the delivered message. [Seal tags](seal-tags.md) fixed that.
 
 ## A week of churn
 
