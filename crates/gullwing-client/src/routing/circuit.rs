@@ -27,6 +27,8 @@ use super::sample::{Growth, Samples};
 const MAX_IDLE_CIRCUIT_COUNT: usize = 32;
 /// The assumed round-trip time from the guard to a destination before one was measured.
 const INITIAL_RELAY_ROUND_TRIP_TIME: Duration = Duration::from_millis(200);
+/// Bounds how much a middle can slow its own replacement by answering slowly.
+const MAX_RELAY_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// What a circuit serves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
@@ -133,8 +135,6 @@ pub(super) struct Circuit {
     middles_version: Option<u64>,
     growth: Growth,
     pub silent_hops: SilentHops,
-    /// When the guard refused a session, for each refusal since the last response.
-    pub refusal_times: Vec<Instant>,
     /// From the guard to a destination and back.
     pub relay_round_trip: RoundTripEstimator,
 }
@@ -155,6 +155,11 @@ impl Circuit {
             self.middles_version = Some(directory.version());
         }
         &self.middles
+    }
+
+    /// Returns the share of a request's hedge timeout that is spent beyond the guard.
+    pub(crate) fn get_relay_timeout(&self) -> Duration {
+        self.relay_round_trip.get_timeout().min(MAX_RELAY_TIMEOUT)
     }
 
     pub(crate) fn has_reply_since(&self, time: Instant) -> bool {
@@ -199,7 +204,6 @@ impl CircuitTable {
                 middles_version: None,
                 growth: Growth::default(),
                 silent_hops: SilentHops::default(),
-                refusal_times: Vec::new(),
                 relay_round_trip: RoundTripEstimator::new(INITIAL_RELAY_ROUND_TRIP_TIME),
             },
         };

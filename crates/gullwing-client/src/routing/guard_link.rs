@@ -66,6 +66,8 @@ pub(super) struct GuardLink {
     /// The relays that the guard's last status reported as silent. They affect only paths through this guard.
     pub silent_relays: Vec<RelayIndex>,
     pub last_received_at: Instant,
+    /// When the guard last refused a session.
+    pub refused_at: Option<Instant>,
     /// The extension of this link's timers for the queueing delay in the guard's last status.
     queueing_allowance: Duration,
     probe_sent_at: Option<Instant>,
@@ -189,9 +191,10 @@ impl GuardLinks {
         self.links.iter().map(|link| link.guard)
     }
 
-    /// Returns the link to the first responsive one of `guards`.
+    /// Returns the link to the first responsive one of `guards` that has refused no session, or else refused earliest.
     pub(crate) fn find_responsive_link(&self, guards: &[RelayIndex], now: Instant) -> Option<&GuardLink> {
-        guards.iter().filter_map(|&guard| self.find_link(guard)).find(|link| link.is_responsive(now))
+        let links = guards.iter().filter_map(|&guard| self.find_link(guard));
+        links.filter(|link| link.is_responsive(now)).min_by_key(|link| link.refused_at)
     }
 
     pub(crate) fn get_failure_time(&self, guard: RelayIndex) -> Option<Instant> {
@@ -247,6 +250,7 @@ impl GuardLinks {
             status: None,
             silent_relays: Vec::new(),
             last_received_at: now,
+            refused_at: None,
             queueing_allowance: Duration::ZERO,
             probe_sent_at: None,
             set,

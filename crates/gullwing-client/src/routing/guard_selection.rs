@@ -125,7 +125,11 @@ impl Core {
             let mut guards = state.samples.get_guards(&state.directory, query.set);
             guards.retain(|guard| !query.excluded_guards.contains(guard));
             remove_opposite_half(state, &mut guards, query, parallel_count, now);
-            if let Some(link_id) = select_open_link(&mut state.links, &guards, now) {
+            let get_refusal_rank = |guard| refusals.and_then(|record| record.get_rank(guard));
+            let open_rank = state.links.find_responsive_link(&guards, now).map(|link| get_refusal_rank(link.guard));
+            if open_rank == Some(None)
+                && let Some(link_id) = select_open_link(&mut state.links, &guards, now)
+            {
                 return LinkSelection::Ready(link_id);
             }
             if let Some(hedge_time) =
@@ -133,10 +137,15 @@ impl Core {
             {
                 return LinkSelection::Pending(hedge_time);
             }
-            let next_guard = find_next_guard(&state.links, refusals, &guards, query, now);
+            // A connected guard that has refused a session is asked again only after the others.
+            let next_guard = find_next_guard(&state.links, refusals, &guards, query, now)
+                .filter(|&guard| open_rank.is_none_or(|rank| get_refusal_rank(guard) < rank));
             if let Some(guard) = next_guard.and_then(|guard| state.directory.get_relay(guard)) {
                 state.links.start_link(self, guard, query.set, now);
             } else if !(can_grow && state.samples.try_grow_guards(query.set, self.clock.now())) {
+                if let Some(link_id) = select_open_link(&mut state.links, &guards, now) {
+                    return LinkSelection::Ready(link_id);
+                }
                 let has_link = guards.iter().any(|&guard| state.links.find_link(guard).is_some());
                 let retry_time = now + state.links.round_trip.get_timeout().min(LINK_TIMEOUT);
                 return if has_link { LinkSelection::Pending(retry_time) } else { LinkSelection::Unavailable };

@@ -111,7 +111,7 @@ impl Refusals {
         if now >= record.foreground_retry_time {
             let background_delay = match congestion {
                 // One guard's claim must not stop the failover to the next.
-                _ if record.refusal_count == 0 => Duration::ZERO,
+                _ if record.refusal_count == 0 || record.guards.len() == 1 => Duration::ZERO,
                 Congestion::Mild => rng.random_range(SHORT_BACKGROUND_DELAY),
                 Congestion::Severe => rng.random_range(LONG_BACKGROUND_DELAY),
             };
@@ -119,6 +119,11 @@ impl Refusals {
             record.foreground_retry_time = now + record.backoff.next_delay(rng);
             record.background_retry_time = now + background_delay;
         }
+    }
+
+    /// Ends the backoff of `set`, unless the request that was answered was sent before the last refusal.
+    pub(crate) fn record_admission(&mut self, set: GuardSet, sent_at: Instant) {
+        self.0.retain(|record| record.set != set || sent_at < record.foreground_retry_time);
     }
 
     /// Ends the backoff of `set`.

@@ -44,12 +44,16 @@ pub static TOKEN_SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| {
 pub struct Faults {
     /// Relays that drop everything.
     pub silent_relays: BTreeSet<RelayIndex>,
-    /// Whether guards and middles know which relays are silent.
+    /// The pairs of relays of which the first cannot reach the second.
+    pub broken_links: BTreeSet<(RelayIndex, RelayIndex)>,
+    /// Whether guards and middles know which relays they cannot reach.
     pub is_silence_detected: bool,
     /// The relays that guards report as silent, truthfully or not.
     pub reported_relays: Vec<RelayIndex>,
     /// Guards that answer probes and forward nothing.
     pub dropping_guards: BTreeSet<RelayIndex>,
+    /// Guards that answer every request with `Overloaded`.
+    pub shedding_guards: BTreeSet<RelayIndex>,
     pub is_device_offline: bool,
     /// A guard whose directory updates do not verify.
     pub forging_guard: Option<RelayIndex>,
@@ -67,6 +71,10 @@ pub struct Faults {
 }
 
 impl Faults {
+    pub fn is_unreachable(&self, source: RelayIndex, target: RelayIndex) -> bool {
+        self.silent_relays.contains(&target) || self.broken_links.contains(&(source, target))
+    }
+
     pub fn get_congestion(&self) -> Congestion {
         if self.is_congestion_mild { Congestion::Mild } else { Congestion::Severe }
     }

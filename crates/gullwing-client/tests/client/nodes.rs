@@ -107,7 +107,10 @@ impl Nodes {
                     Cell::FromGuard { tag, layer: Err(ForwardFailure::NotAdmitted(faults.get_congestion())) },
                 )]
             }
-            Cell::ToGuard { tag, middle, .. } if faults.silent_relays.contains(&middle) => {
+            Cell::ToGuard { tag, .. } if faults.shedding_guards.contains(&guard) => {
+                vec![(Duration::ZERO, Cell::FromGuard { tag, layer: Err(ForwardFailure::Overloaded) })]
+            }
+            Cell::ToGuard { tag, middle, .. } if faults.is_unreachable(guard, middle) => {
                 let refusal = Cell::FromGuard { tag, layer: Err(ForwardFailure::Unreachable) };
                 Vec::from_iter(faults.is_silence_detected.then_some((Duration::ZERO, refusal)))
             }
@@ -119,7 +122,8 @@ impl Nodes {
                 let channel_ids = layers.map(|layer| read_channel_id(layer)).collect();
                 self.observations.push(Observation { guard, middle, destinations, channel_ids });
                 let seal_reply = |reply| Ok(channel.seal_response(&vec![reply], &mut rand::rng()).unwrap());
-                let replies = forwards.into_iter().flat_map(|forward| self.forward_request(forward, faults, time));
+                let replies =
+                    forwards.into_iter().flat_map(|forward| self.forward_request(middle, forward, faults, time));
                 replies
                     .map(|(delay, reply)| {
                         (delay + faults.queueing_delay, Cell::FromGuard { tag, layer: seal_reply(reply) })
@@ -130,10 +134,16 @@ impl Nodes {
         }
     }
 
-    fn forward_request(&mut self, forward: Forward, faults: &Faults, time: Timestamp) -> Vec<(Duration, Reply)> {
+    fn forward_request(
+        &mut self,
+        middle: RelayIndex,
+        forward: Forward,
+        faults: &Faults,
+        time: Timestamp,
+    ) -> Vec<(Duration, Reply)> {
         let Forward { destination, layer } = forward;
         let secret = match destination {
-            Destination::Relay(relay) if faults.silent_relays.contains(&relay) => {
+            Destination::Relay(relay) if faults.is_unreachable(middle, relay) => {
                 let refusal = Reply { destination, layer: Err(ForwardFailure::Unreachable) };
                 return Vec::from_iter(faults.is_silence_detected.then_some((RELAY_ROUND_TRIP_TIME, refusal)));
             }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use gullwing_client::{PollMode, SendStatus};
 use gullwing_protocol::directory::RelayIndex;
+use itertools::Itertools as _;
 use tokio::time::{Instant, sleep};
 
 use crate::device::{Device, find_route};
-use crate::network::{DAY, TestNetwork};
+use crate::network::{DAY, Faults, TestNetwork};
 use crate::user::{User, create_conversation};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -65,17 +66,21 @@ async fn refused_connections_reduce_the_load_of_routine_polls_and_expose_no_new_
 }
 
 #[tokio::test(start_paused = true)]
-async fn refused_sessions_reduce_the_load_of_routine_polls_and_keep_the_guard() {
+async fn refused_sessions_reduce_the_load_of_routine_polls_and_expose_no_new_guard() {
     let (network, alice, bob) = create_conversation();
-    bob.run_poll(PollMode::Routine).await;
-    alice.save_text("bob", "text").await;
+    alice.save_text("bob", "first").await;
     take_connection_counts(&network);
+    bob.run_poll(PollMode::Routine).await;
+    alice.save_text("bob", "second").await;
     network.lock().faults.guards_refusing_sessions = list_all_relays(&network);
+    network.lock().faults.guards_refusing_connections = list_all_relays(&network);
     poll_during_overload(&bob).await;
     let cell_count = network.lock().nodes.refused_cell_count;
-    assert!((1..10).contains(&cell_count), "cell_count={cell_count}");
-    assert_eq!(take_connection_counts(&network), (0, 0));
-    network.lock().faults.guards_refusing_sessions.clear();
+    let (connection_count, guard_count) = take_connection_counts(&network);
+    // The first connection was admitted.
+    let refusal_count = cell_count + connection_count - 1;
+    assert!(cell_count > 0 && refusal_count < 10 && guard_count <= 5, "{refusal_count} refusals, {guard_count} guards");
+    network.lock().faults = Faults::default();
     assert_routine_polls_recover(&bob).await;
 }
 
@@ -116,8 +121,8 @@ async fn a_send_leaves_a_guard_that_always_refuses() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn routine_polls_leave_a_guard_that_falsely_reports_overload() {
-    for (is_refusing, is_new_connection, timeout_s) in [(true, true, 40), (true, false, 300), (false, true, 8)] {
+async fn one_routine_poll_leaves_a_guard_that_falsely_reports_overload() {
+    for (is_refusing, is_new_connection, timeout_s) in [(true, true, 2), (true, false, 2), (false, true, 8)] {
         let (network, alice, bob) = create_conversation();
         bob.run_poll(PollMode::Routine).await;
         let guard = network.lock().connections[0];
@@ -132,27 +137,28 @@ async fn routine_polls_leave_a_guard_that_falsely_reports_overload() {
         if is_new_connection {
             bob.suspend();
         }
-        let receive = async {
-            while bob.receive_texts(PollMode::Routine).await.is_empty() {
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        assert!(tokio::time::timeout(Duration::from_secs(timeout_s), receive).await.is_ok(), "timeout_s={timeout_s}");
+        let texts = tokio::time::timeout(Duration::from_secs(timeout_s), bob.receive_texts(PollMode::Routine)).await;
+        assert_eq!(texts.unwrap(), ["text"], "is_refusing={is_refusing}, is_new_connection={is_new_connection}");
     }
+}
+
+/// Returns Bob's guards in order of preference, which is the order in which he dials them while he is offline.
+async fn find_receive_guards() -> Vec<RelayIndex> {
+    let (network, _alice, bob) = create_conversation();
+    network.lock().faults.is_device_offline = true;
+    bob.run_poll(PollMode::Routine).await;
+    network.lock().connections.iter().copied().unique().collect()
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_guard_cannot_starve_a_client_that_restarts_between_polls() {
-    // Every iteration has the same seeds, so the earlier ones find the second guard.
-    let mut guards = Vec::new();
+    let guards = find_receive_guards().await;
     for (guard_count, is_congestion_mild, expected_counts) in
         [(1, true, [1, 0]), (1, false, [1, 0]), (2, false, [0, 1])]
     {
         let (network, alice, mut bob) = create_conversation();
         bob.run_poll(PollMode::Routine).await;
-        guards.push(network.lock().connections[0]);
         alice.save_text("bob", "text").await;
-        network.lock().connections.clear();
         network.lock().faults.guards_refusing_connections.extend(&guards[..guard_count]);
         network.lock().faults.is_congestion_mild = is_congestion_mild;
         for expected_count in expected_counts {
@@ -160,7 +166,6 @@ async fn a_guard_cannot_starve_a_client_that_restarts_between_polls() {
             sleep(Duration::from_secs(900)).await;
             assert_eq!(bob.receive_texts(PollMode::Routine).await.len(), expected_count);
         }
-        guards = network.lock().connections.clone();
     }
 }
 

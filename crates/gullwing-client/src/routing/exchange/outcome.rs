@@ -1,5 +1,6 @@
 //! The handling of responses, refusals and timeouts, and the attribution of a failure to one hop.
 
+use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::request::Response;
 use gullwing_transport::cell::{Congestion, ForwardFailure};
 use tokio::time::Instant;
@@ -7,15 +8,14 @@ use tokio::time::Instant;
 use super::request::{Attempt, AttemptState, MAX_ATTEMPT_COUNT, Page, PendingRequest};
 use super::{EventKind, Exchange, RequestId};
 use crate::routing::circuit::{Circuit, Delivery, Hop, Outcome};
-use crate::routing::{RoutingError, State};
+use crate::routing::sample::SAMPLE_LENGTH;
+use crate::routing::{Priority, RoutingError, State};
 
-/// The number of reports that a destination did not take a request, after which the request fails. Each attempt
-/// uses another middle, so one middle cannot cause that.
-const MAX_DESTINATION_FAILURE_COUNT: usize = 2;
+/// The number of middles that report a destination as overloaded before a background request fails. Any other request
+/// tries the whole sample, because several middles may be unable to reach a destination that another one reaches.
+const MAX_OVERLOAD_REPORT_COUNT: usize = 2;
 /// The number of failed paths through one guard after which the circuit uses the next guard.
 const MAX_PATH_FAILURE_COUNT: usize = 3;
-/// The number of consecutive refused sessions beyond which the circuit uses the next guard.
-const MAX_REFUSED_SESSION_COUNT: usize = 8;
 
 impl Exchange {
     pub(super) fn handle_delivery(&mut self, state: &mut State, delivery: Delivery) {
@@ -51,27 +51,21 @@ impl Exchange {
                 circuit.silent_hops.insert(Hop::Destination(request.destination), now);
                 self.events.extend(request.mark_late());
                 let failure_count = request.count_attempts(|attempt| attempt.state == AttemptState::DestinationFailed);
-                if failure_count >= MAX_DESTINATION_FAILURE_COUNT {
+                let is_deferrable = failure == ForwardFailure::Overloaded && self.priority == Priority::Background;
+                if failure_count >= if is_deferrable { MAX_OVERLOAD_REPORT_COUNT } else { SAMPLE_LENGTH } {
                     self.fail_request(circuit, request_id, failure.into());
                 }
             }
         }
     }
 
-    /// Backs off, and keeps the guard, since another would cost a handshake and new channels. A guard that refuses
-    /// what an honest one admits, or refuses persistently, is replaced.
+    /// Backs off, and ranks the guard after the others. The refusals of cells that were sent together count once.
     fn handle_refused_session(&self, state: &mut State, attempt: &Attempt, congestion: Congestion, now: Instant) {
-        let (circuit, guard) = (state.circuits.get_circuit(self.circuit_id), attempt.id.path_id.guard);
-        if circuit.refusal_times.last().is_some_and(|&time| attempt.sent_at <= time) {
-            return;
-        }
-        circuit.refusal_times.push(now);
-        state.refusals.record_refusal(self.circuit_id.guard_set, guard, congestion, &mut state.rng);
-        let is_first_session =
-            state.links.get_link(attempt.link_id).is_some_and(|link| link.is_in_first_session(attempt.sent_at));
-        if is_first_session || circuit.refusal_times.len() > MAX_REFUSED_SESSION_COUNT {
-            circuit.silent_hops.insert(Hop::Guard(guard), now);
-            circuit.refusal_times = vec![now];
+        if let Some(link) = state.links.get_link_mut(attempt.link_id)
+            && link.refused_at < Some(attempt.sent_at)
+        {
+            link.refused_at = Some(now);
+            state.refusals.record_refusal(self.circuit_id.guard_set, link.guard, congestion, &mut state.rng);
         }
     }
 
@@ -84,9 +78,7 @@ impl Exchange {
         let is_push = response.is_push();
         if !is_push && std::mem::replace(&mut attempt.state, AttemptState::Answered) != AttemptState::Answered {
             circuit.relay_round_trip.add_sample((now - attempt.sent_at).saturating_sub(link_round_trip_time));
-            if !std::mem::take(&mut circuit.refusal_times).is_empty() {
-                state.refusals.clear_record(self.circuit_id.guard_set);
-            }
+            state.refusals.record_admission(self.circuit_id.guard_set, attempt.sent_at);
         }
         let fragment_event = attempt.page.add_response(response);
         let final_response = attempt.page.take_final_response();
@@ -144,11 +136,17 @@ impl Exchange {
             let attempt = &request.attempts[attempt_index];
             let destination_hop = Hop::Destination(request.destination);
             let is_guard_responsive = state.links.get_link(attempt.link_id).is_some_and(|link| link.is_responsive(now));
-            if !is_guard_responsive || attempt.state == AttemptState::Shed {
+            if !is_guard_responsive {
                 continue;
             }
-            let last_reply_at = circuit.get_path(attempt.id.path_id).and_then(|path| path.last_reply_at);
-            if last_reply_at > Some(attempt.sent_at) || circuit.silent_hops.contains(destination_hop, now) {
+            // A subscription shows that the guard forwards, and its late requests are retried although none is needed.
+            if self.subscriptions.is_empty() {
+                detect_guard_failure(request, attempt.id.path_id.guard, circuit, now);
+            }
+            if attempt.state == AttemptState::Shed {
+                continue;
+            }
+            if attempt.has_path_replied(circuit) || circuit.silent_hops.contains(destination_hop, now) {
                 // The caller now asks a substitute, which usually makes the retry unnecessary.
                 if !request.is_late {
                     request.transmit_time = Some(now + (now - attempt.sent_at));
@@ -167,16 +165,21 @@ impl Exchange {
     }
 }
 
+/// Marks `guard` as silent if several attempts through it got no reply from their middle, for whatever reason.
+fn detect_guard_failure(request: &PendingRequest, guard: RelayIndex, circuit: &mut Circuit, now: Instant) {
+    let attempts = request.attempts.iter().filter(|attempt| attempt.id.path_id.guard == guard);
+    let failures = attempts.filter(|attempt| attempt.state.is_path_failure() || !attempt.has_path_replied(circuit));
+    if failures.count() >= MAX_PATH_FAILURE_COUNT {
+        circuit.silent_hops.insert(Hop::Guard(guard), now);
+    }
+}
+
 /// Marks the middle of an attempt as silent, and its guard too if several middles have failed behind it.
 fn record_path_failure(request: &mut PendingRequest, attempt_index: usize, circuit: &mut Circuit, now: Instant) {
     let attempt = &request.attempts[attempt_index];
     let (path_id, sent_at) = (attempt.id.path_id, attempt.sent_at);
     circuit.silent_hops.insert(Hop::Middle(path_id.middle), now);
-    let failure_count =
-        request.count_attempts(|attempt| attempt.state.is_path_failure() && attempt.id.path_id.guard == path_id.guard);
-    if failure_count >= MAX_PATH_FAILURE_COUNT {
-        circuit.silent_hops.insert(Hop::Guard(path_id.guard), now);
-    }
+    detect_guard_failure(request, path_id.guard, circuit, now);
     if request.count_attempts(|attempt| attempt.sent_at >= sent_at && !attempt.state.is_path_failure()) == 0 {
         request.transmit_time = Some(now);
     }

@@ -62,6 +62,13 @@ pub(crate) struct Attempt {
     pub page: Page,
 }
 
+impl Attempt {
+    /// Returns whether its middle has replied to any request since it was sent.
+    pub(crate) fn has_path_replied(&self, circuit: &mut Circuit) -> bool {
+        circuit.get_path(self.id.path_id).is_some_and(|path| path.last_reply_at > Some(self.sent_at))
+    }
+}
+
 /// The responses to one attempt. Two attempts of a fetch may see different mailbox contents, so they are not merged.
 #[derive(Default)]
 pub(crate) struct Page {
@@ -141,10 +148,10 @@ impl PendingRequest {
     }
 
     pub(crate) fn extend_deadline(&mut self, circuit: &Circuit, link_round_trip_time: Duration, now: Instant) {
+        let timeout = link_round_trip_time * 8 + circuit.get_relay_timeout() * 4;
         let min_timeout =
             if circuit.id.direction() == Direction::Send { MIN_SEND_TIMEOUT } else { MIN_RECEIVE_TIMEOUT };
-        let relay_timeout = circuit.relay_round_trip.get_timeout().min(min_timeout);
-        self.deadline = Some(now + min_timeout.max(link_round_trip_time * 8 + relay_timeout * 2));
+        self.deadline = Some(now + min_timeout.max(timeout));
     }
 
     /// Returns whether several paths have timed out, and nothing has arrived on the circuit since the first attempt.
@@ -157,7 +164,7 @@ impl PendingRequest {
     pub(crate) fn resume_slow_attempt(&mut self, circuit: &mut Circuit) {
         if let Some(attempt) = self.attempts.last_mut()
             && attempt.state == AttemptState::PathTimedOut
-            && circuit.get_path(attempt.id.path_id).is_some_and(|path| path.last_reply_at > Some(attempt.sent_at))
+            && attempt.has_path_replied(circuit)
         {
             (attempt.state, self.transmit_time) = (AttemptState::Sent, None);
         }
@@ -175,7 +182,7 @@ impl PendingRequest {
     /// its own may be queued behind them.
     pub(crate) fn get_hedge_time(&self, circuit: &mut Circuit, links: &GuardLinks) -> Option<Instant> {
         let attempt = self.attempts.last().filter(|_| self.transmit_time.is_none())?;
-        let timeout = links.get_link(attempt.link_id)?.get_expected_delay() + circuit.relay_round_trip.get_timeout();
+        let timeout = links.get_link(attempt.link_id)?.get_expected_delay() + circuit.get_relay_timeout();
         let hedge_time = attempt.postponed_at.unwrap_or(attempt.sent_at) + timeout.mul_f64(attempt.timeout_factor);
         let last_reply_at = circuit.get_path(attempt.id.path_id)?.last_reply_at;
         Some(last_reply_at.map_or(hedge_time, |time| (time + MIN_MARGIN).clamp(hedge_time, hedge_time + timeout * 4)))

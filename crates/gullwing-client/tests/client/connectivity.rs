@@ -1,0 +1,88 @@
+//! Sends and polls when relays are running, but some cannot reach others.
+
+use std::time::Duration;
+
+use gullwing_client::{PollMode, SendStatus};
+use gullwing_protocol::directory::RelayIndex;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+
+use crate::device::{Device, find_route};
+use crate::network::TestNetwork;
+use crate::user::create_conversation;
+
+/// Returns the first `middle_count` middles of a [`Device`], by silencing each on a separate network.
+async fn find_middles(middle_count: u8) -> Vec<RelayIndex> {
+    let network = TestNetwork::new();
+    let (device, mut middles) = (Device::new(&network, middle_count.into()), Vec::new());
+    for id in 0..middle_count {
+        device.save_message(id).await;
+        middles.push(network.lock().nodes.observations.last().unwrap().middle);
+        network.set_silent_relays(&middles);
+    }
+    middles
+}
+
+fn break_links(network: &TestNetwork, sources: &[RelayIndex], targets: &[RelayIndex]) {
+    let links = sources.iter().flat_map(|&source| targets.iter().map(move |&target| (source, target)));
+    network.lock().faults.broken_links.extend(links);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_finds_the_middle_that_reaches_the_storage_relays() {
+    let (route, middles, network) = (find_route().await, find_middles(4).await, TestNetwork::new());
+    break_links(&network, &middles, &route.preference_list[4..]);
+    network.lock().faults.is_silence_detected = true;
+    assert!(Device::new(&network, 1).save_message(0).await < Duration::from_secs(5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_leaves_a_guard_that_sheds_every_cell() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.lock().faults.shedding_guards.insert(route.guard);
+    assert!(Device::new(&network, 1).save_message(0).await < Duration::from_secs(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_leaves_a_guard_that_forwards_nothing_after_the_storage_relays_were_silent() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let device = Device::new(&network, 1);
+    network.set_silent_relays(&route.preference_list[4..]);
+    network.lock().faults.is_silence_detected = true;
+    device.send_bytes(0, 10).await.unwrap_err();
+    network.set_silent_relays(&[]);
+    network.lock().faults.dropping_guards.insert(route.guard);
+    assert!(device.save_message(0).await < Duration::from_secs(4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_leaves_a_middle_that_became_slow_and_then_silent() {
+    let (network, alice, bob) = create_conversation();
+    for delay_s in [0, 4, 9] {
+        network.lock().faults.queueing_delay = Duration::from_secs(delay_s);
+        assert!(bob.run_poll(PollMode::Routine).await.is_complete);
+    }
+    network.lock().faults.queueing_delay = Duration::ZERO;
+    let middle = network.lock().nodes.observations[0].middle;
+    network.set_silent_relays(&[middle]);
+    alice.save_text("bob", "text").await;
+    assert_eq!(bob.receive_texts(PollMode::Routine).await, ["text"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delivers_although_half_of_the_links_between_relays_are_broken() {
+    for seed in 0..16 {
+        let ((network, alice, bob), mut rng) = (create_conversation(), StdRng::seed_from_u64(seed));
+        let relays: Vec<_> = network.genesis.directory.relays.iter().map(|relay| relay.index).collect();
+        break_links(&network, &relays, &relays);
+        network.lock().faults.broken_links.retain(|_| rng.random_bool(0.5));
+        network.lock().faults.is_silence_detected = seed % 2 == 0;
+        alice.mint_tokens(1);
+        let report = alice.send("bob", b"text", Duration::from_secs(300)).await.unwrap();
+        assert_eq!(report.status, SendStatus::Saved, "seed={seed}");
+        for _ in 0..5 {
+            bob.run_poll(PollMode::Full).await;
+        }
+        assert_eq!(bob.list_received_texts(), ["text"], "seed={seed}");
+    }
+}
