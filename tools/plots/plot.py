@@ -14,6 +14,7 @@ Row = dict[str, Any]
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 # The stages of workloads/scaling/relays-*.toml, in seconds.
 POLL_STAGE, FIRST_MESSAGE_STAGE, MESSAGE_STAGE = range(10, 30), range(30, 40), range(70, 110)
+DRAIN_END = 120
 MAX_COST_RATIO = 1.5
 # The stages of workloads/fleet.toml, in seconds.
 WARMUP_END, PEAK_STAGE, ROLLOVER_WINDOW = 60, (240, 720), (480, 540)
@@ -46,11 +47,27 @@ def draw_costs(axes: Axes, operation: str, costs_by_size: dict[int, list[float]]
     axes.plot(sizes, medians)
     for size in sizes:
         axes.plot([size] * len(costs_by_size[size]), costs_by_size[size], "C0.")
-        print(f"{operation}, {size} relays:", ", ".join(f"{cost:.2f}" for cost in sorted(costs_by_size[size])), "ms")
     axes.axhline(MAX_COST_RATIO * medians[0], color="black", linestyle=":", label=f"{MAX_COST_RATIO} × smallest")
     axes.set(xscale="log", xlabel="relays", ylabel=f"relay CPU per {operation} (ms)", ylim=(0, None))
     axes.set_xticks(sizes, [str(size) for size in sizes])
     axes.legend(loc="lower right")
+
+
+def format_costs(costs_ms: list[float]) -> str:
+    text = f"{median(costs_ms):#.3g}"
+    return f"{text} ({min(costs_ms):#.3g}–{max(costs_ms):#.3g})" if len(costs_ms) > 1 else text
+
+
+def print_scaling_table(columns: list[dict[int, list[float]]]) -> None:
+    reports = read_rows(DOCS_DIRECTORY / "data/scaling/reports.jsonl")
+    sizes = sorted(columns[0])
+    for size in sizes:
+        service_cpu_s = median(report["service_cpu_s"] for report in reports if report["workload"] == f"relays-{size}")
+        cells = " | ".join(format_costs(column[size]) for column in columns)
+        print(f"| {size:,} | {cells} | {service_cpu_s / DRAIN_END:.2f} |")
+    ratios = [max(map(median, column.values())) / median(column[sizes[0]]) for column in columns]
+    cells = " | ".join(f"{'**Missed:** ' if ratio > MAX_COST_RATIO else ''}{ratio:.2f}" for ratio in ratios)
+    print(f"| Largest ratio to {sizes[0]}; target {MAX_COST_RATIO} | {cells} | |")
 
 
 def plot_scaling() -> None:
@@ -62,6 +79,7 @@ def plot_scaling() -> None:
     for axes, (operation, costs_by_size) in zip(figure.subplots(1, len(costs)), costs.items(), strict=True):
         draw_costs(axes, operation, costs_by_size)
     figure.savefig(DOCS_DIRECTORY / "scaling.png")
+    print_scaling_table(list(costs.values()))
 
 
 def plot_fleet() -> None:
