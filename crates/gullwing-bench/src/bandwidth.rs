@@ -1,8 +1,8 @@
 //! The bytes that one phone transfers in a day.
 //!
-//! A production client talks TLS to production relays and an issuer, on simulated time. The directory lists a whole
-//! fleet under churn, of which only the relays that a client needs are started. The phone closes its connections
-//! after every poll and every send, which is the worst case.
+//! A production client uses its real datagram sessions and TLS links with production relays and an issuer, on simulated
+//! time. The directory lists a whole fleet under churn, of which only the relays that a client needs are started.
+//! The phone closes its connections after every poll and every send, which is the worst case.
 
 mod directory;
 mod fleet;
@@ -20,6 +20,7 @@ use rand::{RngExt as _, SeedableRng as _};
 use serde::Serialize;
 
 use self::fleet::Fleet;
+use crate::plan::UdpAccess;
 use crate::simulate::credentials::get_signer;
 use crate::simulate::world::run_simulation;
 
@@ -44,12 +45,15 @@ pub struct BandwidthOptions {
     /// The length of each message in bytes.
     #[arg(long, default_value_t = 256)]
     pub message_length: usize,
+    /// Whether the phone can use UDP.
+    #[arg(long, default_value = "on")]
+    device_udp: UdpAccess,
     /// Seeds the keys, the churn and the schedule.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
 
-/// TCP payload bytes in both directions, from noon to noon.
+/// TCP and UDP payload bytes in both directions, from noon to noon.
 #[derive(Debug, Default, Serialize)]
 pub struct DailyBytes {
     /// The sum of the next two.
@@ -104,10 +108,12 @@ fn build_schedule(options: &BandwidthOptions, message_count: usize) -> Vec<(Dura
 /// Returns the phone, and one client whose mailboxes are all its contacts.
 fn create_clients(
     fleet: &Arc<Fleet>,
+    udp: UdpAccess,
     byte_count: &Arc<AtomicU64>,
     message_count: usize,
 ) -> anyhow::Result<(Client, Client)> {
-    let (phone, peer) = (fleet.create_client(Arc::clone(byte_count))?, fleet.create_client(Arc::default())?);
+    let phone = fleet.create_client(0, udp, Arc::clone(byte_count))?;
+    let peer = fleet.create_client(1, udp, Arc::default())?;
     for name in (0..CONTACT_COUNT).map(format_contact_name) {
         phone.add_contact(&name, &peer.create_mailbox(&name)?)?;
     }
@@ -135,7 +141,7 @@ async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyho
     let fleet = Fleet::start(options.relay_count, options.seed).await?;
     fleet.advance_calendar(DAY / 2).await?;
     let byte_count = Arc::default();
-    let (phone, peer) = create_clients(&fleet, &byte_count, message_count)?;
+    let (phone, peer) = create_clients(&fleet, options.device_udp, &byte_count, message_count)?;
     phone.import_directory(&fleet.get_directory().encode_file())?;
     let (mut result, body) = (DailyBytes::default(), vec![0; options.message_length]);
     for (time, action) in build_schedule(options, message_count) {

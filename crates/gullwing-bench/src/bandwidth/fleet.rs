@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -23,11 +23,11 @@ use gullwing_protocol::voucher::Voucher;
 use gullwing_relay::RelayError;
 use gullwing_runtime::clock::Clock as _;
 use gullwing_transport::cell::Cell;
-use gullwing_transport::link::{Greeting, Handshake, Link, LinkProtocol, Network};
+use gullwing_transport::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
-use rand::SeedableRng as _;
 use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -36,10 +36,11 @@ use tokio_util::task::AbortOnDropHandle;
 use super::DAY;
 use super::directory::{Population, certify_directory, serve_link};
 use super::sockets::{Listeners, MemorySockets};
+use crate::plan::UdpAccess;
 use crate::simulate::clock::{MachineClock, WorldClock};
 use crate::simulate::credentials::MemoryCredentials;
 use crate::simulate::keys::WorldKeys;
-use crate::simulate::network::Machine;
+use crate::simulate::network::{DatagramSockets, Machine, Packet, Route, SimulatedNetwork, Tap, Transit};
 use crate::simulate::server::ServerEnvironment;
 
 /// One-way delays. Those between relays differ, so that a middle's replies do not all share a cell. They are short,
@@ -59,7 +60,21 @@ pub(crate) struct Fleet {
     started_relays: Mutex<BTreeMap<RelayIndex, AbortOnDropHandle<Result<(), RelayError>>>>,
     credentials: Arc<MemoryCredentials>,
     listeners: Listeners,
+    datagram_network: Arc<SimulatedNetwork>,
     rng: Mutex<StdRng>,
+}
+
+fn get_delays(machine: Machine) -> Range<Duration> {
+    if matches!(machine, Machine::Client(_)) { DEVICE_DELAYS } else { RELAY_DELAYS }
+}
+
+/// Gives each pair of machines one delay.
+fn build_delay_tap(mut rng: StdRng) -> impl Tap {
+    let mut delays = BTreeMap::new();
+    move |Route { source, destination, .. }, _: Packet<'_>, transit: &mut Transit| {
+        let pair @ (_, other): (Machine, Machine) = (source.min(destination), source.max(destination));
+        transit.delay = *delays.entry(pair).or_insert_with(|| rng.random_range(get_delays(other)));
+    }
 }
 
 impl Fleet {
@@ -82,10 +97,13 @@ impl Fleet {
             started_relays: Mutex::default(),
             credentials: Arc::new(MemoryCredentials::new(&genesis)),
             listeners: Listeners::default(),
+            datagram_network: Arc::default(),
             rng: Mutex::new(rng),
             genesis,
         });
-        let (network, directory) = (fleet.create_node_network(&validator), fleet.directory.subscribe());
+        fleet.datagram_network.add_tap(build_delay_tap(fleet.fork_rng()));
+        let (network, directory) =
+            (fleet.create_node_network(Machine::Validator, &validator), fleet.directory.subscribe());
         let mut links = network.listen(&Machine::Validator.get_address(), LinkProtocol::Ledger, None).await?;
         tokio::spawn(async move {
             while let Some(link) = links.next().await {
@@ -110,16 +128,30 @@ impl Fleet {
         self.credentials.create_voucher(&self.genesis, 10_000, &mut self.fork_rng())
     }
 
-    /// Creates a client whose traffic is added to `byte_count`.
-    pub(crate) fn create_client(self: &Arc<Self>, byte_count: Arc<AtomicU64>) -> anyhow::Result<Client> {
-        let network = TlsNetwork::for_client(self.create_sockets(DEVICE_DELAYS, byte_count));
+    /// Creates client `index`, whose traffic is added to `byte_count`.
+    pub(crate) fn create_client(
+        self: &Arc<Self>,
+        index: u32,
+        udp: UdpAccess,
+        byte_count: Arc<AtomicU64>,
+    ) -> anyhow::Result<Client> {
+        let machine = Machine::Client(index);
+        let network = TlsNetwork::for_client(self.create_sockets(machine, Arc::clone(&byte_count)));
+        self.datagram_network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            if let Packet::Datagram { length, .. } = packet
+                && [route.source, route.destination].contains(&machine)
+            {
+                byte_count.fetch_add(length as u64, Ordering::Relaxed);
+                transit.copy_count = (udp != UdpAccess::Blocked).into();
+            }
+        });
         Ok(Client::new(Environment {
             clock: self.clock.clone(),
             network: Arc::new(DeviceNetwork { fleet: Arc::clone(self), network }),
             store: Arc::new(MemoryStore::default()),
             rng: self.fork_rng(),
             directory_cache: DirectoryCache::new(Arc::clone(&self.genesis)),
-            routing_options: RoutingOptions::default(),
+            routing_options: RoutingOptions { uses_datagrams: udp != UdpAccess::Off, ..RoutingOptions::default() },
         })?)
     }
 
@@ -185,17 +217,19 @@ impl Fleet {
         clock.set_skew(0);
     }
 
-    fn create_sockets(&self, delays: Range<Duration>, byte_count: Arc<AtomicU64>) -> Arc<MemorySockets> {
+    fn create_sockets(&self, machine: Machine, byte_count: Arc<AtomicU64>) -> Arc<MemorySockets> {
+        self.datagram_network.start_machine(machine, None);
         Arc::new(MemorySockets {
             listeners: Arc::clone(&self.listeners),
-            delays,
+            delays: get_delays(machine),
+            datagrams: DatagramSockets::new(&self.datagram_network, machine),
             byte_count,
             rng: Mutex::new(self.fork_rng()),
         })
     }
 
-    fn create_node_network(&self, identity: &SigningKey) -> Arc<dyn Network> {
-        Arc::new(TlsNetwork::for_node(self.create_sockets(RELAY_DELAYS, Arc::default()), identity))
+    fn create_node_network(&self, machine: Machine, identity: &SigningKey) -> Arc<dyn Network> {
+        Arc::new(TlsNetwork::for_node(self.create_sockets(machine, Arc::default()), identity))
     }
 
     fn create_environment(&self, machine: Machine, identity: &SigningKey) -> ServerEnvironment {
@@ -203,7 +237,7 @@ impl Fleet {
             machine,
             genesis: Arc::clone(&self.genesis),
             clock: Arc::new(MachineClock::new(Arc::clone(&self.clock))),
-            network: self.create_node_network(identity),
+            network: self.create_node_network(machine, identity),
             disk: Default::default(),
             rng: self.fork_rng(),
         }
@@ -223,16 +257,30 @@ async fn start_middle(fleet: Arc<Fleet>, frame: Bytes) -> io::Result<Bytes> {
     Ok(frame)
 }
 
+fn start_middles_of_link(fleet: Arc<Fleet>, link: Link) -> Link {
+    Link { sink: Box::pin(link.sink.with(move |frame| start_middle(Arc::clone(&fleet), frame))), ..link }
+}
+
+impl DeviceNetwork {
+    async fn start_guard(&self, peer: NodeId) -> io::Result<()> {
+        let guard = self.fleet.get_directory().find_relay(&peer).ok_or(io::ErrorKind::HostUnreachable)?.index;
+        self.fleet.start_relay(guard).await;
+        Ok(())
+    }
+}
+
 #[async_trait]
 impl Network for DeviceNetwork {
     async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
-        let guard = self.fleet.get_directory().find_relay(&peer).ok_or(io::ErrorKind::HostUnreachable)?.index;
-        self.fleet.start_relay(guard).await;
+        self.start_guard(peer).await?;
         let (handshake, fleet) = (self.network.dial(peer, address, protocol).await?, Arc::clone(&self.fleet));
-        Ok(Box::pin(async move {
-            let link = handshake.await?;
-            Ok(Link { sink: Box::pin(link.sink.with(move |frame| start_middle(Arc::clone(&fleet), frame))), ..link })
-        }))
+        Ok(Box::pin(async move { Ok(start_middles_of_link(fleet, handshake.await?)) }))
+    }
+
+    async fn connect_datagrams(&self, peer: NodeId, address: &str, timeout: Duration) -> io::Result<DatagramLink> {
+        self.start_guard(peer).await?;
+        let session = self.network.connect_datagrams(peer, address, timeout).await?;
+        Ok(DatagramLink { link: start_middles_of_link(Arc::clone(&self.fleet), session.link), ..session })
     }
 
     async fn listen(

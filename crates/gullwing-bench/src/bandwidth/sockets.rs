@@ -10,13 +10,15 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::StreamExt as _;
 use futures::channel::mpsc;
-use gullwing_transport::socket::{ByteStream, IncomingStreams, Sockets};
+use gullwing_transport::socket::{ByteStream, DatagramChannel, DatagramSocket, IncomingStreams, Sockets};
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::io::{AsyncWriteExt as _, DuplexStream, ReadHalf, WriteHalf, duplex, split};
 use tokio::time::sleep;
 use tokio_util::io::ReaderStream;
+
+use crate::simulate::network::DatagramSockets;
 
 const BUFFER_LENGTH: usize = 1 << 16;
 /// The most writes in flight in one direction of a connection.
@@ -33,6 +35,8 @@ pub(crate) struct MemorySockets {
     /// The bytes of its outgoing connections, in both directions.
     pub byte_count: Arc<AtomicU64>,
     pub rng: Mutex<StdRng>,
+    /// Taps of their network delay and count the datagrams.
+    pub datagrams: DatagramSockets,
 }
 
 async fn forward_bytes(
@@ -72,5 +76,13 @@ impl Sockets for MemorySockets {
         let (sender, streams) = mpsc::unbounded();
         self.listeners.lock().insert(address.to_owned(), sender);
         Ok(streams.map(|stream| Ok(Box::new(stream) as Box<dyn ByteStream>)).boxed())
+    }
+
+    async fn bind_datagrams(&self, address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
+        self.datagrams.bind_datagrams(address).await
+    }
+
+    async fn connect_datagrams(&self, address: &str) -> io::Result<Box<dyn DatagramChannel>> {
+        self.datagrams.connect_datagrams(address).await
     }
 }

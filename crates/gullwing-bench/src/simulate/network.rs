@@ -5,6 +5,7 @@
 
 mod datagrams;
 mod pipe;
+mod session_frames;
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher as _, BuildHasherDefault, DefaultHasher};
@@ -19,7 +20,7 @@ use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_transport::datagram::DatagramEndpoint;
-use gullwing_transport::link::{Greeting, Handshake, Link, LinkProtocol, Network};
+use gullwing_transport::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
 use rand::SeedableRng as _;
@@ -79,6 +80,10 @@ pub struct Route {
 }
 
 impl Route {
+    fn for_datagrams(source: Machine, destination: Machine) -> Self {
+        Self { link_id: 0, protocol: LinkProtocol::Cells, source, destination }
+    }
+
     fn reverse(self) -> Self {
         Self { source: self.destination, destination: self.source, ..self }
     }
@@ -304,6 +309,13 @@ impl Network for Interface {
         };
         network.exchange_handshakes(route).await;
         Ok(Box::pin(self.clone().open_link(route, peer)))
+    }
+
+    async fn connect_datagrams(&self, peer: NodeId, address: &str, timeout: Duration) -> io::Result<DatagramLink> {
+        let sessions = self.sessions.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+        let session = sessions.connect_datagrams(peer, address, timeout).await?;
+        let route = Route::for_datagrams(self.machine, self.network.hosts.lock().by_address[address]);
+        Ok(DatagramLink { link: session_frames::tap_link(&self.network, route, session.link), ..session })
     }
 
     async fn listen(

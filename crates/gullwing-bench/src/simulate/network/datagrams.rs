@@ -8,7 +8,6 @@ use std::task::{Context, Poll, ready};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gullwing_transport::link::LinkProtocol;
 use gullwing_transport::socket::{ByteStream, DatagramChannel, DatagramSocket, IncomingStreams, Sockets};
 use parking_lot::Mutex;
 use tokio::io::ReadBuf;
@@ -124,7 +123,7 @@ impl DatagramSocket for Socket {
             let port = &network.hosts.lock().ports[get_port_index(address)];
             (port.machine, port.queue.clone())
         };
-        let route = Route { link_id: 0, protocol: LinkProtocol::Cells, source: *source, destination };
+        let route = Route::for_datagrams(*source, destination);
         let transit = network.plan_transit(route, Packet::Datagram { length: datagram.len(), frames });
         let (Some(queue), arrival) = (queue, Instant::now() + transit.delay) else { return };
         for _ in 0..transit.copy_count {
