@@ -35,38 +35,41 @@ impl From<gullwing_client::Client> for Client {
 #[uniffi::export(async_runtime = "tokio")]
 impl Client {
     /// Creates an identity on the network whose `network.toml` has the content `network`. Never overwrites one.
-    #[uniffi::constructor(default(socks5_proxy = None))]
+    #[uniffi::constructor(default(socks5_proxy = None, is_tcp_only = false))]
     pub async fn create(
         data_directory: String,
         passphrase: String,
         network: String,
         socks5_proxy: Option<String>,
+        is_tcp_only: bool,
     ) -> Result<Self, GullwingError> {
         let genesis = Genesis::from_toml(&network).map_err(GullwingError::from_parse_error)?;
-        let options = ClientOptions { socks5_proxy };
+        let options = ClientOptions { socks5_proxy, is_tcp_only };
         Ok(gullwing_client::Client::create(Path::new(&data_directory), &passphrase, genesis, options).await?.into())
     }
 
     /// Opens the identity in `data_directory`.
-    #[uniffi::constructor(default(socks5_proxy = None))]
+    #[uniffi::constructor(default(socks5_proxy = None, is_tcp_only = false))]
     pub async fn open(
         data_directory: String,
         passphrase: String,
         socks5_proxy: Option<String>,
+        is_tcp_only: bool,
     ) -> Result<Self, GullwingError> {
-        let options = ClientOptions { socks5_proxy };
+        let options = ClientOptions { socks5_proxy, is_tcp_only };
         Ok(gullwing_client::Client::open(Path::new(&data_directory), &passphrase, options).await?.into())
     }
 
     /// Creates the identity of `backup` in `data_directory`, under the backup's passphrase.
-    #[uniffi::constructor(default(socks5_proxy = None))]
+    #[uniffi::constructor(default(socks5_proxy = None, is_tcp_only = false))]
     pub async fn restore_backup(
         data_directory: String,
         passphrase: String,
         backup: Vec<u8>,
         socks5_proxy: Option<String>,
+        is_tcp_only: bool,
     ) -> Result<Self, GullwingError> {
-        let (directory, options) = (Path::new(&data_directory), ClientOptions { socks5_proxy });
+        let (directory, options) = (Path::new(&data_directory), ClientOptions { socks5_proxy, is_tcp_only });
         Ok(gullwing_client::Client::restore_backup(directory, &passphrase, backup, options).await?.into())
     }
 

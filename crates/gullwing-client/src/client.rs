@@ -37,6 +37,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 pub struct ClientOptions {
     /// The `host:port` of a SOCKS5 proxy that carries every connection.
     pub socks5_proxy: Option<String>,
+    /// Whether UDP is never tried, as with a proxy. Each new connection then takes one more round trip.
+    pub is_tcp_only: bool,
 }
 
 type EventHandler = Arc<dyn Fn(Event) + Send + Sync>;
@@ -100,7 +102,7 @@ impl Client {
             store,
             rng: rand::make_rng(),
             directory_cache: DirectoryCache::new(Arc::new(genesis)),
-            routing_options: RoutingOptions::default(),
+            routing_options: RoutingOptions { uses_datagrams: !options.is_tcp_only, ..RoutingOptions::default() },
         })
     }
 

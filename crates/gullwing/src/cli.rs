@@ -25,6 +25,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory as _, Parser, Subcommand};
+use gullwing_client::ClientOptions;
 
 use self::context::{Context, block_on, parse_address};
 use self::output::{Output, escape_text};
@@ -47,6 +48,9 @@ struct Arguments {
     #[arg(long = "socks5", value_name = "HOST:PORT", global = true, env = "GULLWING_SOCKS5")]
     #[arg(value_parser = parse_address)]
     socks5_proxy: Option<String>,
+    /// Never connect a client over UDP. Given to `init` or `restore`, it applies to all later commands
+    #[arg(long = "tcp-only", global = true)]
+    is_tcp_only: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -122,7 +126,8 @@ enum Command {
 pub fn run_command_line() -> ExitCode {
     let arguments = Arguments::parse();
     crate::process::init_logging("error,gullwing=info,gullwing_client=warn");
-    let context = Context::new(arguments.data_directory, arguments.socks5_proxy, Output { is_json: arguments.json });
+    let options = ClientOptions { socks5_proxy: arguments.socks5_proxy, is_tcp_only: arguments.is_tcp_only };
+    let context = Context::new(arguments.data_directory, options, Output { is_json: arguments.json });
     run_command(&context, arguments.command).unwrap_or_else(|error| {
         if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
             eprintln!("error: {}", escape_text(&format!("{error:#}")));

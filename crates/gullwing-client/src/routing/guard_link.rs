@@ -220,6 +220,8 @@ impl GuardLinks {
                 self.transports.record_failure(link.guard);
             }
             connecting_count += 1;
+            // A session would overtake the TCP connection to a preferred guard.
+            is_hedge |= link.transport == Transport::Tcp;
             is_hedge |= !link.is_awaited() || now >= link.started_at + self.round_trip.get_timeout();
         }
         if !core.options.uses_datagrams
@@ -275,7 +277,10 @@ impl GuardLinks {
         self.round_trip.add_sample(round_trip_time);
         if let Some(link) = self.get_link_mut(id) {
             link.round_trip.add_sample(round_trip_time);
-            link.transport = if loss.is_some() { Transport::Datagrams } else { Transport::Tcp };
+            link.transport = Transport::Tcp;
+            if loss.is_some() {
+                (link.transport, link.handshake_started_at) = (Transport::Datagrams, Some(link.started_at));
+            }
             link.loss = loss;
         }
     }

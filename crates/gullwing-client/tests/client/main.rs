@@ -17,4 +17,5 @@ mod store;
 mod superseded;
 mod synchronization;
 mod tokens;
+mod transports;
 mod user;

@@ -19,7 +19,7 @@ use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_transport::cell::{Cell, Congestion};
-use gullwing_transport::link::{Greeting, Handshake, Link, LinkProtocol, Network};
+use gullwing_transport::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, LossMonitor, Network};
 use gullwing_transport::onion::OnionSecret;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
@@ -40,8 +40,23 @@ pub static TOKEN_SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| {
     TokenSigner::from_pkcs8(FIRST_EPOCH, key).unwrap()
 });
 
+/// What the device's network does with the datagrams of a session.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum DatagramDelivery {
+    #[default]
+    Unsupported,
+    Complete,
+    HandshakeOnly,
+    Blocked,
+}
+
 #[derive(Default)]
 pub struct Faults {
+    pub datagrams: DatagramDelivery,
+    /// Guards whose host runs and whose ports are closed.
+    pub stopped_guards: BTreeSet<RelayIndex>,
+    /// For how long a guard's process delays a handshake that its host has received.
+    pub handshake_delays: BTreeMap<RelayIndex, Duration>,
     /// Relays that drop everything.
     pub silent_relays: BTreeSet<RelayIndex>,
     /// The pairs of relays of which the first cannot reach the second.
@@ -83,8 +98,9 @@ impl Faults {
 pub struct NetworkState {
     pub faults: Faults,
     pub nodes: Nodes,
-    /// The guard of each connection attempt.
+    /// The guard of each TCP connection attempt, and of each attempt to open a datagram session.
     pub connections: Vec<RelayIndex>,
+    pub hellos: Vec<RelayIndex>,
     pub handshake_count: usize,
     pub open_link_count: usize,
     rng: StdRng,
@@ -133,6 +149,7 @@ impl TestNetwork {
             faults: Faults::default(),
             nodes: Nodes::new(DirectoryView::from_genesis(&genesis), relay_secrets, issuer_secret),
             connections: Vec::new(),
+            hellos: Vec::new(),
             handshake_count: 0,
             open_link_count: 0,
             rng: StdRng::seed_from_u64(0),
@@ -203,32 +220,61 @@ impl TestNetwork {
             stream: responses.boxed(),
         }
     }
+
+    fn find_guard(&self, peer: NodeId) -> RelayIndex {
+        self.lock().nodes.directory.find_relay(&peer).unwrap().index
+    }
+
+    /// Waits for the host of `guard` to answer the first packet of a connection.
+    async fn wait_for_host(&self, guard: RelayIndex) -> io::Result<()> {
+        let is_dropped = |faults: &Faults| faults.is_device_offline || faults.silent_relays.contains(&guard);
+        if is_dropped(&self.lock().faults) {
+            return std::future::pending().await;
+        }
+        sleep(DEVICE_ROUND_TRIP_TIME).await;
+        if self.lock().faults.stopped_guards.contains(&guard) {
+            Err(io::ErrorKind::ConnectionRefused.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Runs the guard's part of a handshake, whose answer arrives after `network_delay`.
+    async fn accept_link(self, peer: NodeId, network_delay: Duration) -> io::Result<Link> {
+        let guard = self.find_guard(peer);
+        let is_refused = self.lock().faults.guards_refusing_connections.contains(&guard);
+        self.lock().handshake_count += usize::from(!is_refused);
+        let guard_delay = self.lock().faults.handshake_delays.get(&guard).copied().unwrap_or_default();
+        sleep(network_delay + guard_delay).await;
+        if is_refused { Err(self.lock().faults.get_congestion().into()) } else { Ok(self.serve_link(guard, peer)) }
+    }
 }
 
 #[async_trait]
 impl Network for TestNetwork {
     async fn dial(&self, peer: NodeId, _: &str, _: LinkProtocol) -> io::Result<Handshake> {
-        let (guard, is_dropped) = {
-            let mut state = self.lock();
-            let guard = state.nodes.directory.find_relay(&peer).unwrap().index;
-            state.connections.push(guard);
-            (guard, state.faults.is_device_offline || state.faults.silent_relays.contains(&guard))
-        };
-        if is_dropped {
+        let guard = self.find_guard(peer);
+        self.lock().connections.push(guard);
+        self.wait_for_host(guard).await?;
+        Ok(Box::pin(self.clone().accept_link(peer, DEVICE_ROUND_TRIP_TIME)))
+    }
+
+    async fn connect_datagrams(&self, peer: NodeId, _: &str, _: Duration) -> io::Result<DatagramLink> {
+        let guard = self.find_guard(peer);
+        let delivery = self.lock().faults.datagrams;
+        if delivery == DatagramDelivery::Unsupported {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        self.lock().hellos.push(guard);
+        if delivery == DatagramDelivery::Blocked {
             return std::future::pending().await;
         }
-        sleep(DEVICE_ROUND_TRIP_TIME).await;
-        let network = self.clone();
-        Ok(Box::pin(async move {
-            let is_refused = network.lock().faults.guards_refusing_connections.contains(&guard);
-            network.lock().handshake_count += usize::from(!is_refused);
-            sleep(DEVICE_ROUND_TRIP_TIME).await;
-            if is_refused {
-                Err(network.lock().faults.get_congestion().into())
-            } else {
-                Ok(network.serve_link(guard, peer))
-            }
-        }))
+        self.wait_for_host(guard).await?;
+        let mut link = self.clone().accept_link(peer, Duration::ZERO).await?;
+        if delivery == DatagramDelivery::HandshakeOnly {
+            link.stream = link.stream.take(1).chain(futures::stream::pending()).boxed();
+        }
+        Ok(DatagramLink { link, round_trip_time: DEVICE_ROUND_TRIP_TIME, loss: LossMonitor::default() })
     }
 
     async fn listen(&self, _: &str, _: LinkProtocol, _: Option<Greeting>) -> io::Result<BoxStream<'static, Link>> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use directories::ProjectDirs;
+use gullwing_client::ClientOptions;
 use gullwing_protocol::directory::{AddressError, validate_address};
 use gullwing_transport::host::Host;
 use gullwing_transport::socket::SystemSockets;
@@ -18,13 +19,13 @@ use crate::process::{raise_file_limit, watch_termination_signals};
 /// What every command receives.
 pub(super) struct Context {
     data_directory: Option<PathBuf>,
-    pub(super) socks5_proxy: Option<String>,
+    pub(super) client_options: ClientOptions,
     pub(super) output: Output,
 }
 
 impl Context {
-    pub(super) fn new(data_directory: Option<PathBuf>, socks5_proxy: Option<String>, output: Output) -> Self {
-        Self { data_directory, socks5_proxy, output }
+    pub(super) fn new(data_directory: Option<PathBuf>, client_options: ClientOptions, output: Output) -> Self {
+        Self { data_directory, client_options, output }
     }
 
     /// Returns `--data-dir`, or else the subdirectory `role` of the platform's data directory.
@@ -37,7 +38,10 @@ impl Context {
 
     /// Returns a host whose connections honour `--socks5`.
     pub(super) fn build_host(&self) -> Host {
-        Host { sockets: Arc::new(SystemSockets { socks5_proxy: self.socks5_proxy.clone() }), ..Host::default() }
+        Host {
+            sockets: Arc::new(SystemSockets { socks5_proxy: self.client_options.socks5_proxy.clone() }),
+            ..Host::default()
+        }
     }
 }
 

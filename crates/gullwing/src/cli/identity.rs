@@ -31,6 +31,8 @@ pub(super) struct InitArguments {
 #[serde(deny_unknown_fields)]
 struct ClientConfig {
     socks5_proxy: Option<String>,
+    #[serde(default)]
+    tcp_only: bool,
 }
 
 fn prompt_passphrase(prompt: &str) -> anyhow::Result<Zeroizing<String>> {
@@ -54,16 +56,18 @@ fn read_new_passphrase() -> anyhow::Result<Zeroizing<String>> {
 pub(super) fn read_client_options(context: &Context, data_directory: &Path) -> anyhow::Result<ClientOptions> {
     let path = data_directory.join(CONFIG_FILE_NAME);
     let config = if path.try_exists().with_path(&path)? { read_toml(&path)? } else { ClientConfig::default() };
-    Ok(ClientOptions { socks5_proxy: context.socks5_proxy.clone().or(config.socks5_proxy) })
+    let ClientOptions { socks5_proxy, is_tcp_only } = context.client_options.clone();
+    Ok(ClientOptions {
+        socks5_proxy: socks5_proxy.or(config.socks5_proxy),
+        is_tcp_only: is_tcp_only || config.tcp_only,
+    })
 }
 
-/// Stores the `--socks5` of a new identity, so that a later command without the option cannot connect directly.
+/// Stores the `--socks5` and `--tcp-only` of a new identity, so that a later command cannot omit them.
 pub(super) fn save_client_config(context: &Context, data_directory: &Path) -> anyhow::Result<()> {
-    if context.socks5_proxy.is_some() {
-        write_toml(
-            &data_directory.join(CONFIG_FILE_NAME),
-            &ClientConfig { socks5_proxy: context.socks5_proxy.clone() },
-        )?;
+    let ClientOptions { socks5_proxy, is_tcp_only } = context.client_options.clone();
+    if socks5_proxy.is_some() || is_tcp_only {
+        write_toml(&data_directory.join(CONFIG_FILE_NAME), &ClientConfig { socks5_proxy, tcp_only: is_tcp_only })?;
     }
     Ok(())
 }

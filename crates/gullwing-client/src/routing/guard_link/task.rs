@@ -92,7 +92,7 @@ impl LinkTask {
         let has_preferred_link = {
             let state = &mut *self.core.state.lock();
             let (preferred, _) = self.split_sample(state);
-            preferred.iter().filter_map(|&guard| state.links.find_link(guard)).any(|link| link.opened_at.is_none())
+            preferred.iter().filter_map(|&guard| state.links.find_link(guard)).any(GuardLink::is_awaited)
         };
         if has_preferred_link {
             sleep(started_at.elapsed() / PREFERENCE_DELAY_DIVISOR).await;

@@ -1,0 +1,107 @@
+//! The choice between datagram sessions and TCP. Durations are simulated.
+
+use std::time::Duration;
+
+use gullwing_client::routing::{Hedging, RoutingOptions};
+use tokio::time::{sleep, timeout};
+
+use crate::device::{Device, find_route};
+use crate::network::{DatagramDelivery, Faults, TestNetwork};
+use crate::user::create_conversation;
+
+fn create_network(datagrams: DatagramDelivery) -> TestNetwork {
+    let network = TestNetwork::new();
+    network.lock().faults.datagrams = datagrams;
+    network
+}
+
+/// Sends each message on a new connection, and returns the durations in milliseconds.
+async fn save_messages(device: &Device, ids: std::ops::Range<u8>) -> Vec<u128> {
+    let mut durations = Vec::new();
+    for id in ids {
+        durations.push(device.save_message(id).await.as_millis());
+        device.router.suspend();
+    }
+    durations
+}
+
+#[tokio::test(start_paused = true)]
+async fn saves_one_round_trip_sooner_unless_datagrams_are_turned_off() {
+    let network = create_network(DatagramDelivery::Complete);
+    let device = Device::new(&network, 2);
+    assert_eq!(save_messages(&device, 0..1).await, [400]);
+    assert!(network.lock().connections.is_empty());
+    let device = device.restart_with(RoutingOptions { uses_datagrams: false, ..RoutingOptions::default() });
+    assert_eq!(save_messages(&device, 1..2).await, [550]);
+    assert_eq!(network.lock().hellos.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waits_for_blocked_datagrams_once_even_across_restarts_and_returns_to_them() {
+    let network = create_network(DatagramDelivery::Blocked);
+    let device = Device::new(&network, 48);
+    assert!(save_messages(&device, 0..1).await[0] <= 850);
+    let device = device.restart();
+    assert_eq!(save_messages(&device, 1..15).await, [550; 14]);
+    assert!(network.lock().hellos.len() <= 2 * 4);
+    network.lock().faults.datagrams = DatagramDelivery::Complete;
+    assert_eq!(save_messages(&device, 15..17).await, [400; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uses_tcp_if_only_the_handshake_is_delivered() {
+    let network = create_network(DatagramDelivery::HandshakeOnly);
+    let durations = save_messages(&Device::new(&network, 32), 0..14).await;
+    assert!(durations.iter().filter(|&&duration| duration > 550).count() <= 3, "{durations:?}");
+    assert!(durations.iter().all(|&duration| duration < 1500), "{durations:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fails_over_no_later_than_with_tcp_and_uses_datagrams_again() {
+    let guard = find_route().await.guard;
+    let faults: [fn(&mut Faults, _) -> bool; 4] = [
+        |faults, guard| faults.silent_relays.insert(guard),
+        |faults, guard| faults.stopped_guards.insert(guard),
+        |faults, guard| faults.handshake_delays.insert(guard, Duration::from_secs(60)).is_none(),
+        |faults, guard| faults.guards_refusing_connections.insert(guard),
+    ];
+    for (index, add_fault) in faults.into_iter().enumerate() {
+        for hedging in [Hedging::Timer, Hedging::ImmediateDial, Hedging::ImmediateHandshake] {
+            let mut durations = Vec::new();
+            for datagrams in [DatagramDelivery::Unsupported, DatagramDelivery::Complete] {
+                let network = create_network(datagrams);
+                add_fault(&mut network.lock().faults, guard);
+                let device =
+                    Device::new(&network, 3).restart_with(RoutingOptions { hedging, ..RoutingOptions::default() });
+                durations.extend(save_messages(&device, 0..1).await);
+                network.lock().faults = Faults { datagrams: DatagramDelivery::Complete, ..Faults::default() };
+                assert_eq!(save_messages(&device, 1..3).await[1], 400, "fault {index}, {hedging:?}");
+            }
+            println!("fault {index}, {hedging:?}: {durations:?}");
+            assert!(durations[1] <= durations[0]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_guard_gets_no_second_handshake() {
+    let network = create_network(DatagramDelivery::Complete);
+    let relays = network.genesis.directory.relays.iter();
+    network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, Duration::from_millis(200))).collect();
+    assert_eq!(save_messages(&Device::new(&network, 1), 0..1).await, [600]);
+    assert_eq!(network.lock().handshake_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn subscribes_only_over_tcp() {
+    let (network, _alice, bob) = create_conversation();
+    network.lock().faults.datagrams = DatagramDelivery::Complete;
+    bob.run_poll(gullwing_client::PollMode::Routine).await;
+    assert!(network.lock().connections.is_empty());
+    assert!(!std::mem::take(&mut network.lock().hellos).is_empty());
+    assert!(timeout(Duration::from_secs(60), bob.follow()).await.is_err());
+    sleep(Duration::from_secs(1)).await;
+    let state = network.lock();
+    assert!(state.hellos.is_empty() && !state.connections.is_empty());
+    assert!(state.open_link_count <= state.connections.len());
+}
