@@ -70,6 +70,9 @@ pub struct CapacityOptions {
     /// Relays exchange cells over TCP only.
     #[arg(long)]
     no_datagram_links: bool,
+    /// Relays verify signatures with the experimental AVX-512 IFMA library.
+    #[arg(long)]
+    ifma_signature_verification: bool,
     /// Seeds the recipients and the payloads.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -114,9 +117,7 @@ pub async fn measure_capacity(options: &CapacityOptions) -> anyhow::Result<Capac
     let token_counts = BTreeMap::from([(emulator.plan.get_epoch(Time::ZERO), 2 * options.max_message_count as usize)]);
     let assignment = provision_machines(&emulator, &[address.ip()], &token_counts).await?.remove(0);
     assignment.install_nodes(run_directory.path())?;
-    if options.no_datagram_links {
-        disable_datagram_links(&emulator, run_directory.path())?;
-    }
+    configure_relays(options, &emulator, run_directory.path())?;
 
     let access = Arc::clone(&assignment.access);
     let machine = Machine::start_nodes(assignment, run_directory.path(), None)?;
@@ -130,10 +131,14 @@ pub async fn measure_capacity(options: &CapacityOptions) -> anyhow::Result<Capac
     result
 }
 
-fn disable_datagram_links(emulator: &Emulator, run_directory: &Path) -> anyhow::Result<()> {
+fn configure_relays(options: &CapacityOptions, emulator: &Emulator, run_directory: &Path) -> anyhow::Result<()> {
     for node in emulator.layout.nodes.iter().filter(|node| matches!(node.role, NodeRole::Relay(_))) {
         let data_directory = run_directory.join(node.role.format_name());
-        let config = RelayConfig { datagram_links: false, ..read_config(&data_directory)? };
+        let config = RelayConfig {
+            datagram_links: !options.no_datagram_links,
+            ifma_signature_verification: options.ifma_signature_verification,
+            ..read_config(&data_directory)?
+        };
         replace_file(&data_directory.join(CONFIG_FILE_NAME), config.to_commented_toml().as_bytes())?;
     }
     Ok(())

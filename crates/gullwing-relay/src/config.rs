@@ -32,6 +32,10 @@ pub struct RelayConfig {
     /// Whether the relay exchanges cells with other relays over UDP where it can. Without it each peer costs a TCP
     /// connection, and waits about half a second at first contact. See `journal/relay-links.md`.
     pub datagram_links: bool,
+    /// Whether clients' signatures are verified in eight AVX-512 IFMA lanes, on a processor that has them. That saves
+    /// about a tenth of a message's CPU time. It is off because the library's authors rate it as alpha, and nothing
+    /// checks again what it accepts. Turn it on for measurements, or once it is stable. See `journal/message-cost.md`.
+    pub ifma_signature_verification: bool,
 }
 
 impl RelayConfig {
@@ -45,6 +49,7 @@ impl RelayConfig {
             bandwidth_limit_per_second: DEFAULT_BANDWIDTH_LIMIT,
             connection_limit: DEFAULT_CONNECTION_LIMIT,
             datagram_links: true,
+            ifma_signature_verification: false,
         }
     }
 
@@ -67,6 +72,7 @@ impl RelayConfig {
             bandwidth_limit_per_second = self.bandwidth_limit_per_second,
             connection_limit = self.connection_limit,
             datagram_links = self.datagram_links,
+            ifma_signature_verification = self.ifma_signature_verification,
         )
     }
 }

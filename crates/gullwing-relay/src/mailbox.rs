@@ -53,6 +53,7 @@ pub(crate) struct MailboxService {
     store: Arc<dyn Store>,
     catch_up: CatchUpStatus,
     retirement: CancellationToken,
+    verifier: BatchVerifier,
     channels: Channels<DestinationLayer, Option<Box<VerifiedAuthorization>>>,
     subscriptions: Subscriptions,
     commit: GroupCommit,
@@ -64,6 +65,7 @@ impl MailboxService {
         store: Arc<dyn Store>,
         catch_up: CatchUpStatus,
         retirement: CancellationToken,
+        verifier: BatchVerifier,
         rng: &mut impl CryptoRng,
     ) -> Self {
         Self {
@@ -71,6 +73,7 @@ impl MailboxService {
             store,
             catch_up,
             retirement,
+            verifier,
             channels: Channels::new(Role::Storage, rng),
             subscriptions: Subscriptions::new(),
             delayed_responses: DelayedResponses::default(),
@@ -85,7 +88,7 @@ impl MailboxService {
         for operation in operations.iter_mut().flat_map(|(_, operation)| operation) {
             operation.add_signatures(&mut batch);
         }
-        batch.verify(select_verifier(), &mut context.rng);
+        batch.verify(self.verifier, &mut context.rng);
         for (id, operation) in operations {
             if let Err(refusal) = operation.and_then(|operation| self.apply_operation(context, id, operation)) {
                 self.send_response(context, id, Response::Refused(refusal));
@@ -290,13 +293,17 @@ impl MailboxService {
     }
 }
 
-/// Returns the fastest verifier for this processor.
-fn select_verifier() -> BatchVerifier {
-    #[cfg(target_arch = "x86_64")]
-    if ifma_verifier::is_accelerated() {
-        return ifma_verifier::verify_signatures;
+/// Returns the portable verifier, unless `allows_ifma` and the processor supports it.
+pub(crate) fn select_verifier(allows_ifma: bool) -> BatchVerifier {
+    match allows_ifma {
+        #[cfg(target_arch = "x86_64")]
+        true if ifma_verifier::is_accelerated() => ifma_verifier::verify_signatures,
+        true => {
+            tracing::warn!("ifma_signature_verification has no effect, because the processor lacks AVX-512 IFMA");
+            verify_portably
+        }
+        false => verify_portably,
     }
-    verify_portably
 }
 
 fn compute_group(context: &RelayContext, mailbox: &VerifiedAuthorization) -> PlacementGroup {

@@ -29,7 +29,7 @@ use crate::error::RelayError;
 use crate::event_loop::{EventLoop, EventSources};
 use crate::greeting::StatusSource;
 use crate::links::Links;
-use crate::mailbox::MailboxService;
+use crate::mailbox::{MailboxService, select_verifier};
 use crate::membership::{MembershipContext, MembershipStatus, Registration, load_directory, run_membership};
 use crate::metrics::{Metrics, StoreCollector};
 use crate::pacer::{Pacer, ThreadSleep};
@@ -174,7 +174,8 @@ impl Node {
             metrics,
         };
         let (store, retirement) = (Arc::clone(&self.store), self.inputs.retirement.clone());
-        let mailboxes = MailboxService::new(store, self.catch_up.clone(), retirement, &mut context.rng);
+        let verifier = select_verifier(self.inputs.config.ifma_signature_verification);
+        let mailboxes = MailboxService::new(store, self.catch_up.clone(), retirement, verifier, &mut context.rng);
         let sources = EventSources { directory: self.directory.subscribe(), to_replication, from_replication };
         let pacer = self.inputs.sleep_thread.map(Pacer::new);
         Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes).run(pacer, shutdown)).id())
