@@ -91,6 +91,12 @@ pub struct OutgoingMessage<'a> {
     pub seal: &'a SealFunction<'a>,
 }
 
+/// Returns whether relays accept puts for `epoch`, with half of the grace as a margin for their clocks.
+fn is_accepting_puts(router: &Router, epoch: Epoch) -> bool {
+    let calendar = &router.genesis().parameters.calendar;
+    (calendar.get_put_opening(epoch)..calendar.get_put_cutoff(epoch) - calendar.grace() / 2).contains(&router.now())
+}
+
 /// Puts messages on their storage relays.
 #[derive(Clone)]
 pub struct Sender {
@@ -124,18 +130,11 @@ impl Sender {
 
     async fn upload_message(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
         let stored_progress = self.store.read(|transaction| PROGRESS.get(transaction, &message.id))?;
-        let progress = match stored_progress.filter(|progress| self.is_accepting_puts(progress.epoch)) {
+        let progress = match stored_progress.filter(|progress| is_accepting_puts(&self.router, progress.epoch)) {
             Some(progress) => progress,
             None => self.seal_message(message).await?,
         };
         Upload::new(&self.router, &*self.store, message, progress).run().await
-    }
-
-    /// Returns whether relays accept puts for `epoch`, with half of the grace as a margin for their clocks.
-    fn is_accepting_puts(&self, epoch: Epoch) -> bool {
-        let calendar = &self.router.genesis().parameters.calendar;
-        (calendar.get_put_opening(epoch)..calendar.get_put_cutoff(epoch) - calendar.grace() / 2)
-            .contains(&self.router.now())
     }
 
     async fn seal_message(&self, message: &OutgoingMessage<'_>) -> Result<Progress, SendError> {
@@ -144,7 +143,7 @@ impl Sender {
             // Without a guard link nothing is sealed: an offline client would otherwise spend tokens in every epoch.
             let epoch = self.router.get_current_epoch();
             self.router.connect(self.router.get_send_guard_set(message.guard_half)).await?;
-            if self.is_accepting_puts(epoch)
+            if is_accepting_puts(&self.router, epoch)
                 && let Some(progress) = self.try_seal_message(message, epoch)?
             {
                 return Ok(progress);

@@ -1,7 +1,9 @@
 //! The sealing and retrying of the messages in the outbox.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -16,6 +18,7 @@ use gullwing_protocol::token::SpendableToken;
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{OUTBOX, SendReport, SendStatus, UNCLAIMED_REPORTS, delete_outbox_entry};
@@ -36,22 +39,34 @@ const FOLLOW_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The most messages that one retry of the outbox sends at once.
 const MAX_CONCURRENT_RETRIES: usize = 16;
 
-/// The messages that a task of this client is sending.
+/// The messages that a task of this client is sending, each with the signal that ends that task's backoff.
 #[derive(Default)]
-pub(crate) struct ActiveSends(Mutex<BTreeSet<MessageId>>);
+pub(crate) struct ActiveSends(Mutex<BTreeMap<MessageId, Arc<Notify>>>);
 
-struct SendGuard<'a>(&'a ActiveSends, MessageId);
+struct SendGuard<'a> {
+    active_sends: &'a ActiveSends,
+    id: MessageId,
+    retry_signal: Arc<Notify>,
+}
 
 impl ActiveSends {
     fn try_lock(&self, id: MessageId) -> Option<SendGuard<'_>> {
-        let is_locked = self.0.lock().insert(id);
-        is_locked.then(|| SendGuard(self, id))
+        let mut retry_signals = self.0.lock();
+        let Entry::Vacant(entry) = retry_signals.entry(id) else { return None };
+        Some(SendGuard { active_sends: self, id, retry_signal: Arc::clone(entry.insert(Arc::default())) })
+    }
+
+    /// Makes the task that is sending `id` retry now, if it is between two attempts.
+    fn end_backoff(&self, id: MessageId) {
+        if let Some(retry_signal) = self.0.lock().get(&id) {
+            retry_signal.notify_waiters();
+        }
     }
 }
 
 impl Drop for SendGuard<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().remove(&self.1);
+        self.active_sends.0.lock().remove(&self.id);
     }
 }
 
@@ -112,7 +127,11 @@ impl Client {
                         result => return result,
                     }
                 }
-                sleep(backoff.next_delay(&mut self.router().fork_rng())).await;
+                let delay = backoff.next_delay(&mut self.router().fork_rng());
+                match &guard {
+                    Some(guard) => _ = tokio::time::timeout(delay, guard.retry_signal.notified()).await,
+                    None => sleep(delay).await,
+                }
             }
         };
         match timeout_at(compute_deadline(timeout), transmission).await {
@@ -174,6 +193,7 @@ impl Client {
 
     async fn retry_message(&self, id: MessageId, deadline: Instant) -> Result<SendReport, StoreError> {
         let Some(_guard) = self.active_sends().try_lock(id).filter(|_| Instant::now() < deadline) else {
+            self.active_sends().end_backoff(id);
             return self.build_pending_report(id, None);
         };
         match timeout_at(deadline, self.attempt_message(id, true)).await {

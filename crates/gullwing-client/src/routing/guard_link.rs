@@ -20,6 +20,7 @@ use self::transport::{Transport, TransportHistory};
 use super::Core;
 use super::clock::{ClockReading, ClockSample};
 use super::guard_set::GuardSet;
+use super::options::Hedging;
 use super::round_trip::RoundTripEstimator;
 use crate::store::{Store, StoreError};
 
@@ -30,6 +31,8 @@ const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 /// A connection waits for its own duration divided by this for that of a preferred guard. Otherwise the order of the
 /// sample would not decide between two guards that were dialed together.
 const PREFERENCE_DELAY_DIVISOR: u32 = 16;
+/// The most guards of one sample that are sent a hello while none answers.
+pub(super) const MAX_HELLO_COUNT: usize = 3;
 /// A link that closes sooner after opening counts as a failure of its guard.
 const MIN_LINK_LIFETIME: Duration = Duration::from_secs(1);
 /// The most cells queued for one guard, about 1.4 MB. Further cells are dropped and later retransmitted.
@@ -126,6 +129,11 @@ impl GuardLink {
         self.opened_at.is_none() && (!self.has_failed_hello || self.handshake_started_at.is_some())
     }
 
+    /// Returns whether the link is connecting, and began with a hello alone.
+    pub(crate) fn has_pending_hello(&self) -> bool {
+        self.opened_at.is_none() && self.transport == Transport::Datagrams
+    }
+
     /// Returns whether packet loss on this link may have delayed a cell since `time`. TCP does not tell.
     pub(crate) fn has_loss_since(&self, time: Instant, now: Instant) -> bool {
         self.loss.as_ref().is_some_and(|loss| loss.has_loss_since(time, now))
@@ -211,23 +219,21 @@ impl GuardLinks {
         self.links.retain(|link| link.get_probe_deadline().is_none_or(|deadline| now < deadline + LINK_TIMEOUT));
     }
 
-    /// Only the first links of `set` try datagrams. A hello makes a guard compute a handshake, whereas a hedged dial can
-    /// still be cancelled, and it also succeeds if the others are late because datagrams are blocked.
+    /// Only the first links of `set` try datagrams. A hello makes a guard compute a handshake, whereas a dial can still
+    /// be cancelled.
     fn select_transport(&mut self, core: &Core, guard: RelayIndex, set: GuardSet, now: Instant) -> Transport {
-        let (mut connecting_count, mut is_hedge) = (0, false);
+        let (mut unresponsive_count, mut requires_tcp) = (0, !core.options.uses_datagrams);
         for link in self.links.iter().filter(|link| link.set == set && !link.is_responsive(now)) {
             if link.opened_at.is_some() && link.transport == Transport::Datagrams {
                 self.transports.record_failure(link.guard);
+                // Some firewalls pass only the first packets of each flow.
+                requires_tcp |= Some(link.last_received_at) <= link.opened_at;
             }
-            connecting_count += 1;
+            unresponsive_count += 1;
             // A session would overtake the TCP connection to a preferred guard.
-            is_hedge |= link.transport == Transport::Tcp;
-            is_hedge |= !link.is_awaited() || now >= link.started_at + self.round_trip.get_timeout();
+            requires_tcp |= link.transport == Transport::Tcp || core.options.hedging == Hedging::ImmediateDial;
         }
-        if !core.options.uses_datagrams
-            || is_hedge
-            || connecting_count >= core.options.get_handshake_count(set.class.direction)
-        {
+        if requires_tcp || unresponsive_count >= MAX_HELLO_COUNT {
             return Transport::Tcp;
         }
         self.transports.select_transport(guard, set.class.direction)
@@ -239,7 +245,9 @@ impl GuardLinks {
         self.next_id += 1;
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
         let transport = self.select_transport(core, guard.index, set, now);
-        let task = LinkTask { core: core.clone(), id, guard: guard.index, set, transport };
+        let is_hedge =
+            self.links.iter().any(|link| link.set == set && link.has_pending_hello() && link.started_at < now);
+        let task = LinkTask { core: core.clone(), id, guard: guard.index, set, transport, is_hedge };
         self.links.reserve_exact(1);
         self.links.push(GuardLink {
             id,
@@ -270,7 +278,12 @@ impl GuardLinks {
         if let Some(link) = self.get_link_mut(id) {
             link.handshake_started_at = Some(if is_fallback { link.started_at } else { Instant::now() });
         }
-        self.links.retain(|link| link.handshake_started_at.is_some() || !less_preferred.contains(&link.guard));
+        // The kernel of a stopped guard answers dials, so the answer does not make a hello unnecessary.
+        self.links.retain(|link| {
+            link.handshake_started_at.is_some()
+                || link.transport == Transport::Datagrams
+                || !less_preferred.contains(&link.guard)
+        });
     }
 
     fn record_handshake(&mut self, id: LinkId, round_trip_time: Duration, loss: Option<LossMonitor>) {

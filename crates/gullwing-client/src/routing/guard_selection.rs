@@ -7,7 +7,7 @@ use gullwing_protocol::directory::RelayIndex;
 use tokio::time::{Instant, timeout_at};
 
 use super::clock::ClockReading;
-use super::guard_link::{GuardLink, GuardLinks, LINK_TIMEOUT, LinkId};
+use super::guard_link::{GuardLink, GuardLinks, LINK_TIMEOUT, LinkId, MAX_HELLO_COUNT};
 use super::guard_set::GuardSet;
 use super::overlap::Contact;
 use super::refusals::{Priority, RefusalRecord};
@@ -197,6 +197,10 @@ fn get_hedge_time(
     let mut backoff = Duration::from_millis(HANDSHAKE_BACKOFFS_MS[hedge_count.min(HANDSHAKE_BACKOFFS_MS.len() - 1)]);
     if priority == Priority::Background && handshake_count > 0 {
         backoff = backoff.max(MIN_BACKGROUND_BACKOFF);
+    }
+    // A hello is cheap to refuse.
+    if connecting_links().count() < MAX_HELLO_COUNT && connecting_links().all(GuardLink::has_pending_hello) {
+        backoff = Duration::ZERO;
     }
     (handshake_count > 0 || connecting_links().count() >= parallel_count)
         .then(|| latest_step + links.round_trip.get_timeout() + backoff)

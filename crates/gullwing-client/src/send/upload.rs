@@ -10,7 +10,7 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::Destination;
 
 use super::progress::{PROGRESS, Progress, delete_progress};
-use super::{OutgoingMessage, PutError, Saved, SendError};
+use super::{OutgoingMessage, PutError, Saved, SendError, is_accepting_puts};
 use crate::routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router};
 use crate::store::{Store, StoreError};
 
@@ -35,6 +35,7 @@ struct Put {
 
 /// One attempt's puts. Dropping it before the message is saved stores the acknowledgements so far.
 pub(super) struct Upload<'a> {
+    router: &'a Router,
     store: &'a dyn Store,
     message_id: MessageId,
     progress: Progress,
@@ -51,7 +52,7 @@ pub(super) struct Upload<'a> {
 
 impl<'a> Upload<'a> {
     pub(crate) fn new(
-        router: &Router,
+        router: &'a Router,
         store: &'a dyn Store,
         message: &OutgoingMessage<'_>,
         progress: Progress,
@@ -65,6 +66,7 @@ impl<'a> Upload<'a> {
             .filter_map(|index| Some(Candidate { index, id: directory.get_relay(index)?.node.id }))
             .collect();
         Self {
+            router,
             store,
             message_id: message.id,
             progress,
@@ -82,17 +84,26 @@ impl<'a> Upload<'a> {
         for envelope_index in 0..self.progress.envelopes.len() {
             self.submit_missing_fragments(envelope_index);
         }
-        while !self.is_saved() {
-            let Some(event) = self.exchange.next_event().await else {
-                return Err(SendError::Unacknowledged {
-                    acknowledged_count: self.progress.get_acknowledged_count(),
-                    fragment_count: self.coding.fragment_count,
-                    cause: self.last_error.clone(),
-                });
-            };
+        while !self.is_saved()
+            && !self.is_epoch_closed()
+            && let Some(event) = self.exchange.next_event().await
+        {
             self.handle_event(event);
         }
-        Ok(self.progress.build_summary())
+        if self.is_saved() {
+            return Ok(self.progress.build_summary());
+        }
+        Err(SendError::Unacknowledged {
+            acknowledged_count: self.progress.get_acknowledged_count(),
+            fragment_count: self.coding.fragment_count,
+            cause: self.last_error.clone(),
+        })
+    }
+
+    /// Returns whether a relay and the clock agree that only a new seal can be saved.
+    fn is_epoch_closed(&self) -> bool {
+        matches!(self.last_error, PutError::Refused(Refusal::EpochClosed))
+            && !is_accepting_puts(self.router, self.progress.epoch)
     }
 
     fn is_saved(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use gullwing_client::PollMode;
 use gullwing_client::routing::{Backoff, CircuitKey, EventKind, Hedging, RoutingError, RoutingOptions};
 use gullwing_client::send::{SendError, read_progress};
 use gullwing_protocol::directory::Direction;
@@ -124,6 +125,40 @@ async fn seals_a_pending_message_again_after_its_epoch_closes() {
     let saved = device.send_bytes(0, 10).await.unwrap();
     device.assert_stored(&saved);
     assert_eq!((saved.epoch, device.wallet.get_token_count().unwrap()), (FIRST_EPOCH + 1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attempt_ends_when_its_epoch_closes() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.set_silent_relays(&route.preference_list[4..5]);
+    let (device, started_at) = (Device::new(&network, 2), Instant::now());
+    let close_epoch = async {
+        sleep(Duration::from_millis(350)).await;
+        device.set_clock_error_ms(DAY.as_millis() as i64);
+        network.lock().faults.storage_clock_advance = DAY;
+    };
+    let (result, ()) = tokio::join!(device.send_bytes(0, 10), close_epoch);
+    assert!(matches!(result, Err(SendError::Unacknowledged { acknowledged_count: 4, .. })), "{result:?}");
+    assert!(started_at.elapsed() < Duration::from_secs(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_ends_the_backoff_of_a_concurrent_send() {
+    let (network, alice, _bob) = create_conversation();
+    for offline_s in [80, 85, 90, 95, 100, 105] {
+        alice.suspend();
+        network.lock().faults.is_device_offline = true;
+        let reconnect = async {
+            sleep(Duration::from_secs(offline_s)).await;
+            network.lock().faults.is_device_offline = false;
+            // A dial that was lost while offline ends its attempt within 10 s.
+            for _ in 0..11 {
+                tokio::join!(alice.run_poll(PollMode::Routine), sleep(Duration::from_secs(1)));
+            }
+            assert_eq!(alice.list_outbox().unwrap(), []);
+        };
+        tokio::join!(alice.save_text("bob", "text"), reconnect);
+    }
 }
 
 #[tokio::test(start_paused = true)]

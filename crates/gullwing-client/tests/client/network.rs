@@ -82,6 +82,7 @@ pub struct Faults {
     pub is_congestion_mild: bool,
     /// The probability that a cell to the device is lost, and also that it is repeated later.
     pub loss_probability: f64,
+    pub storage_clock_advance: Duration,
     pub clock_advances: BTreeMap<RelayIndex, Duration>,
 }
 

@@ -154,7 +154,7 @@ impl Nodes {
         let (sequence_number, request) = channel.open_request(&layer).unwrap();
         let seal_response =
             |response| Ok(channel.seal_response(&(sequence_number, response), &mut rand::rng()).unwrap());
-        let responses = self.handle_request(destination, request, time).into_iter();
+        let responses = self.handle_request(destination, request, time + faults.storage_clock_advance).into_iter();
         responses
             .map(|response| (2 * RELAY_ROUND_TRIP_TIME, Reply { destination, layer: seal_response(response) }))
             .collect()

@@ -143,7 +143,7 @@ async fn one_routine_poll_leaves_a_guard_that_falsely_reports_overload() {
 }
 
 /// Returns Bob's guards in order of preference, which is the order in which he dials them while he is offline.
-async fn find_receive_guards() -> Vec<RelayIndex> {
+pub async fn find_receive_guards() -> Vec<RelayIndex> {
     let (network, _alice, bob) = create_conversation();
     network.lock().faults.is_device_offline = true;
     bob.run_poll(PollMode::Routine).await;

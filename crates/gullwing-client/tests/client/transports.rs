@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use gullwing_client::PollMode;
 use gullwing_client::routing::{Hedging, RoutingOptions};
 use tokio::time::{sleep, timeout};
 
 use crate::device::{Device, find_route};
-use crate::network::{DatagramDelivery, Faults, TestNetwork};
+use crate::network::{DatagramDelivery, Faults, HOUR, TestNetwork};
+use crate::overload::find_receive_guards;
 use crate::user::create_conversation;
 
 fn create_network(datagrams: DatagramDelivery) -> TestNetwork {
@@ -93,10 +95,23 @@ async fn a_slow_guard_gets_no_second_handshake() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_paused_guard_costs_a_routine_poll_one_timeout() {
+    let guards = find_receive_guards().await;
+    for paused_count in 0..=2 {
+        let (network, alice, bob) = create_conversation();
+        network.lock().faults.datagrams = DatagramDelivery::Complete;
+        alice.save_text("bob", "text").await;
+        network.lock().faults.handshake_delays.extend(guards[..paused_count].iter().map(|&guard| (guard, HOUR)));
+        let report = bob.poll(PollMode::Routine, Duration::from_millis(450 + 230 * paused_count as u64)).await;
+        assert_eq!(report.unwrap().delivered.len(), 1, "paused_count={paused_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn subscribes_only_over_tcp() {
     let (network, _alice, bob) = create_conversation();
     network.lock().faults.datagrams = DatagramDelivery::Complete;
-    bob.run_poll(gullwing_client::PollMode::Routine).await;
+    bob.run_poll(PollMode::Routine).await;
     assert!(network.lock().connections.is_empty());
     assert!(!std::mem::take(&mut network.lock().hellos).is_empty());
     assert!(timeout(Duration::from_secs(60), bob.follow()).await.is_err());

@@ -15,6 +15,9 @@ use super::transport::Transport;
 /// A guard whose host has answered the fallback dial gets the dial's duration divided by this to answer the hello.
 /// An overloaded guard would otherwise do both handshakes.
 const HELLO_GRACE_DIVISOR: u32 = 2;
+/// The hello timeouts after which a hedge falls back to TCP. If datagrams are blocked, the earlier link's fallback
+/// succeeds by then. If the guards are slow, another fallback would only add to their load.
+const HEDGE_FALLBACK_FACTOR: u32 = 4;
 
 /// A link whose handshake is complete.
 pub(super) struct Connection {
@@ -36,7 +39,11 @@ impl LinkTask {
             return self.connect_tcp(node, false).await;
         }
         let hello_timeout = self.core.state.lock().links.round_trip.get_timeout();
-        let dial_delay = if self.transport == Transport::Datagrams { hello_timeout } else { Duration::ZERO };
+        let dial_delay = match self.transport {
+            Transport::Datagrams if self.is_hedge => hello_timeout * HEDGE_FALLBACK_FACTOR,
+            Transport::Datagrams => hello_timeout,
+            _ => Duration::ZERO,
+        };
         let mut session = pin!(self.connect_datagrams(node, hello_timeout).fuse());
         let has_sent_hello = match timeout(dial_delay, &mut session).await {
             Ok(Ok(result)) => return result,

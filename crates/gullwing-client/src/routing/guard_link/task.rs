@@ -25,6 +25,8 @@ pub(super) struct LinkTask {
     pub guard: RelayIndex,
     pub set: GuardSet,
     pub transport: Transport,
+    /// Whether an earlier hello to another guard is unanswered.
+    pub is_hedge: bool,
 }
 
 impl LinkTask {
