@@ -2,7 +2,6 @@
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,24 +18,6 @@ use tokio_util::sync::CancellationToken;
 use super::datagrams::DEVICE_TRAILER;
 use super::sockets::Path;
 use crate::arrival_queue::ArrivalQueue;
-
-/// The loopback address of device 0. Unlike TCP connections, the UDP sockets of one address cannot share a port.
-const FIRST_DEVICE_IP: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
-const DEVICE_IP_COUNT: u32 = 1 << 22;
-
-/// Returns a socket of `device` that is connected to `server`.
-pub(super) async fn connect_socket(device: u32, server: SocketAddr) -> io::Result<UdpSocket> {
-    let source: IpAddr = match server.ip() {
-        IpAddr::V4(ip) if ip.is_loopback() => {
-            Ipv4Addr::from_bits(FIRST_DEVICE_IP.to_bits() + device % DEVICE_IP_COUNT).into()
-        }
-        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-    };
-    let socket = UdpSocket::bind((source, 0)).await?;
-    socket.connect(server).await?;
-    Ok(socket)
-}
 
 /// The network between a device's channel and its socket.
 pub(super) struct ChannelForwarder {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::mem::MaybeUninit;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,8 +16,8 @@ use gullwing_transport::socket::{
 };
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWriteExt as _, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio::sync::{OnceCell, mpsc};
 use tokio::time::Instant;
 use tokio_util::io::{CopyToBytes, SinkWriter, StreamReader};
@@ -24,7 +25,7 @@ use tokio_util::sync::{CancellationToken, PollSender};
 
 use super::Emulator;
 use super::datagrams::EmulatedDatagramSocket;
-use super::device_channel::{ChannelForwarder, connect_socket};
+use super::device_channel::ChannelForwarder;
 use crate::plan::UdpAccess;
 use crate::timeline::Endpoint;
 use crate::workload::EventKind;
@@ -36,6 +37,9 @@ const READ_BUFFER_LENGTH: usize = 16 << 10;
 const SYN_TIMEOUT: Duration = Duration::from_secs(1);
 const DATA_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
+/// The loopback address of device 0.
+const FIRST_DEVICE_IP: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
+const DEVICE_IP_COUNT: u32 = 1 << 22;
 
 /// The time of a write and its bytes. Empty bytes are the end of the stream.
 type Segment = (Instant, Bytes);
@@ -44,7 +48,7 @@ type Segment = (Instant, Bytes);
 pub(super) struct Server {
     pub endpoint: Endpoint,
     /// Cached, because a name lookup per connection would dominate the cost of a simulated device.
-    socket_address: OnceCell<std::net::SocketAddr>,
+    socket_address: OnceCell<SocketAddr>,
 }
 
 impl Server {
@@ -52,15 +56,32 @@ impl Server {
         Self { endpoint, socket_address: OnceCell::new() }
     }
 
-    pub(super) async fn resolve_address(&self, address: &str) -> io::Result<std::net::SocketAddr> {
+    pub(super) async fn resolve_address(&self, address: &str) -> io::Result<SocketAddr> {
         self.socket_address.get_or_try_init(|| resolve_address(address)).await.copied()
     }
+}
 
-    async fn connect(&self, address: &str) -> io::Result<TcpStream> {
-        let stream = TcpStream::connect(self.resolve_address(address).await?).await?;
-        stream.set_nodelay(true)?;
-        Ok(stream)
+/// Gives each device its own source address on loopback. One address has only 28,000 UDP ports, and Linux takes a
+/// millisecond to find a TCP port once it has 14,000 connections to the same server.
+fn select_source_ip(source: Endpoint, server: SocketAddr) -> Option<IpAddr> {
+    let (Endpoint::Device(index), IpAddr::V4(server_ip)) = (source, server.ip()) else { return None };
+    server_ip.is_loopback().then(|| Ipv4Addr::from_bits(FIRST_DEVICE_IP.to_bits() + index % DEVICE_IP_COUNT).into())
+}
+
+async fn connect_tcp(source: Endpoint, server: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if server.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    if let Some(ip) = select_source_ip(source, server) {
+        socket.bind((ip, 0).into())?;
     }
+    socket.set_nodelay(true)?;
+    socket.connect(server).await
+}
+
+async fn connect_udp(source: Endpoint, server: SocketAddr) -> io::Result<UdpSocket> {
+    let any_ip = if server.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((select_source_ip(source, server).unwrap_or(any_ip), 0)).await?;
+    socket.connect(server).await?;
+    Ok(socket)
 }
 
 /// One direction of a connection.
@@ -148,7 +169,7 @@ impl EmulatedSockets {
         let mut outbound = Path::new(&self.emulator, self.endpoint, server.endpoint);
         let mut inbound = Path::new(&self.emulator, server.endpoint, self.endpoint);
         outbound.wait_for_arrival(Instant::now(), SYN_TIMEOUT).await;
-        let mut socket = server.connect(address).await?;
+        let mut socket = connect_tcp(self.endpoint, server.resolve_address(address).await?).await?;
         inbound.wait_for_arrival(Instant::now(), SYN_TIMEOUT).await;
 
         let (outgoing_sender, outgoing) = mpsc::channel(WINDOW_SEGMENT_COUNT);
@@ -192,7 +213,7 @@ impl Sockets for EmulatedSockets {
     }
 
     async fn connect_datagrams(&self, address: &str) -> io::Result<Box<dyn DatagramChannel>> {
-        let (Endpoint::Device(device), UdpAccess::On | UdpAccess::Blocked) =
+        let (Endpoint::Device(_), UdpAccess::On | UdpAccess::Blocked) =
             (self.endpoint, self.emulator.plan.device_network.udp)
         else {
             return Err(io::ErrorKind::Unsupported.into());
@@ -203,7 +224,7 @@ impl Sockets for EmulatedSockets {
         }
         let server = self.emulator.servers_by_address.get(address).ok_or(io::ErrorKind::HostUnreachable)?;
         let forwarder = ChannelForwarder {
-            socket: connect_socket(device, server.resolve_address(address).await?).await?,
+            socket: connect_udp(self.endpoint, server.resolve_address(address).await?).await?,
             outbound: Path::new(&self.emulator, self.endpoint, server.endpoint),
             inbound: Path::new(&self.emulator, server.endpoint, self.endpoint),
             has_trailer: self.emulator.has_emulated_servers(),

@@ -2,9 +2,10 @@ use std::sync::Arc;
 
 use gullwing_client::{PollMode, SendStatus};
 use gullwing_protocol::genesis::Parameters;
-use gullwing_protocol::time::Calendar;
+use gullwing_protocol::time::{Calendar, Epoch};
 use gullwing_relay::store::{Store, StoreDecorator, StoreError, list_stored_tokens};
 use gullwing_transport::cell::Cell;
+use gullwing_transport::link::LinkProtocol;
 use tokio::time::sleep;
 
 use super::durability::{DurabilityOptions, measure_durability};
@@ -89,6 +90,32 @@ fn detects_unsaved_messages_and_unpaid_claims() {
     assert_detects("unpaid_claim", None, |world| {
         drop_frames(world, |route, frame| route.destination == Machine::Validator && frame.len() > 900)
     });
+}
+
+/// Delivers one message on a network that drops the packets of the message path for which `is_dropped` holds.
+fn assert_delivers_without(is_dropped: fn(Packet<'_>) -> bool) {
+    run_simulation(0, async {
+        let parameters = Parameters { group_count: 1, ..Parameters::new(Calendar::new(scenario::ORIGIN, 86_400_000)) };
+        let mut world = World::new(&WorldPlan::new(0, parameters, 24, 2)).unwrap();
+        world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            if route.protocol == LinkProtocol::Cells && is_dropped(packet) {
+                transit.copy_count = 0;
+            }
+        });
+        world.start_all_machines();
+        let ([sender, recipient], timeout) =
+            ([0, 1].map(|index| world.get_client(index).unwrap()), Duration::from_secs(10));
+        sender.import_tokens(vec![credentials::get_signer(Epoch(0)).mint_token(&mut world.fork_rng())]).unwrap();
+        sender.add_contact("recipient", &world.get_link(1)).unwrap();
+        assert_eq!(sender.send("recipient", b"text", timeout).await.unwrap().status, SendStatus::Saved);
+        assert_eq!(recipient.poll(PollMode::Full, timeout).await.unwrap().delivered.len(), 1);
+    });
+}
+
+#[test]
+fn datagrams_alone_and_links_alone_each_deliver_a_message() {
+    assert_delivers_without(|packet| packet == Packet::Handshake);
+    assert_delivers_without(|packet| matches!(packet, Packet::Datagram { .. }));
 }
 
 #[test]
