@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
@@ -90,13 +90,12 @@ impl std::fmt::Debug for MailboxKeys {
     }
 }
 
-/// The secret that owns a mailbox. It is encoded as its 32-byte seed.
+/// The secret that owns a mailbox. Its encoding, which is only for authenticated local storage, includes the public
+/// keys, because deriving them takes two scalar multiplications.
 #[derive(Debug, Clone, BorshSerialize)]
 pub struct MailboxSecret {
     seed: Secret,
-    /// Derived on first use, because most transactions that load a secret do not need it.
-    #[borsh(skip)]
-    keys: OnceLock<MailboxKeys>,
+    keys: MailboxKeys,
 }
 
 impl MailboxSecret {
@@ -113,16 +112,17 @@ impl MailboxSecret {
     }
 
     fn from_seed(seed: Secret) -> Self {
-        Self { seed, keys: OnceLock::new() }
+        let keys = MailboxKeys {
+            root_key: derive_root_key(&seed),
+            encryption_key: EncryptionKey::from_private_key(&seed.derive_secret(Self::ENCRYPTION_KEY_LABEL)),
+            blinding_seed: compute_hash("gullwing/v1/blinding-seed", &seed),
+        };
+        Self { seed, keys }
     }
 
     /// Returns the public half.
     pub fn keys(&self) -> &MailboxKeys {
-        self.keys.get_or_init(|| MailboxKeys {
-            root_key: derive_root_key(&self.seed),
-            encryption_key: EncryptionKey::from_private_key(&self.derive_decryption_key()),
-            blinding_seed: compute_hash("gullwing/v1/blinding-seed", &self.seed),
-        })
+        &self.keys
     }
 
     /// Returns the key that signs for the mailbox's address in `epoch`.
@@ -149,7 +149,7 @@ impl MailboxSecret {
 
 impl BorshDeserialize for MailboxSecret {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Secret::deserialize_reader(reader).map(Self::from_seed)
+        Ok(Self { seed: Secret::deserialize_reader(reader)?, keys: MailboxKeys::deserialize_trusted(reader)? })
     }
 }
 

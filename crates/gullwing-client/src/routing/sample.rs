@@ -118,6 +118,11 @@ impl Samples {
         }
         sample.members.retain(|&member| directory.get_relay(member).is_some());
         let length = sample.growth.get_sample_length();
+        if let Some(members) = sample.members.get(..length)
+            && get_entries(directory, members).all(RelayEntry::is_active)
+        {
+            return members.to_vec();
+        }
         let (mut guards, inactive_members): (Vec<_>, Vec<_>) =
             get_entries(directory, &sample.members).partition(|relay| relay.is_active());
         if guards.len() < length {
