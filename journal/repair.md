@@ -126,6 +126,9 @@ survival measurement was repeated: 3,000 new weeks without a loss, and the longe
 The earlier guess for 96 and 154, a retry without a reservation, was only the last step. Reserving for retries would have hidden
 the bound candidates, and delayed the takeover from a full disk. Seeds 0 to 299 now pass these tests.
 
+The first version waited after every exclusion. A model review showed that two members with alternating suspects then stop all
+repair, and a test confirmed it. The wait now has a cooldown of ten rounds.
+
 ## The choice of index
 
 Each relay is bound to one index, so the repairs of a token are a matching that is built online, and a wrong choice is permanent.

@@ -143,13 +143,6 @@ impl RepairBatch<'_> {
         {
             return Ok(());
         }
-        let holders = probe.holders.iter().map(|holder| (holder.relay.0, holder.index));
-        tracing::debug!(
-            index,
-            holders = ?Vec::from_iter(holders),
-            members = ?Vec::from_iter(self.group_view.placement.members.iter().map(|relay| relay.0)),
-            "starting a repair"
-        );
         // The relays of this operator cannot help it.
         let local_member = self.group_view.members.iter().find(|member| member.is_local);
         probe.holders.retain(|holder| local_member.is_none_or(|member| member.operator != holder.operator));

@@ -23,8 +23,8 @@ const AUDIT_PERIOD: u32 = 64;
 const MAX_AUDIT_INTERVAL_ROUNDS: u32 = 48;
 /// One in this many rounds lists every token.
 const EXHAUSTIVE_PERIOD: u32 = 512;
-/// The round intervals after which the same member can delay a repair again by failing during a scan.
-const SCAN_FAILURE_COOLDOWN_ROUNDS: u32 = 10;
+/// The round intervals after which an exclusion, or one member's failure during a scan, can delay a repair again.
+const DELAY_COOLDOWN_ROUNDS: u32 = 10;
 /// The consecutive unfinished rounds after which a round stops waiting for peers to act.
 const MAX_WAIT_ROUND_COUNT: u32 = 3;
 /// The most defects for which a round asks for tombstones by token.
@@ -46,6 +46,8 @@ pub(super) struct GroupHistory {
     fragment_counts: Option<BTreeMap<RelayIndex, u32>>,
     /// Since when the scan has been postponed for a silent member.
     postponed_since: Option<Instant>,
+    /// When a new exclusion last deferred the repairs.
+    repairs_deferred_at: Option<Instant>,
     /// Since when each undecided member has given no summary.
     undecided_since: BTreeMap<RelayIndex, Instant>,
     /// When the failure of each member during a scan last explained a missing index.
@@ -69,14 +71,16 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
         notify_candidates(&group_view).await;
     }
     // Helpers that still count the excluded member refuse its index, while the others' grants bind the requester.
-    if group_view.has_new_exclusion {
+    let is_repair_deferred = history.defer_repairs(&group_view);
+    if is_repair_deferred {
         send_round_requests(&group_view, group_view.list_peers().map(|peer| (peer.index, false)).collect()).await;
     }
     history.expire_undecided_members(&mut group_view);
     let erased_count = node.metrics.erased_stale_fragments.get();
     fetch_tombstones(&group_view, &mut history.fetched_digests).await;
     let is_postponed = history.postpone_scan(&group_view);
-    let mut is_finished = !is_postponed && restore_redundancy(&group_view, history, is_retiring).await;
+    let mut is_finished =
+        !is_postponed && restore_redundancy(&group_view, history, is_retiring, is_repair_deferred).await;
     if node.metrics.erased_stale_fragments.get() != erased_count {
         is_finished &= node.store.commit().await.is_ok();
     }
@@ -104,6 +108,17 @@ impl GroupHistory {
         self.postponed_since.is_some_and(|time| time.elapsed() < group_view.node.timers.departure_timeout)
     }
 
+    /// Returns whether a new exclusion defers this round's repairs. Two lying members can cause one in every round.
+    fn defer_repairs(&mut self, group_view: &GroupView<'_>) -> bool {
+        let cooldown = group_view.node.timers.round_interval * DELAY_COOLDOWN_ROUNDS;
+        let is_deferred =
+            group_view.has_new_exclusion && self.repairs_deferred_at.is_none_or(|time| time.elapsed() >= cooldown);
+        if is_deferred {
+            self.repairs_deferred_at = Some(Instant::now());
+        }
+        is_deferred
+    }
+
     /// Returns the number of undecided members that may hold fragments. Each explains one missing index of a token.
     fn count_undecided_holders(&self, group_view: &GroupView<'_>) -> usize {
         group_view.undecided_members.iter().filter(|relay| self.may_hold_fragments(relay)).count()
@@ -123,8 +138,7 @@ impl GroupHistory {
     /// Returns the number of members that failed during `scan`, and are not in their cooldown. They may have begun a
     /// restart after their summary, so each explains one missing index for one round.
     fn record_scan_failures(&mut self, node: &Node, scan: &IndexScan) -> usize {
-        self.scan_failure_times
-            .retain(|_, time| time.elapsed() < node.timers.round_interval * SCAN_FAILURE_COOLDOWN_ROUNDS);
+        self.scan_failure_times.retain(|_, time| time.elapsed() < node.timers.round_interval * DELAY_COOLDOWN_ROUNDS);
         let previous_count = self.scan_failure_times.len();
         for &relay in &scan.failed_members {
             self.scan_failure_times.entry(relay).or_insert_with(Instant::now);
@@ -152,7 +166,12 @@ impl GroupHistory {
 }
 
 /// Scans the indexes and acts on the result. Returns whether nothing remains to be done.
-async fn restore_redundancy(group_view: &GroupView<'_>, history: &mut GroupHistory, is_retiring: bool) -> bool {
+async fn restore_redundancy(
+    group_view: &GroupView<'_>,
+    history: &mut GroupHistory,
+    is_retiring: bool,
+    is_repair_deferred: bool,
+) -> bool {
     let GroupView { node, group, .. } = *group_view;
     if !is_retiring && !group_view.members.iter().any(|member| member.is_local && member.is_counted) {
         return true;
@@ -174,7 +193,7 @@ async fn restore_redundancy(group_view: &GroupView<'_>, history: &mut GroupHisto
     let are_tombstones_replicated = request_rounds(group_view, &scan, is_exhaustive).await;
     // An undecided member only suspends a defect. Otherwise it could restart the takeover timeouts at will.
     let suspended_times = (undecided_holder_count > 0).then(|| history.defect_times.clone());
-    if !group_view.has_new_exclusion {
+    if !is_repair_deferred {
         repair_defects(group_view, &scan.defects, &mut history.defect_times).await;
     }
     history.defect_times.extend(suspended_times.into_iter().flatten());

@@ -233,6 +233,27 @@ async fn repairs_although_two_members_fail_their_listings_in_turn() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repairs_although_two_members_report_a_new_suspect_in_every_round() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(10).await;
+    let mut summary_counts = std::collections::BTreeMap::<_, usize>::new();
+    cluster.set_filter(move |sender, receiver, message| {
+        if let (8 | 9, Message::Response { response: Response::Summary(summary), .. }) = (sender, message) {
+            let summary_count = summary_counts.entry((sender, receiver)).or_default();
+            *summary_count += 1;
+            summary.suspects = vec![get_ranked_relay(8 + *summary_count % 2)];
+        }
+        true
+    });
+    (8..10).for_each(|rank| cluster.relays[&rank].disk.set_capacity(Some(0)));
+    cluster.remove_relay(0).await;
+    cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 5]);
+    let previous_count = cluster.read_counter("replication_rounds");
+    sleep_seconds(600).await;
+    let round_count = cluster.read_counter("replication_rounds") - previous_count;
+    assert!(round_count <= 100, "round_count={round_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn forged_tombstones_are_neither_obeyed_nor_forwarded() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(12).await;
     let forgeries: Vec<_> = envelopes.iter().map(|envelope| envelope.forge_tombstone(1)).collect();
