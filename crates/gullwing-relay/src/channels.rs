@@ -94,7 +94,7 @@ impl<L: Layer, S: Default> Channels<L, S> {
         if let Some(Channel { keys, route: (peer, tag), .. }) = self.cache.get_mut(&handle)
             && let Ok(layer) = keys.seal_response(response, &mut context.rng)
         {
-            context.send_response(peer, &self.role.build_response(*tag, Ok(layer)));
+            context.send_response(peer, self.role.build_response(*tag, Ok(layer)));
         } else {
             context.metrics.dropped_cells.inc();
         }

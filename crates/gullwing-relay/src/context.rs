@@ -42,7 +42,7 @@ impl RelayContext {
     }
 
     /// Sends `cell` to the relay `node`, or drops it.
-    pub(crate) fn send_response(&mut self, node: &NodeId, cell: &Cell) {
+    pub(crate) fn send_response(&mut self, node: &NodeId, cell: Cell) {
         self.links.send_response(node, &self.directory, cell);
     }
 }

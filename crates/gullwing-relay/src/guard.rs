@@ -63,7 +63,7 @@ impl Guard {
         let relay = context.directory.get_relay(middle).filter(|relay| context.can_share_circuit(relay));
         let node = &relay.ok_or(ForwardFailure::Unreachable)?.node;
         let tag = self.translate_tag(link, ClientCircuit { tag, middle }, &mut context.rng);
-        context.links.send_request(node, &Cell::ToMiddle { tag, layer })
+        context.links.send_request(node, Cell::ToMiddle { tag, layer })
     }
 
     /// Returns whether the session of a cell on `link` is admitted. `admit_session` decides for a new one, unless it is
@@ -120,7 +120,7 @@ impl Guard {
                 self.sessions
                     .insert(*link, ClientSession { admission: Ok(()), expires_at: context.now + SESSION_IDLE_TIMEOUT });
             }
-            context.links.send_on_link(*link, &Cell::FromGuard { tag: circuit.tag, layer });
+            context.links.send_on_link(*link, Cell::FromGuard { tag: circuit.tag, layer });
         }
     }
 

@@ -269,8 +269,8 @@ impl Links {
     fn probe_peer(&mut self, node: &NodeDescriptor, link: Option<LinkId>) {
         if let Some(id) = link {
             self.suspend_sessions(&node.id);
-            self.send_on_link(id, &Cell::StatusRequest);
-        } else if self.send_to_node(node, &Cell::StatusRequest).is_err() {
+            self.send_on_link(id, Cell::StatusRequest);
+        } else if self.send_to_node(node, Cell::StatusRequest).is_err() {
             self.metrics.dropped_cells.inc();
         }
     }

@@ -42,7 +42,7 @@ impl Middle {
             let cell = Cell::ToDestination { tag: CircuitTag(handle.0), layer };
             let result = find_destination(&context.directory, destination, guard.class.phase)
                 .ok_or(ForwardFailure::Unreachable)
-                .and_then(|node| context.links.send_request(node, &cell));
+                .and_then(|node| context.links.send_request(node, cell));
             if let Err(failure) = result {
                 context.metrics.count_refusal(failure);
                 self.queue_reply(CircuitTag(handle.0), Reply { destination, layer: Err(failure) }, context.now);

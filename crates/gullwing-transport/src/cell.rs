@@ -9,12 +9,17 @@ use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use bytes::{Buf as _, Bytes};
 use gullwing_protocol::directory::{IssuerIndex, RelayIndex};
 use gullwing_protocol::time::Timestamp;
 
 /// The longest encoded [`Cell`]. With a link's own header it fits a 1,400-byte datagram.
 pub const MAX_CELL_LENGTH: usize = 1374;
+
+/// The offset of the onion layer in an encoded [`Cell::ToGuard`].
+pub(crate) const MAX_LAYER_OFFSET: usize = 17;
+/// Its offsets in a response, in a request between relays, and in a client's request.
+const LAYER_OFFSETS: [usize; 3] = [14, 13, MAX_LAYER_OFFSET];
 
 /// The most bytes in a [`Cell::DirectoryChunk`] or [`Cell::Peer`].
 pub const MAX_CHUNK_LENGTH: usize = 1344;
@@ -166,6 +171,58 @@ impl Cell {
     /// Parses a frame.
     pub fn decode(frame: &[u8]) -> io::Result<Self> {
         borsh::from_slice(frame)
+    }
+
+    fn get_layer_mut(&mut self) -> Option<&mut Bytes> {
+        match self {
+            Self::ToGuard { layer, .. } | Self::ToMiddle { layer, .. } | Self::ToDestination { layer, .. } => {
+                Some(layer)
+            }
+            Self::FromDestination { layer, .. } | Self::FromMiddle { layer, .. } | Self::FromGuard { layer, .. } => {
+                layer.as_mut().ok()
+            }
+            _ => None,
+        }
+    }
+
+    /// Like [`Self::encode`], but reuses the buffer of an onion layer. A new buffer would miss the CPU cache.
+    pub fn into_frame(mut self) -> Bytes {
+        let Some(layer) = self.get_layer_mut().map(std::mem::take) else { return self.encode() };
+        let mut header = io::Cursor::new([0; MAX_LAYER_OFFSET]);
+        self.serialize(&mut header).expect("every header fits MAX_LAYER_OFFSET");
+        let (layer_offset, mut header) = (header.position() as usize, header.into_inner());
+        header[layer_offset - size_of::<u32>()..layer_offset].copy_from_slice(&(layer.len() as u32).to_le_bytes());
+        let mut frame = Vec::from(layer);
+        frame.reserve_exact(layer_offset);
+        frame.splice(..0, header[..layer_offset].iter().copied());
+        // The layer may have been the last part of a large receive buffer.
+        frame.shrink_to(MAX_CELL_LENGTH);
+        frame.into()
+    }
+
+    /// Like [`Self::decode`], but an onion layer keeps the buffer of `frame`.
+    pub fn from_frame(mut frame: Bytes) -> io::Result<Self> {
+        for layer_offset in LAYER_OFFSETS {
+            if let Some(mut cell) = Self::decode_header(&frame, layer_offset)
+                && let Some(layer) = cell.get_layer_mut().filter(|layer| layer.is_empty())
+            {
+                frame.advance(layer_offset);
+                *layer = frame;
+                return Ok(cell);
+            }
+        }
+        Self::decode(&frame)
+    }
+
+    /// Parses `frame` without the bytes from `layer_offset` on, if their count precedes them.
+    fn decode_header(frame: &[u8], layer_offset: usize) -> Option<Self> {
+        let (fields, layer_length) = frame.get(..layer_offset)?.split_last_chunk()?;
+        if u32::from_le_bytes(*layer_length) as usize != frame.len() - layer_offset {
+            return None;
+        }
+        let mut header = [0; MAX_LAYER_OFFSET];
+        header[..fields.len()].copy_from_slice(fields);
+        Self::decode(&header[..layer_offset]).ok()
     }
 }
 

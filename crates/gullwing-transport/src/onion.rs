@@ -31,7 +31,7 @@ use rand::CryptoRng;
 use zeroize::Zeroizing;
 
 use self::replay::ReplayWindow;
-use crate::cell::{Forward, Reply};
+use crate::cell::{Forward, MAX_LAYER_OFFSET, Reply};
 
 const CHANNEL_ID_LENGTH: usize = 32;
 const REQUEST_HEADER_LENGTH: usize = CHANNEL_ID_LENGTH + size_of::<u32>();
@@ -304,7 +304,7 @@ fn seal_layer(
     let length = header_length + borsh::object_length(content).expect("the content's length fits usize") + TAG_LENGTH;
     let padded_length =
         *lengths.iter().find(|&&padded| padded >= length).ok_or(OnionError::InvalidLength { length })?;
-    let mut layer = Vec::with_capacity(padded_length);
+    let mut layer = Vec::with_capacity(MAX_LAYER_OFFSET + padded_length);
     header.iter().for_each(|field| layer.extend_from_slice(field));
     content.serialize(&mut layer).expect("a vector accepts every write");
     layer.resize(padded_length - TAG_LENGTH, 0);

@@ -1,6 +1,7 @@
 //! Links over TLS 1.3, authenticated by raw Ed25519 public keys (RFC 7250).
 
 pub(crate) mod config;
+mod framing;
 mod handshakes;
 mod last_flight;
 mod refusal;
@@ -10,20 +11,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::BytesMut;
+use futures::StreamExt as _;
 use futures::stream::BoxStream;
-use futures::{StreamExt as _, TryStreamExt as _};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use rustls::server::Acceptor;
 use rustls::sign::CertifiedKey;
 use tokio::io::AsyncWriteExt as _;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
-use tokio_util::codec::{Encoder as _, FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use self::config::ServerConfigs;
+use self::framing::{build_link, encode_length};
 use self::handshakes::run_handshakes;
 use self::last_flight::LastFlightBuffer;
-use crate::cell::MAX_CELL_LENGTH;
 use crate::datagram::DatagramEndpoint;
 use crate::datagram::client_handshake::connect_to_guard;
 use crate::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network};
@@ -31,8 +30,6 @@ use crate::socket::{ByteStream, Sockets};
 
 /// Prevents a busy loop while `accept` fails, as it does at the file descriptor limit.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The buffered bytes at which a sink writes without waiting for a flush: one full TLS record.
-const WRITE_BATCH_LENGTH: usize = 16 << 10;
 
 /// The production [`Network`].
 pub struct TlsNetwork {
@@ -115,7 +112,7 @@ impl LinkAcceptor {
     async fn accept_link(self, stream: Box<dyn ByteStream>) -> io::Result<Link> {
         let mut handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let is_node = handshake.client_hello().client_cert_types().is_some();
-        let mut early_bytes = BytesMut::new();
+        let mut early_bytes = Vec::new();
         if let Some(build_greeting) = self.greeting.filter(|_| !is_node) {
             let greeting = match build_greeting() {
                 Ok(greeting) => greeting,
@@ -124,7 +121,7 @@ impl LinkAcceptor {
                     return Err(congestion.into());
                 }
             };
-            build_codec(self.protocol.max_response_length()).encode(greeting, &mut early_bytes)?;
+            early_bytes = [&encode_length(&greeting, self.protocol.max_response_length())?, &greeting[..]].concat();
         }
         let config = if is_node { self.configs.for_nodes } else { self.configs.for_clients };
         let mut write_result = Ok(());
@@ -135,18 +132,4 @@ impl LinkAcceptor {
         let peer = config::get_peer_identity(stream.get_ref().1);
         Ok(build_link(peer, stream, self.protocol.max_request_length(), self.protocol.max_response_length()))
     }
-}
-
-fn build_codec(max_frame_length: usize) -> LengthDelimitedCodec {
-    LengthDelimitedCodec::builder().max_frame_length(max_frame_length).new_codec()
-}
-
-fn build_link(peer: Option<NodeId>, stream: impl ByteStream, max_read_length: usize, max_write_length: usize) -> Link {
-    let (reader, writer) = tokio::io::split(stream);
-    // Most links are idle, so their buffers start small and grow with use.
-    let mut sink = FramedWrite::with_capacity(writer, build_codec(max_write_length), 0);
-    sink.set_backpressure_boundary(WRITE_BATCH_LENGTH);
-    let stream =
-        FramedRead::with_capacity(reader, build_codec(max_read_length), MAX_CELL_LENGTH).map_ok(BytesMut::freeze);
-    Link { peer, sink: Box::pin(sink), stream: stream.boxed() }
 }

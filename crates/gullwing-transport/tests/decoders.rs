@@ -54,10 +54,15 @@ proptest! {
             Cell::Peer(layer()),
         ] {
             let [changed, truncated, extended] = list_corruptions(&cell.encode(), index, difference);
+            prop_assert_eq!(cell.clone().into_frame(), cell.encode());
+            prop_assert_eq!(&Cell::from_frame(cell.encode()).unwrap(), &cell);
             prop_assert_eq!(Cell::decode(&cell.encode()).unwrap(), cell);
             prop_assert!(Cell::decode(&truncated).is_err() && Cell::decode(&extended).is_err());
             for frame in [&changed, &payload] {
                 prop_assert!(Cell::decode(frame).ok().is_none_or(|cell| cell.encode() == frame));
+                let cell = Cell::from_frame(frame.to_vec().into()).ok();
+                prop_assert_eq!(&cell, &Cell::decode(frame).ok());
+                prop_assert!(cell.is_none_or(|cell| cell.into_frame() == frame));
             }
         }
     }
@@ -94,4 +99,18 @@ fn opens_the_specified_request_cell() {
     let (voucher, issuer_key_id) = (VoucherSecret([8; 16]), IssuerKeyId([0; 16]));
     assert_eq!(request, Request::IssueTokens { voucher, issuer_key_id, blinded_tokens: Vec::new() });
     assert_eq!(read_bytes("channel_binding"), channel.binding().0);
+}
+
+#[test]
+fn decodes_and_encodes_a_layer_in_the_buffer_of_its_frame() {
+    let (tag, layer) = (CircuitTag(1), bytes::Bytes::from(vec![2; 80]));
+    for cell in [
+        Cell::ToGuard { tag, middle: RelayIndex(3), layer: layer.clone() },
+        Cell::ToMiddle { tag, layer: layer.clone() },
+        Cell::FromMiddle { tag, layer: Ok(layer) },
+    ] {
+        let frame = cell.encode();
+        let expected_address = frame.as_ptr();
+        assert_eq!(Cell::from_frame(frame).unwrap().into_frame().as_ptr(), expected_address);
+    }
 }

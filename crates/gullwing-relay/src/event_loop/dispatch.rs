@@ -20,7 +20,7 @@ impl EventLoop {
         let RelayContext { directory, links, now, .. } = &mut self.context;
         match event {
             LinkEvent::Connected(link) => _ = links.record_activity(link, directory, *now),
-            LinkEvent::Received(link, frame) => self.handle_frame(link, &frame),
+            LinkEvent::Received(link, frame) => self.handle_frame(link, frame),
             LinkEvent::Datagram(peer, cell, length) => {
                 links.record_datagram(peer);
                 self.context.metrics.count_received_cell(length);
@@ -43,11 +43,12 @@ impl EventLoop {
         }
     }
 
-    fn handle_frame(&mut self, link: LinkId, frame: &[u8]) {
+    fn handle_frame(&mut self, link: LinkId, frame: Bytes) {
         let RelayContext { directory, links, now, metrics, .. } = &mut self.context;
         let peer = links.record_activity(link, directory, *now);
-        metrics.count_received_cell(frame.len());
-        match (Cell::decode(frame), peer) {
+        let length = frame.len();
+        metrics.count_received_cell(length);
+        match (Cell::from_frame(frame), peer) {
             (Ok(Cell::ToGuard { tag, middle, layer }), _) => self.handle_client_request(link, tag, middle, layer),
             (Ok(Cell::StatusRequest), _) => {
                 // A relay that probes on a link has missed an answer, so the datagrams to it may be lost.
@@ -56,17 +57,17 @@ impl EventLoop {
             }
             (Ok(Cell::DirectoryRequest { since, first_chunk_index }), _) => {
                 if links.admit_client_cells(link, MAX_CHUNKS_PER_REQUEST, *now)
-                    && links.admit_request_bytes(frame.len(), *now)
+                    && links.admit_request_bytes(length, *now)
                 {
                     let chunks = self.directory_server.build_chunks(directory, since, first_chunk_index);
-                    chunks.for_each(|cell| links.send_on_link(link, &cell));
+                    chunks.for_each(|cell| links.send_on_link(link, cell));
                 }
             }
-            (Ok(cell), Some(peer)) => self.handle_node_cell(peer, cell, frame.len()),
+            (Ok(cell), Some(peer)) => self.handle_node_cell(peer, cell, length),
             // A new relay sends a few such cells before this relay's directory lists it.
             (Ok(cell), None) if links.admit_client_cells(link, 1, *now) => {
                 if let Some(refusal) = refuse_as_unreachable(metrics, cell) {
-                    links.send_on_link(link, &refusal);
+                    links.send_on_link(link, refusal);
                 }
             }
             _ => {
@@ -81,7 +82,7 @@ impl EventLoop {
         match cell {
             Cell::ToMiddle { tag, layer } => self.admit_request(peer, Role::Middle, tag, layer),
             Cell::ToDestination { tag, layer } => self.admit_request(peer, Role::Storage, tag, layer),
-            Cell::StatusRequest => self.context.send_response(&peer, &self.context.status_source.build_status()),
+            Cell::StatusRequest => self.context.send_response(&peer, self.context.status_source.build_status()),
             cell => {
                 self.context.links.charge_bytes(length);
                 self.handle_response(peer, cell);
@@ -92,7 +93,7 @@ impl EventLoop {
     fn send_status(&mut self, link: LinkId) {
         let RelayContext { status_source, links, now, .. } = &mut self.context;
         if links.admit_client_cells(link, 1, *now) {
-            links.send_on_link(link, &status_source.build_status());
+            links.send_on_link(link, status_source.build_status());
         }
     }
 
@@ -105,7 +106,7 @@ impl EventLoop {
         };
         if let Err(failure) = result {
             self.context.metrics.count_refusal(failure);
-            self.context.links.send_on_link(link, &Cell::FromGuard { tag, layer: Err(failure) });
+            self.context.links.send_on_link(link, Cell::FromGuard { tag, layer: Err(failure) });
         }
     }
 
@@ -133,7 +134,7 @@ impl EventLoop {
     fn admit_request(&mut self, peer: NodeId, role: Role, tag: CircuitTag, layer: Bytes) {
         if let Err(failure) = self.queue_request(peer, role, tag, layer) {
             self.context.metrics.count_refusal(failure);
-            self.context.send_response(&peer, &role.build_response(tag, Err(failure)));
+            self.context.send_response(&peer, role.build_response(tag, Err(failure)));
         }
     }
 
@@ -196,6 +197,6 @@ fn refuse_as_unreachable(metrics: &Metrics, cell: Cell) -> Option<Cell> {
 fn refuse_late_request(context: &mut RelayContext, request: &SealedRequest) {
     context.metrics.count_refusal(ForwardFailure::Overloaded);
     if let Some(peer) = context.directory.get_relay(request.peer).map(|relay| relay.node.id) {
-        context.send_response(&peer, &request.role.build_response(request.tag, Err(ForwardFailure::Overloaded)));
+        context.send_response(&peer, request.role.build_response(request.tag, Err(ForwardFailure::Overloaded)));
     }
 }

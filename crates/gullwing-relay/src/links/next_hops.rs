@@ -100,7 +100,7 @@ impl Links {
         }
         for index in self.warm_up.relays.split_off(self.warm_up.relays.len().saturating_sub(PROBES_PER_TICK)) {
             // A refusal means that the relay is already known to be unreachable.
-            let _ = directory.get_relay(index).map(|other| self.send_request(&other.node, &Cell::StatusRequest));
+            let _ = directory.get_relay(index).map(|other| self.send_request(&other.node, Cell::StatusRequest));
         }
     }
 }

@@ -22,7 +22,7 @@ const SHARED_CELL_COUNT: usize = 32_768;
 
 impl Links {
     /// Sends `cell` to `node`, and expects some cell in return.
-    pub(crate) fn send_request(&mut self, node: &NodeDescriptor, cell: &Cell) -> Result<(), ForwardFailure> {
+    pub(crate) fn send_request(&mut self, node: &NodeDescriptor, cell: Cell) -> Result<(), ForwardFailure> {
         if !self.peers.entry(node.id).or_default().admit_request() {
             return Err(ForwardFailure::Unreachable);
         }
@@ -30,7 +30,7 @@ impl Links {
     }
 
     /// Sends `cell` to the relay `node`, or drops it.
-    pub(crate) fn send_response(&mut self, node: &NodeId, directory: &DirectoryView, cell: &Cell) {
+    pub(crate) fn send_response(&mut self, node: &NodeId, directory: &DirectoryView, cell: Cell) {
         if find_node(directory, node).is_none_or(|node| self.send_to_node(node, cell).is_err()) {
             self.metrics.dropped_cells.inc();
         }
@@ -41,15 +41,15 @@ impl Links {
     pub(crate) fn send_replication(&mut self, node: &NodeDescriptor, message: Bytes) -> Result<(), ForwardFailure> {
         let cell = Cell::Peer(message);
         if self.replicating_peers.contains(&node.id) {
-            self.send_to_node(node, &cell)
+            self.send_to_node(node, cell)
         } else {
-            self.send_request(node, &cell)
+            self.send_request(node, cell)
         }
     }
 
     /// Sends `cell` on link `id`, or drops it.
-    pub(crate) fn send_on_link(&mut self, id: LinkId, cell: &Cell) {
-        let frame = cell.encode();
+    pub(crate) fn send_on_link(&mut self, id: LinkId, cell: Cell) {
+        let frame = cell.into_frame();
         let length = frame.len();
         match self.enqueue_frame(id, frame) {
             Ok(()) => self.record_sent_bytes(length),
@@ -74,8 +74,8 @@ impl Links {
 
     /// Stages `cell` for the choice between datagrams and the link. A burst goes to the link, and later cells do
     /// not overtake it.
-    pub(super) fn send_to_node(&mut self, node: &NodeDescriptor, cell: &Cell) -> Result<(), ForwardFailure> {
-        let frame = cell.encode();
+    pub(super) fn send_to_node(&mut self, node: &NodeDescriptor, cell: Cell) -> Result<(), ForwardFailure> {
+        let frame = cell.into_frame();
         let length = frame.len();
         if self.staged_frames.get(&node.id).is_some_and(|frames| frames.len() >= WINDOW_PACKET_COUNT) {
             let frames = self.staged_frames.remove(&node.id).unwrap_or_default();
