@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::request::ChannelBinding;
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::CircuitTag;
 use gullwing_transport::onion::{Layer, OnionError, SequenceNumber, ServerChannel};
 use rand::{CryptoRng, RngExt as _};
+use siphasher::sip::SipHasher24;
 use tokio::time::Instant;
 
 use crate::cache::ExpiringCache;
@@ -70,8 +70,7 @@ impl<L: Layer, S: Default> Channels<L, S> {
         request: &SealedRequest,
     ) -> Result<(ChannelHandle, SequenceNumber, L::Request), OnionError> {
         let id = ServerChannel::<L>::read_channel_id(&request.layer)?;
-        let hash = compute_hash("gullwing/v1/channel-handle", &(self.handle_key, id));
-        let handle = ChannelHandle(u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
+        let handle = ChannelHandle(SipHasher24::new_with_key(&self.handle_key).hash(&id.0));
         let route = (peer, request.tag);
         if let Some(channel) = self.cache.get_mut(&handle) {
             let (number, content) = channel.keys.open_request(&request.layer)?;

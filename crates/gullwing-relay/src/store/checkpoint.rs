@@ -19,17 +19,21 @@ fn collect_receipts(state: &mut State, key_id: IssuerKeyId, count: usize) -> Res
     let record_length = get_receipt_record_length(state.parameters.coding);
     let table = &state.receipts[&key_id];
     let mut records = Vec::with_capacity(count * record_length);
-    for &slot_number in &table.journal_slots[..count] {
-        if let Some(SlotRecord::Journal(record)) = state.slots.read_slot(slot_number)?.decode()
+    let mut result = Ok(());
+    state.slots.read_records(&table.journal_slots[..count], |record| {
+        if let Some(SlotRecord::Journal(record)) = record
             && let Some(receipt) = &record.receipt
         {
             let offset = records.len();
             records.resize(offset + record_length, 0);
-            encode_record(receipt, &mut records[offset..])?;
+            if let Err(error) = encode_record(receipt, &mut records[offset..]) {
+                result = Err(error);
+            }
         } else {
             state.damaged_record_count += 1;
         }
-    }
+    })?;
+    result?;
     Ok((table.log.clone(), records))
 }
 

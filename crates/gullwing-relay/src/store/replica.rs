@@ -141,20 +141,20 @@ impl Replica for SlotStore {
 
     fn read_held_fragment(&self, group: GroupId, prefix: TokenPrefix) -> Result<Option<HeldFragment>, StoreError> {
         let mut state = self.state.lock();
-        let (stored, index_mask) =
-            (state.read_counted_fragment(group, prefix)?, state.fragments.get_index_mask(prefix));
-        Ok(stored.map(|stored| HeldFragment {
-            grants: stored.slot.get_grants(),
+        let Some(stored) = state.read_counted_fragment(group, prefix)? else { return Ok(None) };
+        Ok(Some(HeldFragment {
+            grants: state.slots.read_slot(stored.slot_number)?.get_grants(),
             fragment: stored.fragment,
-            index_mask,
+            index_mask: state.fragments.get_index_mask(prefix),
         }))
     }
 
     fn set_grants(&self, group: GroupId, prefix: TokenPrefix, grants: &[Grant]) -> Result<(), StoreError> {
         let mut state = self.state.lock();
-        if let Some(mut stored) = state.read_counted_fragment(group, prefix)? {
-            stored.slot.set_grants(grants);
-            state.slots.write_slot(stored.slot_number, stored.slot);
+        if let Some(stored) = state.read_counted_fragment(group, prefix)? {
+            let mut slot = state.slots.read_slot(stored.slot_number)?;
+            slot.set_grants(grants);
+            state.slots.write_slot(stored.slot_number, slot);
         }
         Ok(())
     }

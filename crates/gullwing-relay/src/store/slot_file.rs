@@ -49,11 +49,11 @@ pub(super) struct JournalRecord {
 /// The bytes of a slot: a record, then a fragment's grants. The checksum omits the grants, so that a torn update
 /// of them cannot invalidate an acknowledged fragment.
 #[derive(Clone)]
-pub(super) struct Slot(Box<[u8; SLOT_LENGTH]>);
+pub(super) struct Slot([u8; SLOT_LENGTH]);
 
 impl Slot {
     fn new_empty() -> Self {
-        Self(Box::new([0; SLOT_LENGTH]))
+        Self([0; SLOT_LENGTH])
     }
 
     pub(crate) fn encode(record: &SlotRecord<&Fragment>) -> Result<Self, StoreError> {
@@ -102,7 +102,7 @@ pub(super) fn decode_fragment_keys(bytes: &[u8]) -> Option<FragmentKeys> {
 }
 
 /// New slot contents by slot number. `None` erases.
-type SlotWrites = BTreeMap<u32, Option<Slot>>;
+type SlotWrites = BTreeMap<u32, Option<Box<Slot>>>;
 
 pub(super) struct SlotFile {
     file: RecordFile,
@@ -131,16 +131,40 @@ impl SlotFile {
 
     pub(crate) fn read_slot(&self, number: u32) -> io::Result<Slot> {
         if let Some(write) = self.pending_writes.get(&number).or_else(|| self.unsynced_writes.get(&number)) {
-            return Ok(write.clone().unwrap_or_else(Slot::new_empty));
+            return Ok(write.as_deref().cloned().unwrap_or_else(Slot::new_empty));
         }
         let mut slot = Slot::new_empty();
         self.file.read_records(slot.0.as_mut_slice(), number.into())?;
         Ok(slot)
     }
 
+    /// Calls `visit_record` for each of `numbers`, in ascending order. It reads consecutive slots together.
+    pub(crate) fn read_records(
+        &self,
+        numbers: &[u32],
+        mut visit_record: impl FnMut(Option<SlotRecord>),
+    ) -> io::Result<()> {
+        let is_in_file =
+            |number| !self.pending_writes.contains_key(&number) && !self.unsynced_writes.contains_key(&number);
+        let mut numbers = numbers.to_vec();
+        numbers.sort_unstable();
+        for run in numbers.chunk_by(|&left, &right| left + 1 == right && is_in_file(left) && is_in_file(right)) {
+            if let [number] = *run {
+                visit_record(self.read_slot(number)?.decode());
+            } else {
+                let positions = run[0].into()..u64::from(run[0]) + run.len() as u64;
+                self.file.scan_records(positions, |_, bytes| visit_record(decode_slot(bytes)))?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn write_slot(&mut self, number: u32, slot: Slot) {
         self.stale_slots.remove(&number);
-        self.pending_writes.insert(number, Some(slot));
+        match self.pending_writes.entry(number).or_default() {
+            Some(pending_slot) => **pending_slot = slot,
+            write => *write = Some(Box::new(slot)),
+        }
     }
 
     /// Overwrites a slot with zeros, and releases it.

@@ -34,7 +34,6 @@ impl ReceiptTable {
 
 pub(super) struct StoredFragment {
     pub slot_number: u32,
-    pub slot: Slot,
     pub fragment: Fragment,
 }
 
@@ -75,9 +74,8 @@ impl State {
 
     /// Reads an indexed slot. A damaged one is erased and removed from the index, so that repair replaces it.
     pub(crate) fn read_fragment(&mut self, slot_number: u32) -> io::Result<Option<StoredFragment>> {
-        let slot = self.slots.read_slot(slot_number)?;
-        if let Some(SlotRecord::Fragment(fragment)) = slot.decode() {
-            return Ok(Some(StoredFragment { slot_number, slot, fragment }));
+        if let Some(SlotRecord::Fragment(fragment)) = self.slots.read_slot(slot_number)?.decode() {
+            return Ok(Some(StoredFragment { slot_number, fragment }));
         }
         self.damaged_record_count += 1;
         self.fragments.remove(slot_number, None);
@@ -86,9 +84,10 @@ impl State {
     }
 
     pub(crate) fn find_fragments(&mut self, token_id: &TokenId) -> io::Result<Vec<StoredFragment>> {
-        let mut fragments = Vec::with_capacity(1);
+        let mut fragments = Vec::new();
         for slot_number in self.fragments.find_token_slots(token_id.into()) {
             let stored = self.read_fragment(slot_number)?;
+            fragments.reserve_exact(1);
             fragments.extend(stored.filter(|stored| stored.fragment.manifest.public.token.compute_id() == *token_id));
         }
         Ok(fragments)
@@ -107,7 +106,7 @@ impl State {
             }
             if stored.fragment.index == fragment.index {
                 // After an earlier process's failed fsync, the slot may exist in the page cache only.
-                self.slots.write_slot(stored.slot_number, stored.slot);
+                self.slots.write_slot(stored.slot_number, self.slots.read_slot(stored.slot_number)?);
                 return Ok(PutOutcome::Duplicate);
             }
         }

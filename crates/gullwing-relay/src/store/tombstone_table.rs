@@ -228,7 +228,7 @@ impl TombstoneTable {
 
     /// Adds `record`, replacing the one with the same group, token and signature.
     pub(crate) fn write_record(&mut self, record: &TombstoneRecord) -> io::Result<()> {
-        let end_position = self.count_records();
+        let (end_position, entry_count) = (self.count_records(), self.entries.len());
         let (id, is_newly_replicated) = self.index_record(record, end_position)?;
         let entry = &mut self.entries[id as usize];
         if u64::from(entry.position) < self.first_mutable_position {
@@ -242,7 +242,9 @@ impl TombstoneTable {
         if is_newly_replicated {
             let set = self.replicated_sets.entry(record.group).or_default();
             // The set already has the entry if its previous record was damaged while the store was open.
-            set.remove(&self.entries, id);
+            if (id as usize) < entry_count {
+                set.remove(&self.entries, id);
+            }
             set.insert(&self.entries, id);
         }
         Ok(())
