@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt as _;
 use futures::future::OptionFuture;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::request::MAX_PAYLOAD_LENGTH;
 use gullwing_protocol::signature::NodeId;
 use tokio::sync::{mpsc, watch};
 use tokio::task::coop::unconstrained;
@@ -25,7 +26,7 @@ use crate::guard::Guard;
 use crate::links::{LinkEvent, TICK_INTERVAL};
 use crate::mailbox::MailboxService;
 use crate::middle::Middle;
-use crate::pacer::Pacer;
+use crate::pacer::{InputCounts, Pacer};
 use crate::request_queue::RequestQueue;
 
 /// The queueing delays after which a request is refused. A refused poll costs its client less than a refused put.
@@ -106,16 +107,27 @@ impl EventLoop {
                 ticks.reset();
             }
             self.run_iteration(&mut events, pacer.as_mut());
+            let pause = pacer
+                .as_ref()
+                .filter(|_| !self.has_backlog())
+                .and_then(|pacer| Some((pacer.sleep_thread, pacer.get_next_iteration_time(self.context.now)?)));
+            if pause.is_some() {
+                // The answers of a commit that ends at once share their packets with the iteration's other cells.
+                while let Some(responses) = self.mailboxes.wait_for_commit().now_or_never() {
+                    self.mailboxes.finish_commit(&mut self.context, responses);
+                }
+            }
+            self.context.links.flush_cells(&self.context.directory, self.context.now);
             is_idle = is_idle && !self.context.links.needs_ticks();
             if is_idle {
                 let epoch_duration = self.context.directory.parameters().calendar.epoch_duration();
                 ticks.reset_after((epoch_duration / MIN_TICKS_PER_EPOCH).clamp(TICK_INTERVAL, MAX_IDLE_TICK_INTERVAL));
             }
-            if let Some(pacer) = &pacer
-                && let Some(time) = pacer.get_next_iteration_time(self.context.now)
-                && !self.has_backlog()
-            {
-                self.pause_until(pacer, time).await;
+            if let Some((sleep_thread, time)) = pause {
+                // The other tasks run before the pause, and the runtime polls the sockets after it.
+                tokio::task::yield_now().await;
+                sleep_thread(time - Instant::now());
+                tokio::task::yield_now().await;
             }
         }
         self.stop().await;
@@ -125,36 +137,24 @@ impl EventLoop {
         !self.send_requests.is_empty() || !self.receive_requests.is_empty() || self.context.links.has_unread_input()
     }
 
-    /// Handles the input that has arrived, and writes the resulting cells.
+    /// Handles the input that has arrived, and queues the resulting cells.
     fn run_iteration(&mut self, events: &mut Vec<LinkEvent>, pacer: Option<&mut Pacer>) {
         self.refresh_context();
         if events.is_empty() {
             // Another source that is always ready must not starve the links.
             receive_events(&mut self.context, events).now_or_never();
         }
-        let event_count = events.len();
+        let input = count_input(events);
         events.drain(..).for_each(|event| self.handle_link_event(event));
         if let Some(pacer) = pacer {
             let RelayContext { links, now, .. } = &mut self.context;
-            pacer.record_input(event_count, !self.send_requests.is_empty(), *now, || links.get_round_trip_time());
+            pacer.record_input(input, !self.send_requests.is_empty(), *now, || links.get_round_trip_time());
             links.set_deferral_interval(pacer.get_deferral_interval(*now));
         }
         self.serve_requests();
         while let Ok(message) = self.sources.from_replication.try_recv() {
             self.send_peer_cell(message);
         }
-        self.context.links.flush_cells(&self.context.directory, self.context.now);
-    }
-
-    /// Starts the next commit, sleeps until `time`, and lets the runtime poll the sockets.
-    async fn pause_until(&mut self, pacer: &Pacer, time: Instant) {
-        while let Some(responses) = self.mailboxes.wait_for_commit().now_or_never() {
-            self.mailboxes.finish_commit(&mut self.context, responses);
-            self.context.links.flush_cells(&self.context.directory, self.context.now);
-        }
-        tokio::task::yield_now().await;
-        (pacer.sleep_thread)(time - Instant::now());
-        tokio::task::yield_now().await;
     }
 
     async fn stop(self) {
@@ -202,6 +202,15 @@ impl EventLoop {
             metrics.dropped_cells.inc();
         }
     }
+}
+
+fn count_input(events: &[LinkEvent]) -> InputCounts {
+    let is_fragment = |event: &&LinkEvent| match event {
+        LinkEvent::Received(_, frame) => frame.len() > MAX_PAYLOAD_LENGTH,
+        LinkEvent::Datagram(_, _, length) => *length > MAX_PAYLOAD_LENGTH,
+        _ => false,
+    };
+    InputCounts { event_count: events.len(), fragment_count: events.iter().filter(is_fragment).count() }
 }
 
 /// Waits for the input of the links. They have their own limits, so Tokio's budget does not apply.

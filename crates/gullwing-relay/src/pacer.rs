@@ -23,16 +23,30 @@ const MIN_BATCH_LENGTH: f64 = 2.0;
 /// The interval without sends is at most the round-trip time between relays divided by this. On a fast network,
 /// pauses would otherwise throttle clients that wait for each answer, and with them the batches.
 const ROUND_TRIP_DIVISOR: u32 = 4;
+/// The received fragments per second from which the longest intervals apply on any network. Unlike polls, pushes arrive
+/// at the same rate however long they wait.
+const BUSY_FRAGMENT_RATE: f64 = 1000.0;
+/// Replaces [`SEND_INTERVAL`] at that rate.
+const BUSY_SEND_INTERVAL: Duration = Duration::from_millis(4);
 
 /// Blocks the relay's thread for a duration.
 pub type ThreadSleep = fn(Duration);
 
+/// What has arrived.
+#[derive(Default)]
+pub(crate) struct InputCounts {
+    pub(crate) event_count: usize,
+    /// The events that are cells of a fragment's length.
+    pub(crate) fragment_count: usize,
+}
+
 pub(crate) struct Pacer {
     pub(crate) sleep_thread: ThreadSleep,
     period_start: Instant,
-    event_count: usize,
+    input: InputCounts,
     /// The events per second of the last period.
     event_rate: f64,
+    send_interval: Duration,
     receive_interval: Duration,
     carries_sends_until: Instant,
 }
@@ -43,8 +57,9 @@ impl Pacer {
         Self {
             sleep_thread,
             period_start: now,
-            event_count: 0,
+            input: InputCounts::default(),
             event_rate: 0.0,
+            send_interval: SEND_INTERVAL,
             receive_interval: Duration::ZERO,
             carries_sends_until: now,
         }
@@ -53,17 +68,24 @@ impl Pacer {
     /// Records the input of the iteration that started at `now`.
     pub(crate) fn record_input(
         &mut self,
-        event_count: usize,
+        input: InputCounts,
         has_send_request: bool,
         now: Instant,
         get_round_trip_time: impl FnOnce() -> Duration,
     ) {
-        self.event_count += event_count;
+        self.input.event_count += input.event_count;
+        self.input.fragment_count += input.fragment_count;
         if now >= self.period_start + MEASUREMENT_PERIOD {
             let elapsed_time = now - std::mem::replace(&mut self.period_start, now);
-            self.event_rate = std::mem::take(&mut self.event_count) as f64 / elapsed_time.as_secs_f64();
-            let interval = MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR);
-            self.receive_interval = if interval < MIN_RECEIVE_INTERVAL { Duration::ZERO } else { interval };
+            let InputCounts { event_count, fragment_count } = std::mem::take(&mut self.input);
+            self.event_rate = event_count as f64 / elapsed_time.as_secs_f64();
+            let is_busy = fragment_count as f64 >= BUSY_FRAGMENT_RATE * elapsed_time.as_secs_f64();
+            (self.send_interval, self.receive_interval) = if is_busy {
+                (BUSY_SEND_INTERVAL, MAX_RECEIVE_INTERVAL)
+            } else {
+                let interval = MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR);
+                (SEND_INTERVAL, if interval < MIN_RECEIVE_INTERVAL { Duration::ZERO } else { interval })
+            };
         }
         if has_send_request {
             self.carries_sends_until = now + SEND_IDLE_TIMEOUT;
@@ -72,7 +94,7 @@ impl Pacer {
 
     /// Returns the time for which the iteration after the one at `started_at` waits, if it does.
     pub(crate) fn get_next_iteration_time(&self, started_at: Instant) -> Option<Instant> {
-        let interval = if started_at < self.carries_sends_until { SEND_INTERVAL } else { self.receive_interval };
+        let interval = if started_at < self.carries_sends_until { self.send_interval } else { self.receive_interval };
         self.is_batch_expected(interval).then(|| started_at + interval)
     }
 
@@ -95,7 +117,12 @@ mod tests {
     fn get_interval_ms(event_rate: usize, has_send_request: bool, round_trip_ms: u64) -> Option<u128> {
         let mut pacer = Pacer::new(drop);
         let now = pacer.period_start + MEASUREMENT_PERIOD;
-        pacer.record_input(event_rate / 10, has_send_request, now, || Duration::from_millis(round_trip_ms));
+        pacer.record_input(
+            InputCounts { event_count: event_rate / 10, fragment_count: 0 },
+            has_send_request,
+            now,
+            || Duration::from_millis(round_trip_ms),
+        );
         pacer.get_next_iteration_time(now).map(|time| (time - now).as_millis())
     }
 
@@ -111,11 +138,25 @@ mod tests {
     fn defers_polls_while_it_carries_sends() {
         let mut pacer = Pacer::new(drop);
         let now = pacer.period_start + MEASUREMENT_PERIOD;
-        pacer.record_input(60, true, now, || Duration::from_millis(50));
+        pacer.record_input(InputCounts { event_count: 60, fragment_count: 0 }, true, now, || Duration::from_millis(50));
         assert_eq!(
             [now, now + SEND_IDLE_TIMEOUT].map(|time| pacer.get_deferral_interval(time)),
             [Some(MAX_RECEIVE_INTERVAL), None]
         );
+    }
+
+    #[test]
+    fn pauses_on_a_fast_network_only_while_many_fragments_arrive() {
+        for (has_send_request, expected_ms) in [(false, [Some(12), None]), (true, [Some(4), Some(2)])] {
+            let mut pacer = Pacer::new(drop);
+            let intervals_ms = [200, 50].map(|fragment_count| {
+                let (now, input) =
+                    (pacer.period_start + MEASUREMENT_PERIOD, InputCounts { event_count: 500, fragment_count });
+                pacer.record_input(input, has_send_request, now, || Duration::ZERO);
+                pacer.get_next_iteration_time(now).map(|time| (time - now).as_millis())
+            });
+            assert_eq!(intervals_ms, expected_ms);
+        }
     }
 
     #[test]
