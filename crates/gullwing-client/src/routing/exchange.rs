@@ -73,6 +73,8 @@ pub struct Exchange {
     link_changes: watch::Receiver<()>,
     /// Since when requests have been waiting for a guard link.
     link_wait_started_at: Option<Instant>,
+    /// Whether any destination has answered.
+    has_response: bool,
 }
 
 impl Exchange {
@@ -110,6 +112,7 @@ impl Exchange {
             inbox,
             inbox_sender,
             link_wait_started_at: None,
+            has_response: false,
         }
     }
 

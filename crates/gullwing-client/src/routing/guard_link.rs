@@ -213,6 +213,11 @@ impl GuardLinks {
         self.links = Vec::new();
     }
 
+    /// Closes the links of `set` that have refused a session, except `kept_id`. Returns whether there were any.
+    pub(crate) fn close_refused(&mut self, set: GuardSet, kept_id: LinkId) -> bool {
+        self.links.extract_if(.., |link| link.set == set && link.refused_at.is_some() && link.id != kept_id).count() > 0
+    }
+
     /// Closes the links whose probe has timed out. The cause may be a change of the device's network, so their
     /// guards can be connected again at once.
     pub(crate) fn close_timed_out(&mut self, now: Instant) {

@@ -9,6 +9,7 @@ use rand::{RngExt as _, SeedableRng as _};
 
 use crate::device::{Device, find_route};
 use crate::network::TestNetwork;
+use crate::storage::StorageFault;
 use crate::user::create_conversation;
 
 /// Returns the first `middle_count` middles of a [`Device`], by silencing each on a separate network.
@@ -67,6 +68,27 @@ async fn a_poll_leaves_a_middle_that_became_slow_and_then_silent() {
     network.set_silent_relays(&[middle]);
     alice.save_text("bob", "text").await;
     assert_eq!(bob.receive_texts(PollMode::Routine).await, ["text"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_storage_relay_cannot_move_a_client_to_another_guard() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "text").await;
+    network.set_storage_fault(&holders[..1], StorageFault::DropsAcknowledgements);
+    network.lock().connections.clear();
+    assert_eq!(bob.receive_texts(PollMode::Full).await, ["text"]);
+    assert_eq!(network.lock().connections.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_probes_the_guard_of_an_idle_link_with_its_first_attempt() {
+    let (network, alice, bob) = create_conversation();
+    bob.run_poll(PollMode::Routine).await;
+    let guard = network.lock().connections[0];
+    alice.save_text("bob", "text").await;
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    network.set_silent_relays(&[guard]);
+    assert_eq!(bob.poll(PollMode::Routine, Duration::from_millis(800)).await.unwrap().delivered.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

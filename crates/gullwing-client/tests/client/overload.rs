@@ -67,21 +67,28 @@ async fn refused_connections_reduce_the_load_of_routine_polls_and_expose_no_new_
 
 #[tokio::test(start_paused = true)]
 async fn refused_sessions_reduce_the_load_of_routine_polls_and_expose_no_new_guard() {
-    let (network, alice, bob) = create_conversation();
-    alice.save_text("bob", "first").await;
-    take_connection_counts(&network);
-    bob.run_poll(PollMode::Routine).await;
-    alice.save_text("bob", "second").await;
-    network.lock().faults.guards_refusing_sessions = list_all_relays(&network);
-    network.lock().faults.guards_refusing_connections = list_all_relays(&network);
-    poll_during_overload(&bob).await;
-    let cell_count = network.lock().nodes.refused_cell_count;
-    let (connection_count, guard_count) = take_connection_counts(&network);
-    // The first connection was admitted.
-    let refusal_count = cell_count + connection_count - 1;
-    assert!(cell_count > 0 && refusal_count < 10 && guard_count <= 5, "{refusal_count} refusals, {guard_count} guards");
-    network.lock().faults = Faults::default();
-    assert_routine_polls_recover(&bob).await;
+    // Each further guard that admits a connection ends the backoff once.
+    for (refuses_connections, max_refusal_count) in [(true, 9), (false, 13)] {
+        let (network, alice, bob) = create_conversation();
+        bob.run_poll(PollMode::Routine).await;
+        let first_connections = network.lock().connections.clone();
+        alice.save_text("bob", "text").await;
+        alice.suspend();
+        network.lock().connections = first_connections;
+        network.lock().faults.guards_refusing_sessions = list_all_relays(&network);
+        if refuses_connections {
+            network.lock().faults.guards_refusing_connections = list_all_relays(&network);
+        }
+        poll_during_overload(&bob).await;
+        let cell_count = network.lock().nodes.refused_cell_count;
+        let (connection_count, guard_count) = take_connection_counts(&network);
+        let refusal_count = cell_count + connection_count - network.lock().open_link_count;
+        assert!((1..=max_refusal_count).contains(&refusal_count), "refusal_count={refusal_count}");
+        assert!(guard_count <= 5, "guard_count={guard_count}");
+        network.lock().faults = Faults::default();
+        assert_routine_polls_recover(&bob).await;
+        assert_eq!(network.lock().open_link_count, 1);
+    }
 }
 
 #[tokio::test(start_paused = true)]

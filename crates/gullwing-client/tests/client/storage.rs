@@ -17,6 +17,7 @@ use crate::nodes::Nodes;
 pub enum StorageFault {
     AnswersEmpty,
     CorruptsFragments,
+    DropsAcknowledgements,
     /// Has no cached authorization.
     EvictsChannels,
     /// Announces another page after each page.
@@ -54,6 +55,7 @@ impl Nodes {
             Request::Fetch { authorization, start, limit, cover, .. } => {
                 self.read_page(relay, &authorization, start, limit.into(), cover, time)
             }
+            _ if self.storage.faults.get(&relay) == Some(&StorageFault::DropsAcknowledgements) => Vec::new(),
             _ if self.storage.faults.get(&relay) == Some(&StorageFault::RefusesAcknowledgements) => {
                 vec![Response::Refused(Refusal::Overloaded)]
             }
@@ -129,7 +131,12 @@ impl Nodes {
                     .copy_from_slice(&(self.storage.fetch_count as u64).to_be_bytes());
             }
             Some(StorageFault::RefusesFetches) => return vec![Response::Refused(Refusal::Overloaded)],
-            Some(StorageFault::RefusesAcknowledgements | StorageFault::EvictsChannels) | None => {}
+            Some(
+                StorageFault::DropsAcknowledgements
+                | StorageFault::RefusesAcknowledgements
+                | StorageFault::EvictsChannels,
+            )
+            | None => {}
         }
         let is_final = time >= self.directory.parameters().calendar.get_put_cutoff(mailbox.epoch);
         let padding =

@@ -1,6 +1,5 @@
 //! The handling of responses, refusals and timeouts, and the attribution of a failure to one hop.
 
-use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::request::Response;
 use gullwing_transport::cell::{Congestion, ForwardFailure};
 use tokio::time::Instant;
@@ -47,7 +46,8 @@ impl Exchange {
                 }
             }
             Outcome::DestinationFailure(failure) => {
-                attempt.state = AttemptState::DestinationFailed;
+                // The caller now asks a substitute, which gets a whole timeout to make the retry unnecessary.
+                (attempt.state, attempt.postponed_at) = (AttemptState::DestinationFailed, Some(now));
                 circuit.silent_hops.insert(Hop::Destination(request.destination), now);
                 self.events.extend(request.mark_late());
                 let failure_count = request.count_attempts(|attempt| attempt.state == AttemptState::DestinationFailed);
@@ -79,6 +79,10 @@ impl Exchange {
         if !is_push && std::mem::replace(&mut attempt.state, AttemptState::Answered) != AttemptState::Answered {
             circuit.relay_round_trip.add_sample((now - attempt.sent_at).saturating_sub(link_round_trip_time));
             state.refusals.record_admission(self.circuit_id.guard_set, attempt.sent_at);
+            if state.links.close_refused(self.circuit_id.guard_set, attempt.link_id) {
+                self.router.core().link_changes.send_replace(());
+            }
+            self.has_response = true;
         }
         let fragment_event = attempt.page.add_response(response);
         let final_response = attempt.page.take_final_response();
@@ -139,9 +143,13 @@ impl Exchange {
             if !is_guard_responsive {
                 continue;
             }
-            // A subscription shows that the guard forwards, and its late requests are retried although none is needed.
-            if self.subscriptions.is_empty() {
-                detect_guard_failure(request, attempt.id.path_id.guard, circuit, now);
+            // Once a response has arrived, one destination's silence must not move the client to another guard.
+            if !self.has_response {
+                let guard = attempt.id.path_id.guard;
+                let attempts = request.attempts.iter().filter(|attempt| attempt.id.path_id.guard == guard);
+                if attempts.filter(|attempt| !attempt.has_path_replied(circuit)).count() >= MAX_PATH_FAILURE_COUNT {
+                    circuit.silent_hops.insert(Hop::Guard(guard), now);
+                }
             }
             if attempt.state == AttemptState::Shed {
                 continue;
@@ -165,21 +173,16 @@ impl Exchange {
     }
 }
 
-/// Marks `guard` as silent if several attempts through it got no reply from their middle, for whatever reason.
-fn detect_guard_failure(request: &PendingRequest, guard: RelayIndex, circuit: &mut Circuit, now: Instant) {
-    let attempts = request.attempts.iter().filter(|attempt| attempt.id.path_id.guard == guard);
-    let failures = attempts.filter(|attempt| attempt.state.is_path_failure() || !attempt.has_path_replied(circuit));
-    if failures.count() >= MAX_PATH_FAILURE_COUNT {
-        circuit.silent_hops.insert(Hop::Guard(guard), now);
-    }
-}
-
 /// Marks the middle of an attempt as silent, and its guard too if several middles have failed behind it.
 fn record_path_failure(request: &mut PendingRequest, attempt_index: usize, circuit: &mut Circuit, now: Instant) {
     let attempt = &request.attempts[attempt_index];
     let (path_id, sent_at) = (attempt.id.path_id, attempt.sent_at);
     circuit.silent_hops.insert(Hop::Middle(path_id.middle), now);
-    detect_guard_failure(request, path_id.guard, circuit, now);
+    let failure_count =
+        request.count_attempts(|attempt| attempt.state.is_path_failure() && attempt.id.path_id.guard == path_id.guard);
+    if failure_count >= MAX_PATH_FAILURE_COUNT {
+        circuit.silent_hops.insert(Hop::Guard(path_id.guard), now);
+    }
     if request.count_attempts(|attempt| attempt.sent_at >= sent_at && !attempt.state.is_path_failure()) == 0 {
         request.transmit_time = Some(now);
     }

@@ -54,7 +54,7 @@ pub(crate) struct Attempt {
     pub id: AttemptId,
     pub link_id: LinkId,
     pub sent_at: Instant,
-    /// When its timer was last restarted for a loss on the guard link.
+    /// When its timer was last restarted, for a loss on the guard link or a report of the middle.
     pub postponed_at: Option<Instant>,
     pub state: AttemptState,
     /// The multiple of the hedge timeout after which this attempt is late: the backoff and its jitter.

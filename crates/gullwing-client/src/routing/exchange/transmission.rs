@@ -22,6 +22,8 @@ const SEND_WINDOW_LENGTH: usize = 40;
 const RECEIVE_WINDOW_LENGTH: usize = 192;
 /// For how long after a cell from a guard or middle it is assumed to be running.
 const LIVENESS_PERIOD: Duration = Duration::from_secs(1);
+/// The same for a guard that carries polls.
+const RECEIVE_LIVENESS_PERIOD: Duration = Duration::from_secs(10);
 
 impl Exchange {
     /// Sends the attempts that are due. Returns when to call again if they have to wait for a guard link.
@@ -110,8 +112,8 @@ impl Exchange {
         self.probe_guard(state, link_id, has_retry, now);
     }
 
-    /// Sends a probe, whose answer tells a silent guard from a silent middle. A poll's first attempt goes without
-    /// one unless the guard's status is out of date, because polls are most of a guard's load.
+    /// Sends a probe, whose answer tells a silent guard from a silent middle. A frequent poll's first attempt goes
+    /// without one unless the guard's status is out of date, because polls are most of a guard's load.
     fn probe_guard(&self, state: &mut State, link_id: LinkId, has_retry: bool, now: Instant) {
         let Some(link) = state.links.get_link_mut(link_id) else { return };
         let device_time = self.router.core().clock.now();
@@ -121,7 +123,7 @@ impl Exchange {
         let idle_time = now - link.last_received_at;
         let is_send = self.circuit_id.direction() == Direction::Send;
         if !is_status_current
-            || (is_send && idle_time >= LIVENESS_PERIOD)
+            || idle_time >= if is_send { LIVENESS_PERIOD } else { RECEIVE_LIVENESS_PERIOD }
             || (has_retry && idle_time >= link.round_trip.get_timeout())
         {
             link.send_probe(now);
