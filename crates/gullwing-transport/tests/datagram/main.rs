@@ -65,6 +65,20 @@ async fn waits_only_once_for_a_peer_whose_datagrams_are_blocked() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn waits_longer_for_a_handshake_after_a_slow_one() {
+    let (mut initiator, frames) = (Node::start(1, 2).await, build_frames(1, 9));
+    initiator.try_send(&[]);
+    initiator.advance_time(1).await;
+    initiator.deliver_frames(&mut Node::start(2, 1).await);
+    initiator.peer = Node::start(1, 3).await.peer;
+    assert!(initiator.try_send(&frames));
+    initiator.advance_time(2).await;
+    assert!(initiator.take_returned_frames().is_empty());
+    initiator.advance_time(1).await;
+    assert_eq!(initiator.take_returned_frames(), frames);
+}
+
+#[tokio::test(start_paused = true)]
 async fn loses_nothing_to_a_restart_of_the_peer() {
     let ((mut initiator, _), frames) = (connect_nodes().await, build_frames(2, 9));
     let mut responder = Node::start(2, 1).await;
