@@ -7,6 +7,7 @@ mod udp;
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -20,6 +21,12 @@ use tokio_socks::tcp::Socks5Stream;
 
 /// Pending connections per listener. A guard's devices all reconnect within a minute of the rollover.
 const LISTEN_BACKLOG: u32 = 4096;
+
+/// Whether the process runs under a wrapper such as `proxychains` or `tsocks`, which diverts only TCP.
+static HAS_PRELOADED_PROXY: LazyLock<bool> = LazyLock::new(|| {
+    let mut preloads = ["LD_PRELOAD", "DYLD_INSERT_LIBRARIES"].into_iter().filter_map(std::env::var_os);
+    preloads.any(|libraries| ["proxychains", "socks"].iter().any(|name| libraries.to_string_lossy().contains(name)))
+});
 
 /// A reliable, ordered, bidirectional byte stream.
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -43,6 +50,8 @@ pub trait DatagramSocket: Send {
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>>;
     /// Permits the socket to deliver *deferrable* datagrams, those whose first byte is odd, only once per `interval`.
     fn set_deferral_interval(&mut self, _interval: Option<Duration>) {}
+    /// Sets whether a deferrable datagram may overtake an earlier one that is not. Initially it may not.
+    fn set_reordering_allowed(&mut self, _is_allowed: bool) {}
 }
 
 /// A connected datagram socket. It may lose, repeat or reorder datagrams.
@@ -111,7 +120,7 @@ impl Sockets for SystemSockets {
 
     async fn connect_datagrams(&self, address: &str) -> io::Result<Box<dyn DatagramChannel>> {
         // A datagram, or the lookup of its address, would bypass the proxy.
-        if self.socks5_proxy.is_some() {
+        if self.socks5_proxy.is_some() || *HAS_PRELOADED_PROXY {
             return Err(io::ErrorKind::Unsupported.into());
         }
         let channel =

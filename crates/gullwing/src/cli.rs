@@ -49,7 +49,8 @@ struct Arguments {
     #[arg(value_parser = parse_address)]
     socks5_proxy: Option<String>,
     /// Never connect a client over UDP. Given to `init` or `restore`, it applies to all later commands
-    #[arg(long = "tcp-only", global = true)]
+    #[arg(long = "tcp-only", global = true, env = "GULLWING_TCP_ONLY")]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new())]
     is_tcp_only: bool,
     #[command(subcommand)]
     command: Command,

@@ -328,7 +328,11 @@ impl GuardLinks {
 
     fn handle_close(&mut self, id: LinkId) {
         let Some(link) = self.remove_link(id) else { return };
-        if link.opened_at.is_none_or(|opened_at| opened_at.elapsed() < MIN_LINK_LIFETIME) {
+        let lifetime = link.opened_at.map_or(Duration::ZERO, |opened_at| opened_at.elapsed());
+        if link.loss.is_some() && lifetime < LINK_TIMEOUT {
+            // A NAT or firewall may end every session, so the guard is judged by its next link, over TCP.
+            self.transports.record_failure(link.guard);
+        } else if lifetime < MIN_LINK_LIFETIME {
             self.failures.retain(|&(relay, _)| relay != link.guard);
             self.failures.push((link.guard, link.started_at));
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
-use futures::{SinkExt as _, StreamExt as _};
+use futures::{FutureExt as _, SinkExt as _, StreamExt as _};
 use gullwing_protocol::certificate::SIGNATURE_DOMAIN;
 use gullwing_protocol::directory::{CertifiedDirectory, DirectoryView, NodeDescriptor, RelayIndex};
 use gullwing_protocol::genesis::{
@@ -47,6 +47,7 @@ pub enum DatagramDelivery {
     Unsupported,
     Complete,
     HandshakeOnly,
+    ResetAfterHandshake,
     Blocked,
 }
 
@@ -274,6 +275,9 @@ impl Network for TestNetwork {
         let mut link = self.clone().accept_link(peer, Duration::ZERO).await?;
         if delivery == DatagramDelivery::HandshakeOnly {
             link.stream = link.stream.take(1).chain(futures::stream::pending()).boxed();
+        } else if delivery == DatagramDelivery::ResetAfterHandshake {
+            let reset = sleep(DEVICE_ROUND_TRIP_TIME).map(|()| Err(io::ErrorKind::ConnectionReset.into()));
+            link.stream = link.stream.take(1).chain(reset.into_stream()).boxed();
         }
         Ok(DatagramLink { link, round_trip_time: DEVICE_ROUND_TRIP_TIME, loss: LossMonitor::default() })
     }

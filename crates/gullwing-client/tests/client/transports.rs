@@ -59,6 +59,14 @@ async fn uses_tcp_if_only_the_handshake_is_delivered() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn keeps_its_guard_over_tcp_if_every_session_is_reset() {
+    let (guard, network) = (find_route().await.guard, create_network(DatagramDelivery::ResetAfterHandshake));
+    let durations = save_messages(&Device::new(&network, 8), 0..4).await;
+    assert_eq!(durations, [850, 850, 550, 550]);
+    assert!(network.lock().nodes.observations.iter().all(|observation| observation.guard == guard));
+}
+
+#[tokio::test(start_paused = true)]
 async fn fails_over_no_later_than_with_tcp_and_uses_datagrams_again() {
     let guard = find_route().await.guard;
     let faults: [fn(&mut Faults, _) -> bool; 4] = [
@@ -79,8 +87,7 @@ async fn fails_over_no_later_than_with_tcp_and_uses_datagrams_again() {
                 network.lock().faults = Faults { datagrams: DatagramDelivery::Complete, ..Faults::default() };
                 assert_eq!(save_messages(&device, 1..3).await[1], 400, "fault {index}, {hedging:?}");
             }
-            println!("fault {index}, {hedging:?}: {durations:?}");
-            assert!(durations[1] <= durations[0]);
+            assert!(durations[1] <= durations[0], "fault {index}, {hedging:?}: {durations:?}");
         }
     }
 }

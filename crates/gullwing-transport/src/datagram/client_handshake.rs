@@ -11,13 +11,11 @@ use tokio::time::{Instant, timeout};
 use super::cipher::Side;
 use super::client_session::ClientSession;
 use super::handshake::{CLIENT_PROTOCOL_NAME, exchange_flights, export_cipher};
-use super::packet::{ControlMessage, Packet, SessionId};
+use super::packet::{ControlMessage, MAX_HELLO_COUNT, Packet, SessionId};
 use super::stream::ReliableStream;
 use crate::link::{DatagramLink, LossMonitor};
 use crate::socket::DatagramChannel;
 use crate::tls::config::{SERVER_NAME, build_client_config};
-
-const MAX_HELLO_COUNT: u8 = 8;
 
 /// Opens a session with the guard `peer`. The hello is repeated at intervals that double from
 /// `retransmission_timeout`.

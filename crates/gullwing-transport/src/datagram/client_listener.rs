@@ -21,7 +21,7 @@ use super::SharedSocket;
 use super::cipher::Side;
 use super::client_session::ClientSession;
 use super::handshake::{CLIENT_PROTOCOL_NAME, exchange_flights, export_cipher};
-use super::packet::{CLIENT_HELLO_LENGTH, ControlMessage, Cookie, SessionId};
+use super::packet::{CLIENT_HELLO_LENGTH, ControlMessage, Cookie, MAX_HELLO_COUNT, SessionId};
 use super::stream::{ReliableStream, SegmentBudget};
 use crate::link::{Greeting, Link};
 use crate::tls::config::ServerConfigs;
@@ -44,6 +44,7 @@ struct PendingHandshake {
     connection: Option<ServerConnection>,
     /// The answer, for a repeated hello.
     flight: Vec<u8>,
+    answer_count: u8,
     late_greeting: Option<Bytes>,
     started_at: Instant,
 }
@@ -77,7 +78,7 @@ impl ClientListener {
         self.channels.route_datagram(id, datagram, source)
     }
 
-    /// Returns the answer to a hello, unless its handshake is complete.
+    /// Returns the answer to a hello, unless its handshake is complete or it was repeated too often.
     pub(super) fn answer_hello(
         &mut self,
         (id, source): (SessionId, SocketAddr),
@@ -87,8 +88,8 @@ impl ClientListener {
         now: Instant,
     ) -> Option<ControlMessage> {
         let key = (source.ip(), id);
-        if let Some(handshake) = self.handshakes.get(&key) {
-            return Some(handshake.build_answer(attempt_index));
+        if let Some(handshake) = self.handshakes.get_mut(&key) {
+            return (handshake.answer_count < MAX_HELLO_COUNT).then(|| handshake.build_answer(attempt_index));
         } else if self.channels.contains(&key) {
             return None;
         }
@@ -119,6 +120,7 @@ impl ClientListener {
         Some(PendingHandshake {
             connection: Some(connection),
             flight,
+            answer_count: 0,
             late_greeting: is_greeting_late.then_some(greeting),
             started_at: now,
         })
@@ -160,7 +162,8 @@ impl ClientListener {
 }
 
 impl PendingHandshake {
-    fn build_answer(&self, attempt_index: u8) -> ControlMessage {
+    fn build_answer(&mut self, attempt_index: u8) -> ControlMessage {
+        self.answer_count += 1;
         let accept = ControlMessage::ClientAccept { attempt_index, flight: self.flight.clone() };
         if self.flight.is_empty() || accept.get_length() > MAX_ACCEPT_LENGTH { ControlMessage::Reset } else { accept }
     }

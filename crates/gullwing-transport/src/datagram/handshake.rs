@@ -76,6 +76,10 @@ impl Handshakes {
         self.dials.contains_key(&id) || self.accepted.contains_key(&id)
     }
 
+    pub(super) fn is_accepting(&self) -> bool {
+        !self.accepted.is_empty()
+    }
+
     pub(super) fn add_dial(&mut self, id: SessionId, peer: NodeId, now: Instant) {
         self.dials.insert(id, Dial { peer, started_at: now, frames: Vec::new(), connection: None });
     }

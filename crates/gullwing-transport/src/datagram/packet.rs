@@ -23,6 +23,8 @@ pub const MAX_DATAGRAM_LENGTH: usize = SEALING_OVERHEAD_LENGTH + size_of::<u16>(
 pub const MAX_CLIENT_DATAGRAM_LENGTH: usize = 1232;
 /// A third of the guard's flight with a status that lists 160 silent relays.
 pub(super) const CLIENT_HELLO_LENGTH: usize = 360;
+/// The most hellos that a client sends, and that a guard answers, for one session.
+pub(super) const MAX_HELLO_COUNT: u8 = 8;
 
 pub(super) type Cookie = [u8; 32];
 

@@ -29,6 +29,8 @@ impl DatagramEndpoint {
         self.poll_lookups(context);
         let mut storage = [MaybeUninit::uninit(); MAX_DATAGRAM_LENGTH];
         let mut buffer = ReadBuf::uninit(&mut storage);
+        // A data packet must not overtake the end of its handshake. Preventing that doubles the reads.
+        self.socket.lock().set_reordering_allowed(!self.handshakes.is_accepting());
         let result = ready!(self.socket.lock().poll_receive(context, &mut buffer));
         if let Ok(source) = result
             && let Some((peer, mut cells)) = self.handle_datagram(buffer.filled_mut(), source, is_relay)

@@ -89,8 +89,10 @@ async fn repairs_the_loss_of_any_one_datagram_within_the_time_of_a_tcp_timeout()
         let mut session = open_session(&path).await;
         check_echo(&mut session.link, frame_count, 1100).await.unwrap();
         let delay = start.elapsed() - ROUND_TRIP_TIME * 2;
-        println!("frame_count={frame_count} lost_index={lost_index}: {delay:?}");
-        assert!(delay <= ROUND_TRIP_TIME + HELLO_TIMEOUT);
+        assert!(
+            delay <= ROUND_TRIP_TIME + HELLO_TIMEOUT,
+            "frame_count={frame_count} lost_index={lost_index}: {delay:?}"
+        );
         assert_eq!(session.round_trip_time, ROUND_TRIP_TIME);
         assert!(lost_index != 2 || session.loss.has_loss_since(start, Instant::now()));
     }
@@ -104,9 +106,8 @@ async fn delivers_every_frame_once_and_in_order_despite_loss_repetition_and_reor
             let copy_count = usize::from(!rng.random_bool(loss_probability)) + usize::from(rng.random_bool(0.02));
             (0..copy_count).map(|_| (ONE_WAY_DELAY.mul_f64(rng.random_range(1.0..1.2)), datagram.to_vec())).collect()
         });
-        let duration = check_echo(&mut open_session(&path).await.link, 200, MAX_CELL_LENGTH).await.unwrap();
+        check_echo(&mut open_session(&path).await.link, 200, MAX_CELL_LENGTH).await.unwrap();
         let lengths = list_datagram_lengths(&path);
-        println!("loss_probability={loss_probability}: {duration:?}, {} datagrams", lengths.len());
         assert_eq!(lengths.iter().max(), Some(&MAX_CLIENT_DATAGRAM_LENGTH));
         let overhead = lengths.iter().sum::<usize>() as f64 / (400 * MAX_CELL_LENGTH) as f64;
         assert!(overhead < 1.1 + 3.0 * loss_probability, "overhead={overhead}");
@@ -114,7 +115,7 @@ async fn delivers_every_frame_once_and_in_order_despite_loss_repetition_and_reor
 }
 
 #[tokio::test(start_paused = true)]
-async fn fills_a_slow_link_with_a_short_queue() {
+async fn fills_a_link_of_50_kilobits_per_second() {
     const BYTE_DURATION: Duration = Duration::from_micros(160);
     let ((path, _guard), mut idle_time) = (Path::start(build_greeting(20)).await, Instant::now());
     path.0.lock().filter = Box::new(move |datagram| {
@@ -202,6 +203,15 @@ async fn sends_an_unvalidated_address_at_most_three_times_its_bytes() {
             assert!(answers.concat().len() <= 3 * datagram.len());
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_a_repeated_hello_eight_times() {
+    let (path, _guard, _session) = start_idle_session().await;
+    let hello = path.0.lock().client_datagrams[0].clone();
+    (0..300).for_each(|_| path.send_from(OTHER_ADDRESS.into(), hello.clone()));
+    sleep(ROUND_TRIP_TIME).await;
+    assert_eq!(path.0.lock().guard_datagrams[&OTHER_ADDRESS.into()].len(), 8);
 }
 
 #[tokio::test(start_paused = true)]

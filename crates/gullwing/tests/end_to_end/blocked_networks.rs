@@ -11,7 +11,7 @@ use crate::harness::{BackgroundProcess, TestNetwork, assert_error, wait_until};
 
 #[test]
 #[ignore = "needs the microsocks program; .ci/run installs it and runs this test"]
-fn uses_the_socks5_proxy_of_init_and_never_connects_directly() {
+fn uses_the_socks5_proxy_of_init_and_never_connects_directly_or_over_udp() {
     let network = TestNetwork::start(&[]);
     let address = PortAllocator::new(Ipv4Addr::LOCALHOST.into()).allocate_address().unwrap();
     let (host, port) = address.split_once(':').unwrap();
@@ -20,13 +20,16 @@ fn uses_the_socks5_proxy_of_init_and_never_connects_directly() {
     wait_until("the proxy listens", || TcpStream::connect(&address).is_ok());
     let alice =
         network.create_client_with_options("alice", &["--voucher", &network.read_voucher(), "--socks5", &address]);
-    let bob = network.create_client("bob");
+    let bob = network.create_client_with_options("bob", &["--tcp-only"]);
     alice.add_contact(&bob);
     alice.send_text("bob", "through the proxy");
     assert_eq!(bob.receive_texts(), ["through the proxy"]);
 
     drop(proxy);
     assert_error(&alice.get_output(&["receive", "--timeout", "5"]), "no relay answered");
+    assert_eq!(network.sum_relay_metric("datagram_connections_total"), 0);
+    network.create_client("carol").receive_texts();
+    assert!(network.sum_relay_metric("datagram_connections_total") > 0);
 }
 
 #[test]

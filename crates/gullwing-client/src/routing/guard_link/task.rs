@@ -65,13 +65,13 @@ impl LinkTask {
         let started_at = Instant::now();
         // An open link does not keep the memory of this future.
         let Connection { mut link, round_trip_time, loss } = Box::pin(self.connect_to_guard(node)).await?;
+        self.core.state.lock().links.record_handshake(self.id, round_trip_time, loss);
         let greeting = read_cell(&mut link.stream).await?;
         let received_at = ClockReading::new(&*self.core.clock);
         if self.keeps_other_dials() {
             self.wait_for_preferred_guard(started_at).await;
         }
         let state = &mut *self.core.state.lock();
-        state.links.record_handshake(self.id, round_trip_time, loss);
         self.handle_cell(state, greeting, received_at);
         self.handle_open(state);
         Ok(link)
