@@ -66,7 +66,13 @@ impl Rule {
     /// Returns whether the removal of this rule must let `method` reach `goal` against `population`.
     fn prevents(self, population: Population, goal: Goal, method: Method) -> bool {
         match self {
-            Self::OneClassPerOperator => matches!(method, Method::EqualBytes | Method::Coincidence),
+            Self::AvoidOverlaps if population.has_second_mailbox() => {
+                matches!(goal, Goal::MailboxToMailbox | Goal::CircuitToCircuit) && method == Method::Coincidence
+            }
+            Self::OneClassPerOperator => {
+                !matches!(goal, Goal::MailboxToMailbox | Goal::CircuitToCircuit)
+                    && matches!(method, Method::EqualBytes | Method::Coincidence)
+            }
             Self::NothingSharedBetweenCircuits => (goal, method) == (Goal::AddressToAddress, Method::EqualBytes),
             Self::AvoidOverlaps if !population.has_absence() => {
                 goal == Goal::AddressToRecipient && matches!(method, Method::Coincidence | Method::FirstAndLast)
@@ -142,6 +148,9 @@ fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {
         (None, Population::Absent, true),
         (None, Population::AbsentExplicit, false),
         (None, Population::AbsentFollowing, false),
+        (None, Population::Mailboxes, false),
+        (None, Population::MailboxesFollowing, false),
+        (Some(Rule::AvoidOverlaps), Population::Mailboxes, false),
         (Some(Rule::OneClassPerOperator), Population::Polling, false),
         (Some(Rule::OneClassPerOperator), Population::Polling, true),
         (Some(Rule::NothingSharedBetweenCircuits), Population::Polling, false),

@@ -25,6 +25,9 @@ class QueueListener(EventListener):
     def on_delivered(self, message: Message) -> None:
         self.loop.call_soon_threadsafe(self.messages.put_nowait, message)
 
+    def on_waiting(self, duration: timedelta, may_deliver_messages: bool) -> None:
+        pass
+
     def on_saved(self, report: SendReport) -> None:
         self.saved_ids.append(report.id)
 

@@ -15,6 +15,9 @@ use crate::records::{Contact, Mailbox, Message, OutboxEntry, PollReport, SendRep
 pub trait EventListener: Send + Sync {
     /// A message was added to the history.
     fn on_delivered(&self, message: Message);
+    /// A poll waits for `duration` before it asks the last relay. Without `may_deliver_messages`, only receipts and
+    /// deletions are left.
+    fn on_waiting(&self, duration: Duration, may_deliver_messages: bool);
     /// A message of the outbox was saved.
     fn on_saved(&self, report: SendReport);
 }
@@ -83,7 +86,7 @@ impl Client {
         Ok(self.inner.send(&contact, &body, timeout).await?.into())
     }
 
-    /// Fetches the waiting messages and tries the outbox once, within `timeout`.
+    /// Fetches the waiting messages and tries the outbox once. `timeout` does not count the wait of a full poll.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, GullwingError> {
         Ok(self.inner.poll(mode, timeout).await?.into())
     }
@@ -123,6 +126,7 @@ impl Client {
         self.inner.set_event_handler(move |event| match event {
             Event::Delivered(delivery) => listener.on_delivered(delivery.message.into()),
             Event::Saved(report) => listener.on_saved(report.into()),
+            Event::Waiting(wait) => listener.on_waiting(wait.duration, wait.may_deliver_messages),
             Event::Pending(_) => {}
         });
     }

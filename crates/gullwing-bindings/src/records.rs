@@ -19,8 +19,11 @@ pub enum MessageDirection {
 pub enum PollMode {
     /// As few as reveal a saved message. For background polls.
     Routine,
-    /// All that may hold a fragment. For a refresh that the user requested.
+    /// All that may hold a fragment. For a refresh that the user requested. After a gap it may wait up to 10
+    /// minutes for relays that could link the mailbox's addresses, which `on_waiting` reports.
     Full,
+    /// As `Full`, without that wait and its protection.
+    Immediate,
 }
 
 /// When a retired mailbox stops receiving.

@@ -1,5 +1,7 @@
 //! What a client reports while it sends and receives.
 
+use std::time::Duration;
+
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
@@ -16,6 +18,17 @@ pub enum Event {
     Pending(PendingMessage),
     /// A message of the outbox was saved.
     Saved(SendReport),
+    /// A poll waits before it asks relays that have just met the client in another role.
+    Waiting(OverlapWait),
+}
+
+/// The wait of a poll for its deferred relays.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct OverlapWait {
+    /// The time until the last of them is asked.
+    pub duration: Duration,
+    /// Whether more messages may follow. Otherwise only receipts and deletions are left.
+    pub may_deliver_messages: bool,
 }
 
 /// A newly received message.

@@ -2,19 +2,22 @@
 //!
 //! Each address, which is one mailbox in one epoch, is handled separately. A [`plan`] decides from the stored
 //! [`progress`] what to ask. A [`session`] then fetches from its [`sources`], collects fragments in the
-//! [`assembler`], commits envelopes to the [`inbox`] and sends the [`acknowledgements`].
+//! [`assembler`], commits envelopes to the [`inbox`] and sends the [`acknowledgements`]. When several addresses are
+//! visited together, the [`scheduler`] leaves the relays that they share to a [`deferral`].
 
 mod acknowledgements;
 mod assembler;
-mod catch_up;
 mod cover;
+mod deferral;
 mod follow;
 mod inbox;
 mod key_cache;
 mod plan;
 mod poll_gate;
+mod poll_history;
 mod progress;
 mod retry_schedule;
+mod scheduler;
 mod session;
 mod sources;
 mod starvation;
@@ -28,11 +31,11 @@ use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, timeout_at};
 
-use self::catch_up::PollScheduler;
 pub(crate) use self::inbox::BACKUP_TABLES;
 pub(crate) use self::key_cache::KeyCache;
 use self::plan::{Plan, Purpose, list_addresses};
 pub(crate) use self::poll_gate::PollGate;
+use self::progress::AddressId;
 use self::session::Session;
 use crate::client::compute_deadline;
 use crate::event::{Delivery, PendingMessage};
@@ -48,11 +51,15 @@ const OLDEST_EPOCH: Table<(), Epoch> = Table::new("oldest_epoch");
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum PollMode {
     /// As few as reveal a saved message, in one cell per address. The poll widens by itself when it finds a
-    /// fragment, after a long gap, and a few times per epoch. After more than an epoch offline, a device that
-    /// normally polls several times per epoch catches up over several polls, which report that they are incomplete.
+    /// fragment, after a long gap, and a few times per epoch. It leaves the deferred relays that are not due within
+    /// its timeout to a later poll, which [`Client::draw_poll_delay`] schedules.
     Routine,
-    /// Every relay that may hold a fragment, after updating the clock and the directory.
+    /// Every relay that may hold a fragment, after updating the clock and the directory. It waits for the deferred
+    /// relays, which can take 10 minutes, and reports that with [`crate::Event::Waiting`].
     Full,
+    /// As `Full`, but nothing is deferred. A relay that has two roles can then link the addresses to each other or to
+    /// the device. It is for a device that is about to lose its connection for days.
+    Immediate,
 }
 
 /// The result of [`Client::poll`].
@@ -69,13 +76,17 @@ pub struct PollReport {
 }
 
 impl Client {
-    /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once, within
-    /// `timeout`. The event handler gets each message as soon as it is committed.
+    /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once. The event handler
+    /// gets each message as soon as it is committed.
     ///
-    /// Overlapping calls are merged, and each message is in the report of exactly one.
+    /// After a gap of more than an epoch, or with several mailboxes, a relay that would meet the client in two roles is
+    /// *deferred*: it is asked after a random delay, if it is needed at all. `timeout` bounds the whole call, except
+    /// that [`PollMode::Full`] does not count that delay and applies `timeout` to each visit.
+    ///
+    /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
+    /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
-        let deadline = compute_deadline(timeout);
-        let (report, outbox_result) = tokio::join!(self.receive_messages(mode, deadline), self.retry_outbox(timeout));
+        let (report, outbox_result) = tokio::join!(self.receive_messages(mode, timeout), self.retry_outbox(timeout));
         if let Err(error) = outbox_result {
             tracing::warn!(%error, "the outbox was not retried");
         }
@@ -87,10 +98,12 @@ impl Client {
     /// Returns the time until the next background poll, exponentially distributed with mean `mean_interval`. With a
     /// fixed period, a relay could recognize the client across days by the phase of its polls.
     ///
-    /// While routine polls are catching up, the mean is at most three minutes.
+    /// The delay is shorter if a deferred relay is due earlier, so a catch-up ends within 10 minutes.
     pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
-        let mean_interval = catch_up::limit_poll_interval(self, mean_interval);
-        draw_exponential_delay(&mut self.router().fork_rng(), mean_interval)
+        let mut rng = self.router().fork_rng();
+        // The next poll reports a failure of the store.
+        let visit_delays = self.list_deferred_visits().unwrap_or_default().into_iter().map(|visit| visit.delay);
+        visit_delays.fold(draw_exponential_delay(&mut rng, mean_interval), Duration::min)
     }
 
     /// Returns how many envelopes were deleted unread because they did not decrypt or authenticate.
@@ -98,35 +111,50 @@ impl Client {
         Ok(self.store().read(inbox::count_discarded_envelopes)?)
     }
 
-    async fn receive_messages(&self, mode: PollMode, deadline: Instant) -> Result<PollReport, StoreError> {
-        let mut report = PollReport::default();
-        match timeout_at(deadline, self.poll_gate().acquire_permit(mode)).await {
-            Ok(Some(permit)) => {
-                if mode == PollMode::Full {
-                    self.synchronize_router(deadline).await;
-                }
-                let mut scheduler = PollScheduler::new(self, mode)?;
-                let is_stale = self.poll_addresses(mode, &mut scheduler, deadline, &mut report).await?;
-                if is_stale {
-                    self.synchronize_router(deadline).await;
-                    self.poll_addresses(mode, &mut scheduler, deadline, &mut report).await?;
-                }
-                if report.is_complete {
-                    permit.record_completion();
-                }
-                self.erase_expired_state()?;
-            }
-            Ok(None) => report.is_complete = true,
-            Err(_elapsed) => {}
-        }
+    async fn receive_messages(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, StoreError> {
+        let deadline = compute_deadline(timeout);
+        let mut report = self.poll_through_gate(mode, deadline).await?;
+        let (max_delay, visit_timeout) = match mode {
+            _ if report.answer_count == 0 && !report.is_complete => (Duration::ZERO, timeout),
+            PollMode::Routine => [deadline.saturating_duration_since(Instant::now()) / 2; 2].into(),
+            PollMode::Full | PollMode::Immediate => (Duration::MAX, timeout),
+        };
+        self.run_deferred_visits(mode, max_delay, visit_timeout, &mut report).await?;
         report.pending = self.list_pending_messages()?;
+        Ok(report)
+    }
+
+    /// Asks the relays that are not deferred, unless a concurrent poll does.
+    async fn poll_through_gate(&self, mode: PollMode, deadline: Instant) -> Result<PollReport, StoreError> {
+        let mut report = PollReport::default();
+        let Ok(permit) = timeout_at(deadline, self.poll_gate().acquire_permit(mode)).await else { return Ok(report) };
+        let Some(permit) = permit else { return Ok(PollReport { is_complete: true, ..report }) };
+        let is_polling_rarely = mode == PollMode::Routine && poll_history::record_routine_poll(self)?;
+        if mode != PollMode::Routine {
+            self.synchronize_router(deadline).await;
+        }
+        let is_stale = self.poll_addresses(mode, deadline, &mut report).await?;
+        if is_stale {
+            self.synchronize_router(deadline).await;
+            self.poll_addresses(mode, deadline, &mut report).await?;
+        }
+        // Losing a message is worse than an overlap.
+        if is_polling_rarely && report.answer_count > 0 && self.may_lose_deferred_messages()? {
+            self.poll_addresses(PollMode::Immediate, deadline, &mut report).await?;
+        }
+        if report.is_complete {
+            permit.record_completion();
+        }
+        self.erase_expired_state()?;
         Ok(report)
     }
 
     /// Updates the clock and the directory in at most half of the time left. A poll can go on without that.
     async fn synchronize_router(&self, deadline: Instant) {
         let timeout = deadline.saturating_duration_since(Instant::now()) / 2;
-        if let Ok(Err(error)) = tokio::time::timeout(timeout, self.router().synchronize()).await {
+        if let Ok(Err(error)) =
+            tokio::time::timeout(timeout, self.router().synchronize_outside_storage(self.find_due_epoch())).await
+        {
             tracing::debug!(%error, "polling with the cached directory");
         }
     }
@@ -135,25 +163,17 @@ impl Client {
     async fn poll_addresses(
         &self,
         mode: PollMode,
-        scheduler: &mut PollScheduler<'_>,
         deadline: Instant,
         report: &mut PollReport,
     ) -> Result<bool, StoreError> {
         let purpose = Purpose::Poll(mode);
         let (addresses, directory) = (list_addresses(self, purpose)?, self.router().get_directory());
-        let mut plans = Vec::new();
-        for address in &addresses {
-            plans.extend(Plan::load(self, *address, purpose)?);
-        }
-        let plan_count = plans.len();
-        let plans = scheduler.select_plans(plans)?;
-        // Every session is opened before the first one runs, so that each knows the relays that the others meet.
-        let mut sessions: Vec<_> = plans.into_iter().map(|plan| Session::open(self, plan)).collect();
+        let mut sessions = scheduler::open_sessions(self, self.load_plans(&addresses, purpose)?, purpose)?;
         let deliveries =
             try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline, Duration::ZERO))).await?;
         report.delivered.extend(deliveries.into_iter().flatten());
         report.answer_count += sessions.iter().map(Session::count_answers).sum::<usize>();
-        report.is_complete = sessions.len() == plan_count && sessions.iter().all(Session::has_enough_answers);
+        report.is_complete = sessions.iter().all(Session::has_enough_answers);
         // A phone suspends right after its poll, which would abort every directory download.
         timeout_at(deadline, self.router().wait_for_synchronization()).await.ok();
         let has_new_directory = self.router().get_directory().version() != directory.version();
@@ -166,6 +186,10 @@ impl Client {
             }
         }
         Ok(sessions.iter().any(Session::is_stale))
+    }
+
+    fn load_plans(&self, addresses: &[AddressId], purpose: Purpose) -> Result<Vec<Plan>, StoreError> {
+        addresses.iter().filter_map(|&address| Plan::load(self, address, purpose).transpose()).collect()
     }
 
     fn list_pending_messages(&self) -> Result<Vec<PendingMessage>, StoreError> {
@@ -190,6 +214,7 @@ impl Client {
             erase_expired_keys(transaction, oldest_epoch)?;
             inbox::delete_expired_records(transaction, oldest_epoch)?;
             cover::COVER_PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
+            deferral::DEFERRALS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             progress::PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             acknowledgements::ACKNOWLEDGEMENTS
                 .delete_matching(transaction, |_, entry| entry.address.epoch < oldest_epoch)?;

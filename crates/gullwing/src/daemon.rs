@@ -58,5 +58,9 @@ fn convert_event(event: &Event) -> Value {
         Event::Delivered(delivery) => build_notification("receive", build_message_record(&delivery.message)),
         Event::Pending(pending) => build_notification("receive", build_pending_record(pending)),
         Event::Saved(report) => build_notification("saved", build_send_record(report)),
+        Event::Waiting(wait) => build_notification(
+            "waiting",
+            serde_json::json!({"seconds": wait.duration.as_secs_f64(), "may_deliver_messages": wait.may_deliver_messages}),
+        ),
     }
 }

@@ -33,6 +33,10 @@ pub(super) enum Goal {
     AddressToSender,
     /// A client with the client that it converses with.
     SenderToRecipient,
+    /// An address with that of its owner's other mailbox in the same epoch.
+    MailboxToMailbox,
+    /// As a middle, a receive circuit with one that its client uses for another address.
+    CircuitToCircuit,
 }
 
 /// How an operator ranks the candidates.
@@ -52,14 +56,22 @@ pub(super) enum Method {
 pub(super) type Tallies = BTreeMap<(Goal, Method), Tally>;
 
 impl Goal {
-    pub(super) const ALL: [Self; 4] =
-        [Self::AddressToAddress, Self::AddressToRecipient, Self::AddressToSender, Self::SenderToRecipient];
+    pub(super) const ALL: [Self; 6] = [
+        Self::AddressToAddress,
+        Self::AddressToRecipient,
+        Self::AddressToSender,
+        Self::SenderToRecipient,
+        Self::MailboxToMailbox,
+        Self::CircuitToCircuit,
+    ];
 
     fn is_candidate(self, query: &Subject, candidate: &Subject) -> bool {
         match (query, candidate) {
             (Subject::Address(first, _), Subject::Address(second, _)) => {
-                self == Self::AddressToAddress && first != second
+                self == if first == second { Self::MailboxToMailbox } else { Self::AddressToAddress }
+                    && query != candidate
             }
+            (Subject::Circuit(first), Subject::Circuit(second)) => self == Self::CircuitToCircuit && first != second,
             (Subject::Address(..), Subject::Client(_)) => {
                 matches!(self, Self::AddressToRecipient | Self::AddressToSender)
             }
@@ -70,7 +82,9 @@ impl Goal {
 
     fn get_expected_owner(self, query: &Trace) -> u32 {
         match self {
-            Self::AddressToAddress | Self::AddressToRecipient => query.owner,
+            Self::AddressToAddress | Self::AddressToRecipient | Self::MailboxToMailbox | Self::CircuitToCircuit => {
+                query.owner
+            }
             Self::AddressToSender | Self::SenderToRecipient => get_partner(query.owner),
         }
     }
@@ -78,7 +92,9 @@ impl Goal {
     /// Returns the events of the two traces that would be related if they were a pair.
     fn select_times<'a>(self, query: &'a Trace, candidate: &'a Trace) -> (&'a [u64], &'a [u64]) {
         match self {
-            Self::AddressToAddress | Self::AddressToRecipient => (&query.times_ms, &candidate.times_ms),
+            Self::AddressToAddress | Self::AddressToRecipient | Self::MailboxToMailbox | Self::CircuitToCircuit => {
+                (&query.times_ms, &candidate.times_ms)
+            }
             Self::AddressToSender => (&query.message_times_ms, &candidate.times_ms),
             Self::SenderToRecipient => (&query.message_times_ms, &candidate.message_times_ms),
         }
@@ -120,10 +136,14 @@ impl<'a> Analysis<'a> {
 
     /// Counts a trial if the record has both a right and a wrong answer, or if bytes link anything at all.
     fn make_guess(&self, goal: Goal, method: Method, query: usize, tally: &mut Tally, rng: &mut StdRng) {
-        if matches!(self.subjects[query], Subject::Circuit(_)) {
-            return;
-        }
-        let is_candidate = |&index: &usize| goal.is_candidate(self.subjects[query], self.subjects[index]);
+        // After a change of guard a middle may see two circuits of one address, which their storage relays identify.
+        let has_same_address = |index: usize| {
+            self.traces[query]
+                .circuit_address
+                .is_some_and(|address| self.traces[index].circuit_address == Some(address))
+        };
+        let is_candidate =
+            |&index: &usize| goal.is_candidate(self.subjects[query], self.subjects[index]) && !has_same_address(index);
         let has_events = |&index: &usize| {
             let (query_times, candidate_times) = goal.select_times(self.traces[query], self.traces[index]);
             method == Method::EqualBytes || !(query_times.is_empty() || candidate_times.is_empty())

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
+use gullwing_client::{Client, ClientError};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::request::Request;
@@ -47,6 +48,8 @@ pub(super) enum Subject {
 pub(super) struct Trace {
     /// The client that the subject belongs to. Used only to check guesses.
     pub owner: u32,
+    /// The address that a circuit fetches. Used only to select the candidates.
+    pub circuit_address: Option<MailboxAddress>,
     /// When the subject's owner showed activity, and when the operator released a packet that it had delayed.
     pub times_ms: Vec<u64>,
     /// When a fragment passed to or from a client, or was put at an address.
@@ -87,7 +90,11 @@ pub(super) type Record = BTreeMap<Subject, Trace>;
 pub(super) fn merge_records(records: &[Record]) -> Record {
     let mut merged = Record::new();
     for (&subject, trace) in records.iter().flatten() {
-        let total = merged.entry(subject).or_insert_with(|| Trace { owner: trace.owner, ..Trace::default() });
+        let total = merged.entry(subject).or_insert_with(|| Trace {
+            owner: trace.owner,
+            circuit_address: trace.circuit_address,
+            ..Trace::default()
+        });
         total.times_ms.extend(&trace.times_ms);
         total.message_times_ms.extend(&trace.message_times_ms);
         total.fingerprints.extend(&trace.fingerprints);
@@ -101,6 +108,10 @@ pub(super) fn merge_records(records: &[Record]) -> Record {
 struct Owners {
     channels: HashMap<ChannelId, u32>,
     addresses: HashMap<MailboxAddress, u32>,
+    /// The middle's channel that carries each channel of a storage relay.
+    middle_channels: HashMap<ChannelId, ChannelId>,
+    /// The address that each middle's channel fetches.
+    circuit_addresses: HashMap<ChannelId, MailboxAddress>,
 }
 
 struct Operator {
@@ -141,14 +152,17 @@ impl Operator {
         }
     }
 
-    fn observe_as_middle(&mut self, tag: CircuitTag, layer: &[u8], owners: &mut Owners) -> Option<()> {
+    fn observe_as_middle(&mut self, tag: CircuitTag, layer: &[u8], time_ms: u64, owners: &mut Owners) -> Option<()> {
         let (id, forwards) = open_layer(&self.secret, &mut self.middle_channels, layer)?;
         let client = *owners.channels.get(&id)?;
         let trace = self.get_trace(Subject::Circuit(id), client);
         trace.add_layer(tag, layer);
+        trace.times_ms.push(time_ms);
         for forward in forwards {
             trace.add_ciphertext(&forward.layer);
-            owners.channels.insert(ServerChannel::<DestinationLayer>::read_channel_id(&forward.layer).ok()?, client);
+            let destination_id = ServerChannel::<DestinationLayer>::read_channel_id(&forward.layer).ok()?;
+            owners.channels.insert(destination_id, client);
+            owners.middle_channels.insert(destination_id, id);
         }
         Some(())
     }
@@ -159,9 +173,9 @@ impl Operator {
         tag: CircuitTag,
         layer: &[u8],
         time_ms: u64,
-        owners: &Owners,
+        owners: &mut Owners,
     ) -> Option<&mut Trace> {
-        let (_, mut request) = open_layer(&self.secret, &mut self.destination_channels, layer)?;
+        let (channel_id, mut request) = open_layer(&self.secret, &mut self.destination_channels, layer)?;
         let (epoch, address, token_id) = match &mut request {
             Request::Put(fragment) => {
                 let (public, private) = (&mut fragment.manifest.public, &fragment.manifest.private);
@@ -171,6 +185,9 @@ impl Operator {
                 (public.epoch, private.address, Some(token_id))
             }
             Request::Fetch { authorization, .. } | Request::Acknowledge { authorization, .. } => {
+                owners
+                    .circuit_addresses
+                    .extend(owners.middle_channels.get(&channel_id).map(|&id| (id, authorization.address)));
                 (authorization.epoch, authorization.address, None)
             }
             _ => return None,
@@ -203,13 +220,7 @@ pub(super) struct Observer {
 }
 
 impl Observer {
-    pub(super) fn new(world: &mut World, experiment: Experiment, last_epoch: Epoch) -> Self {
-        let network_id = world.genesis.compute_network_id();
-        let mut owners = Owners::default();
-        for (client, mailbox) in (0..).zip(&world.keys.mailboxes) {
-            let epochs = (0..=last_epoch.0).map(Epoch);
-            owners.addresses.extend(epochs.map(|epoch| (mailbox.keys().derive_address(&network_id, epoch), client)));
-        }
+    pub(super) fn new(world: &mut World, experiment: Experiment) -> Self {
         let operators = world.keys.relays.iter().map(|keys| Operator {
             secret: OnionSecret::derive(&keys.identity),
             record: Record::new(),
@@ -218,7 +229,23 @@ impl Observer {
             tag_addresses: HashMap::new(),
             token_addresses: HashMap::new(),
         });
-        Self { experiment, start: Instant::now(), operators: operators.collect(), owners, rng: world.fork_rng() }
+        Self {
+            experiment,
+            start: Instant::now(),
+            operators: operators.collect(),
+            owners: Owners::default(),
+            rng: world.fork_rng(),
+        }
+    }
+
+    /// Learns the addresses of every mailbox of `client`, whose index is `owner`, up to `last_epoch`.
+    pub(super) fn add_mailboxes(&mut self, owner: u32, client: &Client, last_epoch: Epoch) -> Result<(), ClientError> {
+        for mailbox in client.list_mailboxes()? {
+            let keys = client.get_link(Some(&mailbox.name))?.keys;
+            let addresses = (0..=last_epoch.0).map(|epoch| keys.derive_address(&client.network_id(), Epoch(epoch)));
+            self.owners.addresses.extend(addresses.map(|address| (address, owner)));
+        }
+        Ok(())
     }
 
     pub(super) fn inspect_packet(&mut self, route: Route, packet: Packet<'_>, transit: &mut Transit) {
@@ -258,9 +285,9 @@ impl Observer {
     fn observe_relayed_cell(&mut self, relay: u32, cell: Cell, time_ms: u64) {
         let operator = &mut self.operators[relay as usize];
         match cell {
-            Cell::ToMiddle { tag, layer } => drop(operator.observe_as_middle(tag, &layer, &mut self.owners)),
+            Cell::ToMiddle { tag, layer } => drop(operator.observe_as_middle(tag, &layer, time_ms, &mut self.owners)),
             Cell::ToDestination { tag, layer } => {
-                if let Some(trace) = operator.observe_as_storage(tag, &layer, time_ms, &self.owners)
+                if let Some(trace) = operator.observe_as_storage(tag, &layer, time_ms, &mut self.owners)
                     && self.experiment.removed_rule == Some(Rule::NothingSharedBetweenCircuits)
                 {
                     trace.fingerprints.insert(u64::from(trace.owner).to_le_bytes());
@@ -304,7 +331,15 @@ impl Observer {
         let stride = if self.experiment.is_active && !are_merged { ACTIVE_RELAY_STRIDE } else { 1 };
         let mut records: Vec<_> =
             self.operators.iter_mut().step_by(stride).map(|operator| std::mem::take(&mut operator.record)).collect();
-        records.iter_mut().flat_map(Record::values_mut).for_each(Trace::sort_events);
+        for (subject, trace) in records.iter_mut().flatten() {
+            if let Subject::Circuit(id) = subject {
+                trace.circuit_address = self.owners.circuit_addresses.get(id).copied();
+                if trace.circuit_address.is_none() {
+                    trace.times_ms.clear();
+                }
+            }
+            trace.sort_events();
+        }
         records
     }
 }

@@ -23,6 +23,8 @@ use crate::simulate::network::{Machine, Packet, Route, Transit};
 use crate::simulate::world::{World, WorldPlan};
 
 const PARTNER_NAME: &str = "partner";
+/// The name of a second mailbox, and of the contact that writes to the partner's.
+const SECOND_NAME: &str = "second";
 const TIMEOUT: Duration = Duration::from_secs(25);
 const MEAN_POLL_INTERVAL_S: f64 = 180.0;
 const PHONE_POLL_INTERVAL_S: f64 = 900.0;
@@ -56,6 +58,10 @@ pub enum Population {
     AbsentExplicit,
     /// Like `absent`, with clients that stay connected for pushes.
     AbsentFollowing,
+    /// Like `polling`, with two mailboxes per client that both get messages.
+    Mailboxes,
+    /// Like `following`, with two such mailboxes.
+    MailboxesFollowing,
 }
 
 impl Population {
@@ -65,7 +71,11 @@ impl Population {
     }
 
     fn is_following(self) -> bool {
-        matches!(self, Self::Following | Self::AbsentFollowing)
+        matches!(self, Self::Following | Self::AbsentFollowing | Self::MailboxesFollowing)
+    }
+
+    pub(super) fn has_second_mailbox(self) -> bool {
+        matches!(self, Self::Mailboxes | Self::MailboxesFollowing)
     }
 
     fn get_poll_mode(self) -> PollMode {
@@ -118,11 +128,15 @@ pub(super) async fn record_population(
     };
     let plan = plan_world(experiment.population, options.relay_count, options.pair_count, routing_options, seed);
     let mut world = World::new(&plan)?;
-    let observer = Arc::new(Mutex::new(Observer::new(&mut world, experiment, Epoch(options.epoch_count))));
+    let observer = Arc::new(Mutex::new(Observer::new(&mut world, experiment)));
     let tap = Arc::clone(&observer);
     world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
         tap.lock().inspect_packet(route, packet, transit)
     });
+    start_clients(&mut world, experiment.population, plan.client_count)?;
+    for index in 0..plan.client_count {
+        observer.lock().add_mailboxes(index, &get_client(&world, index)?, Epoch(options.epoch_count))?;
+    }
     run_users(&mut world, experiment.population, plan.client_count, options.epoch_count).await?;
     Ok(observer.lock().take_records())
 }
@@ -155,14 +169,31 @@ pub(super) struct MessageEvent {
     pub time: Instant,
 }
 
-/// Starts `world`, and runs its users for `epoch_count` epochs.
+fn get_client(world: &World, index: u32) -> anyhow::Result<Client> {
+    world.get_client(index).with_context(|| format!("client {index} did not start"))
+}
+
+/// Starts `world`, and gives each client its voucher, mailboxes and contacts.
+pub(super) fn start_clients(world: &mut World, population: Population, client_count: u32) -> anyhow::Result<()> {
+    world.start_all_machines();
+    for index in 0..client_count {
+        let client = get_client(world, index)?;
+        client.add_voucher(&world.create_voucher(u32::MAX.into()))?;
+        client.add_contact(PARTNER_NAME, &world.get_link(get_partner(index)))?;
+        if population.has_second_mailbox() {
+            get_client(world, get_partner(index))?.add_contact(SECOND_NAME, &client.create_mailbox(SECOND_NAME)?)?;
+        }
+    }
+    Ok(())
+}
+
+/// Runs the users of the started `world` for `epoch_count` epochs.
 pub(super) async fn run_users(
     world: &mut World,
     population: Population,
     client_count: u32,
     epoch_count: u32,
 ) -> anyhow::Result<Vec<MessageEvent>> {
-    world.start_all_machines();
     let run_end = Instant::now() + population.get_epoch_duration() * epoch_count;
     let events = Arc::default();
     for index in 0..client_count {
@@ -196,9 +227,7 @@ impl User {
         run_end: Instant,
         events: Arc<Mutex<Vec<MessageEvent>>>,
     ) -> anyhow::Result<Self> {
-        let client = world.get_client(index).context("a client did not start")?;
-        client.add_voucher(&world.create_voucher(u32::MAX.into()))?;
-        client.add_contact(PARTNER_NAME, &world.get_link(get_partner(index)))?;
+        let client = get_client(world, index)?;
         let deliveries = Arc::new(Notify::new());
         let notifier = Arc::clone(&deliveries);
         client.set_event_handler(move |event| {
@@ -252,22 +281,23 @@ impl User {
         loop {
             // A failed send or poll is part of the experiment: the next poll retries what is pending.
             tokio::select! {
-                () = self.deliveries.notified() => {
-                    if self.rng.random_bool(REPLY_PROBABILITY) {
-                        send_time = send_time.min(self.draw_time(MEAN_REPLY_DELAY_S));
-                    }
-                }
-                () = sleep_until(send_time) => {
-                    let _report = self.client.send(PARTNER_NAME, b"message", TIMEOUT).await;
-                    send_time = self.draw_time(conversation_gap_s);
-                }
-                () = sleep_until(poll_time), if is_polling => {
-                    if self.get_absence().is_none_or(|absence| !absence.contains(&Instant::now())) {
-                        let _report = self.client.poll(self.population.get_poll_mode(), TIMEOUT).await;
-                    }
-                    poll_time = self.draw_time(MEAN_POLL_INTERVAL_S);
-                }
-            }
+                            () = self.deliveries.notified() => {
+                                if self.rng.random_bool(REPLY_PROBABILITY) {
+                                    send_time = send_time.min(self.draw_time(MEAN_REPLY_DELAY_S));
+                                }
+                            }
+                            () = sleep_until(send_time) => {
+                                let is_second = self.population.has_second_mailbox() && self.rng.random();
+            let _report = self.client.send(if is_second { SECOND_NAME } else { PARTNER_NAME }, b"message", TIMEOUT).await;
+                                send_time = self.draw_time(conversation_gap_s);
+                            }
+                            () = sleep_until(poll_time), if is_polling => {
+                                if self.get_absence().is_none_or(|absence| !absence.contains(&Instant::now())) {
+                                    let _report = self.client.poll(self.population.get_poll_mode(), TIMEOUT).await;
+                                }
+                                poll_time = self.draw_time(MEAN_POLL_INTERVAL_S);
+                            }
+                        }
             if is_polling {
                 self.client.suspend();
             }

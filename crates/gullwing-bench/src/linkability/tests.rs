@@ -29,7 +29,8 @@ fn equal_bytes_link_nothing_until_a_rule_is_removed() {
     for goal in Goal::ALL {
         assert_eq!(find_outcome(&findings, None, goal, Method::EqualBytes).trial_count, 0, "{goal:?}");
         let control = find_outcome(&findings, one_class, goal, Method::EqualBytes);
-        assert!(control.is_above_chance, "{goal:?}: {control:?}");
+        let is_prevented = Rule::OneClassPerOperator.prevents(Population::Following, goal, Method::EqualBytes);
+        assert!(control.is_above_chance || !is_prevented, "{goal:?}: {control:?}");
     }
     assert!(find_outcome(&findings, nothing_shared, Goal::AddressToAddress, Method::EqualBytes).is_above_chance);
 }

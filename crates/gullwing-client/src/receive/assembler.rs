@@ -176,14 +176,11 @@ impl Assembler {
         self.assemblies.values_mut()
     }
 
-    /// Removes the opened envelopes for which `is_search_finished`, and returns their acknowledgements.
-    pub(crate) fn take_acknowledgements(
-        &mut self,
-        is_search_finished: impl Fn(&Assembly) -> bool,
-    ) -> Vec<Acknowledgement> {
+    /// Removes and returns the opened envelopes for which `is_search_finished`.
+    pub(crate) fn take_finished_assemblies(&mut self, is_search_finished: impl Fn(&Assembly) -> bool) -> Vec<Assembly> {
         let finished =
             self.assemblies.extract_if(.., |_, assembly| assembly.is_opened() && is_search_finished(assembly));
-        finished.flat_map(|(_, assembly)| assembly.acknowledgements).collect()
+        finished.map(|(_, assembly)| assembly).collect()
     }
 
     pub(crate) fn list_pending_envelopes(&self) -> Vec<PendingEnvelope> {

@@ -4,21 +4,22 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::StreamExt as _;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt as _, TryFutureExt as _};
 use rand::RngExt as _;
+use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::PollMode;
 use super::plan::{Plan, Purpose, list_addresses};
 use super::progress::AddressId;
+use super::scheduler::open_sessions;
 use super::session::Session;
 use super::sources::LEASE;
 use crate::routing::Backoff;
-use crate::store::{StoreError, Table};
+use crate::store::StoreError;
 use crate::{Client, ClientError};
-
-/// Whether the last call of [`Client::follow`] lasted long enough for a delayed catch-up.
-const WAS_FOLLOW_LONG: Table<(), bool> = Table::new("was_follow_long");
 
 /// How often the addresses are listed again. The calendar can jump, and another process can create a mailbox.
 const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,10 +30,6 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The longest delay of an address after a connection or reconnection.
 const MAX_START_DELAY: Duration = Duration::from_secs(20);
 
-/// The longest delay of an epoch before the previous one. Its storage also stores a newer epoch or is forwarding, and
-/// could link requests that are seconds apart.
-const MAX_CATCH_UP_DELAY: Duration = Duration::from_mins(10);
-
 /// The longest visit to one address. The next visit continues a larger backlog.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -41,11 +38,13 @@ impl Client {
     /// the event handler.
     ///
     /// Private mailboxes are subscribed to, and published ones are polled about every 40 s. Network failures are
-    /// retried with backoff. Messages from before the previous epoch take up to 10 minutes, unless the last call was
-    /// shorter than that.
+    /// retried with backoff. After a gap, a message that needs a deferred relay takes up to 10 minutes.
     pub async fn follow(&self) -> Result<(), ClientError> {
+        let _push_requirement = self.router().require_pushes();
         let Err(error) = tokio::select! {
             biased;
+            result = self.follow_past_epochs() => result,
+            result = self.follow_deferrals() => result,
             result = self.follow_addresses() => result,
             result = self.follow_outbox() => result,
         };
@@ -53,64 +52,54 @@ impl Client {
     }
 
     async fn follow_addresses(&self) -> Result<Infallible, StoreError> {
-        let _push_requirement = self.router().require_pushes();
-        let mut followed = BTreeSet::new();
-        let mut followers = FuturesUnordered::new();
-        let may_postpone = self.replace_long_follow_flag(false)?;
-        let mut catch_up_end = Some(Instant::now() + self.get_max_catch_up_delay());
-        loop {
+        let list_open_addresses = || {
             self.erase_expired_state()?;
-            if catch_up_end.take_if(|end| *end <= Instant::now()).is_some() {
-                self.replace_long_follow_flag(true)?;
-            }
-            for address in list_addresses(self, Purpose::Follow)? {
-                if followed.insert(address) {
-                    let delay = match may_postpone && self.needs_catch_up_delay(address)? {
-                        true => self.get_max_catch_up_delay().mul_f64(self.router().fork_rng().random()),
-                        false => self.draw_start_delay(address)?,
-                    };
-                    followers.push(async move { self.follow_address(address, delay).await.map(|()| address) });
+            let addresses = list_addresses(self, Purpose::Follow)?.into_iter();
+            Ok(addresses.filter(|&address| self.accepts_puts(address)).map(|address| (address, address)).collect())
+        };
+        supervise_addresses(list_open_addresses, |address| self.follow_address(address)).await
+    }
+
+    fn accepts_puts(&self, address: AddressId) -> bool {
+        self.router().now() < self.parameters().calendar.get_put_cutoff(address.epoch)
+    }
+
+    /// Polls the addresses that no longer accept puts, until they are closed. The others take part in the assignment of
+    /// relays, so the first iteration must run before they start.
+    async fn follow_past_epochs(&self) -> Result<Infallible, StoreError> {
+        let mut rng = self.router().fork_rng();
+        let mut backoff = Backoff::new(MIN_RETRY_DELAY, LEASE);
+        let mut is_first_iteration = true;
+        loop {
+            let plans = self.load_plans(&list_addresses(self, Purpose::Follow)?, Purpose::Follow)?;
+            let mut interval = self.draw_visit_interval(&mut rng);
+            if std::mem::take(&mut is_first_iteration) || plans.iter().any(Plan::is_past_cutoff) {
+                let mut sessions = open_sessions(self, plans, Purpose::Follow)?;
+                sessions.retain(|session| session.plan().is_past_cutoff());
+                let deadline = Instant::now() + FETCH_TIMEOUT;
+                try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline, Duration::ZERO)))
+                    .await?;
+                if sessions.iter().any(Session::is_stale) {
+                    self.synchronize_router(Instant::now() + interval).await;
+                }
+                match sessions.iter().any(needs_retry) {
+                    true => interval = backoff.next_delay(&mut rng).min(interval),
+                    false => backoff = Backoff::new(MIN_RETRY_DELAY, LEASE),
                 }
             }
-            tokio::select! {
-                biased;
-                Some(address) = followers.next() => {
-                    followed.remove(&address?);
-                }
-                () = sleep(ADDRESS_CHECK_INTERVAL) => {}
-            }
+            sleep(interval).await;
         }
     }
 
-    /// Sets [`WAS_FOLLOW_LONG`] to `is_long`, and returns its previous value.
-    fn replace_long_follow_flag(&self, is_long: bool) -> Result<bool, StoreError> {
-        let was_long = self.store().read(|transaction| WAS_FOLLOW_LONG.get(transaction, &()))?.unwrap_or_default();
-        if was_long != is_long {
-            self.store().write(|transaction| WAS_FOLLOW_LONG.put(transaction, &(), &is_long))?;
-        }
-        Ok(was_long)
+    async fn follow_deferrals(&self) -> Result<Infallible, StoreError> {
+        let list_visits = || Ok(self.list_deferred_visits()?.into_iter().map(|visit| (visit.address, visit)).collect());
+        let run_visit =
+            |visit| async move { self.run_deferred_visit(&visit, PollMode::Routine, FETCH_TIMEOUT).await.map(drop) };
+        supervise_addresses(list_visits, run_visit).await
     }
 
-    fn get_max_catch_up_delay(&self) -> Duration {
-        MAX_CATCH_UP_DELAY.min(self.parameters().calendar.epoch_duration() / 2)
-    }
-
-    /// Epochs that expire within one epoch never wait. The previous epoch waits only for an open one of those that has
-    /// its phase.
-    fn needs_catch_up_delay(&self, address: AddressId) -> Result<bool, StoreError> {
-        let (calendar, now) = (self.parameters().calendar, self.router().now());
-        let is_expiring = |epoch| calendar.expires_within(epoch, 1, now);
-        let current_epoch = calendar.get_epoch(now);
-        if address.epoch >= current_epoch || is_expiring(address.epoch) {
-            return Ok(false);
-        }
-        for other in list_addresses(self, Purpose::Follow)? {
-            let has_priority = is_expiring(other.epoch) && other.epoch.phase() == address.epoch.phase();
-            if has_priority && Plan::load(self, other, Purpose::Follow)?.is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(address.epoch + 1 < current_epoch)
+    fn draw_visit_interval(&self, rng: &mut StdRng) -> Duration {
+        LEASE.min(self.parameters().calendar.epoch_duration()).mul_f64(rng.random_range(0.5..0.85))
     }
 
     /// Only the current address of the oldest mailbox starts at once. The others start at unrelated times.
@@ -125,14 +114,14 @@ impl Client {
         Ok(max_delay.mul_f64(self.router().fork_rng().random()))
     }
 
-    /// Visits `address` on its own random schedule until it expires. Each visit renews the lease, and repairs a
+    /// Visits `address` on its own random schedule until its cutoff. Each visit renews the lease, and repairs a
     /// subscription that a relay on the path has lost.
-    async fn follow_address(&self, address: AddressId, start_delay: Duration) -> Result<(), StoreError> {
+    async fn follow_address(&self, address: AddressId) -> Result<(), StoreError> {
         let mut rng = self.router().fork_rng();
         let mut backoff = Backoff::new(MIN_RETRY_DELAY, LEASE);
-        sleep(start_delay).await;
-        while list_addresses(self, Purpose::Follow)?.contains(&address) {
-            let interval = LEASE.min(self.parameters().calendar.epoch_duration()).mul_f64(rng.random_range(0.5..0.85));
+        sleep(self.draw_start_delay(address)?).await;
+        while self.accepts_puts(address) && list_addresses(self, Purpose::Follow)?.contains(&address) {
+            let interval = self.draw_visit_interval(&mut rng);
             let Some(plan) = Plan::load(self, address, Purpose::Follow)? else {
                 sleep(interval).await;
                 continue;
@@ -145,8 +134,7 @@ impl Client {
             if session.is_stale() {
                 self.synchronize_router(start + interval).await;
             }
-            let needs_retry =
-                !session.has_enough_answers() || session.is_stale() || !session.plan().progress.pending.is_empty();
+            let needs_retry = needs_retry(&session);
             let retry_time = start + backoff.next_delay(&mut rng).min(interval);
             let next_visit = if needs_retry { retry_time } else { start + interval };
             if session.plan().is_subscription {
@@ -162,4 +150,30 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// Keeps one `run_job` running for each address that `list_jobs` returns.
+async fn supervise_addresses<J, F: Future<Output = Result<(), StoreError>>>(
+    list_jobs: impl Fn() -> Result<Vec<(AddressId, J)>, StoreError>,
+    run_job: impl Fn(J) -> F,
+) -> Result<Infallible, StoreError> {
+    let (mut active_addresses, mut active_jobs) = (BTreeSet::new(), FuturesUnordered::new());
+    loop {
+        for (address, job) in list_jobs()? {
+            if active_addresses.insert(address) {
+                active_jobs.push(run_job(job).map_ok(move |()| address));
+            }
+        }
+        tokio::select! {
+            biased;
+            Some(address) = active_jobs.next() => {
+                active_addresses.remove(&address?);
+            }
+            () = sleep(ADDRESS_CHECK_INTERVAL) => {}
+        }
+    }
+}
+
+fn needs_retry(session: &Session<'_>) -> bool {
+    !session.has_enough_answers() || session.is_stale() || !session.plan().progress.pending.is_empty()
 }

@@ -11,6 +11,7 @@ use rand::RngExt as _;
 
 use super::PollMode;
 use super::acknowledgements::{ACKNOWLEDGEMENTS, Acknowledgement};
+use super::deferral::{DEFERRALS, Deferral};
 use super::progress::{AddressId, PROGRESS, Progress};
 use crate::Client;
 use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxRecord, MailboxSecrets};
@@ -18,6 +19,9 @@ use crate::store::{StoreError, Transaction};
 
 /// The range, in epochs, of the time after which a routine poll becomes a full one.
 const FULL_POLL_INTERVAL: std::ops::Range<f64> = 0.25..0.5;
+
+/// An epoch that expires within this many epochs has the first right to its relays.
+const EXPIRY_MARGIN_EPOCHS: u32 = 2;
 
 /// Why an address is visited.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -71,13 +75,17 @@ pub(crate) struct Plan {
     pub is_explicit: bool,
     /// The phase of the guard and the middle, if the poll has chosen one for all its addresses.
     pub forwarding_phase: Option<Phase>,
+    /// The relays that this session must not ask.
+    pub deferral: Option<Deferral>,
+    /// The stored deferral, if it no longer applies. This session completes what it left undone.
+    pub ended_deferral: Option<Deferral>,
 }
 
 impl Plan {
     /// Returns `None` if there is nothing to send for `address`.
     pub(crate) fn load(client: &Client, address: AddressId, purpose: Purpose) -> Result<Option<Self>, StoreError> {
         let (directory, now) = (client.router().get_directory(), client.router().now());
-        let is_explicit = purpose == Purpose::Poll(PollMode::Full);
+        let is_explicit = matches!(purpose, Purpose::Poll(PollMode::Full | PollMode::Immediate));
         let plan = client
             .store()
             .read(|transaction| Self::read_state(client, transaction, address, directory, now, is_explicit))?;
@@ -85,11 +93,40 @@ impl Plan {
         plan.is_subscription = purpose == Purpose::Follow && !plan.mailbox.is_published && !plan.is_past_cutoff();
         plan.scope = plan.select_scope(client.router().fork_rng().random_range(FULL_POLL_INTERVAL));
         if plan.scope == Scope::Top(0) && plan.acknowledgements.is_empty() {
+            if plan.deferral.take().is_some() {
+                client.store().write(|transaction| DEFERRALS.delete(transaction, &address))?;
+            }
             // A newer directory may be all that closing the epoch was waiting for.
             plan.save_progress(client, plan.progress.clone())?;
             return Ok(None);
         }
+        if plan.deferral.as_ref().is_some_and(|deferral| deferral.get_remaining_delay(client).is_zero()) {
+            plan.end_deferral();
+        }
         Ok(Some(plan))
+    }
+
+    /// Lets the session ask the deferred relays.
+    pub(crate) fn end_deferral(&mut self) {
+        let Some(deferral) = self.deferral.take() else { return };
+        if deferral.needs_visit() && matches!(self.scope, Scope::Top(1..)) {
+            self.scope = Scope::Top(self.coding().fragment_count.into());
+        }
+        self.is_retrying_pending |= deferral.may_hide_messages && !self.progress.pending.is_empty();
+        self.ended_deferral = Some(deferral);
+    }
+
+    pub(crate) fn is_deferred(&self, relay: RelayIndex) -> bool {
+        self.deferral.as_ref().is_some_and(|deferral| deferral.relays.contains(&relay))
+    }
+
+    /// Returns whether a session has asked the other relays since the cutoff, so that only the deferred visit is left.
+    pub(crate) fn is_awaiting_deferred_visit(&self) -> bool {
+        !self.is_unvisited() && self.deferral.as_ref().is_some_and(Deferral::needs_visit)
+    }
+
+    fn needs_deferred_visit(&self) -> bool {
+        self.deferral.iter().chain(&self.ended_deferral).any(Deferral::needs_visit)
     }
 
     fn read_state(
@@ -107,7 +144,8 @@ impl Plan {
                 && is_relay_active(&directory, entry.relay)
                 && (is_explicit || entry.retry.is_due(now))
         });
-        if progress.is_closed && acknowledgements.is_empty() {
+        let deferral = DEFERRALS.get(transaction, &address)?;
+        if progress.is_closed && acknowledgements.is_empty() && deferral.is_none() {
             return Ok(None);
         }
         let Some(mailbox) = MAILBOXES.get(transaction, &address.mailbox_id)? else { return Ok(None) };
@@ -122,7 +160,9 @@ impl Plan {
             is_subscription: false,
             is_explicit,
             forwarding_phase: None,
+            ended_deferral: None,
             scope: Scope::Top(0),
+            deferral,
             address,
             mailbox,
             secrets,
@@ -140,7 +180,9 @@ impl Plan {
         if self.progress.is_closed {
             Scope::Top(0)
         } else if self.is_past_cutoff() {
-            let is_open = self.is_explicit || !self.progress.is_exhausted(&self.placement, self.coding());
+            let is_open = self.is_explicit
+                || self.needs_deferred_visit()
+                || !self.progress.is_exhausted(&self.placement, self.coding());
             if is_open && self.list_relays().iter().any(|relay| self.is_candidate(*relay)) {
                 Scope::All
             } else {
@@ -180,6 +222,22 @@ impl Plan {
         !self.progress.is_closed && self.progress.final_relays.is_empty()
     }
 
+    /// Returns whether the device may not poll again before the epoch expires.
+    pub(crate) fn is_near_expiry(&self) -> bool {
+        self.directory.parameters().calendar.expires_within(self.address.epoch, EXPIRY_MARGIN_EPOCHS, self.now)
+    }
+
+    /// Returns whether the epoch had ended when the mailbox was created. Nobody has used such an address, unless the
+    /// device's clock was ahead, so linking it reveals nothing.
+    pub(crate) fn predates_mailbox(&self) -> bool {
+        (self.get_put_cutoff()..=self.now).contains(&self.mailbox.created_at)
+    }
+
+    /// Returns whether `relay` is among the first n of the preference list, which hold every envelope without a hedge.
+    pub(crate) fn is_first_choice(&self, relay: RelayIndex) -> bool {
+        self.placement.preference_list.iter().take(self.coding().fragment_count.into()).any(|other| *other == relay)
+    }
+
     /// Returns whether `relay` belongs to [`Scope::All`].
     pub(crate) fn is_candidate(&self, relay: RelayIndex) -> bool {
         self.placement.preference_list.contains(&relay) || self.placement.put_candidates.contains(&relay)
@@ -206,7 +264,9 @@ impl Plan {
     /// Stores `progress`, and closes the epoch if nothing more can arrive. Only a directory that is newer than the
     /// cutoff lists all put candidates.
     pub(crate) fn save_progress(&mut self, client: &Client, mut progress: Progress) -> Result<(), StoreError> {
-        if self.directory.timestamp() >= self.get_put_cutoff() && progress.is_exhausted(&self.placement, self.coding())
+        if self.directory.timestamp() >= self.get_put_cutoff()
+            && !self.needs_deferred_visit()
+            && progress.is_exhausted(&self.placement, self.coding())
         {
             progress = Progress { is_closed: true, ..Progress::default() };
         }

@@ -18,7 +18,7 @@ pub(crate) struct PollGate {
     secondary_slot: Mutex<()>,
     request_count: AtomicU64,
     /// By [`PollMode`], the `request_count` at the start of the newest complete poll of at least that mode.
-    served_counts: [AtomicU64; 2],
+    served_counts: [AtomicU64; 3],
 }
 
 /// The permission to run one poll.

@@ -1,5 +1,6 @@
 //! One visit to one address, on that address's circuit.
 
+mod deferred_work;
 mod selection;
 
 use std::mem;
@@ -14,7 +15,6 @@ use tokio::time::{Instant, timeout_at};
 
 use super::acknowledgements::AcknowledgementQueue;
 use super::assembler::{Assembler, Assembly, Rejection};
-use super::catch_up::is_near_expiry;
 use super::cover;
 use super::inbox::{commit_assembly, discard_seals};
 use super::plan::{Plan, Scope};
@@ -49,6 +49,10 @@ pub(crate) struct Session<'a> {
     acknowledgements: AcknowledgementQueue,
     delivered: Vec<Delivery>,
     has_unknown_issuer_key: bool,
+    /// Whether a relay has answered any request.
+    has_response: bool,
+    /// Whether any request has failed or been late.
+    has_failure: bool,
 }
 
 impl<'a> Session<'a> {
@@ -59,7 +63,7 @@ impl<'a> Session<'a> {
             direction: Direction::Receive,
             address: plan.key.address(),
         };
-        let priority = if plan.is_explicit || is_near_expiry(&plan) {
+        let priority = if plan.is_explicit || plan.is_near_expiry() {
             Priority::Foreground
         } else {
             plan.progress.starvation.get_priority(plan.now)
@@ -77,11 +81,22 @@ impl<'a> Session<'a> {
             acknowledgements: AcknowledgementQueue::default(),
             delivered: Vec::new(),
             has_unknown_issuer_key: false,
+            has_response: false,
+            has_failure: false,
         }
     }
 
     pub(crate) fn plan(&self) -> &Plan {
         &self.plan
+    }
+
+    pub(crate) fn plan_mut(&mut self) -> &mut Plan {
+        &mut self.plan
+    }
+
+    /// Returns whether the operator of `relay` has just met this client in another role, or is about to.
+    pub(crate) fn has_overlap(&self, relay: RelayIndex) -> bool {
+        self.exchange.get_overlap(relay).is_some()
     }
 
     /// Fetches, commits and acknowledges what the relays hold now. A subscription will be kept for `push_duration`.
@@ -93,7 +108,7 @@ impl<'a> Session<'a> {
         self.load_pending_fragments();
         self.sources = list_sources(&self.exchange, &self.plan);
         self.assign_cover(push_duration)?;
-        self.acknowledgements.extend(mem::take(&mut self.plan.acknowledgements));
+        self.queue_stored_acknowledgements();
         self.run_until_idle(deadline).await?;
         Ok(mem::take(&mut self.delivered))
     }
@@ -165,6 +180,7 @@ impl<'a> Session<'a> {
         }
         self.acknowledgements.abandon_requests();
         self.commit_changes()?;
+        self.save_deferral()?;
         self.save_progress()
     }
 
@@ -173,6 +189,8 @@ impl<'a> Session<'a> {
     }
 
     fn handle_event(&mut self, routing::Event { request_id, destination, kind }: routing::Event) {
+        self.has_response |= matches!(kind, EventKind::Completed(_));
+        self.has_failure |= matches!(kind, EventKind::Late | EventKind::Failed(_));
         match (destination, kind) {
             (Destination::Relay(relay), EventKind::Fragment(fragment)) => self.handle_fragment(relay, *fragment),
             (Destination::Relay(relay), EventKind::CoverFragment(fragment)) => {
@@ -198,7 +216,7 @@ impl<'a> Session<'a> {
         let cover = cover::plan_cover(self.client, &self.plan, push_duration)?;
         // Cover is collected from all its holders like a message, and is not worth a request to an overlapping relay.
         let mut holders = self.sources.iter().filter(|source| source.is_first_choice);
-        if holders.all(|source| self.exchange.get_overlap(source.relay).is_none()) {
+        if holders.all(|source| !source.is_deferred() && !self.has_overlap(source.relay)) {
             self.sources.iter_mut().filter(|source| source.is_first_choice).for_each(|source| source.cover = cover);
         }
         Ok(())
@@ -256,11 +274,12 @@ impl<'a> Session<'a> {
         self.discard_incomplete_cover(now);
         self.select_sources(now);
         let fragment_count = usize::from(self.plan.coding().fragment_count);
-        self.acknowledgements.extend(self.assembler.take_acknowledgements(|assembly| {
+        let assemblies = self.assembler.take_finished_assemblies(|assembly| {
             let is_expected = self.sources.iter().any(|source| source.is_responsive() && source.may_serve(assembly));
             assembly.count_indexes() == fragment_count
                 || assembly.search_start.is_none_or(|start| start <= now && !is_expected)
-        }));
+        });
+        self.acknowledge_assemblies(assemblies);
         self.acknowledgements.submit_requests(&mut self.exchange, &self.plan, now);
         self.request_next_pages();
     }
@@ -301,15 +320,16 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Returns whether an honest holder of every saved envelope has listed all its fragments.
+    /// Returns whether an honest holder of every saved envelope has listed all its fragments, or is deferred.
     pub(crate) fn has_enough_answers(&self) -> bool {
         match self.plan.scope {
-            Scope::Top(relay_count) => self.count_sources(Source::is_finished) >= relay_count,
-            Scope::All => {
-                self.count_sources(|source| source.is_candidate && !source.is_finished())
-                    < self.plan.coding().required_count.into()
-            }
+            Scope::Top(relay_count) => self.count_sources(Source::is_finished) >= self.limit_top_count(relay_count),
+            Scope::All => self.count_unanswered_candidates() < self.plan.coding().required_count.into(),
         }
+    }
+
+    fn count_unanswered_candidates(&self) -> usize {
+        self.count_sources(|source| source.is_candidate && !source.is_finished() && !source.is_deferred())
     }
 
     pub(crate) fn count_answers(&self) -> usize {
@@ -344,7 +364,7 @@ impl<'a> Session<'a> {
             progress.pending_retry.record_attempt(plan.now);
         }
         progress.starvation.record_poll(self.has_enough_answers(), plan.now);
-        if plan.scope == Scope::All && self.has_enough_answers() {
+        if plan.scope == Scope::All && self.has_enough_answers() && !self.may_have_hidden_messages() {
             progress.last_full_poll = Some(plan.now);
         }
         if progress.pending != plan.progress.pending {

@@ -45,6 +45,8 @@ pub(crate) fn submit_authorized_request(
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum SourceState {
     Unasked,
+    /// It is in the deferral of the address, so this session never asks it.
+    Deferred,
     Fetching(RequestId),
     /// The answer is overdue, so other relays are asked as if it will not come.
     Late(RequestId),
@@ -88,7 +90,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
     let fragment_count = usize::from(plan.coding().fragment_count);
     let build_source = |(rank, relay)| Source {
         relay,
-        state: SourceState::Unasked,
+        state: if plan.is_deferred(relay) { SourceState::Deferred } else { SourceState::Unasked },
         is_candidate: plan.is_candidate(relay),
         overlap: None,
         is_first_choice: rank < fragment_count,
@@ -158,6 +160,10 @@ impl Source {
     /// Returns whether it has answered in full or is expected to.
     pub(crate) fn is_usable(&self) -> bool {
         self.is_responsive() || self.is_finished()
+    }
+
+    pub(crate) fn is_deferred(&self) -> bool {
+        self.state == SourceState::Deferred
     }
 
     pub(crate) fn is_late(&self) -> bool {

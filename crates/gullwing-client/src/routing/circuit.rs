@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
+use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayIndex};
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::{CircuitTag, Destination, ForwardFailure};
@@ -220,6 +220,11 @@ impl CircuitTable {
         {
             self.0.remove(oldest_index);
         }
+    }
+
+    /// Returns whether an exchange is using the guards of `class`.
+    pub(crate) fn has_exchange(&self, class: OperatorClass) -> bool {
+        self.0.iter().any(|circuit| circuit.exchange_count > 0 && circuit.id.guard_set.class == class)
     }
 
     /// Erases the keys of the idle circuits of epochs before `epoch`.

@@ -89,12 +89,16 @@ impl Exchange {
             let guards = state.samples.get_guards(&state.directory, circuit_id.guard_set);
             let circuit = state.circuits.get_circuit(circuit_id);
             let middles = circuit.get_middles(&mut state.samples, &state.directory, core.clock.now());
+            let get_use = |middle: &&RelayIndex| {
+                state.contacts.get_middle_use(&core.options, &state.directory, circuit_id.key, **middle)
+            };
+            let middle = middles.iter().min_by_key(get_use);
             let connected_guard = state.links.find_responsive_link(&guards, Instant::now()).map(|link| &link.guard);
             let next_guard = guards.iter().find(|&&guard| state.links.get_failure_time(guard).is_none());
             let expected_guards = connected_guard.or(guards.first()).into_iter().chain(connected_guard.or(next_guard));
             let guard_contacts = expected_guards.map(|&guard| (guard, Contact::Guard));
             for (relay, contact) in
-                guard_contacts.chain(middles.first().map(|&middle| (middle, Contact::Middle(circuit_id.key))))
+                guard_contacts.chain(middle.map(|&middle| (middle, Contact::Middle(circuit_id.key))))
             {
                 state.contacts.record_contact(relay, contact, Instant::now());
             }

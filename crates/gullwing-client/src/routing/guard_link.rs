@@ -218,6 +218,10 @@ impl GuardLinks {
         self.links.extract_if(.., |link| link.set == set && link.refused_at.is_some() && link.id != kept_id).count() > 0
     }
 
+    pub(crate) fn close_matching(&mut self, should_close: impl Fn(&GuardLink) -> bool) {
+        self.links.retain(|link| !should_close(link));
+    }
+
     /// Closes the links whose probe has timed out. The cause may be a change of the device's network, so their
     /// guards can be connected again at once.
     pub(crate) fn close_timed_out(&mut self, now: Instant) {

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::{Direction, DirectoryView, GuardHalf, OperatorClass, RelayIndex};
-use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::time::{Epoch, Phase, Timestamp};
+use itertools::Itertools as _;
 
-use super::{Core, Router, RoutingOptions};
+use super::{Core, Router, RoutingOptions, State};
 use crate::store::{StoreError, Table};
 
-/// The epoch and the time of the last delivery that came from the forwarding phase.
+/// The epoch and the time of the last delivery that came from a phase that might carry the reply.
 pub(super) const LATE_DELIVERY: Table<(), (Epoch, Timestamp)> = Table::new("late_delivery");
 /// For how long after a delivery a send may be a reply to it.
 const MAX_REPLY_WINDOW: Duration = Duration::from_mins(10);
@@ -61,7 +63,7 @@ impl Router {
     }
 
     /// Returns the class of the guards for the mailboxes of `epoch`.
-    pub(super) fn select_class(&self, epoch: Epoch, direction: Direction) -> OperatorClass {
+    pub(crate) fn select_class(&self, epoch: Epoch, direction: Direction) -> OperatorClass {
         let (calendar, now) = (&self.genesis().parameters.calendar, self.now());
         let reply_window = MAX_REPLY_WINDOW.min(calendar.epoch_duration() / 8);
         let late_delivery = self.core().state.lock().late_delivery;
@@ -72,13 +74,40 @@ impl Router {
         OperatorClass { phase: phase.expect("one epoch excludes only one phase"), direction }
     }
 
+    /// Returns the operators of the guards that a send would connect to, in any phase that may carry a reply.
+    pub(crate) fn list_reply_guard_operators(&self) -> Vec<AccountId> {
+        let state = &mut *self.core().state.lock();
+        let mut guards = Vec::new();
+        for (phase, half) in Phase::ALL.into_iter().cartesian_product([false, true]) {
+            let class = OperatorClass { phase, direction: Direction::Send };
+            let sample =
+                state.samples.get_guards(&state.directory, GuardSet::new(class, GuardHalf(half), self.options()));
+            guards.extend(sample.into_iter().take(self.options().get_dial_count(Direction::Send)));
+        }
+        guards.into_iter().filter_map(|guard| Some(state.directory.get_relay(guard)?.operator)).collect()
+    }
+
+    /// Closes the open links to the classes that satisfy `is_selected`, unless an exchange, a probe or a directory
+    /// download is using them.
+    pub(crate) fn close_idle_links(&self, is_selected: impl Fn(OperatorClass) -> bool) {
+        let Ok(_download_lock) = self.core().download_lock.try_lock() else { return };
+        let State { links, circuits, directory, .. } = &mut *self.core().state.lock();
+        links.close_matching(|link| {
+            let class = directory.get_relay(link.guard).map(|guard| guard.class);
+            let is_unused = class.is_some_and(|class| is_selected(class) && !circuits.has_exchange(class));
+            is_unused && link.opened_at.is_some() && link.get_probe_deadline().is_none()
+        });
+        self.core().link_changes.send_replace(());
+    }
+
     /// Records that a message of `epoch` was delivered. If the forwarding phase stored it, sends avoid that phase for a
     /// while, because a holder of the message could otherwise see the reply leave the client.
+    /// A later message from the phase that they use instead ends that.
     pub(crate) fn record_delivery(&self, epoch: Epoch) -> Result<(), StoreError> {
         let now = self.now();
-        if self.options().avoids_overlaps
-            && epoch.phase() == self.genesis().parameters.calendar.get_forwarding_phase(now)
-        {
+        let forwarding_phase = self.genesis().parameters.calendar.get_forwarding_phase(now);
+        let reply_phase = self.get_current_class(Direction::Send).phase;
+        if self.options().avoids_overlaps && [forwarding_phase, reply_phase].contains(&epoch.phase()) {
             self.core().state.lock().late_delivery = Some((epoch, now));
             self.core().store.write(|transaction| LATE_DELIVERY.put(transaction, &(), &(epoch, now)))?;
         }

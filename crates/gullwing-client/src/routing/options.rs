@@ -1,8 +1,13 @@
 //! The routing policy.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use gullwing_protocol::directory::Direction;
+use gullwing_protocol::genesis::Genesis;
+
+/// Relays that all run on the client's machine have one operator in effect, from whom no delay hides anything.
+const LOOPBACK_DEFERRAL_DELAY: Duration = Duration::from_secs(2);
 
 /// What a send duplicates from the start. Everything else, and every poll, is hedged on a timer.
 /// `journal/hedging.md` compares the modes.
@@ -32,8 +37,11 @@ pub struct RoutingOptions {
     /// Whether a poll keeps each operator to one role. Without it a poll visits all epochs at once, each through the
     /// guards of its own day. One operator can then link addresses by timing, so it is turned off only to measure that.
     pub avoids_overlaps: bool,
-    /// The upper bound of the random delay before a request to an operator that has just met this client on the
-    /// circuit of another address. A longer one slows delivery and hides little more (`journal/linkability.md`).
+    /// The upper bound of the random delay before a poll asks a relay that has another role in it. Epochs under 16
+    /// minutes reduce it. Another value distinguishes a client (`journal/deferred-visits.md`).
+    pub max_deferral_delay: Duration,
+    /// The upper bound of the random delay before any other request to an operator that has just met this client on
+    /// the circuit of another address. A longer one slows delivery and hides little more (`journal/linkability.md`).
     pub max_overlap_delay: Duration,
     /// What a send duplicates from the start.
     pub hedging: Hedging,
@@ -50,6 +58,15 @@ pub struct RoutingOptions {
 }
 
 impl RoutingOptions {
+    /// Returns the defaults for the network of `genesis`.
+    pub fn for_network(genesis: &Genesis) -> Self {
+        let is_loopback = |address: &str| address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
+        match genesis.directory.relays.iter().all(|relay| is_loopback(&relay.node.address)) {
+            true => Self { max_deferral_delay: LOOPBACK_DEFERRAL_DELAY, ..Self::default() },
+            false => Self::default(),
+        }
+    }
+
     /// Returns the number of guards that are dialed without waiting for a timer.
     pub(super) fn get_dial_count(&self, direction: Direction) -> usize {
         if direction == Direction::Send && self.hedging != Hedging::Timer { 2 } else { 1 }
@@ -71,6 +88,7 @@ impl Default for RoutingOptions {
         Self {
             persist_directory: true,
             avoids_overlaps: true,
+            max_deferral_delay: Duration::from_mins(10),
             max_overlap_delay: Duration::from_millis(250),
             hedging: Hedging::default(),
             uses_datagrams: true,

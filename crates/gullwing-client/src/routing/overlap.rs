@@ -9,10 +9,22 @@ use std::time::Duration;
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use tokio::time::Instant;
 
-use super::CircuitKey;
+use super::{CircuitKey, RoutingOptions};
 
 /// For how long after a contact a second one counts as simultaneous.
 const OVERLAP_WINDOW: Duration = Duration::from_secs(4);
+
+/// For how long a middle is reserved for one address. It covers a poll with its failovers.
+const MIDDLE_RESERVATION_DURATION: Duration = Duration::from_secs(30);
+
+/// What else a prospective middle of a receive circuit does for this client, from the best case to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum MiddleUse {
+    None,
+    OtherRole,
+    /// It is the middle of another address, and could link the two placement groups.
+    OtherAddress,
+}
 
 /// The role in which an operator knows this client, in ascending order of what a request would reveal to it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,7 +56,7 @@ impl Contact {
     }
 }
 
-/// The contacts within [`OVERLAP_WINDOW`].
+/// The contacts within [`OVERLAP_WINDOW`], and those of middles within [`MIDDLE_RESERVATION_DURATION`].
 #[derive(Default)]
 pub(super) struct ContactLog(Vec<(RelayIndex, Contact, Instant)>);
 
@@ -52,9 +64,37 @@ impl ContactLog {
     pub(crate) fn record_contact(&mut self, relay: RelayIndex, contact: Contact, time: Instant) {
         let now = Instant::now();
         self.0.retain(|&(other_relay, other_contact, time)| {
-            now < time + OVERLAP_WINDOW && (other_relay, other_contact) != (relay, contact)
+            let lifetime =
+                if matches!(other_contact, Contact::Middle(_)) { MIDDLE_RESERVATION_DURATION } else { OVERLAP_WINDOW };
+            now < time + lifetime && (other_relay, other_contact) != (relay, contact)
         });
         self.0.push((relay, contact, time));
+    }
+
+    /// Returns what else `middle` would know if it served the circuit `key`. One that already does adds nothing.
+    pub(super) fn get_middle_use(
+        &self,
+        options: &RoutingOptions,
+        directory: &DirectoryView,
+        key: CircuitKey,
+        middle: RelayIndex,
+    ) -> MiddleUse {
+        if key.direction() == Direction::Send || !options.avoids_overlaps {
+            return MiddleUse::None;
+        }
+        let get_operator = |index| directory.get_relay(index).map(|entry| entry.operator);
+        let (operator, now) = (get_operator(middle), Instant::now());
+        let mut middle_use = MiddleUse::None;
+        for &(relay, contact, time) in &self.0 {
+            if now < time + MIDDLE_RESERVATION_DURATION && get_operator(relay) == operator {
+                middle_use = middle_use.max(match contact {
+                    Contact::Middle(other_key) if other_key == key => return MiddleUse::None,
+                    Contact::Middle(_) => MiddleUse::OtherAddress,
+                    Contact::Storage(_) | Contact::Guard => MiddleUse::OtherRole,
+                });
+            }
+        }
+        middle_use
     }
 
     /// Returns the most harmful overlap that a request to `relay` on the circuit `key` would cause.

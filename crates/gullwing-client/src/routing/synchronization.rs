@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use gullwing_protocol::directory::{Direction, OperatorClass};
+use gullwing_protocol::time::Epoch;
 use gullwing_transport::cell::Cell;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -59,8 +60,20 @@ impl Router {
 
     /// Like [`Self::synchronize`], through the current epoch's guard for `direction`.
     pub(crate) async fn synchronize_through(&self, direction: Direction) -> Result<(), RoutingError> {
+        self.synchronize_in_class(self.get_current_class(direction)).await
+    }
+
+    /// Like [`Self::synchronize`], through a guard that stores neither the current epoch nor `other_epoch`.
+    pub(crate) async fn synchronize_outside_storage(&self, other_epoch: Option<Epoch>) -> Result<(), RoutingError> {
+        let epochs: Vec<_> = other_epoch.into_iter().chain([self.get_current_epoch()]).collect();
+        let phase = self.genesis().parameters.calendar.select_forwarding_phase(self.now(), &epochs);
+        let phase = phase.expect("two epochs exclude at most two phases");
+        self.synchronize_in_class(OperatorClass { phase, direction: Direction::Receive }).await
+    }
+
+    async fn synchronize_in_class(&self, class: OperatorClass) -> Result<(), RoutingError> {
         let (core, parameters) = (self.core(), &self.genesis().parameters);
-        let status = core.query_status(self.get_current_class(direction)).await;
+        let status = core.query_status(class).await;
         if matches!(status, Err(RoutingError::Overloaded)) {
             return Err(RoutingError::Overloaded);
         }

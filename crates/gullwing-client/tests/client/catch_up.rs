@@ -1,33 +1,64 @@
 //! Polls that have more than one epoch to visit.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
 
-use gullwing_client::PollMode::{self, Full, Routine};
-use gullwing_client::PollReport;
+use gullwing_client::PollMode::{self, Full, Immediate, Routine};
+use gullwing_client::store::MemoryStore;
+use gullwing_client::{Event, OverlapWait, PollReport, RoutingOptions};
 use gullwing_transport::cell::Destination;
-use tokio::time::{Instant, sleep};
+use itertools::Itertools as _;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::receive::{assert_acknowledged, save_daily_texts};
 use crate::user::{TIMEOUT, User, create_conversation};
 
-/// Polls on a new connection, and checks that there is only one, and that no relay has two roles or two addresses.
-async fn run_checked_poll(network: &TestNetwork, user: &User, mode: PollMode) -> PollReport {
+/// The longest deferral, and a margin for the requests.
+const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(620);
+
+/// Polls on new connections, and interrupts the poll if it starts to wait. Checks that no relay had two roles or two
+/// epochs until then.
+async fn poll_until_wait(network: &TestNetwork, user: &User, mode: PollMode) -> Result<PollReport, OverlapWait> {
     user.suspend();
     network.lock().nodes.observations.clear();
     network.lock().connections.clear();
     network.lock().nodes.storage.fetched_epochs.clear();
-    let report = user.run_poll(mode).await;
+    let (sender, mut waits) = mpsc::unbounded_channel();
+    user.set_event_handler(move |event| {
+        if let Event::Waiting(wait) = event {
+            let _ = sender.send(wait);
+        }
+    });
+    let result = tokio::select! {
+        biased;
+        Some(wait) = waits.recv() => Err(wait),
+        report = user.run_poll(mode) => Ok(report),
+    };
     let state = network.lock();
-    assert_eq!(state.connections.len(), 1);
-    let observations = state.nodes.observations.iter();
-    let forwarders: BTreeSet<_> = observations
-        .clone()
-        .flat_map(|observation| [observation.guard, observation.middle].map(Destination::Relay))
-        .collect();
-    assert!(observations.flat_map(|observation| &observation.destinations).all(|relay| !forwarders.contains(relay)));
+    let observations = &state.nodes.observations;
+    let middles = observations.iter().map(|observation| observation.middle);
+    let forwarders: BTreeSet<_> = middles.chain(state.connections.clone()).map(Destination::Relay).collect();
+    assert!(
+        observations.iter().flat_map(|observation| &observation.destinations).all(|relay| !forwarders.contains(relay))
+    );
     assert!(state.nodes.storage.fetched_epochs.values().all(|epochs| epochs.len() == 1));
-    report
+    result
+}
+
+/// Returns Bob, who used to poll often, after `day_count` days offline, and the texts that wait for him.
+async fn create_absent_user(day_count: usize) -> (TestNetwork, User, Vec<String>) {
+    let (network, alice, bob) = create_conversation();
+    for _ in 0..2 {
+        bob.run_poll(Routine).await;
+    }
+    bob.suspend();
+    let texts = save_daily_texts(&alice, day_count).await;
+    network.publish_directory(&[]);
+    (network, bob, texts)
 }
 
 #[tokio::test(start_paused = true)]
@@ -38,7 +69,8 @@ async fn one_guard_serves_each_poll_across_rollovers_and_grace_periods() {
             alice.save_text("bob", "hello").await;
             sleep(HOUR * 3 / 4).await;
             network.publish_directory(&[]);
-            let report = run_checked_poll(&network, &bob, mode).await;
+            let report = poll_until_wait(&network, &bob, mode).await.unwrap();
+            assert_eq!(network.lock().connections.len(), 1);
             assert!(report.is_complete && report.delivered.len() == 1, "{mode:?}: poll_count={poll_count}");
             assert_acknowledged(&network, poll_count);
         }
@@ -48,27 +80,121 @@ async fn one_guard_serves_each_poll_across_rollovers_and_grace_periods() {
 #[tokio::test(start_paused = true)]
 async fn routine_polls_catch_up_on_any_gap_without_giving_a_relay_two_roles() {
     for day_count in 1..=7 {
-        let (network, alice, bob) = create_conversation();
-        for _ in 0..2 {
-            bob.run_poll(Routine).await;
-        }
-        let texts = save_daily_texts(&alice, day_count).await;
-        network.publish_directory(&[]);
+        let (network, bob, texts) = create_absent_user(day_count).await;
         let start = Instant::now();
         loop {
-            let is_complete = run_checked_poll(&network, &bob, Routine).await.is_complete;
-            let expiring_texts = &texts[..day_count.saturating_sub(5)];
-            assert!(bob.list_received_texts().starts_with(expiring_texts), "an epoch near expiry was postponed");
-            if is_complete {
+            let _result = poll_until_wait(&network, &bob, Routine).await;
+            let expiring_texts = &texts[..usize::from(day_count > 5)];
+            assert!(bob.list_received_texts().starts_with(expiring_texts), "the epoch nearest to expiry was deferred");
+            if network.lock().nodes.count_fragments() == 0 {
                 break;
             }
-            assert!(start.elapsed() < 2 * HOUR, "day_count={day_count}");
+            assert!(start.elapsed() < HOUR, "day_count={day_count}");
             sleep(bob.draw_poll_delay(DAY)).await;
         }
-        assert!((0..10).any(|_| bob.draw_poll_delay(DAY) > HOUR));
         assert_eq!(bob.list_received_texts(), texts);
         assert_acknowledged(&network, day_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_poll_announces_its_wait_and_returns_every_message() {
+    let (network, bob, texts) = create_absent_user(7).await;
+    let (events, start) = (Arc::new(Mutex::new(Vec::new())), Instant::now());
+    let recorded_events = Arc::clone(&events);
+    bob.set_event_handler(move |event| recorded_events.lock().push(event));
+    let report = bob.run_poll(Full).await;
+    assert!(report.is_complete && report.pending.is_empty() && report.delivered.len() == texts.len(), "{report:?}");
+    assert_acknowledged(&network, texts.len());
+    let events = events.lock();
+    let Some((index, Event::Waiting(wait))) = events.iter().find_position(|event| matches!(event, Event::Waiting(_)))
+    else {
+        panic!("eight epochs on this network must share a relay: {events:?}");
+    };
+    assert!(events[..index].iter().any(|event| matches!(event, Event::Delivered(_))));
+    assert!((wait.duration..MAX_CATCH_UP_DURATION).contains(&start.elapsed()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_poll_deletes_no_fragment_until_it_may_ask_every_holder() {
+    let (network, bob, _) = create_absent_user(7).await;
+    poll_until_wait(&network, &bob, Full).await.unwrap_err();
+    let nodes = &network.lock().nodes;
+    let fragment_counts = nodes.fragments.values().flatten().counts_by(|fragment| fragment.manifest.public.epoch);
+    assert!(!fragment_counts.is_empty() && fragment_counts.values().all(|&count| count == 5), "{fragment_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_catch_up_is_completed_after_a_restart() {
+    for (mode, pause) in [Some(Full), Some(Immediate), None].into_iter().cartesian_product([Duration::ZERO, HOUR]) {
+        let (network, bob, texts) = create_absent_user(7).await;
+        poll_until_wait(&network, &bob, Full).await.unwrap_err();
+        bob.suspend();
+        sleep(pause).await;
+        network.publish_directory(&[]);
+        let (bob, start) = (User::open(&network, bob.store.clone(), 3), Instant::now());
+        match mode {
+            Some(mode) => assert!(bob.run_poll(mode).await.is_complete),
+            None => drop(timeout(MAX_CATCH_UP_DURATION, bob.follow()).await.unwrap_err()),
+        }
+        assert!(mode != Some(Immediate) || start.elapsed() < Duration::from_secs(5));
+        assert_eq!(bob.list_received_texts(), texts, "mode={mode:?}, pause={pause:?}");
+        assert_acknowledged(&network, texts.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catch_up_survives_an_outage_during_its_wait() {
+    let (network, bob, texts) = create_absent_user(7).await;
+    let faulty_network = network.clone();
+    bob.set_event_handler(move |event| {
+        faulty_network.lock().faults.is_device_offline |= matches!(event, Event::Waiting(_))
+    });
+    bob.run_poll(Full).await;
+    assert_eq!(poll_until_wait(&network, &bob, Full).await.expect("an offline device does not wait").answer_count, 0);
+    network.lock().faults.is_device_offline = false;
+    assert!(bob.run_poll(Full).await.is_complete);
+    assert_eq!(bob.list_received_texts(), texts);
+    assert_acknowledged(&network, texts.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn deferred_holders_complete_the_messages_that_two_other_holders_hide() {
+    let (network, alice, bob) = create_conversation();
+    let texts = save_daily_texts(&alice, 7).await;
+    network.lock().nodes.fragments.values_mut().for_each(|fragments| fragments.retain(|fragment| fragment.index >= 2));
+    assert_eq!(bob.receive_texts(Full).await, texts);
+    assert_eq!(network.lock().nodes.count_fragments(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_identity_does_not_wait_for_the_epochs_before_its_creation() {
+    let network = TestNetwork::new();
+    sleep(7 * DAY).await;
+    network.publish_directory(&[]);
+    let start = Instant::now();
+    assert!(User::new(&network, 1).run_poll(Full).await.is_complete);
+    assert!(start.elapsed() < Duration::from_secs(5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_shows_no_relay_two_mailboxes() {
+    let (network, alice, bob) = create_conversation();
+    let names = ["first", "second", "third"];
+    for name in names {
+        alice.add_contact(name, &bob.create_mailbox(name).unwrap()).unwrap();
+        alice.save_text(name, name).await;
+    }
+    let _result = poll_until_wait(&network, &bob, Full).await;
+    let observations = std::mem::take(&mut network.lock().nodes.observations);
+    let contacts = observations.iter().flat_map(|observation| {
+        let relays = observation.destinations.iter().copied().chain([Destination::Relay(observation.middle)]);
+        relays.map(|relay| (relay, observation.channel_ids[0]))
+    });
+    assert!(contacts.collect::<BTreeSet<_>>().iter().tuple_windows().all(|(first, second)| first.0 != second.0));
+    assert!(bob.run_poll(Full).await.is_complete);
+    assert_eq!(bob.list_received_texts(), names);
+    assert_acknowledged(&network, names.len());
 }
 
 #[tokio::test(start_paused = true)]
@@ -121,16 +247,18 @@ async fn a_device_that_has_stopped_polling_often_postpones_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_immediate_catch_up_on_an_empty_mailbox_does_not_ask_its_own_guard() {
+async fn the_start_of_a_catch_up_does_not_ask_its_own_guard() {
     for seed in 0..16 {
         let network = TestNetwork::new();
-        let user = User::new(&network, seed);
+        // This keeps the deferred visits out of the observed seconds.
+        let options = RoutingOptions { max_deferral_delay: 2 * DAY, ..RoutingOptions::default() };
+        let user = User::with_options(&network, Arc::new(MemoryStore::default()), seed, options);
         sleep(2 * DAY).await;
         network.publish_directory(&[]);
         if seed % 2 == 0 {
-            assert!(user.run_poll(Full).await.is_complete);
+            let _result = poll_until_wait(&network, &user, Full).await;
         } else {
-            tokio::time::timeout(TIMEOUT, user.follow()).await.unwrap_err();
+            timeout(Duration::from_secs(2), user.follow()).await.unwrap_err();
         }
         let state = network.lock();
         assert!(state.nodes.storage.fetched_epochs.values().any(|epochs| epochs.contains(&FIRST_EPOCH)));

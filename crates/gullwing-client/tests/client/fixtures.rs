@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use gullwing_client::PollMode::Full;
+use gullwing_client::PollMode::{Full, Immediate};
 use gullwing_client::store::SqliteStore;
 use gullwing_client::{Client, ClientOptions};
 
@@ -54,7 +54,7 @@ async fn opens_the_version_1_store_and_backup() {
         let relays: Vec<_> = network.genesis.directory.relays.iter().map(|relay| relay.index).collect();
         network.set_storage_fault(&relays, StorageFault::RefusesAcknowledgements);
         bob.mint_tokens(1);
-        bob.run_poll(Full).await;
+        bob.run_poll(Immediate).await;
         assert_eq!(network.lock().nodes.storage.acknowledgement_count, 1);
         assert_eq!(alice.receive_texts(Full).await, ["answer"]);
     }

@@ -87,6 +87,8 @@ async fn deletions_in_one_mailbox_do_not_show_a_delivery_in_another() {
         store_part(&network, &alice, &bob, "pseudonym", &parts[1], 1);
         for (part, expected_fragment_count) in std::iter::zip(&parts, [2, 0]) {
             store_part(&network, &alice, &bob, "pseudonym", part, 5);
+            // With two mailboxes a tombstone may be deferred, and only a full poll waits for it.
+            bob.run_poll(Full).await;
             assert_eq!(poll_and_count(&network, &bob).await.2, expected_fragment_count);
         }
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::ensure;
-use gullwing_client::{Client, Event, PendingMessage, PollMode, PollReport};
+use gullwing_client::{Client, Event, OverlapWait, PendingMessage, PollMode, PollReport};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio_util::sync::CancellationToken;
 
@@ -16,11 +16,17 @@ use super::send::describe_report;
 use crate::process::watch_termination_signals;
 use crate::records::build_pending_record;
 
+/// The longest wait during which messages are held back, so that all are printed in order.
+const MAX_SORTING_DELAY: Duration = Duration::from_secs(3);
+
 #[derive(Debug, clap::Args)]
 pub(super) struct ReceiveArguments {
     /// Keep running, and print messages as they arrive
     #[arg(long)]
     follow: bool,
+    /// Ask every relay at once, even one that can then link your addresses to each other or to this device
+    #[arg(long, conflicts_with = "follow")]
+    no_wait: bool,
     /// The time without a new message after which an incomplete poll ends
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
     timeout: Duration,
@@ -30,35 +36,63 @@ pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArgume
     let client = open_client(context).await?;
     let (sender, events) = mpsc::unbounded_channel();
     client.set_event_handler(move |event| drop(sender.send(event)));
-    let mut printer = MessagePrinter { client, events, output: context.output, shutdown: watch_termination_signals()? };
+    let mut printer = MessagePrinter {
+        client,
+        events,
+        unprinted_events: Vec::new(),
+        output: context.output,
+        shutdown: watch_termination_signals()?,
+    };
     let result = if arguments.follow {
         printer.follow_mailboxes().await
     } else {
-        printer.poll_mailboxes(arguments.timeout).await
+        let mode = if arguments.no_wait { PollMode::Immediate } else { PollMode::Full };
+        printer.poll_mailboxes(mode, arguments.timeout).await
     };
     // A committed message is never received again, so it is printed after an error or a signal too.
-    printer.print_events(None)?;
+    printer.print_events()?;
     result
 }
 
 struct MessagePrinter {
     client: Client,
     events: UnboundedReceiver<Event>,
+    unprinted_events: Vec<Event>,
     output: Output,
     shutdown: CancellationToken,
 }
 
 impl MessagePrinter {
     /// Repeats a full poll while a backlog outlasts `timeout`.
-    async fn poll_mailboxes(&mut self, timeout: Duration) -> anyhow::Result<()> {
+    async fn poll_mailboxes(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<()> {
         loop {
-            let progress = show_progress("Asking the relays");
-            let poll = self.shutdown.run_until_cancelled(self.client.poll(PollMode::Full, timeout)).await;
-            drop(progress);
-            let Some(report) = poll.transpose()? else { return Ok(()) };
-            self.print_events(None)?;
+            let Some(report) = self.run_poll(mode, timeout).await? else { return Ok(()) };
+            self.print_events()?;
             if report.is_complete || report.delivered.is_empty() {
                 return self.print_outcome(&report);
+            }
+        }
+    }
+
+    /// Returns `None` after a signal. The messages that arrive before a long wait are printed together, oldest first.
+    async fn run_poll(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<Option<PollReport>> {
+        let client = self.client.clone();
+        let mut poll = std::pin::pin!(client.poll(mode, timeout));
+        let mut progress = Some(show_progress("Asking the relays"));
+        loop {
+            tokio::select! {
+                report = &mut poll => return Ok(Some(report?)),
+                () = self.shutdown.cancelled() => return Ok(None),
+                _ = self.events.recv_many(&mut self.unprinted_events, usize::MAX) => {}
+            }
+            let is_short_wait =
+                |event: &mut Event| matches!(event, Event::Waiting(wait) if wait.duration <= MAX_SORTING_DELAY);
+            for event in self.unprinted_events.extract_if(.., is_short_wait) {
+                print_diagnostic(&event);
+            }
+            progress.take_if(|_| self.unprinted_events.iter().any(|event| matches!(event, Event::Waiting(_))));
+            if progress.is_none() {
+                self.print_events()?;
             }
         }
     }
@@ -82,25 +116,27 @@ impl MessagePrinter {
             tokio::select! {
                 Err(error) = &mut follow => return Err(error.into()),
                 () = self.shutdown.cancelled() => return Ok(()),
-                event = self.events.recv() => {
-                    self.print_events(event)?.iter().try_for_each(|pending| self.print_pending(pending))?;
+                _ = self.events.recv_many(&mut self.unprinted_events, usize::MAX) => {
+                    self.print_events()?.iter().try_for_each(|pending| self.print_pending(pending))?;
                 }
             }
         }
     }
 
-    /// Prints the messages of `first_event` and the queued events, oldest first. Returns the pending ones.
-    fn print_events(&mut self, first_event: Option<Event>) -> io::Result<Vec<PendingMessage>> {
-        let (mut messages, mut pending_messages) = (Vec::new(), Vec::new());
-        for event in first_event.into_iter().chain(std::iter::from_fn(|| self.events.try_recv().ok())) {
+    /// Prints the messages of the queued events, oldest first. Returns the pending ones.
+    fn print_events(&mut self) -> io::Result<Vec<PendingMessage>> {
+        self.unprinted_events.extend(std::iter::from_fn(|| self.events.try_recv().ok()));
+        let (mut messages, mut pending_messages, mut other_events) = (Vec::new(), Vec::new(), Vec::new());
+        for event in self.unprinted_events.drain(..) {
             match event {
                 Event::Delivered(delivery) => messages.push(delivery.message),
                 Event::Pending(pending) => pending_messages.push(pending),
-                Event::Saved(report) => eprintln!("{}", describe_report(&report)),
+                Event::Saved(_) | Event::Waiting(_) => other_events.push(event),
             }
         }
         messages.sort_by_key(|message| message.timestamp);
         messages.iter().try_for_each(|message| print_message(self.output, message))?;
+        other_events.iter().for_each(print_diagnostic);
         Ok(pending_messages)
     }
 
@@ -109,4 +145,26 @@ impl MessagePrinter {
         let text = format!("A message is pending: {available_count} of its {required_count} parts have arrived.");
         self.output.print_record(&build_pending_record(pending), text)
     }
+}
+
+fn print_diagnostic(event: &Event) {
+    match event {
+        Event::Saved(report) => eprintln!("{}", describe_report(report)),
+        Event::Waiting(wait) => eprintln!("{}", describe_wait(*wait)),
+        Event::Delivered(_) | Event::Pending(_) => {}
+    }
+}
+
+fn describe_wait(OverlapWait { duration, may_deliver_messages }: OverlapWait) -> String {
+    let remainder = match may_deliver_messages {
+        true => "More messages may follow.",
+        false => "Only receipts and deletions are left.",
+    };
+    let duration_s = duration.as_millis().div_ceil(1_000);
+    format!(
+        "Waiting {} min {} s to ask relays that could otherwise link your addresses by timing. {remainder}\n\
+         It is safe to interrupt: the next `receive` continues. `receive --no-wait` gives up this protection.",
+        duration_s / 60,
+        duration_s % 60
+    )
 }

@@ -30,6 +30,7 @@ enum Call {
     },
     Receive {
         timeout: Option<f64>,
+        no_wait: Option<bool>,
     },
     Outbox {},
     History {
@@ -106,7 +107,10 @@ pub(super) async fn call_method(
         Call::Send { name, text, base64, timeout } => {
             build_send_record(&client.send(&name, &parse_body(text, base64)?, parse_timeout(timeout)?).await?)
         }
-        Call::Receive { timeout } => receive_messages(client, parse_timeout(timeout)?).await?,
+        Call::Receive { timeout, no_wait } => {
+            let mode = if no_wait == Some(true) { PollMode::Immediate } else { PollMode::Full };
+            receive_messages(client, mode, parse_timeout(timeout)?).await?
+        }
         Call::Outbox {} => client.list_outbox()?.iter().map(build_outbox_record).collect(),
         Call::History { contact } => {
             client.list_history(contact.as_deref())?.iter().map(build_message_record).collect()
@@ -141,8 +145,8 @@ pub(super) async fn call_method(
     })
 }
 
-async fn receive_messages(client: &Client, timeout: Duration) -> Result<Value, RpcError> {
-    let report = client.poll(PollMode::Full, timeout).await?;
+async fn receive_messages(client: &Client, mode: PollMode, timeout: Duration) -> Result<Value, RpcError> {
+    let report = client.poll(mode, timeout).await?;
     let delivered: Value = report.delivered.iter().map(|delivery| build_message_record(&delivery.message)).collect();
     let pending: Value = report.pending.iter().map(build_pending_record).collect();
     Ok(json!({"delivered": delivered, "pending": pending, "is_complete": report.is_complete}))

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::SharedGuardOptions;
 use crate::linkability::observer::FRAGMENT_CELL_LENGTH;
-use crate::linkability::population::{plan_world, run_users};
+use crate::linkability::population::{plan_world, run_users, start_clients};
 use crate::simulate::network::{Machine, Packet, Route, Transit};
 use crate::simulate::world::World;
 
@@ -107,6 +107,7 @@ pub(super) async fn record_guards(
     world.network.add_tap(move |route: Route, packet: Packet<'_>, _: &mut Transit| {
         record_packet(&mut tap.lock(), route, packet, start.elapsed())
     });
+    start_clients(&mut world, options.population, plan.client_count)?;
     let events = run_users(&mut world, options.population, plan.client_count, options.epoch_count).await?;
 
     let mut records = std::mem::take(&mut *records.lock());

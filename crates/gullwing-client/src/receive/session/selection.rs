@@ -1,8 +1,8 @@
 //! Which relays a session asks next.
 //!
-//! An *overlapping* relay has just met the client for another address, and could link the two by timing. A short
-//! delay does not hide that among polls that are minutes apart, so such a relay is asked last. A holder of a fragment
-//! is never left out: it has earned a receipt, and its peers would tell it the time of the deletion anyway.
+//! Deferred relays are never asked. A relay that *overlaps* without being deferred, as after a failover or in an
+//! immediate poll, is asked last. If it holds a fragment it is not left out: it has earned a receipt, and its peers
+//! would tell it the time of the deletion anyway.
 
 use tokio::time::Instant;
 
@@ -14,18 +14,28 @@ use crate::routing::Overlap;
 
 impl Session<'_> {
     pub(super) fn select_sources(&mut self, now: Instant) {
-        for source in self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked) {
-            source.overlap = source.overlap.max(self.exchange.get_overlap(source.relay));
+        // A deferred visit exists in order to ask the overlapping relays.
+        if self.plan.ended_deferral.is_none() {
+            for source in self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked) {
+                source.overlap = source.overlap.max(self.exchange.get_overlap(source.relay));
+            }
         }
         match self.plan.scope {
             Scope::All => self.ask_all_candidates(),
             Scope::Top(relay_count) => {
                 let asked_count =
                     self.count_sources(|source| source.is_usable() || source.state == SourceState::Overloaded);
-                self.ask_sources(relay_count.saturating_sub(asked_count), |source| source.is_candidate);
+                let missing_count = self.limit_top_count(relay_count).saturating_sub(asked_count);
+                self.ask_sources(missing_count, |source| source.is_candidate);
             }
         }
         self.search_for_holders(now);
+    }
+
+    /// Reduces the `relay_count` of [`Scope::Top`] to the number of first choices that are not deferred.
+    pub(super) fn limit_top_count(&self, relay_count: usize) -> usize {
+        let deferred_count = self.count_sources(|source| source.is_first_choice && source.is_deferred());
+        relay_count.min(usize::from(self.plan.coding().fragment_count) - deferred_count)
     }
 
     /// Leaves out up to k-1 overlapping candidates, since the others then include an honest holder of each envelope.
@@ -42,7 +52,9 @@ impl Session<'_> {
         let (coding, is_explicit) = (self.plan.coding(), self.plan.is_explicit);
         let is_unopened = |assembly: &Assembly| !assembly.is_opened();
         // After one miss, the other candidates are asked together: finding the holders in turn takes up to four rounds.
-        let ended_count = self.count_sources(|source| source.state != SourceState::Unasked && !source.is_responsive());
+        let ended_count = self.count_sources(|source| {
+            source.state != SourceState::Unasked && !source.is_deferred() && !source.is_responsive()
+        });
         let has_miss = |assembly: &Assembly| is_unopened(assembly) && assembly.count_indexes() < ended_count;
         if self.count_missing_holders(now, coding.fragment_count, has_miss) > 0 {
             self.ask_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());

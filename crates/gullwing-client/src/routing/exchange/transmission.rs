@@ -14,7 +14,7 @@ use super::{Exchange, RequestId};
 use crate::routing::circuit::{Hop, PathId, ReplyRoute};
 use crate::routing::guard_link::{GuardLink, LINK_TIMEOUT, LinkId};
 use crate::routing::guard_selection::{LinkQuery, LinkSelection};
-use crate::routing::overlap::Contact;
+use crate::routing::overlap::{Contact, MiddleUse};
 use crate::routing::{RoutingError, State};
 
 /// The most requests of one exchange that are in flight and not late: about 55 KB of puts or acknowledgements.
@@ -130,7 +130,8 @@ impl Exchange {
         }
     }
 
-    /// Returns the paths on link `link_id` in the order of the middle sample, with silent middles last.
+    /// Returns the paths on link `link_id` in the order of the middle sample, with silent middles last. Those that
+    /// serve another address of this client are left out while any other may work.
     fn rank_paths(&self, state: &mut State, link_id: LinkId, now: Instant) -> Vec<PathId> {
         let Some(&GuardLink { guard, ref silent_relays, .. }) = state.links.get_link(link_id) else {
             return Vec::new();
@@ -140,8 +141,20 @@ impl Exchange {
         let mut middles =
             circuit.get_middles(&mut state.samples, &state.directory, self.router.core().clock.now()).to_vec();
         middles.retain(|&middle| get_operator(middle) != get_operator(guard));
+        let get_use = |middle| {
+            state.contacts.get_middle_use(self.router.options(), &state.directory, self.circuit_id.key, middle)
+        };
+        let is_silent =
+            |middle| circuit.silent_hops.contains(Hop::Middle(middle), now) || silent_relays.contains(&middle);
+        if middles.iter().any(|&middle| get_use(middle) != MiddleUse::OtherAddress && !is_silent(middle)) {
+            middles.retain(|&middle| get_use(middle) != MiddleUse::OtherAddress);
+        }
         middles.sort_by_key(|&middle| {
-            (circuit.silent_hops.get_failure_time(Hop::Middle(middle), now), silent_relays.contains(&middle))
+            (
+                circuit.silent_hops.get_failure_time(Hop::Middle(middle), now),
+                silent_relays.contains(&middle),
+                get_use(middle),
+            )
         });
         middles.into_iter().map(|middle| PathId { guard, middle }).collect()
     }

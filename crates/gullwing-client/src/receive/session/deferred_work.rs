@@ -1,0 +1,91 @@
+//! What a session leaves undone because some of its relays are deferred.
+
+use super::Session;
+use crate::receive::acknowledgements::Acknowledgement;
+use crate::receive::assembler::Assembly;
+use crate::receive::cover::COVER_TOKEN_ID;
+use crate::receive::deferral::DEFERRALS;
+use crate::receive::plan::Scope;
+use crate::receive::retry_schedule::RetrySchedule;
+use crate::receive::sources::Source;
+use crate::store::StoreError;
+
+impl Session<'_> {
+    /// Queues the acknowledgements of earlier sessions. The holders of one that was never sent are unknown.
+    pub(super) fn queue_stored_acknowledgements(&mut self) {
+        let entries = std::mem::take(&mut self.plan.acknowledgements);
+        let has_deferred_holder = self.sources.iter().any(|source| source.is_deferred() && source.is_first_choice);
+        let mut unsent_entries = entries.iter().filter(|entry| entry.retry == RetrySchedule::default());
+        if unsent_entries.any(|entry| has_deferred_holder || self.plan.is_deferred(entry.relay)) {
+            self.withhold_acknowledgements();
+        }
+        self.queue_acknowledgements(entries);
+    }
+
+    /// Queues the acknowledgements of `assemblies`, unless a deferred relay may hold a fragment of one.
+    pub(super) fn acknowledge_assemblies(&mut self, assemblies: Vec<Assembly>) {
+        let fragment_count = usize::from(self.plan.coding().fragment_count);
+        let may_have_deferred_holder = |assembly: &Assembly| {
+            let lacks_holder = assembly.count_indexes() < fragment_count;
+            // A pending envelope keeps the fragments of an earlier session, which had other deferred relays.
+            assembly.relays.iter().any(|relay| self.plan.is_deferred(*relay))
+                || (lacks_holder && self.count_unread_sources(|source| source.is_likely_holder) > 0)
+        };
+        if assemblies.iter().any(|assembly| !assembly.is_cover() && may_have_deferred_holder(assembly)) {
+            self.withhold_acknowledgements();
+        }
+        self.queue_acknowledgements(assemblies.into_iter().flat_map(|assembly| assembly.acknowledgements).collect());
+    }
+
+    fn withhold_acknowledgements(&mut self) {
+        self.plan.deferral.iter_mut().for_each(|deferral| deferral.withholds_acknowledgements = true);
+    }
+
+    /// Those of `entries` that must wait stay in the store. One of a cover envelope leaves no tombstone.
+    fn queue_acknowledgements(&mut self, mut entries: Vec<Acknowledgement>) {
+        if let Some(deferral) = &self.plan.deferral {
+            entries.retain(|entry| {
+                let is_withheld = deferral.withholds_acknowledgements && entry.tombstone.token_id != COVER_TOKEN_ID;
+                !is_withheld && !deferral.relays.contains(&entry.relay)
+            });
+        }
+        self.acknowledgements.extend(entries);
+    }
+
+    /// Counts the deferred sources without a final answer that satisfy `predicate`.
+    fn count_unread_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
+        let final_relays = &self.plan.progress.final_relays;
+        self.count_sources(|source| source.is_deferred() && !final_relays.contains(&source.relay) && predicate(source))
+    }
+
+    /// Returns whether the deferred relays are needed to see every saved envelope, or could complete a pending one.
+    pub(super) fn may_have_hidden_messages(&self) -> bool {
+        let unread_count = self.count_unread_sources(|source| source.is_candidate);
+        let required_count = usize::from(self.plan.coding().required_count);
+        let unanswered_count = match self.plan.scope {
+            Scope::Top(0) => 0,
+            Scope::Top(_) => self.count_unread_sources(|source| source.is_first_choice),
+            Scope::All => unread_count + self.count_unanswered_candidates(),
+        };
+        let can_be_completed = |assembly: &Assembly| {
+            let is_searched = assembly.search_start.is_some() && !assembly.is_opened() && !assembly.is_cover();
+            is_searched && assembly.count_indexes() + unread_count >= required_count
+        };
+        unread_count > 0 && (unanswered_count >= required_count || self.assembler.iter().any(can_be_completed))
+    }
+
+    /// Stores what is left for the deferred visit, or deletes the deferral that this session has completed.
+    pub(super) fn save_deferral(&mut self) -> Result<(), StoreError> {
+        let (may_hide_messages, address) = (self.may_have_hidden_messages(), self.plan.address);
+        if let Some(deferral) = &mut self.plan.deferral {
+            deferral.may_hide_messages |= may_hide_messages;
+            return if deferral.needs_visit() { deferral.save(self.client, address) } else { Ok(()) };
+        }
+        // Withheld acknowledgements have holders that answered before, so silence means that the device is offline.
+        let is_offline = self.has_failure && !self.has_response;
+        match self.plan.ended_deferral.take_if(|deferral| !(is_offline && deferral.withholds_acknowledgements)) {
+            Some(_) => self.client.store().write(|transaction| DEFERRALS.delete(transaction, &address).map(drop)),
+            None => Ok(()),
+        }
+    }
+}
