@@ -24,7 +24,7 @@ use super::round_trip::RoundTripEstimator;
 use super::sample::{Growth, Samples};
 
 /// The most circuits kept without an exchange, at about 1 KB each. An evicted circuit costs new key encapsulations.
-const MAX_IDLE_CIRCUIT_COUNT: usize = 256;
+const MAX_IDLE_CIRCUIT_COUNT: usize = 32;
 /// The assumed round-trip time from the guard to a destination before one was measured.
 const INITIAL_RELAY_ROUND_TRIP_TIME: Duration = Duration::from_millis(200);
 /// Bounds how much a middle can slow its own replacement by answering slowly.
