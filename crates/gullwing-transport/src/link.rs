@@ -55,6 +55,15 @@ impl LinkProtocol {
     }
 }
 
+/// Returns `length`, or the error with which a link fails if that exceeds `max_length`.
+pub(crate) fn check_frame_length(length: usize, max_length: usize) -> io::Result<usize> {
+    if length > max_length {
+        let message = format!("frame length {length} exceeds the maximum {max_length}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(length)
+}
+
 /// The sending half of a link. Frames fed before one flush share a write.
 pub type FrameSink = Pin<Box<dyn Sink<Bytes, Error = io::Error> + Send>>;
 

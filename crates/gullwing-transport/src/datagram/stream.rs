@@ -17,7 +17,6 @@ use tokio::time::Instant;
 
 use self::receiver::Receiver;
 use self::sender::Sender;
-use crate::cell::MAX_CELL_LENGTH;
 use crate::link::LossStatus;
 
 /// The length of a [`Header`] with a segment.
@@ -183,9 +182,4 @@ impl ReliableStream {
             overdue_time: self.sender.get_overdue_time(),
         }
     }
-}
-
-fn build_length_error(length: usize) -> io::Error {
-    let message = format!("frame length {length} exceeds the maximum {MAX_CELL_LENGTH}");
-    io::Error::new(io::ErrorKind::InvalidData, message)
 }

@@ -12,7 +12,7 @@ use futures::{Sink, Stream, StreamExt as _};
 use gullwing_protocol::signature::NodeId;
 use tokio::io::{AsyncBufRead, AsyncWrite};
 
-use crate::link::Link;
+use crate::link::{Link, check_frame_length};
 
 /// One full TLS record. A sink that has queued this many bytes writes without waiting for a flush, and no more are
 /// allocated for a frame that has not arrived.
@@ -21,17 +21,9 @@ const BATCH_LENGTH: usize = 16 << 10;
 /// A frame's length, big-endian.
 type LengthPrefix = [u8; 4];
 
-fn check_length(length: usize, max_length: usize) -> io::Result<usize> {
-    if length > max_length {
-        let message = format!("frame length {length} exceeds the maximum {max_length}");
-        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-    }
-    Ok(length)
-}
-
 /// Returns the prefix of `frame`, unless it is longer than `max_length`.
 pub(super) fn encode_length(frame: &[u8], max_length: usize) -> io::Result<LengthPrefix> {
-    Ok((check_length(frame.len(), max_length)? as u32).to_be_bytes())
+    Ok((check_frame_length(frame.len(), max_length)? as u32).to_be_bytes())
 }
 
 /// The received part of one frame.
@@ -49,7 +41,8 @@ impl PartialFrame {
         if self.received_prefix_length < self.prefix.len() {
             return Ok(None);
         }
-        let missing_length = check_length(u32::from_be_bytes(self.prefix) as usize, max_length)? - self.content.len();
+        let missing_length =
+            check_frame_length(u32::from_be_bytes(self.prefix) as usize, max_length)? - self.content.len();
         self.content.reserve(missing_length.min(BATCH_LENGTH));
         let (bytes, rest) = input.split_at(missing_length.min(input.len()));
         self.content.extend_from_slice(bytes);

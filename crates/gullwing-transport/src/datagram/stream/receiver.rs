@@ -8,8 +8,9 @@ use bytes::{Buf as _, Bytes, BytesMut};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use super::{Acknowledgement, MAX_WINDOW_LENGTH, SegmentBudget, build_length_error};
+use super::{Acknowledgement, MAX_WINDOW_LENGTH, SegmentBudget};
 use crate::cell::MAX_CELL_LENGTH;
+use crate::link::check_frame_length;
 
 pub(super) struct Receiver {
     /// When an acknowledgement is due, unless another packet carries it earlier.
@@ -78,10 +79,8 @@ impl Receiver {
 
     pub(super) fn read_frame(&mut self) -> io::Result<Option<Bytes>> {
         while let Some((&prefix, rest)) = self.unread_bytes.split_first_chunk() {
-            let length = usize::from(u16::from_le_bytes(prefix));
-            if length > MAX_CELL_LENGTH {
-                return Err(build_length_error(length));
-            } else if length > rest.len() {
+            let length = check_frame_length(u16::from_le_bytes(prefix).into(), MAX_CELL_LENGTH)?;
+            if length > rest.len() {
                 break;
             }
             self.unread_bytes.advance(prefix.len());

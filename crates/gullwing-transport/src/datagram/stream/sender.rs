@@ -9,8 +9,9 @@ use gullwing_runtime::round_trip::RoundTripEstimator;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use super::{Acknowledgement, INITIAL_WINDOW_LENGTH, MAX_WINDOW_LENGTH, PacketKind, SegmentBudget, build_length_error};
+use super::{Acknowledgement, INITIAL_WINDOW_LENGTH, MAX_WINDOW_LENGTH, PacketKind, SegmentBudget};
 use crate::cell::MAX_CELL_LENGTH;
+use crate::link::check_frame_length;
 
 /// The least time by which the retransmission timeout exceeds the round-trip time, and its least value.
 const MIN_MARGIN_MS: u64 = 30;
@@ -121,9 +122,7 @@ impl Sender {
     }
 
     pub(super) fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
-        if frame.len() > MAX_CELL_LENGTH {
-            return Err(build_length_error(frame.len()));
-        }
+        check_frame_length(frame.len(), MAX_CELL_LENGTH)?;
         self.unsent_bytes.reserve(size_of::<u16>() + frame.len());
         self.unsent_bytes.put_u16_le(frame.len() as u16);
         self.unsent_bytes.put_slice(frame);
