@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::hash::encode_value;
+use gullwing_runtime::median_filter::MedianFilter;
 use parking_lot::Mutex;
 use rand::Rng as _;
 use rand::rngs::StdRng;
@@ -20,7 +21,9 @@ use crate::store::GroupId;
 /// How long a message waits for others to the same peer.
 const BATCH_DELAY: Duration = Duration::from_millis(3);
 const TRANSMISSION_COUNT: u32 = 3;
-const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(700);
+/// The bounds of the retransmission interval, which is otherwise three times the median round-trip time.
+const MIN_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(700);
+const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(3);
 /// For how long after a timeout requests to a silent peer fail without being sent.
 const SILENCE_BACKOFF: Duration = Duration::from_secs(2);
 /// The expected length of the responses that one peer may have outstanding, in bytes: about 48 cells.
@@ -95,6 +98,9 @@ impl Default for Peer {
 #[derive(Default)]
 struct RpcState {
     next_id: u32,
+    round_trip_times: MedianFilter<15>,
+    /// Its next responses are not sampled, so that one peer has at most every second sample.
+    last_sampled_peer: Option<RelayIndex>,
     peers: BTreeMap<RelayIndex, Peer>,
     pending_requests: HashMap<(RelayIndex, u32), oneshot::Sender<Response>>,
     outbox: BTreeMap<RelayIndex, Vec<Vec<u8>>>,
@@ -143,15 +149,31 @@ impl Rpc {
         let traffic_class = request.get_traffic_class();
         let message = Message::Request { id, group, request };
         // A helper may wait for a timeout of its own before it answers.
-        let interval = RETRANSMISSION_INTERVAL * if is_term { TRANSMISSION_COUNT + 1 } else { 1 };
+        let interval = (self.get_round_trip_time() * 3).clamp(MIN_RETRANSMISSION_INTERVAL, MAX_RETRANSMISSION_INTERVAL)
+            * if is_term { TRANSMISSION_COUNT + 1 } else { 1 };
         for _ in 0..TRANSMISSION_COUNT {
             self.queue_message(peer, &message, traffic_class);
             if let Ok(response) = timeout(interval, &mut receiver).await {
+                if !is_term {
+                    self.record_round_trip_time(peer, started_at.elapsed());
+                }
                 return response.ok();
             }
         }
         self.record_timeout(peer, id, started_at);
         None
+    }
+
+    /// Returns the median of the recent round-trip times, which include the queueing delays of both ends.
+    pub(crate) fn get_round_trip_time(&self) -> Duration {
+        self.state.lock().round_trip_times.compute_median()
+    }
+
+    fn record_round_trip_time(&self, peer: RelayIndex, round_trip_time: Duration) {
+        let mut state = self.state.lock();
+        if state.last_sampled_peer.replace(peer) != Some(peer) {
+            state.round_trip_times.add_sample(round_trip_time);
+        }
     }
 
     fn register_request(&self, peer: RelayIndex) -> (u32, oneshot::Receiver<Response>) {

@@ -28,6 +28,10 @@ const TOMBSTONE_ROUND_PERIOD: u64 = 4;
 /// The least time between the rounds of a group is the retry interval divided by this. It bounds what peers' requests
 /// for rounds can cost.
 const ROUND_SPACING_DIVISOR: u32 = 3;
+/// The least time between two batches of rounds, in round-trip times. The slower the relays are, the fewer rounds they
+/// run and the more requests share a packet, which leaves their CPU to clients.
+const BATCH_SPACING_FACTOR: u32 = 4;
+const MAX_BATCH_SPACING: Duration = Duration::from_secs(4);
 /// The unfinished rounds of a group after which it is retried at the round interval.
 const MAX_QUICK_RETRY_COUNT: u32 = 12;
 
@@ -48,6 +52,8 @@ pub(super) struct Scheduler<'a> {
     groups: BTreeMap<GroupId, GroupSchedule>,
     /// The groups that are due and not running.
     queue: BTreeSet<(Instant, GroupId)>,
+    /// The rounds that were due at this time belong to the current batch.
+    batch_time: Instant,
     rounds: FuturesUnordered<BoxFuture<'a, (GroupId, GroupHistory, RoundOutcome)>>,
     /// The groups that a retiring relay has not handed over yet.
     hand_over_groups: Option<BTreeSet<GroupId>>,
@@ -61,6 +67,7 @@ impl<'a> Scheduler<'a> {
             catch_up,
             groups: BTreeMap::new(),
             queue: BTreeSet::new(),
+            batch_time: Instant::now(),
             rounds: FuturesUnordered::new(),
             hand_over_groups: None,
         }
@@ -184,8 +191,13 @@ impl<'a> Scheduler<'a> {
         let (node, now) = (self.node, Instant::now());
         while self.rounds.len() < MAX_CONCURRENT_ROUNDS {
             let &(due_at, group) = self.queue.first()?;
-            if due_at > now {
-                return Some(due_at);
+            if due_at > self.batch_time {
+                let spacing = MAX_BATCH_SPACING.min(node.rpc.get_round_trip_time() * BATCH_SPACING_FACTOR);
+                let start_time = due_at.max(self.batch_time + spacing);
+                if start_time > now {
+                    return Some(start_time);
+                }
+                self.batch_time = now;
             }
             self.queue.pop_first();
             let schedule = self.groups.entry(group).or_default();
