@@ -218,7 +218,7 @@ async fn run_due_audit(group_view: &GroupView<'_>, history: &mut GroupHistory, s
         || history.rounds_since_audit >= MAX_AUDIT_INTERVAL_ROUNDS
         || !suspected_peers.is_empty()
         || group_view.node.rng.lock().random_ratio(1, AUDIT_PERIOD);
-    if is_audit_due && let Some(prefix) = select_audited_token(group_view, &scan) {
+    if is_audit_due && let Some(prefix) = select_audited_token(group_view, scan) {
         history.rounds_since_audit = 0;
         audit_token(group_view, prefix, &suspected_peers).await;
     }
