@@ -246,8 +246,13 @@ impl Links {
         if let Some(endpoint) = &mut self.datagrams {
             endpoint.handle_tick(now);
         }
-        let actions: Vec<_> =
-            self.peers.iter_mut().filter_map(|(&node, peer)| Some((node, peer.link, peer.handle_tick()?))).collect();
+        let extension = self.datagrams.as_ref().map_or(Duration::ZERO, DatagramEndpoint::get_timeout_extension);
+        let extension_ticks = extension.div_duration_f32(TICK_INTERVAL) as u32;
+        let actions: Vec<_> = self
+            .peers
+            .iter_mut()
+            .filter_map(|(&node, peer)| Some((node, peer.link, peer.handle_tick(extension_ticks)?)))
+            .collect();
         for (node, link, action) in actions {
             match find_node(directory, &node).map(|descriptor| (descriptor, action)) {
                 Some((descriptor, PeerAction::Probe)) => self.probe_peer(descriptor, link),

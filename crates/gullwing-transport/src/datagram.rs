@@ -49,9 +49,9 @@ use self::session::{SESSION_LIFETIME, Session};
 use crate::link::{Greeting, Link};
 use crate::socket::DatagramSocket;
 
-/// The bounds on how long frames wait for a handshake.
-const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(400);
-const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(4);
+/// For how long frames wait for a handshake, and the most that this is extended.
+const FALLBACK_DELAY: Duration = Duration::from_millis(400);
+const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(4);
 /// A session that cannot send is replaced once it has received nothing for this long. Until then, answers may be
 /// in flight.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -208,11 +208,11 @@ impl DatagramEndpoint {
         self.handshakes.durations.compute_median()
     }
 
-    /// Returns the time after which an unanswered datagram counts as blocked. While recent handshakes are slow, the
+    /// Returns how much longer to wait before datagrams count as blocked. While recent handshakes are slow, the
     /// likely cause is a lack of CPU time, which a second handshake over TCP would make worse.
-    pub fn get_fallback_delay(&self) -> Duration {
+    pub fn get_timeout_extension(&self) -> Duration {
         let longest_duration = self.handshakes.durations.samples().iter().copied().max().unwrap_or_default();
-        (longest_duration * 3).clamp(MIN_FALLBACK_DELAY, MAX_FALLBACK_DELAY)
+        (longest_duration * 3).saturating_sub(FALLBACK_DELAY).min(MAX_TIMEOUT_EXTENSION)
     }
 
     /// Returns the number of relays that had a handshake within about the lifetime of a session.
@@ -227,7 +227,7 @@ impl DatagramEndpoint {
 
     /// Applies the timeouts. Call it every few seconds, and several times a second while [`Self::is_dialing`].
     pub fn handle_tick(&mut self, now: Instant) {
-        let fallback_delay = self.get_fallback_delay();
+        let fallback_delay = FALLBACK_DELAY + self.get_timeout_extension();
         for dial in self.handshakes.dials.values_mut().filter(|dial| now >= dial.started_at + fallback_delay) {
             self.peers.entry(dial.peer).and_modify(Peer::record_failure);
             self.returned_frames.push((dial.peer, std::mem::take(&mut dial.frames)));

@@ -83,18 +83,19 @@ impl Peer {
         self.failure_count = self.failure_count.saturating_add(1);
     }
 
-    pub(super) fn handle_tick(&mut self) -> Option<PeerAction> {
+    /// `extension_ticks` lengthens the wait for datagrams, while those of other peers are slow too.
+    pub(super) fn handle_tick(&mut self, extension_ticks: u32) -> Option<PeerAction> {
         self.demand_ticks = self.demand_ticks.saturating_sub(1);
         self.backoff_ticks = self.backoff_ticks.saturating_sub(1);
         self.slow_ticks = self.slow_ticks.saturating_sub(1);
-        let datagram_timeout_ticks = DATAGRAM_TIMEOUT_TICKS * self.get_timeout_factor();
+        let datagram_timeout_ticks = DATAGRAM_TIMEOUT_TICKS * self.get_timeout_factor() + extension_ticks;
         let Some(silent_ticks) = &mut self.silent_ticks else {
             return (self.link.is_none() && self.demand_ticks == 0 && self.slow_ticks == 0)
                 .then_some(PeerAction::Remove);
         };
         *silent_ticks += 1;
         if silent_ticks.is_multiple_of(LINK_TIMEOUT_TICKS)
-            || (self.link.is_none() && *silent_ticks == datagram_timeout_ticks)
+            || (self.link.is_none() && *silent_ticks >= datagram_timeout_ticks)
         {
             return Some(if self.demand_ticks > 0 { PeerAction::Reconnect } else { PeerAction::Remove });
         }
@@ -107,7 +108,7 @@ mod tests {
     use super::*;
 
     fn run_ticks(peer: &mut Peer, tick_count: u32) -> Vec<PeerAction> {
-        (0..tick_count).filter_map(|_| peer.handle_tick()).collect()
+        (0..tick_count).filter_map(|_| peer.handle_tick(0)).collect()
     }
 
     #[test]
@@ -140,7 +141,7 @@ mod tests {
             assert_eq!(run_ticks(&mut peer, idle_ticks).contains(&PeerAction::Remove), idle_ticks == SLOW_TICKS);
             for _ in 0..UNREACHABLE_TICKS * timeout_factor {
                 assert!(peer.admit_request());
-                peer.handle_tick();
+                peer.handle_tick(0);
             }
             assert!(!peer.admit_request() && peer.is_silent());
         }
