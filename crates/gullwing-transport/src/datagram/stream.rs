@@ -25,8 +25,9 @@ pub(super) const MAX_HEADER_LENGTH: usize = (4 + 8 + 1) + (1 + 4 + 1 + 1);
 const MAX_WINDOW_LENGTH: usize = u64::BITS as usize;
 /// The congestion window of a new or idle stream (RFC 6928), and the segments that it can buffer without a permit.
 const INITIAL_WINDOW_LENGTH: usize = 10;
-/// For how long a guard delays the acknowledgement of a single segment. The response usually carries it.
-const GUARD_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(150);
+/// For how long a guard delays the acknowledgement of a single segment. The response usually carries it. It is
+/// shorter than the least time that a client allows the relays behind the guard.
+const GUARD_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(175);
 /// The same for a client, whose next request or end of session may carry it.
 const CLIENT_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
 
@@ -46,14 +47,24 @@ impl Acknowledgement {
     }
 }
 
+/// When the receiver of a segment acknowledges it, unless one of its own segments does so earlier.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum AcknowledgementMode {
+    Immediate,
+    Delayed,
+    /// Never. The segment is a guard's only response, and has the only acknowledgement of the request. If it is lost,
+    /// the client repeats the request, and the guard then repeats the response.
+    Implicit,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 enum PacketKind {
     Acknowledgement,
-    /// The segment's bytes follow the header. The acknowledgement of an urgent one is not delayed.
+    /// The segment's bytes follow the header.
     Segment {
         index: u32,
         transmission_id: u8,
-        is_urgent: bool,
+        mode: AcknowledgementMode,
     },
     Close,
 }
@@ -95,6 +106,7 @@ impl SegmentBudget {
 pub struct ReliableStream {
     sender: Sender,
     receiver: Receiver,
+    is_guard: bool,
     is_closed: bool,
 }
 
@@ -106,6 +118,7 @@ impl ReliableStream {
         receiver.acknowledgement_time = Some(now + CLIENT_ACKNOWLEDGEMENT_DELAY);
         Self {
             sender: Sender::new(round_trip_time, GUARD_ACKNOWLEDGEMENT_DELAY, budget, now),
+            is_guard: false,
             receiver,
             is_closed: false,
         }
@@ -116,6 +129,7 @@ impl ReliableStream {
         let receiver = Receiver::new(GUARD_ACKNOWLEDGEMENT_DELAY, budget.clone());
         Self {
             sender: Sender::new(round_trip_time, CLIENT_ACKNOWLEDGEMENT_DELAY, budget, now),
+            is_guard: true,
             receiver,
             is_closed: false,
         }
@@ -147,9 +161,9 @@ impl ReliableStream {
         self.sender.handle_acknowledgement(acknowledgement, now);
         match kind {
             PacketKind::Acknowledgement => {}
-            PacketKind::Segment { index, transmission_id, is_urgent } => {
+            PacketKind::Segment { index, transmission_id, mode } => {
                 self.receiver.last_transmission_id = transmission_id;
-                self.receiver.handle_segment(index, content, is_urgent, now);
+                self.receiver.handle_segment(index, content, mode, now);
             }
             PacketKind::Close => self.is_closed = true,
         }
@@ -160,7 +174,10 @@ impl ReliableStream {
     /// must not decrease between calls.
     pub fn poll_packet(&mut self, max_segment_length: usize, now: Instant) -> io::Result<Option<StreamPacket>> {
         let is_acknowledgement_due = self.receiver.acknowledgement_time.is_some_and(|time| time <= now);
-        let segment = self.sender.poll_segment(max_segment_length, now)?;
+        let is_response = self.is_guard && self.receiver.acknowledgement_time > Some(now);
+        let single_segment_mode =
+            if is_response { AcknowledgementMode::Implicit } else { AcknowledgementMode::Delayed };
+        let segment = self.sender.poll_segment(max_segment_length, single_segment_mode, now)?;
         let content = segment.or(is_acknowledgement_due.then_some((PacketKind::Acknowledgement, Bytes::new())));
         Ok(content
             .map(|(kind, segment)| StreamPacket { header: (self.receiver.take_acknowledgement(), kind), segment }))

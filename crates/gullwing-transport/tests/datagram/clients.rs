@@ -17,8 +17,10 @@ use rand::{RngExt as _, SeedableRng as _};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::path::{Filter, HELLO_TIMEOUT, ONE_WAY_DELAY, Path, ROUND_TRIP_TIME};
+use crate::path::{Filter, ONE_WAY_DELAY, Path, ROUND_TRIP_TIME};
 
+/// The retransmission timeout after one round-trip sample (RFC 6298).
+const TCP_TIMEOUT: Duration = ROUND_TRIP_TIME.saturating_mul(3);
 const OTHER_ADDRESS: ([u8; 4], u16) = ([192, 0, 2, 2], 2);
 
 fn build_greeting(length: usize) -> Greeting {
@@ -74,6 +76,7 @@ async fn answers_a_request_in_two_round_trips_and_five_datagrams() {
     check_echo(&mut session.link, 1, 1000).await.unwrap();
     assert_eq!((start.elapsed(), session.round_trip_time), (ROUND_TRIP_TIME * 2, ROUND_TRIP_TIME));
     assert!(!session.loss.has_loss_since(start, Instant::now()));
+    assert!(timeout(Duration::from_secs(60), session.link.stream.next()).await.is_err());
     drop(session);
     sleep(Duration::from_secs(60)).await;
     assert_eq!(list_datagram_lengths(&path).len(), 5);
@@ -89,10 +92,7 @@ async fn repairs_the_loss_of_any_one_datagram_within_the_time_of_a_tcp_timeout()
         let mut session = open_session(&path).await;
         check_echo(&mut session.link, frame_count, 1100).await.unwrap();
         let delay = start.elapsed() - ROUND_TRIP_TIME * 2;
-        assert!(
-            delay <= ROUND_TRIP_TIME + HELLO_TIMEOUT,
-            "frame_count={frame_count} lost_index={lost_index}: {delay:?}"
-        );
+        assert!(delay < TCP_TIMEOUT, "frame_count={frame_count} lost_index={lost_index}: {delay:?}");
         assert_eq!(session.round_trip_time, ROUND_TRIP_TIME);
         assert!(lost_index != 2 || session.loss.has_loss_since(start, Instant::now()));
     }
@@ -142,7 +142,7 @@ async fn backs_off_and_fails_when_nothing_is_acknowledged() {
 
 #[tokio::test(start_paused = true)]
 async fn follows_a_new_port_at_once_and_ignores_a_replay_from_another() {
-    let (path, _guard, mut session) = start_idle_session().await;
+    let (path, guard, mut session) = start_idle_session().await;
     path.0.lock().client_address.set_port(2);
     let replay_request = async {
         sleep(ONE_WAY_DELAY + Duration::from_millis(1)).await;
@@ -150,8 +150,8 @@ async fn follows_a_new_port_at_once_and_ignores_a_replay_from_another() {
         path.send_from(SocketAddr::from(([192, 0, 2, 1], 3)), request);
     };
     assert_eq!(tokio::join!(check_echo(&mut session.link, 1, 9), replay_request).0.unwrap(), ROUND_TRIP_TIME);
-    // The guard retransmits its unacknowledged response.
-    sleep(Duration::from_secs(1)).await;
+    drop(guard);
+    assert!(session.link.stream.next().await.is_none());
     assert_eq!(path.0.lock().guard_datagrams.keys().map(SocketAddr::port).collect::<Vec<_>>(), [1, 2]);
 }
 

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 
 pub const ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 pub const ONE_WAY_DELAY: Duration = Duration::from_millis(75);
-pub const HELLO_TIMEOUT: Duration = Duration::from_millis(225);
+const HELLO_TIMEOUT: Duration = Duration::from_millis(225);
 
 type Datagram = (Vec<u8>, SocketAddr);
 /// Returns the copies of a datagram that arrive, each with its delay.

@@ -8,7 +8,7 @@ use bytes::{Buf as _, Bytes, BytesMut};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use super::{Acknowledgement, MAX_WINDOW_LENGTH, SegmentBudget};
+use super::{Acknowledgement, AcknowledgementMode, MAX_WINDOW_LENGTH, SegmentBudget};
 use crate::cell::MAX_CELL_LENGTH;
 use crate::link::check_frame_length;
 
@@ -39,13 +39,16 @@ impl Receiver {
         }
     }
 
-    pub(super) fn handle_segment(&mut self, index: u32, segment: &[u8], is_urgent: bool, now: Instant) {
+    pub(super) fn handle_segment(&mut self, index: u32, segment: &[u8], mode: AcknowledgementMode, now: Instant) {
         let is_in_order = index == self.first_missing_index && self.later_segments.is_empty();
         if !is_in_order {
             self.reordered_at = Some(now);
         }
-        let delayed_time = self.acknowledgement_time.unwrap_or(now + self.acknowledgement_delay);
-        self.acknowledgement_time = Some(if is_in_order && !is_urgent { delayed_time } else { now });
+        self.acknowledgement_time = match if is_in_order { mode } else { AcknowledgementMode::Immediate } {
+            AcknowledgementMode::Immediate => Some(now),
+            AcknowledgementMode::Delayed => self.acknowledgement_time.or(Some(now + self.acknowledgement_delay)),
+            AcknowledgementMode::Implicit => self.acknowledgement_time,
+        };
         match index.checked_sub(self.first_missing_index).map(|offset| offset as usize) {
             Some(0) => {
                 self.append_segment(segment);

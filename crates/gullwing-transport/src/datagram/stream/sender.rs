@@ -9,7 +9,9 @@ use gullwing_runtime::round_trip::RoundTripEstimator;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use super::{Acknowledgement, INITIAL_WINDOW_LENGTH, MAX_WINDOW_LENGTH, PacketKind, SegmentBudget};
+use super::{
+    Acknowledgement, AcknowledgementMode, INITIAL_WINDOW_LENGTH, MAX_WINDOW_LENGTH, PacketKind, SegmentBudget,
+};
 use crate::cell::MAX_CELL_LENGTH;
 use crate::link::check_frame_length;
 
@@ -57,7 +59,7 @@ struct Segment {
     sent_at: Instant,
     transmission_number: u64,
     is_retransmitted: bool,
-    is_urgent: bool,
+    mode: AcknowledgementMode,
     /// When it counts as lost. Set once a later transmission is acknowledged.
     loss_time: Option<Instant>,
     _permit: OwnedSemaphorePermit,
@@ -70,11 +72,7 @@ impl Segment {
 
     fn build_packet(&self) -> (PacketKind, Bytes) {
         (
-            PacketKind::Segment {
-                index: self.index,
-                transmission_id: self.transmission_number as u8,
-                is_urgent: self.is_urgent,
-            },
+            PacketKind::Segment { index: self.index, transmission_id: self.transmission_number as u8, mode: self.mode },
             self.bytes.clone(),
         )
     }
@@ -140,7 +138,7 @@ impl Sender {
             self.progress_time = now;
             self.window.record_acknowledgement();
             let is_last_received = acknowledgement.transmission_id == segment.transmission_number as u8;
-            if segment.is_urgent && is_last_received {
+            if segment.mode == AcknowledgementMode::Immediate && is_last_received {
                 self.round_trip.add_sample(delay);
                 self.backoff_exponent = 0;
             }
@@ -150,6 +148,11 @@ impl Sender {
             }
         }
         self.segments.retain(|segment| !acknowledgement.contains(segment.index));
+        // The acknowledgement of this packet will stop the peer's timer, so an implicit segment needs its own.
+        if let Some(segment) = self.segments.front_mut().filter(|segment| segment.mode == AcknowledgementMode::Implicit)
+        {
+            segment.mode = AcknowledgementMode::Delayed;
+        }
         let Some((transmission_number, delay)) = latest_delivery else { return };
         let max_delay = delay + self.round_trip.smoothed() / REORDERING_DIVISOR;
         for segment in self.segments.iter_mut().filter(|segment| segment.transmission_number < transmission_number) {
@@ -164,7 +167,11 @@ impl Sender {
     /// Returns the position of the latest transmission in flight, and when its acknowledgement is late.
     fn get_timeout(&self, now: Instant) -> Option<(usize, Instant)> {
         let (position, segment) = self.list_in_flight(now).max_by_key(|(_, segment)| segment.transmission_number)?;
-        let acknowledgement_delay = if segment.is_urgent { Duration::ZERO } else { self.peer_acknowledgement_delay };
+        let acknowledgement_delay = match segment.mode {
+            AcknowledgementMode::Immediate => Duration::ZERO,
+            AcknowledgementMode::Delayed => self.peer_acknowledgement_delay,
+            AcknowledgementMode::Implicit => return None,
+        };
         let timeout = self.round_trip.get_timeout() * (1 << self.backoff_exponent) + acknowledgement_delay;
         // On a slow link the acknowledgements of one flight arrive one by one.
         Some((position, (segment.sent_at + timeout).max(self.progress_time + timeout / 2)))
@@ -180,7 +187,12 @@ impl Sender {
         Some(self.segments.front()?.sent_at + self.round_trip.smoothed() + self.peer_acknowledgement_delay)
     }
 
-    pub(super) fn poll_segment(&mut self, max_length: usize, now: Instant) -> io::Result<Option<(PacketKind, Bytes)>> {
+    pub(super) fn poll_segment(
+        &mut self,
+        max_length: usize,
+        single_segment_mode: AcknowledgementMode,
+        now: Instant,
+    ) -> io::Result<Option<(PacketKind, Bytes)>> {
         if self.segments.is_empty() && now >= self.progress_time + IDLE_TIMEOUT {
             self.window = CongestionWindow::INITIAL;
         }
@@ -189,7 +201,7 @@ impl Sender {
             if let Some(position) = self.segments.iter().position(|segment| segment.is_lost(now)) {
                 self.window.record_loss(self.segments[position].transmission_number, self.transmission_count);
                 return Ok(Some(self.retransmit_segment(position, now)));
-            } else if let Some(packet) = self.send_new_segment(max_length, free_count, now) {
+            } else if let Some(packet) = self.send_new_segment(max_length, single_segment_mode, free_count, now) {
                 return Ok(Some(packet));
             }
         }
@@ -211,14 +223,20 @@ impl Sender {
     fn retransmit_segment(&mut self, position: usize, now: Instant) -> (PacketKind, Bytes) {
         let segment = &mut self.segments[position];
         (segment.sent_at, segment.transmission_number) = (now, self.transmission_count);
-        (segment.is_retransmitted, segment.is_urgent, segment.loss_time) = (true, true, None);
+        (segment.is_retransmitted, segment.mode, segment.loss_time) = (true, AcknowledgementMode::Immediate, None);
         self.transmission_count += 1;
         self.retransmitted_at = Some(now);
         segment.build_packet()
     }
 
     /// Cuts a segment from the unsent bytes. The congestion window has room for `free_count` segments.
-    fn send_new_segment(&mut self, max_length: usize, free_count: usize, now: Instant) -> Option<(PacketKind, Bytes)> {
+    fn send_new_segment(
+        &mut self,
+        max_length: usize,
+        single_segment_mode: AcknowledgementMode,
+        free_count: usize,
+        now: Instant,
+    ) -> Option<(PacketKind, Bytes)> {
         let span_length = self.segments.front().map_or(0, |segment| (self.next_index - segment.index) as usize);
         if self.unsent_bytes.is_empty() || span_length >= MAX_WINDOW_LENGTH {
             return None;
@@ -232,15 +250,19 @@ impl Sender {
         if self.segments.is_empty() {
             self.progress_time = now;
         }
-        // A single request or response needs no packet of its own for the acknowledgement.
         let ends_flight = self.unsent_bytes.is_empty() || free_count == 1;
+        let mode = match (ends_flight, span_length == 0 && self.backoff_exponent == 0) {
+            (false, _) => AcknowledgementMode::Delayed,
+            (true, false) => AcknowledgementMode::Immediate,
+            (true, true) => single_segment_mode,
+        };
         self.segments.push_back(Segment {
             index: self.next_index,
             bytes: bytes.freeze(),
             sent_at: now,
             transmission_number: self.transmission_count,
             is_retransmitted: false,
-            is_urgent: ends_flight && (span_length > 0 || self.backoff_exponent > 0),
+            mode,
             loss_time: None,
             _permit,
         });
