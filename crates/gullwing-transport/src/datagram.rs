@@ -208,11 +208,10 @@ impl DatagramEndpoint {
         self.handshakes.durations.compute_median()
     }
 
-    /// Returns how much longer to wait before datagrams count as blocked. While recent handshakes are slow, the
+    /// Returns how much longer to wait before datagrams count as blocked. While most handshakes are slow, the
     /// likely cause is a lack of CPU time, which a second handshake over TCP would make worse.
     pub fn get_timeout_extension(&self) -> Duration {
-        let longest_duration = self.handshakes.durations.samples().iter().copied().max().unwrap_or_default();
-        (longest_duration * 3).saturating_sub(FALLBACK_DELAY).min(MAX_TIMEOUT_EXTENSION)
+        (self.get_round_trip_time() * 4).saturating_sub(FALLBACK_DELAY).min(MAX_TIMEOUT_EXTENSION)
     }
 
     /// Returns the number of relays that had a handshake within about the lifetime of a session.

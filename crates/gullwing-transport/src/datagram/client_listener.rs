@@ -36,7 +36,7 @@ const MAX_HANDSHAKE_COUNT: usize = 1024;
 /// At that count, a hello without a cookie replaces only a handshake of this age. Forged source addresses thus cost
 /// at most 256 key agreements a second, and cost other clients one round trip for a cookie.
 const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(4);
-/// The segments that all sessions buffer beyond their initial windows, about 10 MB.
+/// The segments that all sessions buffer beyond their reserves, about 10 MB.
 const SHARED_SEGMENT_COUNT: usize = 8192;
 
 struct PendingHandshake {

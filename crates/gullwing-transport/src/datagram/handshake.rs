@@ -111,11 +111,17 @@ impl Handshakes {
 
     /// Reads an initiator's last flight, which proves its identity and that it receives at its address. A handshake
     /// that fails counts towards [`MAX_ACCEPTED_COUNT`] until its timeout.
-    pub(super) fn finish_accepted(&mut self, id: SessionId, flight: &[u8], now: Instant) -> Option<Session> {
+    pub(super) fn finish_accepted(
+        &mut self,
+        id: SessionId,
+        flight: &[u8],
+        is_relay: impl FnOnce(&NodeId) -> bool,
+        now: Instant,
+    ) -> Option<Session> {
         let AcceptedHandshake { connection, source, started_at } = &mut **self.accepted.get_mut(&id)?;
         exchange_flights(connection, flight)?;
-        let session =
-            Session::new(get_peer_identity(connection)?, *source, export_cipher(connection, Side::Responder)?, now);
+        let peer = get_peer_identity(connection).filter(is_relay)?;
+        let session = Session::new(peer, *source, export_cipher(connection, Side::Responder)?, now);
         self.durations.add_sample(now - *started_at);
         self.accepted.remove(&id);
         Some(session)

@@ -72,8 +72,7 @@ impl DatagramEndpoint {
             Packet::Control(id, ControlMessage::Accept(flight), _) => self.handle_accept(id, &flight, now),
             Packet::Control(id, ControlMessage::Reset, _) => self.handle_reset(id),
             Packet::Control(id, ControlMessage::Finish(flight), rest_offset) => {
-                let session = self.handshakes.finish_accepted(id, &flight, now)?;
-                if is_relay(&session.peer) {
+                if let Some(session) = self.handshakes.finish_accepted(id, &flight, is_relay, now) {
                     self.insert_session(id, session);
                 }
                 return self.handle_data(id, &mut datagram[rest_offset..], source, now);

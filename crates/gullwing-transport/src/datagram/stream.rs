@@ -23,8 +23,11 @@ use crate::link::LossStatus;
 pub(super) const MAX_HEADER_LENGTH: usize = (4 + 8 + 1) + (1 + 4 + 1 + 1);
 /// The most segments from the first unacknowledged one to the last sent one.
 const MAX_WINDOW_LENGTH: usize = u64::BITS as usize;
-/// The congestion window of a new or idle stream (RFC 6928), and the segments that it can buffer without a permit.
-const INITIAL_WINDOW_LENGTH: usize = 10;
+/// The congestion window of a new or idle stream. It holds a message of five envelopes, or a poll's pages with their
+/// cover. A longer flight waits a round trip, and its requests are then hedged.
+const INITIAL_WINDOW_LENGTH: usize = 32;
+/// The segments that a stream can buffer in each direction whatever the others hold.
+const RESERVED_SEGMENT_COUNT: usize = 8;
 /// For how long a guard delays the acknowledgement of a single segment. The response usually carries it. It is
 /// shorter than the least time that a client allows the relays behind the guard.
 const GUARD_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(175);
@@ -85,7 +88,7 @@ impl StreamPacket {
     }
 }
 
-/// Limits the segments that all the streams of one guard buffer beyond their initial windows.
+/// Limits the segments that all the streams of one guard buffer beyond their reserves.
 #[derive(Clone)]
 pub struct SegmentBudget(Arc<Semaphore>);
 
@@ -97,7 +100,7 @@ impl SegmentBudget {
 
     /// Returns the permit for one more segment in a buffer that has `buffered_count`.
     fn try_reserve_segment(&self, buffered_count: usize) -> Option<OwnedSemaphorePermit> {
-        Arc::clone(&self.0).try_acquire_many_owned((buffered_count >= INITIAL_WINDOW_LENGTH).into()).ok()
+        Arc::clone(&self.0).try_acquire_many_owned((buffered_count >= RESERVED_SEGMENT_COUNT).into()).ok()
     }
 }
 

@@ -137,7 +137,7 @@ async fn backs_off_and_fails_when_nothing_is_acknowledged() {
     let previous_count = list_datagram_lengths(&path).len();
     path.0.lock().filter = build_loss_filter(u64::MAX);
     assert_eq!(check_echo(&mut session.link, 100, 1000).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
-    assert!(list_datagram_lengths(&path).len() - previous_count < 20);
+    assert!(list_datagram_lengths(&path).len() - previous_count < 32 + 10);
 }
 
 #[tokio::test(start_paused = true)]

@@ -65,14 +65,17 @@ async fn waits_only_once_for_a_peer_whose_datagrams_are_blocked() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn waits_longer_for_a_handshake_after_a_slow_one() {
+async fn extends_its_timeouts_only_while_most_handshakes_are_slow() {
     let (mut initiator, frames) = (Node::start(1, 2).await, build_frames(1, 9));
-    initiator.try_send(&[]);
-    initiator.advance_time(1).await;
-    initiator.deliver_frames(&mut Node::start(2, 1).await);
-    initiator.peer = Node::start(1, 3).await.peer;
+    for seed in 2..7 {
+        assert!(initiator.endpoint.get_timeout_extension().is_zero());
+        initiator.try_send(&[]);
+        initiator.advance_time(1).await;
+        initiator.deliver_frames(&mut Node::start(seed, 1).await);
+        initiator.peer = Node::start(1, seed + 1).await.peer;
+    }
     assert!(initiator.try_send(&frames));
-    initiator.advance_time(2).await;
+    initiator.advance_time(3).await;
     assert!(initiator.take_returned_frames().is_empty());
     initiator.advance_time(1).await;
     assert_eq!(initiator.take_returned_frames(), frames);
