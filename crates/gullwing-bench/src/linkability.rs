@@ -11,11 +11,12 @@ mod tally;
 
 use std::collections::BTreeMap;
 
-use rayon::iter::{IntoParallelIterator as _, ParallelIterator as _};
+use itertools::Itertools as _;
+use rayon::iter::{ParallelBridge as _, ParallelIterator as _};
 use serde::Serialize;
 
 use self::attempt::{Goal, Method, Tallies, run_attempts};
-use self::observer::{Record, merge_records};
+use self::observer::{Record, add_client_identifiers, merge_records};
 use self::population::{Population, record_population};
 use self::tally::Outcome;
 use crate::simulate::world::run_simulation;
@@ -47,6 +48,9 @@ pub struct LinkabilityOptions {
     /// Omit the experiments that remove a rule.
     #[arg(long)]
     pub skip_controls: bool,
+    /// The clients' longest delay before a deferred relay is asked [default: the product's].
+    #[arg(long)]
+    pub max_deferral_seconds: Option<u32>,
 }
 
 /// A protection that a control experiment removes.
@@ -93,6 +97,13 @@ pub struct Experiment {
     pub population: Population,
     /// Whether the operators delay and drop cells.
     pub is_active: bool,
+}
+
+impl Experiment {
+    /// Returns the experiment whose simulation gives this one's records.
+    fn get_simulation(&self) -> Self {
+        Self { removed_rule: self.removed_rule.filter(|rule| *rule != Rule::NothingSharedBetweenCircuits), ..*self }
+    }
 }
 
 /// The result of one attempt in one experiment.
@@ -169,13 +180,16 @@ fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {
 
 fn run_experiments(options: &LinkabilityOptions, experiments: &[Experiment]) -> anyhow::Result<Vec<Finding>> {
     let seeds = (0..options.seed_count).map(|offset| options.seed.wrapping_add(offset));
-    let runs: Vec<_> = seeds.flat_map(|seed| experiments.iter().map(move |&experiment| (experiment, seed))).collect();
-    let results: Vec<_> = runs
-        .into_par_iter()
-        .map(|(experiment, seed)| Ok((experiment, run_experiment(options, experiment, seed)?)))
+    let simulations = experiments.iter().map(Experiment::get_simulation).sorted().dedup();
+    // The longest runs start first, so that none of them is left for the end.
+    let simulations =
+        simulations.sorted_by_key(|experiment| (!experiment.population.has_second_mailbox(), !experiment.is_active));
+    let runs = simulations.cartesian_product(seeds).par_bridge();
+    let results: BTreeMap<_, _> = runs
+        .map(|(simulation, seed)| Ok(((seed, simulation), analyze_simulation(options, experiments, simulation, seed)?)))
         .collect::<anyhow::Result<_>>()?;
     let mut totals = BTreeMap::<_, tally::Tally>::new();
-    for (experiment, tallies) in results {
+    for (experiment, tallies) in results.into_values().flatten() {
         tallies.into_iter().for_each(|(attempt, tally)| totals.entry((experiment, attempt)).or_default().append(tally));
     }
     let findings = totals.into_iter();
@@ -184,13 +198,27 @@ fn run_experiments(options: &LinkabilityOptions, experiments: &[Experiment]) -> 
         .collect())
 }
 
-fn run_experiment(options: &LinkabilityOptions, experiment: Experiment, seed: u64) -> anyhow::Result<Tallies> {
-    let mut records: Vec<Record> = run_simulation(seed, record_population(options, experiment, seed))?;
-    if experiment.removed_rule == Some(Rule::OneClassPerOperator) {
-        records = records.chunks(records.len().div_ceil(UNRESTRICTED_OPERATOR_COUNT)).map(merge_records).collect();
-    }
-    tracing::debug!(?experiment, seed, "recorded");
-    Ok(run_attempts(&records, seed))
+/// Runs `simulation` once, and returns the tallies of those `experiments` that use its records.
+fn analyze_simulation(
+    options: &LinkabilityOptions,
+    experiments: &[Experiment],
+    simulation: Experiment,
+    seed: u64,
+) -> anyhow::Result<Vec<(Experiment, Tallies)>> {
+    let records: Vec<Record> = run_simulation(seed, record_population(options, simulation, seed))?;
+    tracing::debug!(?simulation, seed, "recorded");
+    let analyze_records = |experiment: Experiment| {
+        let modified_records: Vec<_> = match experiment.removed_rule {
+            Some(Rule::OneClassPerOperator) => {
+                records.chunks(records.len().div_ceil(UNRESTRICTED_OPERATOR_COUNT)).map(merge_records).collect()
+            }
+            Some(Rule::NothingSharedBetweenCircuits) => records.iter().cloned().map(add_client_identifiers).collect(),
+            Some(Rule::AvoidOverlaps) | None => return run_attempts(&records, seed),
+        };
+        run_attempts(&modified_records, seed)
+    };
+    let experiments = experiments.iter().filter(|experiment| experiment.get_simulation() == simulation);
+    Ok(experiments.map(|&experiment| (experiment, analyze_records(experiment))).collect())
 }
 
 #[cfg(test)]

@@ -44,12 +44,14 @@ pub(super) enum Subject {
 }
 
 /// All that one operator saw of one subject.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(super) struct Trace {
     /// The client that the subject belongs to. Used only to check guesses.
     pub owner: u32,
     /// The address that a circuit fetches. Used only to select the candidates.
     pub circuit_address: Option<MailboxAddress>,
+    /// Whether the subject is an address that its owner has asked about.
+    has_owner_request: bool,
     /// When the subject's owner showed activity, and when the operator released a packet that it had delayed.
     pub times_ms: Vec<u64>,
     /// When a fragment passed to or from a client, or was put at an address.
@@ -101,6 +103,14 @@ pub(super) fn merge_records(records: &[Record]) -> Record {
     }
     merged.values_mut().for_each(Trace::sort_events);
     merged
+}
+
+/// Returns `record` as it would be if the requests of a mailbox's owner carried an identifier of the client.
+pub(super) fn add_client_identifiers(mut record: Record) -> Record {
+    for trace in record.values_mut().filter(|trace| trace.has_owner_request) {
+        trace.fingerprints.insert(u64::from(trace.owner).to_le_bytes());
+    }
+    record
 }
 
 /// What no operator knows: the client behind each channel and address.
@@ -167,14 +177,7 @@ impl Operator {
         Some(())
     }
 
-    /// Returns the trace of the address if the request came from the address's owner.
-    fn observe_as_storage(
-        &mut self,
-        tag: CircuitTag,
-        layer: &[u8],
-        time_ms: u64,
-        owners: &mut Owners,
-    ) -> Option<&mut Trace> {
+    fn observe_as_storage(&mut self, tag: CircuitTag, layer: &[u8], time_ms: u64, owners: &mut Owners) -> Option<()> {
         let (channel_id, mut request) = open_layer(&self.secret, &mut self.destination_channels, layer)?;
         let (epoch, address, token_id) = match &mut request {
             Request::Put(fragment) => {
@@ -199,7 +202,8 @@ impl Operator {
         trace.add_layer(tag, layer);
         trace.add_bytes(&encode_value(&request));
         if token_id.is_some() { &mut trace.message_times_ms } else { &mut trace.times_ms }.push(time_ms);
-        token_id.is_none().then_some(trace)
+        trace.has_owner_request |= token_id.is_none();
+        Some(())
     }
 
     /// A peer's tombstone shows when the recipient was online, even to a holder that it did not ask.
@@ -287,11 +291,7 @@ impl Observer {
         match cell {
             Cell::ToMiddle { tag, layer } => drop(operator.observe_as_middle(tag, &layer, time_ms, &mut self.owners)),
             Cell::ToDestination { tag, layer } => {
-                if let Some(trace) = operator.observe_as_storage(tag, &layer, time_ms, &mut self.owners)
-                    && self.experiment.removed_rule == Some(Rule::NothingSharedBetweenCircuits)
-                {
-                    trace.fingerprints.insert(u64::from(trace.owner).to_le_bytes());
-                }
+                operator.observe_as_storage(tag, &layer, time_ms, &mut self.owners);
             }
             Cell::Peer(bytes) => operator.observe_peer_message(&bytes, time_ms),
             _ => {}

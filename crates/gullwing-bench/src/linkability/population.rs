@@ -121,6 +121,9 @@ pub(super) async fn record_population(
 ) -> anyhow::Result<Vec<Record>> {
     let routing_options = RoutingOptions {
         avoids_overlaps: experiment.removed_rule != Some(Rule::AvoidOverlaps),
+        max_deferral_delay: options
+            .max_deferral_seconds
+            .map_or(RoutingOptions::default().max_deferral_delay, |seconds| Duration::from_secs(seconds.into())),
         mean_cover_interval: RoutingOptions::default()
             .mean_cover_interval
             .filter(|_| experiment.removed_rule != Some(Rule::OneClassPerOperator)),
@@ -281,23 +284,24 @@ impl User {
         loop {
             // A failed send or poll is part of the experiment: the next poll retries what is pending.
             tokio::select! {
-                            () = self.deliveries.notified() => {
-                                if self.rng.random_bool(REPLY_PROBABILITY) {
-                                    send_time = send_time.min(self.draw_time(MEAN_REPLY_DELAY_S));
-                                }
-                            }
-                            () = sleep_until(send_time) => {
-                                let is_second = self.population.has_second_mailbox() && self.rng.random();
-            let _report = self.client.send(if is_second { SECOND_NAME } else { PARTNER_NAME }, b"message", TIMEOUT).await;
-                                send_time = self.draw_time(conversation_gap_s);
-                            }
-                            () = sleep_until(poll_time), if is_polling => {
-                                if self.get_absence().is_none_or(|absence| !absence.contains(&Instant::now())) {
-                                    let _report = self.client.poll(self.population.get_poll_mode(), TIMEOUT).await;
-                                }
-                                poll_time = self.draw_time(MEAN_POLL_INTERVAL_S);
-                            }
+                    () = self.deliveries.notified() => {
+                        if self.rng.random_bool(REPLY_PROBABILITY) {
+                            send_time = send_time.min(self.draw_time(MEAN_REPLY_DELAY_S));
                         }
+                    }
+                    () = sleep_until(send_time) => {
+                        let is_second = self.population.has_second_mailbox() && self.rng.random();
+            let contact = if is_second { SECOND_NAME } else { PARTNER_NAME };
+            let _report = self.client.send(contact, b"message", TIMEOUT).await;
+                        send_time = self.draw_time(conversation_gap_s);
+                    }
+                    () = sleep_until(poll_time), if is_polling => {
+                        if self.get_absence().is_none_or(|absence| !absence.contains(&Instant::now())) {
+                            let _report = self.client.poll(self.population.get_poll_mode(), TIMEOUT).await;
+                        }
+                        poll_time = self.draw_time(MEAN_POLL_INTERVAL_S);
+                    }
+                }
             if is_polling {
                 self.client.suspend();
             }

@@ -9,6 +9,7 @@ fn run_small_experiments(population: Population, relay_count: u32, removed_rules
         epoch_count: if population.has_absence() { 8 } else { 7 },
         populations: Vec::new(),
         skip_controls: false,
+        max_deferral_seconds: None,
     };
     let experiments =
         removed_rules.iter().map(|&removed_rule| Experiment { removed_rule, population, is_active: false });
