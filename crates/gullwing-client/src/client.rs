@@ -101,10 +101,7 @@ impl Client {
             network: Arc::new(TlsNetwork::for_client(Arc::new(SystemSockets { socks5_proxy: options.socks5_proxy }))),
             store,
             rng: rand::make_rng(),
-            routing_options: RoutingOptions {
-                uses_datagrams: !options.is_tcp_only,
-                ..RoutingOptions::for_network(&genesis)
-            },
+            routing_options: RoutingOptions { uses_datagrams: !options.is_tcp_only, ..RoutingOptions::default() },
             directory_cache: DirectoryCache::new(Arc::new(genesis)),
         })
     }

@@ -138,9 +138,9 @@ impl Client {
             self.synchronize_router(deadline).await;
             self.poll_addresses(mode, deadline, &mut report).await?;
         }
-        // Losing a message is worse than an overlap.
-        if is_polling_rarely && report.answer_count > 0 && self.may_lose_deferred_messages()? {
-            self.poll_addresses(PollMode::Immediate, deadline, &mut report).await?;
+        if mode == PollMode::Routine && report.answer_count > 0 {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            self.run_urgent_visits(is_polling_rarely, timeout, &mut report).await?;
         }
         if report.is_complete {
             permit.record_completion();

@@ -4,6 +4,7 @@
 //! [`Client::run_deferred_visits`] completes that when it is due. It is stored, so a later poll can do the same.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +15,7 @@ use rand::RngExt as _;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::PollReport;
-use super::plan::{Plan, Purpose, list_addresses};
+use super::plan::{EXPIRY_MARGIN_EPOCHS, Plan, Purpose, list_addresses};
 use super::progress::AddressId;
 use super::scheduler::sort_plans;
 use super::session::Session;
@@ -27,6 +28,9 @@ pub(super) const DEFERRALS: Table<AddressId, Deferral> = Table::new("deferrals")
 
 /// With shorter epochs the delay shrinks quadratically, to at most 2.3 s for an epoch of one minute.
 const FULL_DELAY_EPOCH_DURATION: Duration = Duration::from_mins(16);
+
+/// Relays that all run on the client's machine have one operator in effect, from whom no delay hides anything.
+const MAX_LOOPBACK_DELAY: Duration = Duration::from_secs(2);
 
 /// A timer that fires later than this was suspended with the process, and has fired together with all others.
 const MAX_TIMER_LATENESS: Duration = Duration::from_secs(5);
@@ -66,9 +70,13 @@ impl Deferral {
     }
 }
 
-fn get_max_delay(client: &Client) -> Duration {
+pub(super) fn get_max_delay(client: &Client) -> Duration {
     let epoch_ratio = client.parameters().calendar.epoch_duration().div_duration_f64(FULL_DELAY_EPOCH_DURATION);
-    client.router().options().max_deferral_delay.mul_f64(epoch_ratio.min(1.0).powi(2))
+    let delay = client.router().options().max_deferral_delay.mul_f64(epoch_ratio.min(1.0).powi(2));
+    let is_loopback = |address: &str| address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
+    let is_local =
+        client.router().get_directory().directory().relays.iter().all(|relay| is_loopback(&relay.node.address));
+    if is_local { delay.min(MAX_LOOPBACK_DELAY) } else { delay }
 }
 
 /// Returns a delay that ends well before `epoch` expires. It has no lower bound, because a gap that never occurs would
@@ -104,13 +112,23 @@ impl Client {
         Ok(visits.collect())
     }
 
-    /// Returns whether a past epoch may have a message that only its deferred relays can deliver.
-    pub(super) fn may_lose_deferred_messages(&self) -> Result<bool, StoreError> {
-        let current_epoch = self.router().get_current_epoch();
-        Ok(self
-            .list_deferred_visits()?
-            .iter()
-            .any(|visit| visit.may_hide_messages && visit.address.epoch < current_epoch))
+    /// Runs at once the visits that a device which may not stay online must not postpone, because losing a message is
+    /// worse than an overlap: those that may hide a message near its expiry, and with `is_rarely_online` all of past epochs.
+    pub(super) async fn run_urgent_visits(
+        &self,
+        is_rarely_online: bool,
+        timeout: Duration,
+        report: &mut PollReport,
+    ) -> Result<(), StoreError> {
+        let (calendar, now) = (self.parameters().calendar, self.router().now());
+        let mut visits = self.list_deferred_visits()?;
+        visits.retain(|visit| {
+            let epoch = visit.address.epoch;
+            (is_rarely_online && epoch < calendar.get_epoch(now))
+                || (visit.may_hide_messages && calendar.expires_within(epoch, EXPIRY_MARGIN_EPOCHS, now))
+        });
+        visits.iter_mut().for_each(|visit| visit.delay = Duration::ZERO);
+        self.run_visits(&visits, PollMode::Routine, timeout, report).await
     }
 
     /// Returns the epoch of the deferred visit that a poll would make first now, if one is due.
@@ -145,6 +163,16 @@ impl Client {
         self.emit_event(|| Event::Waiting(OverlapWait { duration, may_deliver_messages }));
         // A guard would otherwise see its link close when the last visit ends and the application suspends.
         self.router().close_idle_links(|_| true);
+        self.run_visits(&visits, mode, timeout, report).await
+    }
+
+    async fn run_visits(
+        &self,
+        visits: &[DeferredVisit],
+        mode: PollMode,
+        timeout: Duration,
+        report: &mut PollReport,
+    ) -> Result<(), StoreError> {
         for visit_report in
             try_join_all(visits.iter().map(|visit| self.run_deferred_visit(visit, mode, timeout))).await?
         {

@@ -11,15 +11,19 @@ use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::PollMode;
+use super::deferral::get_max_delay;
 use super::plan::{Plan, Purpose, list_addresses};
 use super::progress::AddressId;
 use super::scheduler::open_sessions;
 use super::session::Session;
 use super::sources::LEASE;
+use super::{PollMode, PollReport};
 use crate::routing::Backoff;
-use crate::store::StoreError;
+use crate::store::{StoreError, Table};
 use crate::{Client, ClientError};
+
+/// Whether the last call of [`Client::follow`] was too brief for a deferred visit.
+const WAS_FOLLOW_BRIEF: Table<(), bool> = Table::new("was_follow_brief");
 
 /// How often the addresses are listed again. The calendar can jump, and another process can create a mailbox.
 const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,7 +42,8 @@ impl Client {
     /// the event handler.
     ///
     /// Private mailboxes are subscribed to, and published ones are polled about every 40 s. Network failures are
-    /// retried with backoff. After a gap, a message that needs a deferred relay takes up to 10 minutes.
+    /// retried with backoff. After a gap, a message that needs a deferred relay takes up to 10 minutes, unless the
+    /// last call was shorter than that.
     pub async fn follow(&self) -> Result<(), ClientError> {
         let _push_requirement = self.router().require_pushes();
         let Err(error) = tokio::select! {
@@ -70,7 +75,13 @@ impl Client {
         let mut rng = self.router().fork_rng();
         let mut backoff = Backoff::new(MIN_RETRY_DELAY, LEASE);
         let mut is_first_iteration = true;
+        let mut is_rarely_online = self.replace_brief_follow_flag(true)?;
+        let mut catch_up_end = Some(Instant::now() + get_max_delay(self));
         loop {
+            if catch_up_end.take_if(|end| *end <= Instant::now()).is_some() {
+                self.replace_brief_follow_flag(false)?;
+                is_rarely_online = false;
+            }
             let plans = self.load_plans(&list_addresses(self, Purpose::Follow)?, Purpose::Follow)?;
             let mut interval = self.draw_visit_interval(&mut rng);
             if std::mem::take(&mut is_first_iteration) || plans.iter().any(Plan::is_past_cutoff) {
@@ -82,6 +93,9 @@ impl Client {
                 if sessions.iter().any(Session::is_stale) {
                     self.synchronize_router(Instant::now() + interval).await;
                 }
+                if sessions.iter().any(|session| session.count_answers() > 0) {
+                    self.run_urgent_visits(is_rarely_online, FETCH_TIMEOUT, &mut PollReport::default()).await?;
+                }
                 match sessions.iter().any(needs_retry) {
                     true => interval = backoff.next_delay(&mut rng).min(interval),
                     false => backoff = Backoff::new(MIN_RETRY_DELAY, LEASE),
@@ -89,6 +103,14 @@ impl Client {
             }
             sleep(interval).await;
         }
+    }
+
+    /// Sets [`WAS_FOLLOW_BRIEF`] to `is_brief`, and returns its previous value.
+    fn replace_brief_follow_flag(&self, is_brief: bool) -> Result<bool, StoreError> {
+        self.store().write(|transaction| {
+            let was_brief = WAS_FOLLOW_BRIEF.get(transaction, &())?.unwrap_or_default();
+            WAS_FOLLOW_BRIEF.put(transaction, &(), &is_brief).map(|()| was_brief)
+        })
     }
 
     async fn follow_deferrals(&self) -> Result<Infallible, StoreError> {

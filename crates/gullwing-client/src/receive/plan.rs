@@ -20,8 +20,8 @@ use crate::store::{StoreError, Transaction};
 /// The range, in epochs, of the time after which a routine poll becomes a full one.
 const FULL_POLL_INTERVAL: std::ops::Range<f64> = 0.25..0.5;
 
-/// An epoch that expires within this many epochs has the first right to its relays.
-const EXPIRY_MARGIN_EPOCHS: u32 = 2;
+/// An epoch that expires within this many epochs gets its relays first, and only a full poll waits for its messages.
+pub(super) const EXPIRY_MARGIN_EPOCHS: u32 = 2;
 
 /// Why an address is visited.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::signature::AccountId;
 use itertools::Itertools as _;
 
 use super::PollMode;
@@ -14,6 +15,7 @@ use super::deferral::{DEFERRALS, Deferral, draw_delay};
 use super::plan::{Plan, Purpose, Scope};
 use super::session::Session;
 use crate::Client;
+use crate::routing::Overlap;
 use crate::store::StoreError;
 
 /// Why an address gets its relays before the others, in descending order of precedence.
@@ -100,6 +102,11 @@ pub(super) fn sort_plans(plans: &mut [Plan]) {
 /// ignores earlier contacts, which could otherwise postpone it until it expires.
 fn list_overlapping_relays(client: &Client, sessions: &[Session<'_>], is_first_due: bool) -> Vec<Vec<RelayIndex>> {
     let send_guard_operators = client.router().list_reply_guard_operators();
+    let mut forwarders: Vec<_> =
+        sessions.iter().map(|session| list_forwarders(session, &send_guard_operators)).collect();
+    if is_first_due {
+        forwarders[0].clear();
+    }
     let mut requests = Vec::new();
     for (index, session) in sessions.iter().enumerate().filter(|(_, session)| !session.plan().predates_mailbox()) {
         let plan = session.plan();
@@ -119,12 +126,27 @@ fn list_overlapping_relays(client: &Client, sessions: &[Session<'_>], is_first_d
         let Some(operator) = sessions[index].plan().directory.get_relay(relay).map(|entry| entry.operator) else {
             continue;
         };
-        let is_forwarder = sessions[index].has_overlap(relay) || send_guard_operators.contains(&operator);
-        if (is_forwarder && !(index == 0 && is_first_due)) || *assignments.entry(operator).or_insert(index) != index {
+        if forwarders[index].contains(&relay) || *assignments.entry(operator).or_insert(index) != index {
             overlaps[index].push(relay);
         }
     }
     overlaps
+}
+
+/// Returns the relays of `session` whose operator is a guard or a middle of the client. Near expiry these are only the
+/// k-1 most harmful, since the others then include an honest holder of each envelope.
+fn list_forwarders(session: &Session<'_>, send_guard_operators: &[AccountId]) -> Vec<RelayIndex> {
+    let plan = session.plan();
+    let get_overlap = |&relay: &RelayIndex| {
+        let is_send_guard = send_guard_operators.contains(&plan.directory.get_relay(relay)?.operator);
+        let overlap = session.get_overlap(relay);
+        (is_send_guard || overlap.is_some())
+            .then_some((Reverse((overlap == Some(Overlap::Guard), is_send_guard)), relay))
+    };
+    let max_count = if plan.is_near_expiry() { usize::from(plan.coding().required_count) - 1 } else { usize::MAX };
+    let forwarders = plan.list_relays().iter().filter_map(get_overlap).sorted_by_key(|&(harm, _)| harm);
+    let acknowledged_relays = plan.acknowledgements.iter().filter_map(|entry| get_overlap(&entry.relay));
+    forwarders.take(max_count).chain(acknowledged_relays).map(|(_, relay)| relay).collect()
 }
 
 /// Adds `relays` to the deferral of `plan`. It is stored before anything is sent, so that a restart cannot lose it.

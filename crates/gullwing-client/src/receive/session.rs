@@ -24,7 +24,7 @@ use super::sources::{PAGE_LENGTH, Source, SourceState, list_sources};
 use super::superseded::record_pending_envelopes;
 use crate::Client;
 use crate::event::{Delivery, Event};
-use crate::routing::{self, CircuitKey, EventKind, Exchange, Priority};
+use crate::routing::{self, CircuitKey, EventKind, Exchange, Overlap, Priority};
 use crate::store::StoreError;
 
 /// How long the other pushes of an envelope may take before more relays are asked. It covers a sender's hedge.
@@ -94,9 +94,9 @@ impl<'a> Session<'a> {
         &mut self.plan
     }
 
-    /// Returns whether the operator of `relay` has just met this client in another role, or is about to.
-    pub(crate) fn has_overlap(&self, relay: RelayIndex) -> bool {
-        self.exchange.get_overlap(relay).is_some()
+    /// Returns the other role in which the operator of `relay` has just met this client, or is about to.
+    pub(crate) fn get_overlap(&self, relay: RelayIndex) -> Option<Overlap> {
+        self.exchange.get_overlap(relay)
     }
 
     /// Fetches, commits and acknowledges what the relays hold now. A subscription will be kept for `push_duration`.
@@ -216,7 +216,7 @@ impl<'a> Session<'a> {
         let cover = cover::plan_cover(self.client, &self.plan, push_duration)?;
         // Cover is collected from all its holders like a message, and is not worth a request to an overlapping relay.
         let mut holders = self.sources.iter().filter(|source| source.is_first_choice);
-        if holders.all(|source| !source.is_deferred() && !self.has_overlap(source.relay)) {
+        if holders.all(|source| !source.is_deferred() && self.get_overlap(source.relay).is_none()) {
             self.sources.iter_mut().filter(|source| source.is_first_choice).for_each(|source| source.cover = cover);
         }
         Ok(())

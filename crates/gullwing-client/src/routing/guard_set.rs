@@ -76,9 +76,12 @@ impl Router {
 
     /// Returns the operators of the guards that a send would connect to, in any phase that may carry a reply.
     pub(crate) fn list_reply_guard_operators(&self) -> Vec<AccountId> {
+        let storage_phase = self.get_current_epoch().phase();
         let state = &mut *self.core().state.lock();
         let mut guards = Vec::new();
-        for (phase, half) in Phase::ALL.into_iter().cartesian_product([false, true]) {
+        for (phase, half) in
+            Phase::ALL.into_iter().filter(|phase| *phase != storage_phase).cartesian_product([false, true])
+        {
             let class = OperatorClass { phase, direction: Direction::Send };
             let sample =
                 state.samples.get_guards(&state.directory, GuardSet::new(class, GuardHalf(half), self.options()));

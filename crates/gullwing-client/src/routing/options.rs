@@ -1,13 +1,8 @@
 //! The routing policy.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use gullwing_protocol::directory::Direction;
-use gullwing_protocol::genesis::Genesis;
-
-/// Relays that all run on the client's machine have one operator in effect, from whom no delay hides anything.
-const LOOPBACK_DEFERRAL_DELAY: Duration = Duration::from_secs(2);
 
 /// What a send duplicates from the start. Everything else, and every poll, is hedged on a timer.
 /// `journal/hedging.md` compares the modes.
@@ -58,15 +53,6 @@ pub struct RoutingOptions {
 }
 
 impl RoutingOptions {
-    /// Returns the defaults for the network of `genesis`.
-    pub fn for_network(genesis: &Genesis) -> Self {
-        let is_loopback = |address: &str| address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
-        match genesis.directory.relays.iter().all(|relay| is_loopback(&relay.node.address)) {
-            true => Self { max_deferral_delay: LOOPBACK_DEFERRAL_DELAY, ..Self::default() },
-            false => Self::default(),
-        }
-    }
-
     /// Returns the number of guards that are dialed without waiting for a timer.
     pub(super) fn get_dial_count(&self, direction: Direction) -> usize {
         if direction == Direction::Send && self.hedging != Hedging::Timer { 2 } else { 1 }

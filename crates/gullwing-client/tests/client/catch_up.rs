@@ -7,6 +7,8 @@ use std::time::Duration;
 use gullwing_client::PollMode::{self, Full, Immediate, Routine};
 use gullwing_client::store::MemoryStore;
 use gullwing_client::{Event, OverlapWait, PollReport, RoutingOptions};
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::time::Epoch;
 use gullwing_transport::cell::Destination;
 use itertools::Itertools as _;
 use parking_lot::Mutex;
@@ -21,7 +23,7 @@ use crate::user::{TIMEOUT, User, create_conversation};
 const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(620);
 
 /// Polls on new connections, and interrupts the poll if it starts to wait. Checks that no relay had two roles or two
-/// epochs until then.
+/// epochs until then, except for a middle that stores an epoch near expiry.
 async fn poll_until_wait(network: &TestNetwork, user: &User, mode: PollMode) -> Result<PollReport, OverlapWait> {
     user.suspend();
     network.lock().nodes.observations.clear();
@@ -40,7 +42,11 @@ async fn poll_until_wait(network: &TestNetwork, user: &User, mode: PollMode) -> 
     };
     let state = network.lock();
     let observations = &state.nodes.observations;
-    let middles = observations.iter().map(|observation| observation.middle);
+    let is_expiring = |&epoch: &Epoch| network.genesis.parameters.calendar.expires_within(epoch, 2, network.get_time());
+    let stores_expiring_epoch =
+        |relay: &RelayIndex| state.nodes.storage.fetched_epochs.get(relay).into_iter().flatten().any(is_expiring);
+    let middles =
+        observations.iter().map(|observation| observation.middle).filter(|middle| !stores_expiring_epoch(middle));
     let forwarders: BTreeSet<_> = middles.chain(state.connections.clone()).map(Destination::Relay).collect();
     assert!(
         observations.iter().flat_map(|observation| &observation.destinations).all(|relay| !forwarders.contains(relay))
@@ -84,8 +90,8 @@ async fn routine_polls_catch_up_on_any_gap_without_giving_a_relay_two_roles() {
         let start = Instant::now();
         loop {
             let _result = poll_until_wait(&network, &bob, Routine).await;
-            let expiring_texts = &texts[..usize::from(day_count > 5)];
-            assert!(bob.list_received_texts().starts_with(expiring_texts), "the epoch nearest to expiry was deferred");
+            let expiring_texts = &texts[..day_count.saturating_sub(5)];
+            assert!(bob.list_received_texts().starts_with(expiring_texts), "an epoch near expiry was postponed");
             if network.lock().nodes.count_fragments() == 0 {
                 break;
             }
@@ -94,6 +100,19 @@ async fn routine_polls_catch_up_on_any_gap_without_giving_a_relay_two_roles() {
         }
         assert_eq!(bob.list_received_texts(), texts);
         assert_acknowledged(&network, day_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_brief_follow_gets_the_expiring_messages_and_the_next_one_gets_all() {
+    let (network, bob, texts) = create_absent_user(7).await;
+    network.lock().nodes.fragments.values_mut().for_each(|fragments| fragments.retain(|fragment| fragment.index >= 2));
+    for expected_texts in [&texts[..2], &texts] {
+        timeout(Duration::from_secs(30), bob.follow()).await.unwrap_err();
+        assert!(bob.list_received_texts().starts_with(expected_texts));
+        bob.suspend();
+        sleep(2 * DAY).await;
+        network.publish_directory(&[]);
     }
 }
 
@@ -189,7 +208,7 @@ async fn a_poll_shows_no_relay_two_mailboxes() {
     let observations = std::mem::take(&mut network.lock().nodes.observations);
     let contacts = observations.iter().flat_map(|observation| {
         let relays = observation.destinations.iter().copied().chain([Destination::Relay(observation.middle)]);
-        relays.map(|relay| (relay, observation.channel_ids[0]))
+        relays.map(|relay| (relay, observation.channel_ids.last()))
     });
     assert!(contacts.collect::<BTreeSet<_>>().iter().tuple_windows().all(|(first, second)| first.0 != second.0));
     assert!(bob.run_poll(Full).await.is_complete);
