@@ -13,8 +13,9 @@ use crate::process::{ChildKind, spawn_child};
 use crate::records::Records;
 use crate::schedule::MessageSchedule;
 
-/// A device has up to about six connections in the rollover window, and a process may have 20,000 files.
-const MAX_DEVICES_PER_WORKER: usize = 2500;
+/// A starved worker has about two sockets per device, and a process may have 20,000 files. Several workers on one core
+/// use more CPU time than one.
+const MAX_DEVICES_PER_WORKER: usize = 7500;
 const MIN_DEVICES_PER_WORKER: usize = 250;
 
 struct Worker {
