@@ -35,12 +35,60 @@ What does grow:
 | Catch-up at a start | A session with each of about 550 peers | Unchanged. A wiped relay with a slow clock cannot tell that it is not new. The load generator spaces the starts instead. |
 | Heartbeats, directory service | 0.06 to 0.27 cores for all services | None needed |
 
+## Why a first message costs more
+
+I profiled 60 relays on one core and 1,000 on ten at the same time (8726cf4, one run), and subtracted 10 s of polls from 10 s
+of polls with first messages.
+
+| Relay CPU per first message, ms | 60 relays | 1,000 relays |
+| --- | --- | --- |
+| AWS-LC's Ed25519, which signs and verifies TLS handshakes | 0.28 | 0.92 |
+| X25519, the rest of AWS-LC, rustls | 1.83 | 2.72 |
+| Allocation | 0.97 | 1.40 |
+| All else | 9.54 | 9.95 |
+| Total | 12.6 | 15.0 |
+
+The growth is handshakes: about seven per message at 1,000 relays, judging by the Ed25519 time. The ratio here is 1.19. The
+earlier 1.62 compared runs at different times on a shared machine, which ranged from 9.5 to 17.9 ms at one size. Sizes should
+run side by side.
+
+Nothing was changed, and none of these was built:
+
+| Option | Why not |
+| --- | --- |
+| The first cell in the first packet, under static keys | Saves a round trip and two wake-ups. But onion layers use static keys too, so the session is the only forward secrecy that a cell has. |
+| Three key agreements in place of TLS's signatures | By the primitives' costs, 0.1 to 0.2 ms per handshake, or under 0.1 of the ratio, for a second handshake protocol. |
+| Open all sessions at the start | Only moves the cost out of the measured interval, and an idle relay would pay it hourly. |
+
+At the fleet's peak a senders' middle puts about 130 fragments a second on 1,000 relays, so it has nearly all its sessions
+within half a minute, and keeps them for an hour.
+
 ## The devices
 
 A fifth of the device profile was Edwards arithmetic: every poll derived the mailbox's public keys and the epoch's key
 again, and repeated one signature per relay. With these cached, a poll on an open connection fell from 843 µs (773–881) to
 621 µs (603–656), in three alternated runs of 2,000 devices. The rest is X25519 for new circuits, the kernel, and a flat
 tail. Memory, about 55 kB per device in a rollover, never limited a run and was not reduced.
+
+### Second pass
+
+At three times the rollover load the devices took two thirds of the machine. I profiled rollovers of 30 s with 10,000 to
+70,000 devices. With the device cores saturated, about 40% is public-key work that the protocol requires, 17% is sockets and
+their emulation, and the rest is flat. Other jobs moved the totals by 15% between runs, so small gains are profile shares.
+
+| Change | Its own gain | Kept |
+| --- | --- | --- |
+| Up to 7,500 devices per process instead of 2,500, so 32 processes instead of 96 at that load | 4 processes instead of 12 on three cores: 38.2 and 40.5 s against 46.0 and 44.5, alternated | Yes. A starved process peaked at 2.1 files per device. |
+| A loopback address per device | A TCP connect took 1,040 µs above 14,000 connections from one address to one server, and 55 µs with the change | Yes. UDP needs it too. |
+| A mailbox's public keys are stored with its seed | Deriving epoch keys fell from 4.9 to 2.2%. Decoding the stored point added 1.2%. | Yes |
+| A guard sample whose first members are active skips two allocations | 1.7 to 1.2% | Yes |
+| Huge pages, in every other process of one run | 5% | No: it needs unsafe code and the allocator's mappings |
+| A pause of 1, 3 or 10 ms before each wait for input, likewise | 0, 6 and 13% | No: it adds to the measured latency |
+| Datagram sessions instead of TCP | None: 103 s against 99, one run each | For latency |
+
+One guard had 14,398 links at that load, so I first took the port search for the whole cause. With the port range scaled to
+40,000 devices, they took 114 s against 112 with the full range, while the relays took 69 against 82. So it explains a fifth
+at most.
 
 ## Rehearsals on one-core machines
 

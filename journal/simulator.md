@@ -79,6 +79,27 @@ was the relay that had lost it, ranked between the holders of 4 and 6. See [the 
 
 The recipient could not relate the remaining fragment to the delivered message. [Seal tags](seal-tags.md) fixed that.
 
+## Datagrams
+
+Sessions became the default path, first between relays and then to guards, and no seed ran them.
+
+| Option | Verdict |
+| --- | --- |
+| Model a session as a lossy link | Runs none of the handshakes, windows, resets and fallbacks. |
+| Inject a seeded TLS provider with known keys | Makes ciphertext reproducible, but puts a way to replace the cryptography in the shipped library. Not built. |
+| Real sessions on in-memory UDP, with unseeded keys | Chosen. Lengths and times do not depend on the keys, so the trace hash takes each datagram's length and cells instead of its bytes. |
+
+Taps need the cells. Between relays, the endpoint passes them to the socket beside the datagram. A client's session is a
+byte stream whose cells span datagrams, so the simulator wraps the client's link. The ids of relay sessions order a
+`BTreeMap`, so they are now seeded. Two processes gave one trace hash for seeds 0 to 59.
+
+Faults of UDP alone come from their own random stream, so each seed kept its operations and other faults. The checker is not
+told about them: TCP works meanwhile, and a permanent fault would have suspended the deletion deadline.
+
+Seeds 0 to 119 took 172 core-seconds against 133 before, side by side in release builds: 1.3 times, including other changes
+to the product. Seeds 0 to 599 (a6e6f53) and 5,000 to 7,499 (06c5db6) had no violation. I had expected some. The checks allow
+25 s per operation, so they show that fallback ends, and not that it is quick.
+
 ## A week of churn
 
 `docs/simulation.md` has the figures. With 36 relays and 108 groups the run had not finished after 30 minutes, because
