@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -36,7 +37,9 @@ const EXPIRY_BATCH_LENGTH: usize = 1024;
 pub struct SlotStore {
     pub(super) disk: Arc<dyn Disk>,
     pub(super) state: Mutex<State>,
-    commit_lock: tokio::sync::Mutex<()>,
+    /// The number of the last commit that succeeded. It is held during a commit.
+    commit_lock: tokio::sync::Mutex<u64>,
+    started_commit_count: AtomicU64,
     /// The time of the last checkpoint. It is held while a log is appended to or removed.
     checkpoint_lock: tokio::sync::Mutex<Instant>,
 }
@@ -49,8 +52,13 @@ impl SlotStore {
         if state.damaged_record_count > 0 {
             tracing::warn!(record_count = state.damaged_record_count, "skipped torn or damaged store records");
         }
-        let store =
-            Self { disk, state: Mutex::new(state), commit_lock: ().into(), checkpoint_lock: Instant::now().into() };
+        let store = Self {
+            disk,
+            state: Mutex::new(state),
+            commit_lock: 0.into(),
+            started_commit_count: 0.into(),
+            checkpoint_lock: Instant::now().into(),
+        };
         store.commit().await?;
         Ok(store)
     }
@@ -150,7 +158,13 @@ impl Store for SlotStore {
     }
 
     async fn commit(&self) -> Result<(), StoreError> {
-        let _guard = self.commit_lock.lock().await;
+        let earlier_commit_count = self.started_commit_count.load(Ordering::SeqCst);
+        let mut durable_commit_number = self.commit_lock.lock().await;
+        // Callers that wait together share one sync. On a slow disk, each would otherwise find new writes.
+        if *durable_commit_number > earlier_commit_count {
+            return Ok(());
+        }
+        let commit_number = self.started_commit_count.fetch_add(1, Ordering::SeqCst) + 1;
         let file = {
             let mut state = self.state.lock();
             state.open_journal_slots.clear();
@@ -160,6 +174,7 @@ impl Store for SlotStore {
             file.sync_data().await?;
             self.state.lock().slots.finish_commit();
         }
+        *durable_commit_number = commit_number;
         Ok(())
     }
 

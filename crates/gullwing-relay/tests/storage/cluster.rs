@@ -82,6 +82,7 @@ type MessageFilter = Box<dyn FnMut(usize, usize, &mut Message) -> bool + Send>;
 struct Links {
     inboxes: BTreeMap<usize, mpsc::Sender<(NodeId, Bytes)>>,
     filter: Option<MessageFilter>,
+    queueing_delay: Duration,
     /// The ranks of the two ends of each link that drops every packet, the lower first.
     cut_links: BTreeSet<(usize, usize)>,
 }
@@ -97,8 +98,9 @@ async fn forward_packets(links: Arc<Mutex<Links>>, sender: usize, mut outbound: 
             messages.retain_mut(|message| filter(sender, receiver, message));
         }
         let Some(inbox) = links.inboxes.get(&receiver).cloned() else { continue };
+        let delay = ONE_WAY_DELAY + links.queueing_delay;
         tokio::spawn(async move {
-            sleep(ONE_WAY_DELAY).await;
+            sleep(delay).await;
             for packet in pack_messages(header, &messages) {
                 inbox.try_send((get_id(sender), packet)).ok();
             }
@@ -280,6 +282,10 @@ impl Cluster {
     }
 
     /// Returns the sum of a counter over all relays.
+    pub fn set_queueing_delay(&self, delay: Duration) {
+        self.links.lock().queueing_delay = delay;
+    }
+
     pub fn read_counter(&self, name: &str) -> u64 {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.registry).unwrap();

@@ -369,3 +369,17 @@ async fn measure_repair_of_a_fleet_sized_group() {
         println!();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_relays_send_no_more_packets_than_fast_ones() {
+    let mut packet_counts = Vec::new();
+    for queueing_delay_ms in [0, 800] {
+        let (cluster, _envelopes) = Cluster::start_with_envelopes(2).await;
+        cluster.set_queueing_delay(Duration::from_millis(queueing_delay_ms));
+        sleep_seconds(300).await;
+        let initial_count = cluster.read_counter("replication_sent_packets");
+        sleep_seconds(600).await;
+        packet_counts.push(cluster.read_counter("replication_sent_packets") - initial_count);
+    }
+    assert!(packet_counts[1] < packet_counts[0] * 5 / 4, "packet_counts={packet_counts:?}");
+}

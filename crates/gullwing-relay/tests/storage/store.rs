@@ -198,3 +198,18 @@ async fn forged_tombstones_delete_block_and_evict_nothing() {
         envelopes.iter().map(|envelope| store.put_fragment(&envelope.fragments[0]).unwrap()).collect();
     assert_eq!(outcomes, [PutOutcome::Duplicate, PutOutcome::Stored, PutOutcome::AlreadyDeleted]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_waits_for_at_most_two_syncs_however_many_callers_are_queued() {
+    const SYNC_LATENCY: Duration = Duration::from_secs(1);
+    let (envelopes, (disk, store)) = (seal_envelopes(1, 20), create_store(&[]).await);
+    disk.set_sync_latency(SYNC_LATENCY);
+    let commit_fragment = async |(index, envelope): (u32, &Envelope)| {
+        tokio::time::sleep(SYNC_LATENCY * index * 3 / 10).await;
+        store.put_fragment(&envelope.fragments[0]).unwrap();
+        tokio::time::timeout(SYNC_LATENCY * 21 / 10, store.commit()).await.unwrap().unwrap();
+        let recovered_disk = disk.copy_after_power_loss(&mut StdRng::seed_from_u64(index.into()));
+        assert_eq!(open_store(&recovered_disk).await.read_fragments(&envelope.id).unwrap(), envelope.fragments[..1]);
+    };
+    futures::future::join_all((0..).zip(&envelopes).map(commit_fragment)).await;
+}
