@@ -4,6 +4,7 @@
 
 The target is 4,000 messages per server core-second (250 µs each), and [the first study](relay-cpu.md) ended at 327.
 **The target is still missed**: about 620 (1.6 ms) on a busy machine, with a changed method.
+[cost-by-role.md](cost-by-role.md) continues it.
 
 ## Roofline
 

@@ -34,7 +34,7 @@ pub struct RelayConfig {
     pub datagram_links: bool,
     /// Whether clients' signatures are verified in eight AVX-512 IFMA lanes, on a processor that has them. That saves
     /// about a tenth of a message's CPU time. It is off because the library's authors rate it as alpha, and nothing
-    /// checks again what it accepts. Turn it on for measurements, or once it is stable. See `journal/message-cost.md`.
+    /// checks again what it accepts. Turn it on for measurements, or once it is stable. See `journal/cost-by-role.md`.
     pub ifma_signature_verification: bool,
 }
 

@@ -23,11 +23,9 @@ const MIN_BATCH_LENGTH: f64 = 2.0;
 /// The interval without sends is at most the round-trip time between relays divided by this. On a fast network,
 /// pauses would otherwise throttle clients that wait for each answer, and with them the batches.
 const ROUND_TRIP_DIVISOR: u32 = 4;
-/// The received fragments per second from which the longest intervals apply on any network. Unlike polls, pushes arrive
-/// at the same rate however long they wait.
+/// The received fragments per second from which [`MAX_RECEIVE_INTERVAL`] applies on any network. Unlike polls, pushes
+/// arrive at the same rate however long they wait. See `journal/cost-by-role.md`.
 const BUSY_FRAGMENT_RATE: f64 = 1000.0;
-/// Replaces [`SEND_INTERVAL`] at that rate.
-const BUSY_SEND_INTERVAL: Duration = Duration::from_millis(4);
 
 /// Blocks the relay's thread for a duration.
 pub type ThreadSleep = fn(Duration);
@@ -46,7 +44,6 @@ pub(crate) struct Pacer {
     input: InputCounts,
     /// The events per second of the last period.
     event_rate: f64,
-    send_interval: Duration,
     receive_interval: Duration,
     carries_sends_until: Instant,
 }
@@ -59,7 +56,6 @@ impl Pacer {
             period_start: now,
             input: InputCounts::default(),
             event_rate: 0.0,
-            send_interval: SEND_INTERVAL,
             receive_interval: Duration::ZERO,
             carries_sends_until: now,
         }
@@ -80,12 +76,12 @@ impl Pacer {
             let InputCounts { event_count, fragment_count } = std::mem::take(&mut self.input);
             self.event_rate = event_count as f64 / elapsed_time.as_secs_f64();
             let is_busy = fragment_count as f64 >= BUSY_FRAGMENT_RATE * elapsed_time.as_secs_f64();
-            (self.send_interval, self.receive_interval) = if is_busy {
-                (BUSY_SEND_INTERVAL, MAX_RECEIVE_INTERVAL)
+            let interval = if is_busy {
+                MAX_RECEIVE_INTERVAL
             } else {
-                let interval = MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR);
-                (SEND_INTERVAL, if interval < MIN_RECEIVE_INTERVAL { Duration::ZERO } else { interval })
+                MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR)
             };
+            self.receive_interval = if interval < MIN_RECEIVE_INTERVAL { Duration::ZERO } else { interval };
         }
         if has_send_request {
             self.carries_sends_until = now + SEND_IDLE_TIMEOUT;
@@ -94,7 +90,7 @@ impl Pacer {
 
     /// Returns the time for which the iteration after the one at `started_at` waits, if it does.
     pub(crate) fn get_next_iteration_time(&self, started_at: Instant) -> Option<Instant> {
-        let interval = if started_at < self.carries_sends_until { self.send_interval } else { self.receive_interval };
+        let interval = if started_at < self.carries_sends_until { SEND_INTERVAL } else { self.receive_interval };
         self.is_batch_expected(interval).then(|| started_at + interval)
     }
 
@@ -147,7 +143,7 @@ mod tests {
 
     #[test]
     fn pauses_on_a_fast_network_only_while_many_fragments_arrive() {
-        for (has_send_request, expected_ms) in [(false, [Some(12), None]), (true, [Some(4), Some(2)])] {
+        for (has_send_request, expected_ms) in [(false, [Some(12), None]), (true, [Some(2); 2])] {
             let mut pacer = Pacer::new(drop);
             let intervals_ms = [200, 50].map(|fragment_count| {
                 let (now, input) =

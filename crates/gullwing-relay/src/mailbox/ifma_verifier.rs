@@ -1,5 +1,5 @@
-//! Ed25519 verification in eight AVX-512 IFMA lanes, at about a quarter of the portable cost
-//! (`journal/message-cost.md`).
+//! Ed25519 verification in eight AVX-512 IFMA lanes, at a third to two thirds of the portable cost
+//! (`journal/cost-by-role.md`).
 //!
 //! It sees only public values. The portable verifier decides about whatever it rejects, and about every audit.
 

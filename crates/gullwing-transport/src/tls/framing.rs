@@ -1,7 +1,7 @@
 //! Length-prefixed frames on a TLS stream.
 //!
 //! TLS already buffers both directions. `tokio_util`'s codec would add two buffers per link and a copy of each frame,
-//! all of which miss the CPU cache of a relay with thousands of links (`journal/message-cost.md`).
+//! all of which miss the CPU cache of a relay with thousands of links (`journal/cost-by-role.md`).
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
