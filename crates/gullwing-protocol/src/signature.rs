@@ -35,7 +35,7 @@ pub struct SignatureError {
 
 /// Returns the Ed25519 message for `value`: a zero byte and its hash. The zero is the length of an empty namespace,
 /// which a [`crate::verification::BatchVerifier`] may be unable to omit.
-pub(crate) fn build_signed_message(label: &'static str, value: &impl BorshSerialize) -> [u8; 33] {
+pub fn build_signed_message(label: &'static str, value: &impl BorshSerialize) -> [u8; 33] {
     let mut message = [0; 33];
     message[1..].copy_from_slice(&compute_hash(label, value));
     message

@@ -12,7 +12,7 @@ use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::receipt::{
     Receipt, ReceiptKey, ReceiptPreimage, ReceiptRecord, compute_nullifier, compute_receipt_hash,
 };
-use gullwing_protocol::signature::{NodeId, Signature, SigningKey};
+use gullwing_protocol::signature::{NodeId, Signature, SigningKey, build_signed_message};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKeyId, MODULUS_LENGTH, Token};
 use gullwing_protocol::token_signer::TokenSigner;
@@ -53,7 +53,8 @@ impl DeliveryFactory {
             |index| compute_receipt_hash(&derive_preimage(scalar, index), &ReceiptKey(receipt_key.public_key()));
         let receipt_hashes: Vec<_> = (0..self.coding.fragment_count).map(hash_receipt).collect();
         let (token, private_hash) = (self.sign_token(public_key.to_bytes()), [0; 32]);
-        let message = compute_hash("gullwing/v1/manifest", &(&token, epoch, group, &receipt_hashes, private_hash));
+        let message =
+            build_signed_message("gullwing/v1/manifest", &(&token, epoch, group, &receipt_hashes, private_hash));
         let signature = Signature(raw_sign::<Sha512>(&private_key, &message, &public_key).to_bytes());
         Delivery {
             manifest: PublicManifest { token, epoch, group, receipt_hashes, private_hash, signature },
