@@ -90,8 +90,9 @@ pub struct DatagramLink {
     pub loss: LossMonitor,
 }
 
+/// What a link knows about its packet loss.
 #[derive(Default)]
-pub(crate) struct LossStatus {
+pub struct LossStatus {
     /// When a segment was last retransmitted or arrived out of order.
     pub last_loss_time: Option<Instant>,
     /// When the acknowledgement of the oldest segment in flight is late.
@@ -103,7 +104,8 @@ pub(crate) struct LossStatus {
 pub struct LossMonitor(Arc<Mutex<LossStatus>>);
 
 impl LossMonitor {
-    pub(crate) fn set_status(&self, status: LossStatus) {
+    /// Called by the link when its status changes.
+    pub fn set_status(&self, status: LossStatus) {
         *self.0.lock() = status;
     }
 

@@ -19,7 +19,9 @@ use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_transport::cell::{Cell, Congestion};
-use gullwing_transport::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, LossMonitor, Network};
+use gullwing_transport::link::{
+    DatagramLink, Greeting, Handshake, Link, LinkProtocol, LossMonitor, LossStatus, Network,
+};
 use gullwing_transport::onion::OnionSecret;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
@@ -46,6 +48,8 @@ pub enum DatagramDelivery {
     #[default]
     Unsupported,
     Complete,
+    /// Complete, and the session reports a retransmission after its first flight.
+    Retransmitted,
     HandshakeOnly,
     ResetAfterHandshake,
     Blocked,
@@ -279,7 +283,11 @@ impl Network for TestNetwork {
             let reset = sleep(DEVICE_ROUND_TRIP_TIME).map(|()| Err(io::ErrorKind::ConnectionReset.into()));
             link.stream = link.stream.take(1).chain(reset.into_stream()).boxed();
         }
-        Ok(DatagramLink { link, round_trip_time: DEVICE_ROUND_TRIP_TIME, loss: LossMonitor::default() })
+        let loss = LossMonitor::default();
+        let last_loss_time =
+            (delivery == DatagramDelivery::Retransmitted).then(|| Instant::now() + DEVICE_ROUND_TRIP_TIME);
+        loss.set_status(LossStatus { last_loss_time, overdue_time: None });
+        Ok(DatagramLink { link, round_trip_time: DEVICE_ROUND_TRIP_TIME, loss })
     }
 
     async fn listen(&self, _: &str, _: LinkProtocol, _: Option<Greeting>) -> io::Result<BoxStream<'static, Link>> {

@@ -115,6 +115,16 @@ async fn each_paused_guard_costs_a_routine_poll_one_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn does_not_hedge_a_delay_that_a_loss_in_the_session_explains() {
+    for (datagrams, has_hedges) in [(DatagramDelivery::Complete, true), (DatagramDelivery::Retransmitted, false)] {
+        let network = create_network(datagrams);
+        network.lock().faults.queueing_delay = Duration::from_millis(400);
+        Device::new(&network, 1).save_message(0).await;
+        assert_eq!(network.lock().nodes.observations.len() > 5, has_hedges);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn subscribes_only_over_tcp() {
     let (network, _alice, bob) = create_conversation();
     network.lock().faults.datagrams = DatagramDelivery::Complete;
