@@ -3,6 +3,7 @@
 use std::io::{self, Read as _};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt as _, stream};
 use gullwing_protocol::signature::NodeId;
 use rustls::ClientConnection;
@@ -33,21 +34,22 @@ pub(crate) async fn connect_to_guard(
     let (flight, round_trip_time) = exchange_hellos(&mut *channel, id, &first_flight, retransmission_timeout).await?;
     let flight = exchange_flights(&mut connection, &flight).ok_or_else(build_error)?;
     let cipher = export_cipher(&connection, Side::Initiator).ok_or_else(build_error)?;
-    let mut greeting = Vec::new();
+    let mut early_data = Vec::new();
     // The read ends with `WouldBlock`.
-    let _ = connection.reader().read_to_end(&mut greeting);
+    let _ = connection.reader().read_to_end(&mut early_data);
+    let greeting: Option<Bytes> = borsh::from_slice(&early_data)?;
 
     let mut session =
         ClientSession::new(id, channel, cipher, ReliableStream::for_client(round_trip_time, Instant::now()));
     let round_trip_ms = round_trip_time.as_millis().try_into().unwrap_or(u16::MAX);
     session.finish_prefix = ControlMessage::ClientFinish { round_trip_ms, flight }.encode(id);
     let loss = session.loss_monitor.insert(LossMonitor::default()).clone();
-    if greeting.is_empty() {
+    if greeting.is_none() {
         // A long greeting follows the handshake, whose end must therefore be retransmitted.
         session.stream.write_frame(&[])?;
     }
     let mut link = session.into_link(Some(peer));
-    link.stream = stream::iter((!greeting.is_empty()).then(|| Ok(greeting.into()))).chain(link.stream).boxed();
+    link.stream = stream::iter(greeting.map(Ok)).chain(link.stream).boxed();
     Ok(DatagramLink { link, round_trip_time, loss })
 }
 

@@ -113,9 +113,8 @@ impl ClientListener {
     fn start_handshake(&self, flight: &[u8], greeting: Bytes, now: Instant) -> Option<PendingHandshake> {
         let mut connection = ServerConnection::new(Arc::clone(&self.config)).ok()?;
         let is_greeting_late = greeting.len() > MAX_EARLY_GREETING_LENGTH;
-        if !is_greeting_late {
-            connection.writer().write_all(&greeting).ok()?;
-        }
+        // The record is sent in either case, so that the client detects its removal.
+        connection.writer().write_all(&borsh::to_vec(&(!is_greeting_late).then_some(&greeting)).ok()?).ok()?;
         let flight = exchange_flights(&mut connection, flight).unwrap_or_default();
         Some(PendingHandshake {
             connection: Some(connection),

@@ -115,7 +115,7 @@ async fn delivers_every_frame_once_and_in_order_despite_loss_repetition_and_reor
 }
 
 #[tokio::test(start_paused = true)]
-async fn fills_a_link_of_50_kilobits_per_second() {
+async fn fills_a_link_of_50_kilobits_per_second_with_a_buffer_of_ten_packets() {
     const BYTE_DURATION: Duration = Duration::from_micros(160);
     let ((path, _guard), mut idle_time) = (Path::start(build_greeting(20)).await, Instant::now());
     path.0.lock().filter = Box::new(move |datagram| {
@@ -129,6 +129,8 @@ async fn fills_a_link_of_50_kilobits_per_second() {
     let duration = check_echo(&mut open_session(&path).await.link, 200, 1000).await.unwrap();
     let utilization = (BYTE_DURATION * 400_000).div_duration_f64(duration);
     assert!(utilization > 0.8, "utilization={utilization}");
+    let sent_length = list_datagram_lengths(&path).iter().sum::<usize>();
+    assert!(sent_length < 600_000, "sent_length={sent_length}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -185,6 +187,18 @@ async fn reports_a_refusal_and_rejects_another_identity() {
     assert_eq!(path.connect_client().await.err().unwrap().downcast::<Congestion>().unwrap(), Congestion::Severe);
     let _guard = path.start_guard(build_greeting(20)).await;
     assert_eq!(path.connect_to_identity(NodeId([2; 32])).await.err().unwrap().kind(), io::ErrorKind::InvalidData);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rejects_a_flight_whose_greeting_was_cut_off() {
+    const FLIGHT_LENGTH_OFFSET: usize = 10;
+    let ((path, _guard), mut numbers) = (Path::start(build_greeting(20)).await, 0..);
+    path.0.lock().filter = Box::new(move |datagram| {
+        let mut copy = datagram.to_vec();
+        copy[FLIGHT_LENGTH_OFFSET] -= u8::from(numbers.next() == Some(1));
+        vec![(ONE_WAY_DELAY, copy)]
+    });
+    assert_eq!(path.connect_client().await.err().unwrap().kind(), io::ErrorKind::InvalidData);
 }
 
 #[tokio::test(start_paused = true)]
