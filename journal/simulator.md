@@ -97,7 +97,8 @@ Faults of UDP alone come from their own random stream, so each seed kept its ope
 told about them: TCP works meanwhile, and a permanent fault would have suspended the deletion deadline.
 
 Seeds 0 to 119 took 172 core-seconds against 133 before, side by side in release builds: 1.3 times, including other changes
-to the product. Seeds 0 to 599 (a6e6f53) and 5,000 to 7,499 (06c5db6) had no violation. I had expected some. The checks allow
+to the product. Seeds 0 to 599 (a6e6f53), 5,000 to 7,499 (06c5db6) and 7,500 to 8,299 (1f2daac) had no violation.
+I had expected some. The checks allow
 25 s per operation, so they show that fallback ends, and not that it is quick.
 
 ## A week of churn
