@@ -72,6 +72,7 @@ cannot show: one round trip instead of two for a new peer, no acknowledgement pa
 
 Known cost: when 3,000 relays started at once on one machine, late handshakes fell back to TCP, so starved relays did two
 handshakes per peer and held 776,000 sockets until the idle timeout.
+[Client datagrams](client-datagrams.md) has the partial fix, and a later profile of the poll.
 
 ## Wrong guesses
 
