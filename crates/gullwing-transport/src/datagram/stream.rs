@@ -20,7 +20,7 @@ use self::sender::Sender;
 use crate::link::LossStatus;
 
 /// The length of a [`Header`] with a segment.
-pub(super) const MAX_HEADER_LENGTH: usize = (4 + 8 + 1) + (1 + 4 + 1 + 1);
+pub(super) const MAX_HEADER_LENGTH: usize = (2 + 9 + 1) + (1 + 2 + 1 + 1);
 /// The most segments from the first unacknowledged one to the last sent one.
 const MAX_WINDOW_LENGTH: usize = u64::BITS as usize;
 /// The congestion window of a new or idle stream. It holds a message of five envelopes, or a poll's pages with their
@@ -37,16 +37,17 @@ const CLIENT_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
 /// The segments that one end has received.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Acknowledgement {
-    first_missing_index: u32,
-    /// Bit `i` is set if segment `first_missing_index + i` was received.
-    received_mask: u64,
+    first_missing_index: u16,
+    /// Bit `i` is set if segment `first_missing_index + i` was received. `None` is a shorter zero.
+    received_mask: Option<u64>,
     /// That of the last received segment. It tells a retransmission from its original.
     transmission_id: u8,
 }
 
 impl Acknowledgement {
-    fn contains(self, index: u32) -> bool {
-        index.checked_sub(self.first_missing_index).is_none_or(|bit| self.received_mask.unbounded_shr(bit) & 1 == 1)
+    fn contains(self, index: u16) -> bool {
+        let mask = self.received_mask.unwrap_or_default();
+        index.checked_sub(self.first_missing_index).is_none_or(|bit| mask.unbounded_shr(bit.into()) & 1 == 1)
     }
 }
 
@@ -65,7 +66,7 @@ enum PacketKind {
     Acknowledgement,
     /// The segment's bytes follow the header.
     Segment {
-        index: u32,
+        index: u16,
         transmission_id: u8,
         mode: AcknowledgementMode,
     },

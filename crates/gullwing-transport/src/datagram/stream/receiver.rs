@@ -19,8 +19,8 @@ pub(super) struct Receiver {
     pub reordered_at: Option<Instant>,
     pub last_transmission_id: u8,
     acknowledgement_delay: Duration,
-    first_missing_index: u32,
-    later_segments: BTreeMap<u32, (Vec<u8>, OwnedSemaphorePermit)>,
+    first_missing_index: u16,
+    later_segments: BTreeMap<u16, (Vec<u8>, OwnedSemaphorePermit)>,
     unread_bytes: BytesMut,
     budget: SegmentBudget,
 }
@@ -39,7 +39,7 @@ impl Receiver {
         }
     }
 
-    pub(super) fn handle_segment(&mut self, index: u32, segment: &[u8], mode: AcknowledgementMode, now: Instant) {
+    pub(super) fn handle_segment(&mut self, index: u16, segment: &[u8], mode: AcknowledgementMode, now: Instant) {
         let is_in_order = index == self.first_missing_index && self.later_segments.is_empty();
         if !is_in_order {
             self.reordered_at = Some(now);
@@ -72,7 +72,11 @@ impl Receiver {
 
     pub(super) fn take_acknowledgement(&mut self) -> Acknowledgement {
         self.acknowledgement_time = None;
-        let received_mask = self.later_segments.keys().map(|index| 1 << (index - self.first_missing_index)).sum();
+        let received_mask = self
+            .later_segments
+            .keys()
+            .map(|index| 1 << (index - self.first_missing_index))
+            .reduce(std::ops::BitOr::bitor);
         Acknowledgement {
             first_missing_index: self.first_missing_index,
             received_mask,

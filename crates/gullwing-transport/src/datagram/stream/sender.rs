@@ -53,7 +53,7 @@ impl CongestionWindow {
 
 /// A segment that is not acknowledged.
 struct Segment {
-    index: u32,
+    index: u16,
     bytes: Bytes,
     /// The time and the serial number of its last transmission.
     sent_at: Instant,
@@ -83,7 +83,7 @@ pub(super) struct Sender {
     unsent_bytes: BytesMut,
     /// In order of index.
     segments: VecDeque<Segment>,
-    next_index: u32,
+    next_index: u16,
     transmission_count: u64,
     window: CongestionWindow,
     round_trip: RoundTripEstimator<MIN_MARGIN_MS, MIN_TIMEOUT_MS>,
@@ -193,7 +193,9 @@ impl Sender {
         single_segment_mode: AcknowledgementMode,
         now: Instant,
     ) -> io::Result<Option<(PacketKind, Bytes)>> {
-        if self.segments.is_empty() && now >= self.progress_time + IDLE_TIMEOUT {
+        if self.next_index == u16::MAX {
+            return Err(io::Error::other("the session has used every segment index"));
+        } else if self.segments.is_empty() && now >= self.progress_time + IDLE_TIMEOUT {
             self.window = CongestionWindow::INITIAL;
         }
         let free_count = (self.window.length as usize).saturating_sub(self.list_in_flight(now).count());
