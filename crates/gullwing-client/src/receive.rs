@@ -140,7 +140,7 @@ impl Client {
         }
         if mode == PollMode::Routine && report.answer_count > 0 {
             let timeout = deadline.saturating_duration_since(Instant::now());
-            self.run_urgent_visits(is_polling_rarely, timeout, &mut report).await?;
+            self.run_urgent_visits(|_| is_polling_rarely, timeout, &mut report).await?;
         }
         if report.is_complete {
             permit.record_completion();

@@ -92,7 +92,7 @@ pub(super) struct DeferredVisit {
     /// The time until it is due, or a new random delay if that has passed: it must not coincide with another visit.
     pub delay: Duration,
     is_overdue: bool,
-    may_hide_messages: bool,
+    pub may_hide_messages: bool,
 }
 
 impl Client {
@@ -112,11 +112,11 @@ impl Client {
         Ok(visits.collect())
     }
 
-    /// Runs at once the visits that a device which may not stay online must not postpone, because losing a message is
-    /// worse than an overlap: those that may hide a message near its expiry, and with `is_rarely_online` all of past epochs.
+    /// Runs at once the visits that may hide a message near its expiry, and those of past epochs that satisfy
+    /// `is_urgent`. The device may not stay online, and losing a message is worse than an overlap.
     pub(super) async fn run_urgent_visits(
         &self,
-        is_rarely_online: bool,
+        is_urgent: impl Fn(&DeferredVisit) -> bool,
         timeout: Duration,
         report: &mut PollReport,
     ) -> Result<(), StoreError> {
@@ -124,7 +124,7 @@ impl Client {
         let mut visits = self.list_deferred_visits()?;
         visits.retain(|visit| {
             let epoch = visit.address.epoch;
-            (is_rarely_online && epoch < calendar.get_epoch(now))
+            (is_urgent(visit) && epoch < calendar.get_epoch(now))
                 || (visit.may_hide_messages && calendar.expires_within(epoch, EXPIRY_MARGIN_EPOCHS, now))
         });
         visits.iter_mut().for_each(|visit| visit.delay = Duration::ZERO);

@@ -11,7 +11,7 @@ use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::deferral::get_max_delay;
+use super::deferral::{DeferredVisit, get_max_delay};
 use super::plan::{Plan, Purpose, list_addresses};
 use super::progress::AddressId;
 use super::scheduler::open_sessions;
@@ -46,9 +46,17 @@ impl Client {
     /// last call was shorter than that.
     pub async fn follow(&self) -> Result<(), ClientError> {
         let _push_requirement = self.router().require_pushes();
+        let was_brief = self.replace_brief_follow_flag(true)?;
+        let urgency_end = Instant::now() + if was_brief { get_max_delay(self) } else { Duration::ZERO };
+        let clear_brief_flag = async {
+            sleep(get_max_delay(self)).await;
+            self.replace_brief_follow_flag(false)?;
+            std::future::pending().await
+        };
         let Err(error) = tokio::select! {
             biased;
-            result = self.follow_past_epochs() => result,
+            result = clear_brief_flag => result,
+            result = self.follow_past_epochs(urgency_end) => result,
             result = self.follow_deferrals() => result,
             result = self.follow_addresses() => result,
             result = self.follow_outbox() => result,
@@ -70,18 +78,12 @@ impl Client {
     }
 
     /// Polls the addresses that no longer accept puts, until they are closed. The others take part in the assignment of
-    /// relays, so the first iteration must run before they start.
-    async fn follow_past_epochs(&self) -> Result<Infallible, StoreError> {
+    /// relays, so the first iteration must run before they start. Until `urgency_end`, no message is postponed.
+    async fn follow_past_epochs(&self, urgency_end: Instant) -> Result<Infallible, StoreError> {
         let mut rng = self.router().fork_rng();
         let mut backoff = Backoff::new(MIN_RETRY_DELAY, LEASE);
         let mut is_first_iteration = true;
-        let mut is_rarely_online = self.replace_brief_follow_flag(true)?;
-        let mut catch_up_end = Some(Instant::now() + get_max_delay(self));
         loop {
-            if catch_up_end.take_if(|end| *end <= Instant::now()).is_some() {
-                self.replace_brief_follow_flag(false)?;
-                is_rarely_online = false;
-            }
             let plans = self.load_plans(&list_addresses(self, Purpose::Follow)?, Purpose::Follow)?;
             let mut interval = self.draw_visit_interval(&mut rng);
             if std::mem::take(&mut is_first_iteration) || plans.iter().any(Plan::is_past_cutoff) {
@@ -94,7 +96,8 @@ impl Client {
                     self.synchronize_router(Instant::now() + interval).await;
                 }
                 if sessions.iter().any(|session| session.count_answers() > 0) {
-                    self.run_urgent_visits(is_rarely_online, FETCH_TIMEOUT, &mut PollReport::default()).await?;
+                    let is_urgent = |visit: &DeferredVisit| visit.may_hide_messages && Instant::now() < urgency_end;
+                    self.run_urgent_visits(is_urgent, FETCH_TIMEOUT, &mut PollReport::default()).await?;
                 }
                 match sessions.iter().any(needs_retry) {
                     true => interval = backoff.next_delay(&mut rng).min(interval),

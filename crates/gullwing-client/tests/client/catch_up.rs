@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::receive::{assert_acknowledged, save_daily_texts};
-use crate::user::{TIMEOUT, User, create_conversation};
+use crate::user::{User, create_conversation};
 
 /// The longest deferral, and a margin for the requests.
 const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(620);
