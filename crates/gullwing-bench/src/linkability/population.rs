@@ -284,28 +284,31 @@ impl User {
         loop {
             // A failed send or poll is part of the experiment: the next poll retries what is pending.
             tokio::select! {
-                    () = self.deliveries.notified() => {
-                        if self.rng.random_bool(REPLY_PROBABILITY) {
-                            send_time = send_time.min(self.draw_time(MEAN_REPLY_DELAY_S));
-                        }
-                    }
-                    () = sleep_until(send_time) => {
-                        let is_second = self.population.has_second_mailbox() && self.rng.random();
-            let contact = if is_second { SECOND_NAME } else { PARTNER_NAME };
-            let _report = self.client.send(contact, b"message", TIMEOUT).await;
-                        send_time = self.draw_time(conversation_gap_s);
-                    }
-                    () = sleep_until(poll_time), if is_polling => {
-                        if self.get_absence().is_none_or(|absence| !absence.contains(&Instant::now())) {
-                            let _report = self.client.poll(self.population.get_poll_mode(), TIMEOUT).await;
-                        }
-                        poll_time = self.draw_time(MEAN_POLL_INTERVAL_S);
+                () = self.deliveries.notified() => {
+                    if self.rng.random_bool(REPLY_PROBABILITY) {
+                        send_time = send_time.min(self.draw_time(MEAN_REPLY_DELAY_S));
                     }
                 }
+                () = sleep_until(send_time) => {
+                    self.send_message().await;
+                    send_time = self.draw_time(conversation_gap_s);
+                }
+                () = sleep_until(poll_time), if is_polling => {
+                    if self.get_absence().is_none_or(|absence| !absence.contains(&Instant::now())) {
+                        let _report = self.client.poll(self.population.get_poll_mode(), TIMEOUT).await;
+                    }
+                    poll_time = self.draw_time(MEAN_POLL_INTERVAL_S);
+                }
+            }
             if is_polling {
                 self.client.suspend();
             }
         }
+    }
+
+    async fn send_message(&mut self) {
+        let is_second = self.population.has_second_mailbox() && self.rng.random();
+        let _report = self.client.send(if is_second { SECOND_NAME } else { PARTNER_NAME }, b"message", TIMEOUT).await;
     }
 
     fn get_absence(&self) -> Option<Range<Instant>> {

@@ -75,6 +75,8 @@ pub(crate) struct Plan {
     pub is_explicit: bool,
     /// The phase of the guard and the middle, if the poll has chosen one for all its addresses.
     pub forwarding_phase: Option<Phase>,
+    /// Whether the guards of a reply are deferred, so that it needs no others.
+    pub avoids_reply_guards: bool,
     /// The relays that this session must not ask.
     pub deferral: Option<Deferral>,
     /// The stored deferral, if it no longer applies. This session completes what it left undone.
@@ -125,7 +127,7 @@ impl Plan {
         !self.is_unvisited() && self.deferral.as_ref().is_some_and(Deferral::needs_visit)
     }
 
-    fn needs_deferred_visit(&self) -> bool {
+    pub(crate) fn needs_deferred_visit(&self) -> bool {
         self.deferral.iter().chain(&self.ended_deferral).any(Deferral::needs_visit)
     }
 
@@ -161,6 +163,7 @@ impl Plan {
             is_explicit,
             forwarding_phase: None,
             ended_deferral: None,
+            avoids_reply_guards: false,
             scope: Scope::Top(0),
             deferral,
             address,

@@ -56,28 +56,37 @@ pub(super) fn open_sessions(
     }
     plans.retain(|plan| !plan.is_awaiting_deferred_visit());
     sort_plans(&mut plans);
-    // A subscription needs the usual guard, so it cannot make way for an urgent address.
-    let urgent_epoch = plans
+    // A subscription needs the usual guard, so it cannot make way for an address whose deferral has ended.
+    let due_epoch = plans
         .first()
-        .filter(|plan| get_urgency(plan) != Urgency::None && purpose != Purpose::Follow)
+        .filter(|plan| {
+            get_urgency(plan) != Urgency::None && plan.ended_deferral.is_some() && purpose != Purpose::Follow
+        })
         .map(|plan| plan.address.epoch);
     let (calendar, now) = (client.parameters().calendar, client.router().now());
+    let select_phase = |epoch| calendar.select_forwarding_phase(now, &[epoch, due_epoch.unwrap_or(epoch)]);
+    // A guard that stores the current epoch could see the client poll and its reply arrive. Such a visit stays deferred.
+    plans.retain(|plan| {
+        is_immediate
+            || !plan.needs_deferred_visit()
+            || select_phase(plan.address.epoch) != Some(calendar.get_epoch(now).phase())
+    });
     let epochs: Vec<_> = plans.iter().map(|plan| plan.address.epoch).collect();
     let common_phase = calendar.select_forwarding_phase(now, &epochs).filter(|_| purpose != Purpose::Follow);
     for plan in &mut plans {
         let epoch = plan.address.epoch;
-        let select_own_phase = || calendar.select_forwarding_phase(now, &[epoch, urgent_epoch.unwrap_or(epoch)]);
         plan.forwarding_phase =
-            if avoids_overlaps { common_phase.or_else(select_own_phase) } else { Some((epoch + 1).phase()) };
+            if avoids_overlaps { common_phase.or_else(|| select_phase(epoch)) } else { Some((epoch + 1).phase()) };
     }
     // Opening a session records its guard and middle.
     let mut sessions: Vec<_> = plans.into_iter().map(|plan| Session::open(client, plan)).collect();
     let are_phases_distinct =
         epochs.iter().map(|epoch| epoch.phase()).chain([calendar.get_forwarding_phase(now)]).all_unique();
     if !is_immediate && !are_phases_distinct {
-        let is_first_due = urgent_epoch.is_some() && sessions[0].plan().ended_deferral.is_some();
+        let is_first_due = due_epoch.is_some();
         let overlaps = list_overlapping_relays(client, &sessions, is_first_due);
-        for (session, relays) in sessions.iter_mut().zip(overlaps) {
+        for (index, (session, relays)) in sessions.iter_mut().zip(overlaps).enumerate() {
+            session.plan_mut().avoids_reply_guards = index > 0 || !is_first_due;
             defer_relays(client, session.plan_mut(), relays)?;
         }
     }
@@ -101,7 +110,8 @@ pub(super) fn sort_plans(plans: &mut [Plan]) {
 /// Returns, for each of `sessions`, the relays whose operator has another role. With `is_first_due`, the first one
 /// ignores earlier contacts, which could otherwise postpone it until it expires.
 fn list_overlapping_relays(client: &Client, sessions: &[Session<'_>], is_first_due: bool) -> Vec<Vec<RelayIndex>> {
-    let send_guard_operators = client.router().list_reply_guard_operators();
+    let send_guard_operators =
+        client.router().list_reply_guard_operators(is_first_due.then(|| sessions[0].plan().address.epoch));
     let mut forwarders: Vec<_> =
         sessions.iter().map(|session| list_forwarders(session, &send_guard_operators)).collect();
     if is_first_due {
@@ -111,7 +121,7 @@ fn list_overlapping_relays(client: &Client, sessions: &[Session<'_>], is_first_d
     for (index, session) in sessions.iter().enumerate().filter(|(_, session)| !session.plan().predates_mailbox()) {
         let plan = session.plan();
         let needs_all = plan.scope == Scope::All && get_urgency(plan) != Urgency::None;
-        for relay in plan.list_relays().into_iter().chain(plan.acknowledgements.iter().map(|entry| entry.relay)) {
+        for relay in list_destinations(plan) {
             let is_needed = needs_all
                 || plan.is_first_choice(relay)
                 || plan.acknowledgements.iter().any(|entry| entry.relay == relay);
@@ -120,7 +130,6 @@ fn list_overlapping_relays(client: &Client, sessions: &[Session<'_>], is_first_d
     }
     // Every address gets its likely holders before any gets the rest of its list.
     requests.sort_unstable();
-    requests.dedup();
     let (mut assignments, mut overlaps) = (BTreeMap::new(), vec![Vec::new(); sessions.len()]);
     for (_, index, relay) in requests {
         let Some(operator) = sessions[index].plan().directory.get_relay(relay).map(|entry| entry.operator) else {
@@ -133,20 +142,23 @@ fn list_overlapping_relays(client: &Client, sessions: &[Session<'_>], is_first_d
     overlaps
 }
 
-/// Returns the relays of `session` whose operator is a guard or a middle of the client. Near expiry these are only the
-/// k-1 most harmful, since the others then include an honest holder of each envelope.
+/// Returns the relays of `session` whose operator is a guard or a middle of the client. Near expiry these are at
+/// most k-1 guards, so that the others include an honest holder of each envelope.
 fn list_forwarders(session: &Session<'_>, send_guard_operators: &[AccountId]) -> Vec<RelayIndex> {
     let plan = session.plan();
-    let get_overlap = |&relay: &RelayIndex| {
-        let is_send_guard = send_guard_operators.contains(&plan.directory.get_relay(relay)?.operator);
-        let overlap = session.get_overlap(relay);
-        (is_send_guard || overlap.is_some())
-            .then_some((Reverse((overlap == Some(Overlap::Guard), is_send_guard)), relay))
+    let (min_overlap, max_count) = match plan.is_near_expiry() {
+        true => (Overlap::Guard, usize::from(plan.coding().required_count) - 1),
+        false => (Overlap::Middle, usize::MAX),
     };
-    let max_count = if plan.is_near_expiry() { usize::from(plan.coding().required_count) - 1 } else { usize::MAX };
-    let forwarders = plan.list_relays().iter().filter_map(get_overlap).sorted_by_key(|&(harm, _)| harm);
-    let acknowledged_relays = plan.acknowledgements.iter().filter_map(|entry| get_overlap(&entry.relay));
-    forwarders.take(max_count).chain(acknowledged_relays).map(|(_, relay)| relay).collect()
+    let is_forwarder = |&relay: &RelayIndex| {
+        session.get_overlap(relay) >= Some(min_overlap)
+            || plan.directory.get_relay(relay).is_some_and(|entry| send_guard_operators.contains(&entry.operator))
+    };
+    list_destinations(plan).filter(is_forwarder).take(max_count).collect()
+}
+
+fn list_destinations(plan: &Plan) -> impl Iterator<Item = RelayIndex> {
+    plan.list_relays().into_iter().chain(plan.acknowledgements.iter().map(|entry| entry.relay)).unique()
 }
 
 /// Adds `relays` to the deferral of `plan`. It is stored before anything is sent, so that a restart cannot lose it.

@@ -256,6 +256,7 @@ impl<'a> Session<'a> {
                 .collect::<Result<Vec<_>, _>>()
         })?;
         if !deliveries.is_empty()
+            && !self.plan.avoids_reply_guards
             && let Err(error) = self.client.router().record_delivery(self.plan.address.epoch)
         {
             tracing::warn!(%error, "the time of a delivery was not saved");
@@ -315,6 +316,7 @@ impl<'a> Session<'a> {
             late_count => {
                 late_count >= required_count
                     || !self.has_enough_answers()
+                    || self.may_have_hidden_messages()
                     || self.assembler.iter().any(can_be_completed)
             }
         }

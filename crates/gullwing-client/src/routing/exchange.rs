@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use self::request::PendingRequest;
 use super::circuit::{CircuitId, Delivery, Hop};
 use super::overlap::{Contact, Overlap};
+use super::sample::PRIMARY_GUARD_COUNT;
 use super::{Priority, Router, RoutingError, State};
 
 /// The most responses queued for one exchange, about 3 MB. Further ones are dropped and requested again.
@@ -85,7 +86,7 @@ impl Exchange {
             let current_epoch = state.directory.parameters().calendar.get_epoch(core.get_time(state));
             state.circuits.acquire_circuit(circuit_id);
             state.circuits.remove_idle_before(current_epoch - 1);
-            // The expected guard and middle are recorded now, so that exchanges opened together avoid each other's.
+            // The expected guard, its spare and the middle are recorded now, for the exchanges opened with this one.
             let guards = state.samples.get_guards(&state.directory, circuit_id.guard_set);
             let circuit = state.circuits.get_circuit(circuit_id);
             let middles = circuit.get_middles(&mut state.samples, &state.directory, core.clock.now());
@@ -95,7 +96,7 @@ impl Exchange {
             let middle = middles.iter().min_by_key(get_use);
             let connected_guard = state.links.find_responsive_link(&guards, Instant::now()).map(|link| &link.guard);
             let next_guard = guards.iter().find(|&&guard| state.links.get_failure_time(guard).is_none());
-            let expected_guards = connected_guard.or(guards.first()).into_iter().chain(connected_guard.or(next_guard));
+            let expected_guards = guards.iter().take(PRIMARY_GUARD_COUNT).chain(connected_guard.or(next_guard));
             let guard_contacts = expected_guards.map(|&guard| (guard, Contact::Guard));
             for (relay, contact) in
                 guard_contacts.chain(middle.map(|&middle| (middle, Contact::Middle(circuit_id.key))))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::{Direction, DirectoryView, GuardHalf, OperatorClass, RelayIndex};
 use gullwing_protocol::signature::AccountId;
-use gullwing_protocol::time::{Epoch, Phase, Timestamp};
+use gullwing_protocol::time::{Epoch, Timestamp};
 use itertools::Itertools as _;
 
 use super::{Core, Router, RoutingOptions, State};
@@ -74,14 +74,16 @@ impl Router {
         OperatorClass { phase: phase.expect("one epoch excludes only one phase"), direction }
     }
 
-    /// Returns the operators of the guards that a send would connect to, in any phase that may carry a reply.
-    pub(crate) fn list_reply_guard_operators(&self) -> Vec<AccountId> {
-        let storage_phase = self.get_current_epoch().phase();
+    /// Returns the operators of the guards that a send would connect to now, and after a delivery from `delivery_epoch`.
+    pub(crate) fn list_reply_guard_operators(&self, delivery_epoch: Option<Epoch>) -> Vec<AccountId> {
+        let select_phase = |epoch| {
+            self.genesis().parameters.calendar.select_forwarding_phase(self.now(), &[self.get_current_epoch(), epoch])
+        };
+        let phases =
+            delivery_epoch.and_then(select_phase).into_iter().chain([self.get_current_class(Direction::Send).phase]);
         let state = &mut *self.core().state.lock();
         let mut guards = Vec::new();
-        for (phase, half) in
-            Phase::ALL.into_iter().filter(|phase| *phase != storage_phase).cartesian_product([false, true])
-        {
+        for (phase, half) in phases.cartesian_product([false, true]) {
             let class = OperatorClass { phase, direction: Direction::Send };
             let sample =
                 state.samples.get_guards(&state.directory, GuardSet::new(class, GuardHalf(half), self.options()));

@@ -26,7 +26,7 @@ pub(super) const SAMPLES: Table<(), Samples> = Table::new("relay_samples");
 pub(super) const SAMPLE_LENGTH: usize = 5;
 /// The number of leading guards whose operators are the last choice as middles. A hedged request could otherwise
 /// reach one operator both from the client and with its destinations.
-const PRIMARY_GUARD_COUNT: usize = 2;
+pub(super) const PRIMARY_GUARD_COUNT: usize = 2;
 const INITIAL_GROWTH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The rate limit of a sample's growth. The interval doubles with each added relay, so blocking a client for a day
