@@ -45,7 +45,8 @@ whole writes and has no congestion window, which favours it. In an earlier attem
 | Packets to and from devices in the small workload, MTU 1,500 | 258,000 | 191,000 |
 | All packets in it | 509,000 | 442,000 |
 | Payload bytes per device in it | 8,352 | 9,266 |
-| `bandwidth`, MB idle / active, one seed (7d775e2) | 0.83 / 1.83 | 0.89 / 1.94 |
+| `bandwidth`, MB idle / active, seed 3 (295334f) | 0.83 / 1.90 | 0.89 / 1.97 |
+| The same, seeds 1 and 2 | | 0.79 / 1.91, 0.73 / 1.84 |
 | Empty poll, three simultaneous pairs, µs | 778, 835, 845 | 890, 682, 785 |
 | Messages per core-second in those | 560, 579, 453 | 607, 544, 478 |
 
@@ -57,6 +58,8 @@ The byte counts are of payload, so they include a session's headers and acknowle
   were hedged instead of 66. `rollover.toml` then had a p99.9 of 570 ms, 340 to 364 s of relay CPU instead of 325 to 338, and 14 to 23
   undeleted fragments. With 32, the small workload's p99.9 fell from 582 to 476 ms and its undeleted fragments from 13 to 0.
   The price is an unpaced burst: a 50 kbit/s link with a buffer of ten packets is 87% utilized, and 26% more bytes are sent than delivered.
+- **A hello of 360 bytes and a header of 20.** Seed 3's active day was 2.03 MB. With 288 and 9 it is 51 kB less, and the status
+  in the handshake lists at most 106 silent relays instead of 160. A longer one costs the saved round trip.
 - **Karn's rule alone.** At 20% loss almost no segment gave a round-trip sample, the timeout stayed at its longest, and a
   session failed. An acknowledgement now names the transmission.
 - **Acknowledging every response.** Unlike TCP's, each acknowledgement wakes the guard. A single response now goes
