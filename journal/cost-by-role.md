@@ -44,8 +44,21 @@ hedged copies. The second commit also has two changes that were withdrawn: 256 i
 | 768d531 | 769, 636, 704 | 453, 358, 413 | 31, 43, 53 | 31, 35, 38 | 685, 935, 595 |
 | 93d6c56 | 839, 533, 818 | 517, 411, 477 | 41, 52, 41 | 55, 55, 54 | 690, 665, 725 |
 
-The run with 533 is unexplained. The send pause (`experiments/busy-send-interval.patch`) was withdrawn because no run with it
+The run with 533 was not examined. The send pause (`experiments/busy-send-interval.patch`) was withdrawn because no run with it
 met the p99 target of 38 ms.
+
+Each change by itself, without those two, on a busy machine. Both sides of a pair ran at the same time, with two server cores
+each, a window of 128, and their files in memory.
+
+| Change | Messages per core-second: without, with | Gain |
+| --- | --- | --- |
+| Buffers | 554, 588; 606, 604; 616, 600 | Within the noise. At half the rate 298, 362; 322, 330; 317, 339 |
+| Lookups | No valid pair | Not measured |
+| Pauses | 532, 565 | 6% in one pair |
+
+In five of those nine pairs one side stalled for 4 to 35 s, as the unchanged code had once. In the one that was examined, about
+2,000 recipients built their first circuit inside the measured interval. The likely cause is that their guards had refused them
+during the burst of subscriptions, so the setup now subscribes at half the rate.
 
 ## Signature libraries
 

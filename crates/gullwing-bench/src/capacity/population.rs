@@ -21,8 +21,9 @@ use crate::timeline::Endpoint;
 
 pub(super) const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 const CONCURRENT_POLL_COUNT: usize = 8;
-/// Recipients subscribe in batches of this size, one batch per millisecond.
-const SUBSCRIPTION_BATCH_SIZE: usize = 4;
+/// Recipients subscribe in batches of this size, one batch per millisecond. A rate that saturates the servers makes
+/// guards refuse recipients, whose messages then block the closed loop.
+const SUBSCRIPTION_BATCH_SIZE: usize = 2;
 /// The time for the last subscriptions and their first polls to complete.
 const SUBSCRIPTION_DELAY: Duration = Duration::from_secs(2);
 
