@@ -86,7 +86,8 @@ pub(super) fn open_sessions(
         let is_first_due = due_epoch.is_some();
         let overlaps = list_overlapping_relays(client, &sessions, is_first_due);
         for (index, (session, relays)) in sessions.iter_mut().zip(overlaps).enumerate() {
-            session.plan_mut().avoids_reply_guards = index > 0 || !is_first_due;
+            let may_ask_send_guards = (index == 0 && is_first_due) || session.plan().is_near_expiry();
+            session.plan_mut().avoids_reply_guards = !may_ask_send_guards;
             defer_relays(client, session.plan_mut(), relays)?;
         }
     }
@@ -154,7 +155,8 @@ fn list_forwarders(session: &Session<'_>, send_guard_operators: &[AccountId]) ->
         session.get_overlap(relay) >= Some(min_overlap)
             || plan.directory.get_relay(relay).is_some_and(|entry| send_guard_operators.contains(&entry.operator))
     };
-    list_destinations(plan).filter(is_forwarder).take(max_count).collect()
+    let forwarders = list_destinations(plan).filter(is_forwarder);
+    forwarders.sorted_by_key(|&relay| Reverse(session.get_overlap(relay))).take(max_count).collect()
 }
 
 fn list_destinations(plan: &Plan) -> impl Iterator<Item = RelayIndex> {

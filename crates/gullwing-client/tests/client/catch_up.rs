@@ -217,6 +217,21 @@ async fn a_poll_shows_no_relay_two_mailboxes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_start_of_a_catch_up_does_not_ask_the_guard_of_a_reply() {
+    for seed in 0..8 {
+        let network = TestNetwork::new();
+        let (alice, bob) = (User::new(&network, 100), User::new(&network, seed));
+        alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+        bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+        save_daily_texts(&alice, 7).await;
+        let _result = poll_until_wait(&network, &bob, Full).await;
+        bob.save_text("alice", "reply").await;
+        let state = network.lock();
+        assert!(state.connections.iter().all(|guard| !state.nodes.storage.fetched_epochs.contains_key(guard)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reply_avoids_the_phase_that_stored_the_message() {
     let (network, alice, bob) = create_conversation();
     bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();

@@ -163,7 +163,8 @@ fn describe_wait(OverlapWait { duration, may_deliver_messages }: OverlapWait) ->
     let duration_s = duration.as_millis().div_ceil(1_000);
     format!(
         "Waiting {} min {} s to ask relays that could otherwise link your addresses by timing. {remainder}\n\
-         It is safe to interrupt: the next `receive` continues. `receive --no-wait` gives up this protection.",
+         If you interrupt, the next `receive` continues with all that has not expired.\n\
+         `receive --no-wait` gives up this protection.",
         duration_s / 60,
         duration_s % 60
     )
