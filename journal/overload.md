@@ -87,5 +87,5 @@ schedule lagged by 14 s, relays refused almost nothing, and 861 messages were `l
 lagged by 30 s and counted 16,052.
 
 `churn.toml --settle` at 471d233, beside seven other workloads and 20 simulator threads, lagged by 494 ms. It ended with 383 of
-40,244 messages unsaved, 1 `lost` and 38 `late_deletion`. Saves nearly stopped between 60 and 80 s, and that was not diagnosed. A
+40,244 messages unsaved, 1 `lost` and 38 `late_deletion`. Saves nearly stopped between 60 and 80 s, which `save-stall.md` explains. A
 second run without that load lagged by 8 ms, saved everything and had no violation.

@@ -46,3 +46,22 @@ The first test for a stale directory compared only preference lists, and tolerat
 candidates of a past epoch that had returned while the phone slept, because an epoch with no active relay left to ask
 opens no session at all. `keeps_an_epoch_open_while_the_honest_holders_are_inactive` caught it. A poll now plans every
 address again when the directory changes under it.
+
+## The tail of a delivery
+
+`poll_to_delivered` on `rollover.toml` had risen from 958 ms at the `baseline` tag to 1,483 ms. I traced every attempt of the
+slow polls, in runs with 30,000 to 40,000 devices.
+
+| Cause | Time to delivery | Change |
+| --- | --- | --- |
+| The first guard's process is stopped: 42 of a sample of 50 polls above 950 ms. Its kernel answers the dial, and a routine poll then waited 460 ms for the handshake. | 1,270 ms | The second and third guards get a hello at intervals of one timeout, and a dial's answer cancels no hello |
+| The first two guards | 2,370 ms | The same |
+| The guard of an idle link. It was probed only with the first retry. | 1,070 ms over datagrams | A link that was idle for 10 s is probed with the first attempt |
+| One of the top three storage relays | 230 ms more | None |
+| Batching at the relays | About 50 ms more | None |
+
+With 30,000 devices on an 8-core machine, one run each, the p99 was 1,082 ms after the first change, and 929 ms (p99.9 1,195)
+after both. These include the 150 ms that datagrams save, and the schedule lagged by 445 and 173 ms.
+
+**Not built: asking a substitute at once for a storage relay that the guard reports as silent.** The guard would see the extra
+cell. By varying its reports it could find the relays of a client's mailbox.

@@ -69,6 +69,8 @@ pub(super) struct GuardLink {
     /// The relays that the guard's last status reported as silent. They affect only paths through this guard.
     pub silent_relays: Vec<RelayIndex>,
     pub last_received_at: Instant,
+    /// Whether a guard of its set had just refused the client when it was started.
+    pub follows_refusal: bool,
     /// When the guard last refused a session.
     pub refused_at: Option<Instant>,
     /// The extension of this link's timers for the queueing delay in the guard's last status.
@@ -249,13 +251,20 @@ impl GuardLinks {
     }
 
     /// Starts to connect to `guard`.
-    pub(crate) fn start_link(&mut self, core: &Arc<Core>, guard: &RelayEntry, set: GuardSet, now: Instant) {
+    pub(crate) fn start_link(
+        &mut self,
+        core: &Arc<Core>,
+        guard: &RelayEntry,
+        set: GuardSet,
+        follows_refusal: bool,
+        now: Instant,
+    ) {
         let id = LinkId(self.next_id);
         self.next_id += 1;
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
         let transport = self.select_transport(core, guard.index, set, now);
-        let is_hedge =
-            self.links.iter().any(|link| link.set == set && link.has_pending_hello() && link.started_at < now);
+        let is_hedge = follows_refusal
+            || self.links.iter().any(|link| link.set == set && link.has_pending_hello() && link.started_at < now);
         let task = LinkTask { core: core.clone(), id, guard: guard.index, set, transport, is_hedge };
         self.links.reserve_exact(1);
         self.links.push(GuardLink {
@@ -269,6 +278,7 @@ impl GuardLinks {
             status: None,
             silent_relays: Vec::new(),
             last_received_at: now,
+            follows_refusal,
             refused_at: None,
             queueing_allowance: Duration::ZERO,
             probe_sent_at: None,

@@ -21,6 +21,8 @@ pub(super) const FAILURE_MEMORY: Duration = Duration::from_secs(120);
 const HANDSHAKE_BACKOFFS_MS: [u64; 3] = [0, 700, 1400];
 /// The least such delay of a background operation. It exceeds the time that an overloaded guard takes to refuse.
 const MIN_BACKGROUND_BACKOFF: Duration = Duration::from_millis(250);
+/// The least such delay after a refusal, when an unanswered hello is more likely queued than lost.
+const REFUSED_HELLO_BACKOFF: Duration = Duration::from_millis(700);
 
 /// One operation's need for a guard link.
 pub(super) struct LinkQuery<'a> {
@@ -141,7 +143,7 @@ impl Core {
             let next_guard = find_next_guard(&state.links, refusals, &guards, query, now)
                 .filter(|&guard| open_rank.is_none_or(|rank| get_refusal_rank(guard) < rank));
             if let Some(guard) = next_guard.and_then(|guard| state.directory.get_relay(guard)) {
-                state.links.start_link(self, guard, query.set, now);
+                state.links.start_link(self, guard, query.set, refusals.is_some(), now);
             } else if !(can_grow && state.samples.try_grow_guards(query.set, self.clock.now())) {
                 if let Some(link_id) = select_open_link(&mut state.links, &guards, now) {
                     return LinkSelection::Ready(link_id);
@@ -198,8 +200,9 @@ fn get_hedge_time(
     if priority == Priority::Background && handshake_count > 0 {
         backoff = backoff.max(MIN_BACKGROUND_BACKOFF);
     }
-    // A hello is cheap to refuse.
-    if connecting_links().count() < MAX_HELLO_COUNT && connecting_links().all(GuardLink::has_pending_hello) {
+    if connecting_links().any(|link| link.follows_refusal && link.has_pending_hello()) {
+        backoff = backoff.max(REFUSED_HELLO_BACKOFF);
+    } else if connecting_links().count() < MAX_HELLO_COUNT && connecting_links().all(GuardLink::has_pending_hello) {
         backoff = Duration::ZERO;
     }
     (handshake_count > 0 || connecting_links().count() >= parallel_count)

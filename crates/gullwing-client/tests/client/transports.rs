@@ -102,6 +102,18 @@ async fn a_slow_guard_gets_no_second_handshake() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_refused_client_waits_for_a_slow_guard() {
+    let guards = find_receive_guards().await;
+    let (network, _alice, bob) = create_conversation();
+    network.lock().faults.datagrams = DatagramDelivery::Complete;
+    network.lock().faults.guards_refusing_connections.insert(guards[0]);
+    network.lock().faults.handshake_delays.insert(guards[1], Duration::from_millis(500));
+    assert!(bob.run_poll(PollMode::Routine).await.is_complete);
+    assert!(!network.lock().hellos.contains(&guards[2]));
+    assert!(network.lock().connections.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_paused_guard_costs_a_routine_poll_one_timeout() {
     let guards = find_receive_guards().await;
     for paused_count in 0..=2 {

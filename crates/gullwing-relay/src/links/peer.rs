@@ -18,10 +18,6 @@ const MAX_BACKOFF_TICKS: u32 = 3;
 /// Ticks after the last request for which a failure is remembered. It exceeds the time in which the directory
 /// marks a silent relay inactive.
 const DEMAND_TICKS: u32 = 480;
-/// Ticks for which a peer counts as slow after it has answered a request that had timed out.
-const SLOW_TICKS: u32 = 240;
-/// The multiple of the timeouts that a slow peer gets. Refusing its requests would add their retries to the overload.
-const SLOW_TIMEOUT_FACTOR: u32 = 3;
 
 /// What a tick requires of the link table.
 #[derive(Debug, PartialEq, Eq)]
@@ -44,35 +40,28 @@ pub(super) struct Peer {
     demand_ticks: u32,
     backoff_ticks: u32,
     failure_count: u32,
-    slow_ticks: u32,
 }
 
 impl Peer {
     /// Records a request and returns whether it may be sent.
     pub(super) fn admit_request(&mut self) -> bool {
         self.demand_ticks = DEMAND_TICKS;
-        self.backoff_ticks == 0 && *self.silent_ticks.get_or_insert(0) < UNREACHABLE_TICKS * self.get_timeout_factor()
-    }
-
-    fn get_timeout_factor(&self) -> u32 {
-        if self.slow_ticks > 0 { SLOW_TIMEOUT_FACTOR } else { 1 }
+        self.backoff_ticks == 0 && *self.silent_ticks.get_or_insert(0) < UNREACHABLE_TICKS
     }
 
     /// Returns whether a probe is unanswered after a tick, or the peer has refused a new connection.
     pub(super) fn is_silent(&self) -> bool {
-        self.silent_ticks.is_some_and(|ticks| ticks > PROBE_TICKS * self.get_timeout_factor()) || self.failure_count > 1
+        self.silent_ticks.is_some_and(|ticks| ticks > PROBE_TICKS) || self.failure_count > 1
     }
 
     /// Returns whether no timeout is running.
     pub(super) fn is_idle(&self) -> bool {
-        self.silent_ticks.is_none() && self.demand_ticks == 0 && self.backoff_ticks == 0 && self.slow_ticks == 0
+        self.silent_ticks.is_none() && self.demand_ticks == 0 && self.backoff_ticks == 0
     }
 
     /// Records a handshake or cell from the peer on `link`, or in a datagram.
     pub(super) fn record_activity(&mut self, link: Option<LinkId>) {
-        let is_late = self.silent_ticks.is_some_and(|ticks| (UNREACHABLE_TICKS..LINK_TIMEOUT_TICKS).contains(&ticks));
-        let slow_ticks = if is_late { SLOW_TICKS } else { self.slow_ticks };
-        *self = Self { link: link.or(self.link), slow_ticks, ..Self::default() };
+        *self = Self { link: link.or(self.link), ..Self::default() };
     }
 
     /// Records that the link was refused or closed. The next attempt fails just as quickly, so it is made on demand.
@@ -87,11 +76,9 @@ impl Peer {
     pub(super) fn handle_tick(&mut self, extension_ticks: u32) -> Option<PeerAction> {
         self.demand_ticks = self.demand_ticks.saturating_sub(1);
         self.backoff_ticks = self.backoff_ticks.saturating_sub(1);
-        self.slow_ticks = self.slow_ticks.saturating_sub(1);
-        let datagram_timeout_ticks = DATAGRAM_TIMEOUT_TICKS * self.get_timeout_factor() + extension_ticks;
+        let datagram_timeout_ticks = DATAGRAM_TIMEOUT_TICKS + extension_ticks;
         let Some(silent_ticks) = &mut self.silent_ticks else {
-            return (self.link.is_none() && self.demand_ticks == 0 && self.slow_ticks == 0)
-                .then_some(PeerAction::Remove);
+            return (self.link.is_none() && self.demand_ticks == 0).then_some(PeerAction::Remove);
         };
         *silent_ticks += 1;
         if silent_ticks.is_multiple_of(LINK_TIMEOUT_TICKS)
@@ -129,22 +116,6 @@ mod tests {
         peer.admit_request();
         assert_eq!(run_ticks(&mut peer, UNREACHABLE_TICKS - 1), [PeerAction::Probe, PeerAction::Reconnect]);
         assert!(peer.admit_request());
-    }
-
-    #[test]
-    fn extends_the_timeout_of_a_peer_that_recently_answered_late() {
-        for (idle_ticks, timeout_factor) in [(1, SLOW_TIMEOUT_FACTOR), (SLOW_TICKS, 1)] {
-            let mut peer = Peer::default();
-            peer.admit_request();
-            run_ticks(&mut peer, UNREACHABLE_TICKS);
-            peer.record_activity(None);
-            assert_eq!(run_ticks(&mut peer, idle_ticks).contains(&PeerAction::Remove), idle_ticks == SLOW_TICKS);
-            for _ in 0..UNREACHABLE_TICKS * timeout_factor {
-                assert!(peer.admit_request());
-                peer.handle_tick(0);
-            }
-            assert!(!peer.admit_request() && peer.is_silent());
-        }
     }
 
     #[test]

@@ -1,13 +1,12 @@
 //! Requests to peers over lossy links: batching per peer, flow control, retransmission and failure detection.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::hash::encode_value;
-use gullwing_runtime::median_filter::MedianFilter;
 use parking_lot::Mutex;
 use rand::Rng as _;
 use rand::rngs::StdRng;
@@ -24,6 +23,8 @@ const TRANSMISSION_COUNT: u32 = 3;
 /// The bounds of the retransmission interval, which is otherwise three times the median round-trip time.
 const MIN_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(700);
 const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(3);
+/// The number of peers whose round-trip times form the median. Missing ones count as zero.
+const SAMPLED_PEER_COUNT: usize = 15;
 /// For how long after a timeout requests to a silent peer fail without being sent.
 const SILENCE_BACKOFF: Duration = Duration::from_secs(2);
 /// The expected length of the responses that one peer may have outstanding, in bytes: about 48 cells.
@@ -98,9 +99,8 @@ impl Default for Peer {
 #[derive(Default)]
 struct RpcState {
     next_id: u32,
-    round_trip_times: MedianFilter<15>,
-    /// Its next responses are not sampled, so that one peer has at most every second sample.
-    last_sampled_peer: Option<RelayIndex>,
+    /// The latest sample of each of the peers that answered last, newest first.
+    round_trip_times: VecDeque<(RelayIndex, Duration)>,
     peers: BTreeMap<RelayIndex, Peer>,
     pending_requests: HashMap<(RelayIndex, u32), oneshot::Sender<Response>>,
     outbox: BTreeMap<RelayIndex, Vec<Vec<u8>>>,
@@ -149,8 +149,11 @@ impl Rpc {
         let traffic_class = request.get_traffic_class();
         let message = Message::Request { id, group, request };
         // A helper may wait for a timeout of its own before it answers.
-        let interval = (self.get_round_trip_time() * 3).clamp(MIN_RETRANSMISSION_INTERVAL, MAX_RETRANSMISSION_INTERVAL)
-            * if is_term { TRANSMISSION_COUNT + 1 } else { 1 };
+        let interval = if is_term {
+            MIN_RETRANSMISSION_INTERVAL * (TRANSMISSION_COUNT + 1)
+        } else {
+            (self.get_round_trip_time() * 3).clamp(MIN_RETRANSMISSION_INTERVAL, MAX_RETRANSMISSION_INTERVAL)
+        };
         for _ in 0..TRANSMISSION_COUNT {
             self.queue_message(peer, &message, traffic_class);
             if let Ok(response) = timeout(interval, &mut receiver).await {
@@ -166,14 +169,17 @@ impl Rpc {
 
     /// Returns the median of the recent round-trip times, which include the queueing delays of both ends.
     pub(crate) fn get_round_trip_time(&self) -> Duration {
-        self.state.lock().round_trip_times.compute_median()
+        let samples = &self.state.lock().round_trip_times;
+        let mut times: [_; SAMPLED_PEER_COUNT] =
+            std::array::from_fn(|index| samples.get(index).map_or(Duration::ZERO, |&(_, time)| time));
+        *times.select_nth_unstable(SAMPLED_PEER_COUNT / 2).1
     }
 
     fn record_round_trip_time(&self, peer: RelayIndex, round_trip_time: Duration) {
-        let mut state = self.state.lock();
-        if state.last_sampled_peer.replace(peer) != Some(peer) {
-            state.round_trip_times.add_sample(round_trip_time);
-        }
+        let samples = &mut self.state.lock().round_trip_times;
+        samples.retain(|&(other_peer, _)| other_peer != peer);
+        samples.push_front((peer, round_trip_time));
+        samples.truncate(SAMPLED_PEER_COUNT);
     }
 
     fn register_request(&self, peer: RelayIndex) -> (u32, oneshot::Receiver<Response>) {
@@ -236,5 +242,19 @@ impl Rpc {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_minority_of_slow_peers_does_not_raise_the_round_trip_time() {
+        let rpc = Rpc::new(&mut rand::make_rng(), ReplicationMetrics::register(&mut Default::default()));
+        let (short_time, long_time) = (Duration::from_millis(50), Duration::from_secs(2));
+        (0..9).for_each(|index| rpc.record_round_trip_time(RelayIndex(index), short_time));
+        (0..100).for_each(|index| rpc.record_round_trip_time(RelayIndex(index % 4), long_time));
+        assert_eq!(rpc.get_round_trip_time(), short_time);
     }
 }

@@ -281,11 +281,11 @@ impl Cluster {
         }
     }
 
-    /// Returns the sum of a counter over all relays.
     pub fn set_queueing_delay(&self, delay: Duration) {
         self.links.lock().queueing_delay = delay;
     }
 
+    /// Returns the sum of a counter over all relays.
     pub fn read_counter(&self, name: &str) -> u64 {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.registry).unwrap();

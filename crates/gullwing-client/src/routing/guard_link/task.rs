@@ -25,7 +25,7 @@ pub(super) struct LinkTask {
     pub guard: RelayIndex,
     pub set: GuardSet,
     pub transport: Transport,
-    /// Whether an earlier hello to another guard is unanswered.
+    /// Whether an earlier hello to another guard is unanswered, or a guard has just refused the client.
     pub is_hedge: bool,
 }
 
