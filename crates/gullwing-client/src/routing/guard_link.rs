@@ -37,6 +37,9 @@ pub(super) const MAX_HELLO_COUNT: usize = 3;
 const MIN_LINK_LIFETIME: Duration = Duration::from_secs(1);
 /// The most cells queued for one guard, about 1.4 MB. Further cells are dropped and later retransmitted.
 const QUEUE_CAPACITY: usize = 1024;
+/// A handshake waits for a busy device's CPU about four times. The rest is a margin.
+const SCHEDULING_DELAY_FACTOR: u32 = 16;
+const MAX_SCHEDULING_ALLOWANCE: Duration = Duration::from_secs(3);
 /// A request and its response wait in five relay queues. The rest is a margin, since a guard reports a median.
 const QUEUEING_DELAY_FACTOR: u32 = 16;
 /// Bounds how much a guard can slow its own replacement by reporting a queueing delay.
@@ -71,6 +74,8 @@ pub(super) struct GuardLink {
     pub last_received_at: Instant,
     /// Whether a guard of its set had just refused the client when it was started.
     pub follows_refusal: bool,
+    /// The extension of its handshake timers for the time that its task waited for the CPU. `None` while it waits.
+    scheduling_allowance: Option<Duration>,
     /// When the guard last refused a session.
     pub refused_at: Option<Instant>,
     /// The extension of this link's timers for the queueing delay in the guard's last status.
@@ -129,6 +134,12 @@ impl GuardLink {
     /// Returns whether the link is connecting, and the next guard should wait for it.
     pub(crate) fn is_awaited(&self) -> bool {
         self.opened_at.is_none() && (!self.has_failed_hello || self.handshake_started_at.is_some())
+    }
+
+    /// Returns the extension of the handshake timers. On a busy device, a hedge would only add to the delay.
+    pub(crate) fn get_scheduling_allowance(&self) -> Duration {
+        self.scheduling_allowance
+            .unwrap_or_else(|| MAX_SCHEDULING_ALLOWANCE.min(self.started_at.elapsed() * SCHEDULING_DELAY_FACTOR))
     }
 
     /// Returns whether the link is connecting, and began with a hello alone.
@@ -279,6 +290,7 @@ impl GuardLinks {
             silent_relays: Vec::new(),
             last_received_at: now,
             follows_refusal,
+            scheduling_allowance: None,
             refused_at: None,
             queueing_allowance: Duration::ZERO,
             probe_sent_at: None,
@@ -289,6 +301,13 @@ impl GuardLinks {
             queue,
             _task: AbortOnDropHandle::new(tokio::spawn(task.run(guard.node.clone(), frames))),
         });
+    }
+
+    /// Records that the task of link `id` has started, and returns the timeout of its hello.
+    fn record_task_start(&mut self, id: LinkId) -> Duration {
+        let allowance =
+            self.get_link_mut(id).map(|link| *link.scheduling_allowance.insert(link.get_scheduling_allowance()));
+        self.round_trip.get_timeout() + allowance.unwrap_or_default()
     }
 
     /// Starts the handshake of link `id`, and cancels the dials to the guards in `less_preferred`. If

@@ -193,7 +193,9 @@ fn get_hedge_time(
     let connecting_links =
         || guards.iter().filter_map(|&guard| links.find_link(guard)).filter(|link| link.opened_at.is_none());
     let awaited_links = connecting_links().filter(|link| link.is_awaited());
-    let latest_step = awaited_links.map(|link| link.handshake_started_at.unwrap_or(link.started_at)).max()?;
+    let latest_step = awaited_links
+        .map(|link| link.handshake_started_at.unwrap_or(link.started_at) + link.get_scheduling_allowance())
+        .max()?;
     let handshake_count = connecting_links().filter(|link| link.handshake_started_at.is_some()).count();
     let hedge_count = handshake_count.saturating_sub(parallel_count);
     let mut backoff = Duration::from_millis(HANDSHAKE_BACKOFFS_MS[hedge_count.min(HANDSHAKE_BACKOFFS_MS.len() - 1)]);

@@ -114,6 +114,19 @@ async fn a_refused_client_waits_for_a_slow_guard() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_device_does_not_blame_its_guard() {
+    let guard = find_receive_guards().await[0];
+    let (network, _alice, bob) = create_conversation();
+    network.lock().faults.datagrams = DatagramDelivery::Complete;
+    network.lock().faults.handshake_delays.insert(guard, Duration::from_millis(300));
+    // Time advances after the poll has spawned the link's task, and before that task runs.
+    let (report, ()) = tokio::join!(bob.run_poll(PollMode::Routine), tokio::time::advance(Duration::from_millis(100)));
+    assert!(report.is_complete);
+    assert_eq!(network.lock().hellos, [guard]);
+    assert!(network.lock().connections.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_paused_guard_costs_a_routine_poll_one_timeout() {
     let guards = find_receive_guards().await;
     for paused_count in 0..=2 {

@@ -35,10 +35,10 @@ enum HelloFailure {
 
 impl LinkTask {
     pub(super) async fn connect_to_guard(&self, node: &NodeDescriptor) -> io::Result<Connection> {
+        let hello_timeout = self.core.state.lock().links.record_task_start(self.id);
         if self.transport == Transport::Tcp {
             return self.connect_tcp(node, false).await;
         }
-        let hello_timeout = self.core.state.lock().links.round_trip.get_timeout();
         let dial_delay = match self.transport {
             Transport::Datagrams if self.is_hedge => hello_timeout * HEDGE_FALLBACK_FACTOR,
             Transport::Datagrams => hello_timeout,
@@ -65,7 +65,9 @@ impl LinkTask {
     ) -> Result<io::Result<Connection>, HelloFailure> {
         let result = self.core.network.connect_datagrams(node.id, &node.address, hello_timeout).await;
         match result.as_ref().map_err(io::Error::kind) {
-            Ok(_) | Err(io::ErrorKind::ResourceBusy) => {}
+            Ok(_) => {}
+            // The guard was only slow, and must not be sent both handshakes next time.
+            Err(io::ErrorKind::ResourceBusy) => self.core.state.lock().links.transports.record_success(self.guard),
             Err(io::ErrorKind::Unsupported) => return Err(HelloFailure::Unsupported),
             Err(_) => {
                 if let Some(link) = self.core.state.lock().links.get_link_mut(self.id) {
