@@ -223,7 +223,7 @@ async fn the_start_of_a_catch_up_does_not_ask_the_guard_of_a_reply() {
         let (alice, bob) = (User::new(&network, 100), User::new(&network, seed));
         alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
         bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
-        save_daily_texts(&alice, 7).await;
+        save_daily_texts(&alice, 5).await;
         let _result = poll_until_wait(&network, &bob, Full).await;
         bob.save_text("alice", "reply").await;
         let state = network.lock();
