@@ -19,6 +19,8 @@ holders, and a skipped holder was not paid. Commit 987f74e is the last with that
 
 ## Catching up
 
+`deferred-visits.md` describes what replaced this scheme. Commit 8726cf4 is the last with it.
+
 Three open epochs cover all phases, so some guard stores one of them. The first measurement had no gap long enough for
 one operator to store two open epochs, and nobody wrote during its outages. The `absent` population does not poll for
 almost seven epochs while messages arrive. Success against chance in percent, by coincidence, at 60 relays:

@@ -119,3 +119,14 @@ With one cover envelope forced into every poll, `gullwing-bench capacity` gave 3
 1,160, 890 and 990 (alternating runs of a development build on a loaded machine). So one costs about two empty polls.
 The fleet's mean device polls 1,291 times a day, and 40 cover envelopes add at most 6% to that. An idle phone that polls
 every 15 minutes costs about 80% more than before. A run of a few minutes with new devices contains little cover.
+
+## What else could cover a send guard
+
+These were considered with disjoint halves off. None was built or measured.
+
+| Option | Why not |
+| --- | --- |
+| Another choice of guards that ignores the pair | Two independent uniform choices already collide least. Rotating more often exposes more pairs. |
+| Cover sends | The 0.14 MB that is left of the idle budget buys about 14 a day. The model's figures are for 40 exact copies. |
+| No handshake with the spare | A quarter of the pairs, but a dead first guard then costs a timeout in the 99th percentile (`hedging.md`). |
+| Decoy handshakes with the spare | The most promising: the spare sees nothing else, so they would look real. They do nothing at a shared first guard. |
