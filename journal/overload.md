@@ -89,3 +89,28 @@ lagged by 30 s and counted 16,052.
 `churn.toml --settle` at 471d233, beside seven other workloads and 20 simulator threads, lagged by 494 ms. It ended with 383 of
 40,244 messages unsaved, 1 `lost` and 38 `late_deletion`. Saves nearly stopped between 60 and 80 s, which `save-stall.md` explains. A
 second run without that load lagged by 8 ms, saved everything and had no violation.
+
+## With client datagrams
+
+Datagram sessions and the faster guard hedges of `polling.md` made overload worse: `rollover-overload.toml` on one machine went
+from 220 `lost` to 6,290. I ran `burst.toml` with a drain of 12 s, every version in turn on each of six 8-core machines.
+
+| Version | `lost` at load 5, with all processes on the same cores | Delivered of 3,858 at load 3, with the relays on one core |
+| --- | --- | --- |
+| 8726cf4, TCP only | 0 on five machines, and 779 | mean 2,041 (1,238–2,867) |
+| Datagrams, with slower hedges after a refusal | 0, 0, 199, 1,353, 3,122, 3,260 | 1,402 (522–1,885) |
+| And handshake timers extended by the device's own scheduling delay | 0 on five machines, and 359 | 1,295 (384–2,873) |
+
+A starved device took its own delay for a silent guard, and its further hellos and TCP fallbacks kept it starved. The last row also
+forgets a guard's datagram failures when it refuses a hello, which was not measured separately. The slower hedges by themselves
+raised the second column from 890 and 1,088 to 1,581 and 1,426.
+
+**The second column is still a third below TCP's.** In one run, guards counted two to ten times as many refusals, and most admitted
+connections used TCP, so slow guards get both handshakes. Two guesses did not explain it:
+
+- **Failing over at once on a refused session.** It replaced nine retries at the same guard, with which one guard could stall routine
+  polls for 5 minutes. Staying on the guard delivered 1,685 and 1,333, against 1,581 and 1,426.
+- **A refusal over TCP teaches a client that datagrams are blocked.** Without that it delivered 1,542 against 1,421, in one run, and
+  sent more hellos on a network that does block them (`experiments/refusal-keeps-datagrams.patch`).
+
+Not tried: a longer interval between the repetitions of a hello after a refusal.

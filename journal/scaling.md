@@ -148,3 +148,19 @@ for the other four.
   still had 660,000 open files, so part of its relays' traffic used TLS links.
 - A 270-machine rehearsal of 9 minutes was launched before its binary was built, and the machines idled. The fleet run was
   thus the first on several machines to outlast the deletion deadline.
+
+## 100 machines with client datagrams
+
+One run each, before handshake timers allowed for a device's own delay (`overload.md`).
+
+| Devices per machine | Rollover p99, ms | Poll to delivered p99, ms | Schedule lag p99 | Unsaved | `lost` |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 | 454 | 809 | 4 ms | 0 | 0 |
+| 1,600, and 4 machines fail | 1,180 | 9,863 | 99 ms | 0 | 0 |
+| 2,400 | unfinished | unfinished | 6.9 s | 665 of 52,102 | 1,773 |
+| 4,000, simulated on ten further 8-core machines, and 4 fail | 126,000 | 170,000 | 16 s | 7 of 86,946 | 431 |
+
+The last run had a drain of 120 s. Until the rollover it carried the fleet's peak load per relay with each second's p99 at most
+642 ms. Then exactly ten machines, as many as simulated devices, saturated for two minutes, while the median machine was 20 to 30%
+busy. That fits the devices' hedging. They also had 40,000 devices per address, which exceeds the usual range of ephemeral UDP
+ports. The two were not separated, so the run does not show what the relays can carry.
