@@ -1,4 +1,4 @@
-//! The choice between a datagram session and TCP for each guard link. See `docs/routing.md`.
+//! The choice between a datagram session and TCP for each guard link. See `docs/client-links.md`.
 
 use gullwing_protocol::directory::{Direction, RelayIndex};
 
