@@ -47,7 +47,20 @@ hedged copies. The second commit also has two changes that were withdrawn: 256 i
 The run with 533 was not examined. The send pause (`experiments/busy-send-interval.patch`) was withdrawn because no run with it
 met the p99 target of 38 ms.
 
-Each change by itself, without those two, on a busy machine. Both sides of a pair ran at the same time, with two server cores
+The final code (a5da903) against 8726cf4 with `--deletion-timeout-s` added, alternated for 5 s each on a busy machine. It
+includes everything else that changed meanwhile, such as the clients' datagram sessions.
+
+| Load average | Messages per core-second: before, after | Saved p99 at half the rate, ms |
+| --- | --- | --- |
+| 22 | 564, 669 | 46, 41 |
+| 21 to 28 | 594, 698 | 110, 43 |
+| 41 to 63 | 532, 372 | 41, 126 |
+
+The run with 372 had a refusal per message and a saturated p99 of 1.5 s. Three more runs of the new code looked the same, each
+at a load average above 60 and on the real disk. The one that was profiled suggests slow commits. No run of the old code had
+those refusals, and the cause was not established.
+
+Each change by itself, without the withdrawn ones, on a busy machine. Both sides of a pair ran at the same time, with two server cores
 each, a window of 128, and their files in memory.
 
 | Change | Messages per core-second: without, with | Gain |
@@ -66,10 +79,11 @@ during the burst of subscriptions, so the setup now subscribes at half the rate.
 
 | Batch size | 1 | 4 | 8 | 16 | 32 | 64 |
 | --- | --- | --- | --- | --- | --- | --- |
-| ed25519-zebra on dalek's AVX-512 backend (**default**) | 25.4 | 19.9 | 16.7 | 16.8 | 14.5 | 13.6 |
+| ed25519-zebra on dalek's AVX-512 backend | 25.4 | 19.9 | 16.7 | 16.8 | 14.5 | 13.6 |
 | commonware-cryptography-curve25519 | 15.5 | 20.9 | 10.0 | 7.3 | 5.2 | 4.7 |
 
-The second also decompresses points in eight lanes. In the relays it took 159 µs per message, against 336 for zebra on
+The default build has neither: it uses zebra on AVX2, because the AVX-512 backend has shown no gain end to end.
+commonware also decompresses points in eight lanes. In the relays it took 159 µs per message, against 336 for zebra on
 AVX2. Its authors rate it as alpha, and nothing checks again what it accepts, so it is behind the relay setting
 `ifma_signature_verification`, which is off. Audits never use it. It prefixes each message with the length of a namespace,
 which is why every signed message now starts with a zero byte.
@@ -95,12 +109,12 @@ Except for LTO, these are single runs on a busy machine, where identical code va
 
 ## Not built
 
-- **A receipt as the tombstone** would save a third of Ed25519 at most, about 70 µs with AVX-512. But each holder's receipt
+- **A receipt as the tombstone** would save a third of Ed25519 at most, about 110 µs. But each holder's receipt
   differs, and anti-entropy needs equal bytes: digests would never match, and two peers could not corroborate each other
   for a relay without the fragment.
 - **One signature by the receipt key over all n payees** avoids that. A tombstone record would grow from 128 to at least
   176 bytes and a receipt by about 50. The client would sign again whenever another holder answers, and a late holder
-  would need both forms. That is too much for an estimated 6%.
+  would need both forms. That is too much for at most 8%.
 - **Pushes without repeated manifests** would save an estimated 7%. If the relay that must send the manifest has failed,
   delivery would wait for a timeout, where any k pushes suffice today. Cover would have to imitate each form.
 - **Holding an acknowledgement for the next put's commit** could halve the commits of a lightly loaded relay. The pauses
@@ -121,13 +135,13 @@ senders gave only 722. In the other direction, the figure omits polls, lease ren
 
 | Work per message | µs |
 | --- | --- |
-| 15 Ed25519 verifications in batches of 32 | 220, or 80 with the alpha library |
+| 15 Ed25519 verifications in large batches | 270, or 80 with the alpha library |
 | 4.7 X25519 agreements | 115 |
 | RSA, hashes and AES-GCM | 130 |
 | Store, with large commits | 95 |
 | Socket calls, with large batches | 155 |
 
-That is 715 µs with no other code at all, or 1,400 messages per core-second, and 1,750 with the alpha library.
+That is 765 µs with no other code at all, or 1,300 messages per core-second, and 1,750 with the alpha library.
 
 ## The empty poll
 
