@@ -218,16 +218,18 @@ async fn a_poll_shows_no_relay_two_mailboxes() {
 
 #[tokio::test(start_paused = true)]
 async fn the_start_of_a_catch_up_does_not_ask_the_guard_of_a_reply() {
-    for seed in 0..8 {
+    // After six days the first epoch is near expiry.
+    for (seed, day_count) in (0..8).cartesian_product([5, 6]) {
         let network = TestNetwork::new();
         let (alice, bob) = (User::new(&network, 100), User::new(&network, seed));
         alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
         bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
-        save_daily_texts(&alice, 5).await;
+        save_daily_texts(&alice, day_count).await;
         let _result = poll_until_wait(&network, &bob, Full).await;
         bob.save_text("alice", "reply").await;
         let state = network.lock();
-        assert!(state.connections.iter().all(|guard| !state.nodes.storage.fetched_epochs.contains_key(guard)));
+        let was_asked = |guard| state.nodes.storage.fetched_epochs.contains_key(guard);
+        assert!(!state.connections.iter().any(was_asked), "seed={seed}, day_count={day_count}");
     }
 }
 
