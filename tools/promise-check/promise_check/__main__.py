@@ -7,12 +7,14 @@ from argparse import ArgumentParser, Namespace
 from pathlib import Path
 
 from .client import Client, create_client
+from .gap_checks import build_gap_report
+from .gap_client import record_gap_run
 from .local import record_local_run
 from .monitors import monitor_ledger, monitor_relay
 from .network import read_network
 from .record import Json, read_json_lines
 from .report import build_report
-from .run import Run
+from .run import Record, Run
 from .schedule import Schedule, choose_load_start, read_schedule, write_schedule
 
 OPTIONS: dict[str, Json] = {
@@ -28,18 +30,19 @@ OPTIONS: dict[str, Json] = {
     "rate": {"type": float, "default": 16, "help": "messages per second, of all clients together"},
     "load-epochs": {"type": int, "default": 15, "help": "the duration of the load"},
     "delay-seconds": {"type": float, "default": 15, "help": "the minimum time until the load starts"},
+    "end-time": {"type": float, "help": "the Unix time of the rollover at which the sends end"},
 }
 
 
-def print_report(run: Run) -> None:
-    report = build_report(run)
+def print_report(report: Json) -> None:
     print(json.dumps(report, indent=2))
     sys.exit(1 if report["violations"] else 0)
 
 
 def run_local(options: Namespace) -> None:
     """Record and check a run with faults on a local network."""
-    print_report(asyncio.run(record_local_run(options.binary, options.output_dir, options.epoch_seconds, options.rate)))
+    run = asyncio.run(record_local_run(options.binary, options.output_dir, options.epoch_seconds, options.rate))
+    print_report(build_report(run))
 
 
 def run_create_client(options: Namespace) -> None:
@@ -76,7 +79,19 @@ def run_record_ledger(options: Namespace) -> None:
 def run_check(options: Namespace) -> None:
     """Check all .jsonl files under the record directory. Exit with 1 on a violation."""
     events = read_json_lines(options.record_dir.rglob("*.jsonl"))
-    print_report(Run(read_network(options.network), read_schedule(options.schedule), events))
+    print_report(build_report(Run(read_network(options.network), read_schedule(options.schedule), events)))
+
+
+def run_record_gap(options: Namespace) -> None:
+    """Create clients under the data directory, send to offline recipients, and record their `receive` commands."""
+    binary, network, voucher = options.binary, options.network, options.voucher
+    asyncio.run(record_gap_run(binary, options.data_dir, network, voucher, options.end_time, options.record_dir))
+
+
+def run_check_gap(options: Namespace) -> None:
+    """Check the .jsonl files of record-gap and record-relay. Exit with 1 on a violation."""
+    events = read_json_lines(options.record_dir.rglob("*.jsonl"))
+    print_report(build_gap_report(Record(read_network(options.network), events)))
 
 
 def build_parser() -> ArgumentParser:
@@ -94,6 +109,8 @@ def build_parser() -> ArgumentParser:
         ("record-relay", run_record_relay, ["binary", "data-dir", "record-dir"]),
         ("record-ledger", run_record_ledger, ["binary", "network", "schedule", "record-dir"]),
         ("check", run_check, ["network", "schedule", "record-dir"]),
+        ("record-gap", run_record_gap, ["binary", "data-dir", "network", "voucher", "end-time", "record-dir"]),
+        ("check-gap", run_check_gap, ["network", "record-dir"]),
     ]:
         subparser = subparsers.add_parser(name, help=handler.__doc__)
         subparser.set_defaults(handler=handler)

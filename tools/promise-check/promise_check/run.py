@@ -34,9 +34,8 @@ class Message:
 
 
 @dataclass
-class Run:
+class Record:
     network: Network
-    schedule: Schedule
     events: list[Json]
 
     def list_events(self, *types: str) -> list[Json]:
@@ -54,6 +53,18 @@ class Run:
         """Returns the end of each node's last fault of `kinds`, or its start if it has no end."""
         faults = self.list_events("fault")
         return {fault["node"]: fault.get("end") or fault["time"] for fault in faults if fault["kind"] in kinds}
+
+    @cached_property
+    def surviving_relays(self) -> set[str]:
+        return self.network.relay_phases.keys() - self.get_fault_times("destroy").keys()
+
+
+class Run(Record):
+    """The record of daemons that followed `schedule`."""
+
+    def __init__(self, network: Network, schedule: Schedule, events: list[Json]) -> None:
+        super().__init__(network, events)
+        self.schedule = schedule
 
     @cached_property
     def deliveries(self) -> dict[str, list[Json]]:
@@ -94,10 +105,6 @@ class Run:
     @cached_property
     def paid_claims(self) -> list[Json]:
         return [claim | claim["state"] for claim in self.claims.values() if claim["state"]["name"] == "paid"]
-
-    @cached_property
-    def surviving_relays(self) -> set[str]:
-        return self.network.relay_phases.keys() - self.get_fault_times("destroy").keys()
 
     @cached_property
     def oldest_unexpired_epoch(self) -> int:
