@@ -5,7 +5,7 @@
 
 ## Every run
 
-All runs have 4 validators and an issuer, and all but that on 37 machines use the development profile. There are 24 relays
+All runs have 4 validators and an issuer, and all but those on 37 machines use the development profile. There are 24 relays
 up to local 8, and 36 in later local runs. Local runs have 8 clients, 6 s epochs and
 66 s of load, on 32 shared vCPUs at a load average of 20 to 120. *Stale* fragments were delivered while their relay was
 unreachable and had not expired by the erasure deadline. *Remaining* is what all relays stored then.
@@ -28,6 +28,7 @@ unreachable and had not expired by the erasure deadline. *Remaining* is what all
 | 37 machines | 908e6be | 6,660 | 6,660 | 6,660 | 0.18 / 19.2 s | 622 | 0 / 0 | 423 of 426 | 36,499 / 42,495 | Passed |
 | Local 12 | 908e6be | 5,574 | 5,566 | 5,566 | 0.25 / 4.5 s | 962 | 0 / 2 | 259 | 26,966 / 31,885 | Passed |
 | Local 13 | 108eafd | 937 | 937 | 937 | 0.17 / 0.61 s | 162 | 0 / 0 | 296 | 4,760 / 5,360 | Passed |
+| 37 machines, client sessions | 9934c45 | 6,671 | 6,671 | 6,671 | 0.21 / 26.9 s | 501 | 0 / 0 | 406 of 409 | 34,865 / 45,685 | Passed |
 
 No completed run lost, repeated, altered or misdelivered a message, and the balances always summed to the supply. Each
 unsaved send had returned no result, as is expected when its daemon is killed.
@@ -119,6 +120,59 @@ ran once, and took 9 minutes and 5 core-hours. All 15 checks passed.
 - 293 sends first returned `pending`, and the longest took 61 s. After the first partition healed, the last pending sends of
   running clients took 8 to 12 s more.
 
+## Client sessions, deferred polls and incomplete seals
+
+A third checker, who wrote none of the product, repeated the run on 37 machines at 9934c45. The 15 checks, the load and the
+MTU are unchanged. It ran once, and took 11 minutes and 7.8 core-hours, start-up and rehearsal included. No check failed.
+
+| New promise since 8726cf4 | Coverage |
+| --- | --- |
+| A client's UDP session survives loss, repeats, reordering and its guard's restart | Two periods of packet faults, and the relays' power losses. `datagram_connections_total` shows that clients used sessions |
+| A client falls back to TCP | One client machine silently dropped its datagrams to all relays |
+| After a gap, `receive` may wait, but one call returns everything | `check-gap` |
+| Interrupting `receive` is safe; `--no-wait` does not wait | `check-gap` |
+| An incomplete seal of a delivered message is deleted | `check-gap`. The older erasure check still excuses such seals, but excused none here |
+| No datagram with `--tcp-only` or SOCKS5; a changed port or address; the guard's limits; unlinkable deferrals; several mailboxes; one repair index across a partition | Not covered |
+
+At 10 s epochs a deferral lasts at most 65 ms, too short to interrupt. So a second network with 100 s epochs, where it lasts up to
+6.5 s, ran on the same machines and had the same faults, except the UDP block. For it, the validators had two cores, and the
+ledger's recorder, which also ran its 32 command-line clients, had four. Its checks were written before any run and not changed.
+
+| Seconds into the load | Fault |
+| --- | --- |
+| 1 to 30 | Of every machine's packets, 3% lost, 5% duplicated and 10% reordered |
+| 7, 304 | Power loss on all validators, the second time with a bare quorum |
+| 16 | Power loss on the issuer |
+| 24 to 58 | Two client machines without power |
+| 51, 128, 280 | Power loss on all relays |
+| 72 to 96 | A partition into halves across three rollovers, and one of the second network, with 2 validators and 8 daemons on each side |
+| 102 to 129 | A client machine paused |
+| 102 to 118 | A relay of each phase and a validator paused |
+| 129, 144 | A relay of each phase destroyed, then a validator |
+| 148 to 206 | UDP blocked on one client machine. Of another's packets, 10% lost, 5% duplicated and 20% reordered |
+| 182 to 206 | Two relays of each phase partitioned |
+| 350 to 383 | Second network: all but two storage relays paused across a rollover |
+
+The fault scheduler drifted, so the last heal came 6 s after the load instead of 2 s before its end. That left less time for
+the erasure, which took under 5 s.
+
+- At the relays' first two power losses, 462 and 541 saved messages were undelivered, of which 22 and 18 had been saved in the
+  last second. All arrived within 12 s. The three failed claims are those of destroyed relays, with `missing_response`.
+- With UDP blocked (167 datagrams dropped), 502 sends took at most 0.51 s. At 10% loss, 520 took at most 0.48 s, and on the
+  unaffected machine 553 took at most 0.38 s. With 3% loss on every machine, p99 was 1.3 to 1.6 s.
+- The tail is worse than in the previous run: p99 is 26.9 s against 19.2 s, and 475 sends first returned `pending` against 293.
+  After the first partition healed, the last pending sends of running clients took up to 18 s more, against 12 s. Pauses began
+  6 s after that heal in both runs. Each is one run, with other sides and processors, so the cause is not known.
+- The second network's 919 messages, of five epochs, were each printed once. Every `receive` after the gap announced a wait of 3 to 7 s
+  and ended within 7.4 s; with `--no-wait` it took at most 1.5 s. The 8 interrupted calls had printed 4 to 18 messages
+  each, and the next call printed the rest.
+- 39 sends of its last epoch returned with one or two acknowledgements. All relays stored 0 fragments 33 s after the last poll.
+
+The rehearsal of `record-gap`, on loopback with 6 s epochs and no fault, printed only 150 of 164 messages. The other 14 belonged to
+recipients that got SIGKILL, and were in their histories. During a wait of at most 3 s, `receive` holds back committed messages to
+sort them, and a later call does not print them. SIGINT prints them. The check allows this, since a commit and a write to stdout
+cannot be atomic, but the interval is seconds long and the manual's "interrupting is safe" did not exclude SIGKILL.
+
 ## What failed, and why
 
 1. **Local 1.** The shell that started the run exited, and the paused relays of the orphaned process group got SIGHUP.
@@ -169,7 +223,7 @@ A second model review covered those three tightenings and the load generator's r
 
 The checker still cannot see a seal that was neither saved nor delivered. With fewer than k fragments it stays until it
 expires, which the format would count as a late deletion. The recipient could sign its tombstone when it closes the epoch;
-that is not built.
+that was not built then. It now deletes a seal that it recognizes, which `check-gap` tests.
 
 ## Open
 
