@@ -14,7 +14,7 @@ use crate::store::{StoreError, Table};
 /// The epoch and the time of the last delivery that came from a phase that might carry the reply.
 pub(super) const LATE_DELIVERY: Table<(), (Epoch, Timestamp)> = Table::new("late_delivery");
 /// For how long after a delivery a send may be a reply to it.
-const MAX_REPLY_WINDOW: Duration = Duration::from_mins(10);
+pub(super) const MAX_REPLY_WINDOW: Duration = Duration::from_mins(10);
 
 /// The relays from which one guard sample is drawn: a class, or half of a send class with
 /// [`RoutingOptions::separates_send_guards`].

@@ -9,6 +9,7 @@ use std::time::Duration;
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use tokio::time::Instant;
 
+use super::guard_set::MAX_REPLY_WINDOW;
 use super::{CircuitKey, RoutingOptions};
 
 /// For how long after a contact a second one counts as simultaneous.
@@ -17,7 +18,7 @@ const OVERLAP_WINDOW: Duration = Duration::from_secs(4);
 /// For how long a middle is reserved for one address. It covers a poll with its failovers.
 const MIDDLE_RESERVATION_DURATION: Duration = Duration::from_secs(30);
 
-/// What else a prospective middle of a receive circuit does for this client, from the best case to the worst.
+/// What else a prospective middle does for this client, from the best case to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum MiddleUse {
     None,
@@ -47,6 +48,20 @@ pub(super) enum Contact {
 }
 
 impl Contact {
+    /// Returns for how long the contact is remembered.
+    fn get_lifetime(self) -> Duration {
+        match self {
+            _ if self.is_poll() => MAX_REPLY_WINDOW,
+            Self::Middle(_) => MIDDLE_RESERVATION_DURATION,
+            Self::Storage(_) | Self::Guard => OVERLAP_WINDOW,
+        }
+    }
+
+    /// Returns whether the relay was asked about one of this client's own addresses.
+    fn is_poll(self) -> bool {
+        matches!(self, Self::Storage(key) if key.direction() == Direction::Receive)
+    }
+
     fn get_overlap(self, key: CircuitKey) -> Option<Overlap> {
         match self {
             Self::Middle(other_key) => are_linkable(key, other_key).then_some(Overlap::Middle),
@@ -56,7 +71,7 @@ impl Contact {
     }
 }
 
-/// The contacts within [`OVERLAP_WINDOW`], and those of middles within [`MIDDLE_RESERVATION_DURATION`].
+/// The contacts within their lifetimes.
 #[derive(Default)]
 pub(super) struct ContactLog(Vec<(RelayIndex, Contact, Instant)>);
 
@@ -64,9 +79,7 @@ impl ContactLog {
     pub(crate) fn record_contact(&mut self, relay: RelayIndex, contact: Contact, time: Instant) {
         let now = Instant::now();
         self.0.retain(|&(other_relay, other_contact, time)| {
-            let lifetime =
-                if matches!(other_contact, Contact::Middle(_)) { MIDDLE_RESERVATION_DURATION } else { OVERLAP_WINDOW };
-            now < time + lifetime && (other_relay, other_contact) != (relay, contact)
+            now < time + other_contact.get_lifetime() && (other_relay, other_contact) != (relay, contact)
         });
         self.0.push((relay, contact, time));
     }
@@ -79,11 +92,18 @@ impl ContactLog {
         key: CircuitKey,
         middle: RelayIndex,
     ) -> MiddleUse {
-        if key.direction() == Direction::Send || !options.avoids_overlaps {
+        if !options.avoids_overlaps {
             return MiddleUse::None;
         }
         let get_operator = |index| directory.get_relay(index).map(|entry| entry.operator);
         let (operator, now) = (get_operator(middle), Instant::now());
+        if key.direction() == Direction::Send {
+            // A relay that has just served a message could relate its address to the placement group of the reply.
+            let was_polled = self.0.iter().any(|&(relay, contact, time)| {
+                contact.is_poll() && now < time + MAX_REPLY_WINDOW && get_operator(relay) == operator
+            });
+            return if was_polled { MiddleUse::OtherRole } else { MiddleUse::None };
+        }
         let mut middle_use = MiddleUse::None;
         for &(relay, contact, time) in &self.0 {
             if now < time + MIDDLE_RESERVATION_DURATION && get_operator(relay) == operator {

@@ -234,6 +234,32 @@ async fn the_start_of_a_catch_up_does_not_ask_the_guard_of_a_reply() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reply_prefers_a_middle_that_the_catch_up_did_not_ask() {
+    let mut checked_count = 0;
+    for seed in 0..24 {
+        let network = TestNetwork::new();
+        let (alice, bob) = (User::new(&network, 100), User::new(&network, seed));
+        alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+        bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+        save_daily_texts(&alice, 2).await;
+        let _result = poll_until_wait(&network, &bob, Full).await;
+        bob.save_text("alice", "reply").await;
+        let nodes = &network.lock().nodes;
+        let was_asked = |relay: &RelayIndex| nodes.storage.fetched_epochs.contains_key(relay);
+        let reply = nodes.observations.last().unwrap();
+        let get_class = |relay| nodes.directory.get_relay(relay).map(|entry| entry.class);
+        let relays = (0..).map(RelayIndex).take_while(|&relay| get_class(relay).is_some());
+        let alternatives = relays.filter(|&relay| get_class(relay) == get_class(reply.middle) && !was_asked(&relay));
+        // Two of them are the send guards, which rank last as middles.
+        if alternatives.count() > 2 {
+            assert!(!was_asked(&reply.middle), "seed={seed}");
+            checked_count += 1;
+        }
+    }
+    assert!(checked_count >= 8, "checked_count={checked_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reply_avoids_the_phase_that_stored_the_message() {
     let (network, alice, bob) = create_conversation();
     bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
