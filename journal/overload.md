@@ -113,4 +113,8 @@ connections used TCP, so slow guards get both handshakes. Two guesses did not ex
 - **A refusal over TCP teaches a client that datagrams are blocked.** Without that it delivered 1,542 against 1,421, in one run, and
   sent more hellos on a network that does block them (`experiments/refusal-keeps-datagrams.patch`).
 
+`rollover-overload.toml` on one machine at 9934c45 saved and delivered all 57,175 messages without a violation, in one run. The
+rollover p99 was 4.8 s, poll to delivered 44 s, and the schedule lag 558 ms. `churn.toml --settle` saved all 40,244 messages and
+delivered 40,157, with 87 pending, 134,373 fragments credited and no violation.
+
 Not tried: a longer interval between the repetitions of a hello after a refusal.

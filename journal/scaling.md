@@ -52,6 +52,10 @@ The growth is handshakes: about seven per message at 1,000 relays, judging by th
 earlier 1.62 compared runs at different times on a shared machine, which ranged from 9.5 to 17.9 ms at one size. Sizes should
 run side by side.
 
+That guess was wrong. Four runs side by side at 9934c45 gave 9.45 ms at 60 relays and 16.5 at 1,000, and one at 3,000 gave 17.7.
+The largest ratios are 1.05 for a poll, 1.51 for a message and 1.88 for a first message, against 1.16, 1.49 and 1.62 at 888f5f8
+(10.9, 17.5 and 16.6 ms for a first message). The large sizes cost about as much as before, and 60 relays less.
+
 Nothing was changed, and none of these was built:
 
 | Option | Why not |
