@@ -142,4 +142,4 @@ not measured by itself.
 
 Seeds 0 to 9,999 ran again at a507e69, after the fix for 735. Only 1714 and 6871 failed.
 
-After the fixes for 1714, 6871 and 161, all 10,000 passed, in three batches on successive commits.
+After the fixes for 1714, 6871 and 161, all 10,000 passed, in three batches on successive commits, and again at ce4eec5.
