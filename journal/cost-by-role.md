@@ -73,6 +73,16 @@ In five of those nine pairs one side stalled for 4 to 35 s, as the unchanged cod
 2,000 recipients built their first circuit inside the measured interval. The likely cause is that their guards had refused them
 during the burst of subscriptions, so the setup now subscribes at half the rate.
 
+With everything included and the default flags, alternated on an idle machine without IFMA, and without a violation:
+
+| Commit | Messages per core-second | Saved p99 at half the rate, ms | Delivered p99, ms | Empty poll, µs |
+| --- | --- | --- | --- | --- |
+| 8726cf4 | 638, 711, 663 | 29, 32, 29 | 27, 30, 29 | 700, 820, 705 |
+| e68d08d | 871, 805, 780 | 35, 32, 36 | 51, 50, 51 | 705, 780, 585 |
+
+The gain did not show with the servers and devices confined to 12 cores: ce4eec5 gave 675, 670 and 754 between the peers' runs,
+and 471d233 had given 643 to 702 some hours earlier.
+
 ## Signature libraries
 
 `experiments/signature-libraries`, in µs per signature with distinct keys. Each figure is the least of 200 on a busy machine.

@@ -89,3 +89,9 @@ failed one would delay, half as many senders again.
 
 The figures above had `separates_send_guards` on. The default run at 471d233, with it off, gave the same verdicts: (b) was
 10.7 against 10.1 for routine polls (9.8 with it on), and only full polls after a gap were above chance.
+
+## The middle of a reply
+
+Deferred visits keep a reply's guards out of a catch-up, but a model review found that its middle could be a relay that had just
+served the message. A send now ranks such middles last for 10 minutes. `linkability` has no guess for this pair, so only a client
+test shows the change. The record is in memory, so it does not reach a later `gullwing send`.
