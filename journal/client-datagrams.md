@@ -70,6 +70,19 @@ The byte counts are of payload, so they include a session's headers and acknowle
 - The first version discarded the status in the handshake and asked for it again, so sends still took 550 ms.
 - A property test cut the status off the guard's flight, and the client took the first response for it.
 
+## The final comparison
+
+`rollover.toml` on an idle machine, alternately, without a violation:
+
+| Commit | Rollover p99, ms | p99.9, ms | Poll to delivered p99, ms | Relay CPU, s | Bytes per device |
+| --- | --- | --- | --- | --- | --- |
+| 8726cf4, TCP only | 573, 573, 573 | 578, 575, 577 | 1,355, 1,508, 1,494 | 348, 325, 329 | 12,529, 12,533, 12,485 |
+| ce4eec5 | 421, 420, 421 | 425, 423, 425 | 922, 924, 925 | 340, 330, 334 | 13,645, 13,617, 13,662 |
+
+The load generator stalled in two of twelve such runs with client datagrams, and in none of nine without. Those two lagged by
+0.6 and 2.1 s and took 14 and 19 s longer, and their p99 over all sends was 2.5 and 3.8 s. Both were the last of a series, so this
+series put the old code last. Neither version stalled, and the cause is not established.
+
 ## The empty poll
 
 The guess was that `accept`, `close` and TCP's packets were a large part of a poll. But the guard is still woken four

@@ -117,4 +117,8 @@ connections used TCP, so slow guards get both handshakes. Two guesses did not ex
 rollover p99 was 4.8 s, poll to delivered 44 s, and the schedule lag 558 ms. `churn.toml --settle` saved all 40,244 messages and
 delivered 40,157, with 87 pending, 134,373 fragments credited and no violation.
 
+At ce4eec5 I ran `steady.toml` and `churn.toml --settle` at once, beside a linkability run, although each is specified for the whole
+machine. They lagged by 771 and 200 ms. The first had 153 unsaved and 340 `lost`, and the second 5 `late_deletion`. I did not trace
+them. One after the other they lagged by 3 ms, saved everything and had no violation.
+
 Not tried: a longer interval between the repetitions of a hello after a refusal.
