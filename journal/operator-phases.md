@@ -95,3 +95,14 @@ The figures above had `separates_send_guards` on. The default run at 471d233, wi
 Deferred visits keep a reply's guards out of a catch-up, but a model review found that its middle could be a relay that had just
 served the message. A send now ranks such middles last for 10 minutes. `linkability` has no guess for this pair, so only a client
 test shows the change. The record is in memory, so it does not reach a later `gullwing send`.
+
+## 300 relays, before deferred visits
+
+The largest run had 300 relays and 400 pairs (`--relay-count 300 --pair-count 400
+--seed-count 1 --population polling --skip-controls`; 16 CPU minutes for the passive experiment, shortly before commit
+af6f080, with disjoint send guards, and with an earlier catch-up that postponed whole epochs).
+
+| Clients, at 300 relays | Two addresses of a mailbox | Address and its recipient | Address and its sender |
+| --- | --- | --- | --- |
+| Routine polls, with common outages (`polling`) | 0.6 / 0.7 (0.3) | 6.5 / 6.3 (2.7) | 5.0 / 6.6 (3.9) |
+| Routine polls after the absence (`absent`) | 0.8 / 0.8 (0.6) | 7.4 / 6.4 (3.0) | 5.8 / 6.4 (3.9) |
