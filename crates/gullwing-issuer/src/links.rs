@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::StreamExt as _;
 use futures::stream::BoxStream;
 use gullwing_protocol::directory::DirectoryView;
-use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure};
+use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure, RelaySet};
 use gullwing_transport::link::{FrameStream, Link, write_frames};
 use gullwing_transport::link_tasks::LinkTasks;
 use gullwing_transport::onion::{DestinationLayer, OnionError, OnionSecret, ServerChannel};
@@ -80,7 +80,7 @@ impl Endpoint {
                         time: self.service.clock.now(),
                         directory_version: 0,
                         queueing_delay_ms: 0,
-                        silent_relays: Vec::new(),
+                        silent_relays: RelaySet::default(),
                     },
                 ),
                 Ok(Cell::ToDestination { tag, layer }) => {

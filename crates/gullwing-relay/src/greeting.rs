@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_runtime::clock::Clock;
-use gullwing_transport::cell::{Cell, MAX_SILENT_RELAY_COUNT};
+use gullwing_transport::cell::{Cell, RelaySet};
 use gullwing_transport::link::Greeting;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -17,7 +17,7 @@ pub(crate) struct StatusSource {
     clock: Arc<dyn Clock>,
     directory: watch::Receiver<Arc<DirectoryView>>,
     admission: AdmissionControl,
-    silent_relays: Arc<Mutex<Vec<RelayIndex>>>,
+    silent_relays: Arc<Mutex<RelaySet>>,
 }
 
 impl StatusSource {
@@ -30,7 +30,7 @@ impl StatusSource {
     }
 
     pub(crate) fn set_silent_relays(&self, relays: impl Iterator<Item = RelayIndex>) {
-        *self.silent_relays.lock() = relays.take(MAX_SILENT_RELAY_COUNT).collect();
+        *self.silent_relays.lock() = relays.collect();
     }
 
     pub(crate) fn build_status(&self) -> Cell {

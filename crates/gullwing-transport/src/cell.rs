@@ -5,6 +5,8 @@
 //! client <-FromGuard- guard <-FromMiddle- middle <-FromDestination-
 //! ```
 
+mod relay_set;
+
 use std::io;
 use std::time::Duration;
 
@@ -12,6 +14,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf as _, Bytes};
 use gullwing_protocol::directory::{IssuerIndex, RelayIndex};
 use gullwing_protocol::time::Timestamp;
+
+pub use self::relay_set::RelaySet;
 
 /// The longest encoded [`Cell`]. With a link's own header it fits a 1,400-byte datagram.
 pub const MAX_CELL_LENGTH: usize = 1374;
@@ -24,8 +28,8 @@ const LAYER_OFFSETS: [usize; 3] = [14, 13, MAX_LAYER_OFFSET];
 /// The most bytes in a [`Cell::DirectoryChunk`] or [`Cell::Peer`].
 pub const MAX_CHUNK_LENGTH: usize = 1344;
 
-/// The most relays that a [`Cell::Status`] reports as silent.
-pub const MAX_SILENT_RELAY_COUNT: usize = 256;
+/// The longest encoded [`Cell::Status`] that a relay sends.
+pub const MAX_STATUS_LENGTH: usize = (1 + 8 + 8 + 2 + 4) + RelaySet::MAX_LENGTH;
 
 /// The time without a request or response that ends a client's session. A guard admits or refuses a session as a
 /// whole, and always admits the first one of a connection.
@@ -134,8 +138,8 @@ pub enum Cell {
         directory_version: u64,
         /// For how long cells currently wait in it, so that a client does not mistake slow relays for silent ones.
         queueing_delay_ms: u16,
-        /// At most [`MAX_SILENT_RELAY_COUNT`] of its next hops that have stopped answering it.
-        silent_relays: Vec<RelayIndex>,
+        /// Its next hops that have stopped answering it.
+        silent_relays: RelaySet,
     },
     /// Asks a relay for the update from the requester's directory to its own.
     DirectoryRequest {

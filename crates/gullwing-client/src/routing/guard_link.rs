@@ -167,7 +167,7 @@ impl GuardLink {
         } else {
             received_at.instant - self.handshake_started_at?
         };
-        self.silent_relays = silent_relays;
+        self.silent_relays = silent_relays.iter().collect();
         self.queueing_allowance =
             MAX_QUEUEING_ALLOWANCE.min(Duration::from_millis(queueing_delay_ms.into()) * QUEUEING_DELAY_FACTOR);
         let clock_sample = ClockSample::new(time, received_at.device_time, round_trip_time);

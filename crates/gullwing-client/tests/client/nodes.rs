@@ -72,7 +72,7 @@ impl Nodes {
             time,
             directory_version: self.directory.version(),
             queueing_delay_ms: faults.reported_queueing_delay_ms,
-            silent_relays: faults.reported_relays.clone(),
+            silent_relays: faults.reported_relays.iter().copied().collect(),
         }
     }
 

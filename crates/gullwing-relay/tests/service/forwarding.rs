@@ -82,7 +82,10 @@ async fn answers_status_and_directory_requests_and_closes_on_a_malformed_cell() 
     else {
         panic!("expected a status");
     };
-    assert_eq!((time, directory_version, silent_relays), (network.calendar.get_start(network.target.epoch), 0, vec![]));
+    assert_eq!(
+        (time, directory_version, silent_relays.iter().count()),
+        (network.calendar.get_start(network.target.epoch), 0, 0)
+    );
     let request = Cell::DirectoryRequest { since: Timestamp(0), first_chunk_index: u16::MAX };
     let chunk = Cell::DirectoryChunk { version: 0, chunk_index: 0, chunk_count: 0, bytes: Bytes::new() };
     assert_eq!(exchange_cell(&mut link, request).await, Some(chunk));
@@ -147,7 +150,7 @@ async fn reports_a_silent_next_hop_in_its_status_until_it_returns() {
     let mut wait_for_report = async |is_expected| {
         wait_until(async || match exchange_cell(&mut link, Cell::StatusRequest).await? {
             Cell::Status { silent_relays, .. } => {
-                (silent_relays.contains(&mailbox.storage.index) == is_expected).then_some(())
+                (silent_relays.iter().any(|relay| relay == mailbox.storage.index) == is_expected).then_some(())
             }
             _ => None,
         })

@@ -21,7 +21,7 @@ pub const MAX_DATAGRAM_LENGTH: usize = SEALING_OVERHEAD_LENGTH + size_of::<u16>(
 /// The longest datagram to or from a client. It fits IPv6's minimum MTU, since a mobile network's is often lower than
 /// a cell needs.
 pub const MAX_CLIENT_DATAGRAM_LENGTH: usize = 1232;
-/// A third of the guard's flight with a status that lists 106 silent relays.
+/// A third of the guard's flight with the longest status.
 pub(super) const CLIENT_HELLO_LENGTH: usize = 288;
 /// The most hellos that a client sends, and that a guard answers, for one session.
 pub(super) const MAX_HELLO_COUNT: u8 = 8;
