@@ -65,18 +65,23 @@ pub trait DatagramChannel: Send {
 }
 
 /// A source of byte streams and datagram sockets. Addresses have the form `host:port`.
+///
+/// A call for a kind of socket that the source lacks fails at once with [`io::ErrorKind::Unsupported`].
 #[async_trait]
 pub trait Sockets: Send + Sync + 'static {
     /// Connects to `address`. The caller applies the timeout.
-    async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>>;
+    async fn connect(&self, _address: &str) -> io::Result<Box<dyn ByteStream>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Listens on `address`, for a protocol in which the connecting end writes first.
-    async fn listen(&self, address: &str) -> io::Result<IncomingStreams>;
+    async fn listen(&self, _address: &str) -> io::Result<IncomingStreams> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Binds a datagram socket to `address`, or returns `None` if this source has none.
     async fn bind_datagrams(&self, _address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
         Ok(None)
     }
-    /// Opens a channel to `address` from a new port. Fails at once with [`io::ErrorKind::Unsupported`] if this source
-    /// has none.
+    /// Opens a channel to `address` from a new port.
     async fn connect_datagrams(&self, _address: &str) -> io::Result<Box<dyn DatagramChannel>> {
         Err(io::ErrorKind::Unsupported.into())
     }

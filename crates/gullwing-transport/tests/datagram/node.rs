@@ -16,7 +16,7 @@ use gullwing_transport::cell::{Cell, MAX_CHUNK_LENGTH};
 use gullwing_transport::datagram::{DatagramEndpoint, MAX_DATAGRAM_LENGTH};
 use gullwing_transport::link::Network as _;
 use gullwing_transport::onion::build_descriptor;
-use gullwing_transport::socket::{ByteStream, DatagramSocket, IncomingStreams, Sockets};
+use gullwing_transport::socket::{DatagramSocket, Sockets};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
 use tokio::io::ReadBuf;
@@ -49,14 +49,6 @@ impl DatagramSocket for MemorySocket {
 
 #[async_trait]
 impl Sockets for MemorySocket {
-    async fn connect(&self, _: &str) -> io::Result<Box<dyn ByteStream>> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    async fn listen(&self, _: &str) -> io::Result<IncomingStreams> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
     async fn bind_datagrams(&self, _: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
         Ok(Some(Box::new(self.clone())))
     }

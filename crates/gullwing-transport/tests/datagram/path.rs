@@ -12,7 +12,7 @@ use futures::StreamExt as _;
 use futures::future::BoxFuture;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_transport::link::{DatagramLink, Greeting, Link, Network as _, write_frames};
-use gullwing_transport::socket::{ByteStream, DatagramChannel, DatagramSocket, IncomingStreams, Sockets};
+use gullwing_transport::socket::{DatagramChannel, DatagramSocket, Sockets};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
 use tokio::io::ReadBuf;
@@ -153,14 +153,6 @@ impl DatagramSocket for PathEnd {
 
 #[async_trait]
 impl Sockets for Path {
-    async fn connect(&self, _: &str) -> io::Result<Box<dyn ByteStream>> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    async fn listen(&self, _: &str) -> io::Result<IncomingStreams> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
     async fn bind_datagrams(&self, _: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
         let queue;
         (self.0.lock().to_guard, queue) = mpsc::unbounded_channel();

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gullwing_transport::socket::{ByteStream, DatagramChannel, DatagramSocket, IncomingStreams, Sockets};
+use gullwing_transport::socket::{DatagramChannel, DatagramSocket, Sockets};
 use parking_lot::Mutex;
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
@@ -72,14 +72,6 @@ impl DatagramSockets {
 
 #[async_trait]
 impl Sockets for DatagramSockets {
-    async fn connect(&self, _address: &str) -> io::Result<Box<dyn ByteStream>> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    async fn listen(&self, _address: &str) -> io::Result<IncomingStreams> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
     async fn bind_datagrams(&self, address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
         let port_index = self.network.hosts.lock().resolve_server_port(address)?;
         Ok(Some(Box::new(self.open_socket(port_index))))
