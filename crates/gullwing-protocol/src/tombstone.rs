@@ -25,16 +25,9 @@ pub(crate) fn build_tombstone_statement(token_id: TokenId) -> (&'static str, Tok
     ("gullwing/v1/tombstone", token_id)
 }
 
-/// The batchable form of [`verify_tombstone`].
-pub fn prepare_tombstone(
-    tombstone: Tombstone,
-    address: &MailboxAddress,
-) -> Result<Prepared<VerifiedTombstone>, VerifyError> {
-    let (statement, signature) = (build_tombstone_statement(tombstone.token_id), tombstone.signature);
-    Ok(Prepared::new(VerifiedTombstone(tombstone), address.0, statement, signature, VerifyError::TombstoneSignature))
-}
-
 /// Verifies a tombstone. `address` must come from the manifest of the fragment that it would delete.
 pub fn verify_tombstone(tombstone: Tombstone, address: &MailboxAddress) -> Result<VerifiedTombstone, VerifyError> {
-    prepare_tombstone(tombstone, address)?.finish()
+    let (statement, signature) = (build_tombstone_statement(tombstone.token_id), tombstone.signature);
+    Prepared::new(VerifiedTombstone(tombstone), address.0, statement, signature, VerifyError::TombstoneSignature)
+        .finish()
 }

@@ -15,10 +15,10 @@ use gullwing_protocol::directory::PlacementGroup;
 use gullwing_protocol::fragment::{Fragment, VerifiedPut};
 use gullwing_protocol::mailbox::VerifiedAuthorization;
 use gullwing_protocol::placement::compute_placement_group;
-use gullwing_protocol::receipt::VerifiedReceipt;
+use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt};
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::token::TokenId;
-use gullwing_protocol::tombstone::VerifiedTombstone;
+use gullwing_protocol::tombstone::Tombstone;
 use gullwing_protocol::verification::{BatchVerifier, Prepared, SignatureBatch, verify_portably};
 use gullwing_transport::onion::{DestinationLayer, SequenceNumber};
 use rand::CryptoRng;
@@ -27,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::commit::{CommittedResponses, GroupCommit};
 use self::delayed_responses::DelayedResponses;
-use self::operation::{Authorization, Operation, RequestChecker};
+use self::operation::{Authorization, Operation, RequestChecker, prepare_acknowledged_receipt};
 use self::subscriptions::Subscriptions;
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
@@ -48,12 +48,23 @@ struct RequestId {
     number: SequenceNumber,
 }
 
+/// The writes of a batch that wait for its signature equation.
+#[derive(Default)]
+struct UnverifiedWrites {
+    puts: Vec<(RequestId, Prepared<VerifiedPut>)>,
+    receipts: Vec<(RequestId, Prepared<VerifiedReceipt>)>,
+    /// The receipts of envelopes without a stored fragment. Each can only repeat an earlier one, maybe of this batch.
+    unmatched_receipts: Vec<(RequestId, TokenId)>,
+}
+
 /// Serves the requests that middles forward to this relay.
 pub(crate) struct MailboxService {
     store: Arc<dyn Store>,
     catch_up: CatchUpStatus,
     retirement: CancellationToken,
+    /// For manifests and receipts.
     verifier: BatchVerifier,
+    writes: UnverifiedWrites,
     channels: Channels<DestinationLayer, Option<Box<VerifiedAuthorization>>>,
     subscriptions: Subscriptions,
     commit: GroupCommit,
@@ -74,26 +85,55 @@ impl MailboxService {
             catch_up,
             retirement,
             verifier,
+            writes: UnverifiedWrites::default(),
             channels: Channels::new(Role::Storage, rng),
             subscriptions: Subscriptions::new(),
             delayed_responses: DelayedResponses::default(),
         }
     }
 
-    /// Opens `requests`, verifies their signatures together, and applies them in order.
+    /// Opens `requests`, and applies first the fetches and deletions, then the puts and receipts. Each of the two
+    /// stages verifies its signatures together.
     pub(crate) fn serve_batch(&mut self, context: &mut RelayContext, requests: &[SealedRequest]) {
         let mut operations = Vec::with_capacity(requests.len());
         operations.extend(requests.iter().filter_map(|request| self.open_request(context, request)));
         let mut batch = SignatureBatch::default();
         for operation in operations.iter_mut().flat_map(|(_, operation)| operation) {
-            operation.add_signatures(&mut batch);
+            operation.get_new_authorization().into_iter().for_each(|authorization| batch.add(authorization));
         }
-        batch.verify(self.verifier, &mut context.rng);
+        // Access to a mailbox never depends on another library than the portable one.
+        batch.verify(verify_portably, &mut context.rng);
         for (id, operation) in operations {
             if let Err(refusal) = operation.and_then(|operation| self.apply_operation(context, id, operation)) {
                 self.send_response(context, id, Response::Refused(refusal));
             }
         }
+        self.apply_writes(context);
+    }
+
+    fn apply_writes(&mut self, context: &mut RelayContext) {
+        let mut writes = std::mem::take(&mut self.writes);
+        let mut batch = SignatureBatch::default();
+        writes.puts.iter_mut().for_each(|(_, fragment)| batch.add(fragment));
+        writes.receipts.iter_mut().for_each(|(_, receipt)| batch.add(receipt));
+        batch.verify(self.verifier, &mut context.rng);
+        for (id, fragment) in writes.puts.drain(..) {
+            match fragment.finish().map_err(Refusal::from).and_then(|fragment| self.put_fragment(context, &fragment)) {
+                Ok(()) => self.commit.defer_response(id, Response::Saved),
+                Err(refusal) => self.send_response(context, id, Response::Refused(refusal)),
+            }
+        }
+        for (id, receipt) in writes.receipts.drain(..) {
+            // Even a refusal tells the client that the deletion is durable.
+            let result = self.store_receipt(context, receipt);
+            self.commit.defer_response(id, result.map_or_else(Response::Refused, |()| Response::Saved));
+        }
+        for (id, token_id) in writes.unmatched_receipts.drain(..) {
+            let is_stored = self.store.has_receipt(&token_id);
+            let response = if is_stored { Response::Saved } else { Response::Refused(Refusal::UnknownManifest) };
+            self.commit.defer_response(id, response);
+        }
+        self.writes = writes;
     }
 
     /// Returns `None` for a request that cannot be answered because it does not open.
@@ -112,7 +152,6 @@ impl MailboxService {
                 own_entry: context.get_own_entry().ok_or(Refusal::NotCandidate)?,
                 middle_class: middle.class,
                 time: context.clock.now(),
-                store: &*self.store,
                 binding: channel.binding(),
                 cached_authorization: channel.state.as_deref(),
             };
@@ -136,11 +175,8 @@ impl MailboxService {
         id: RequestId,
         operation: Operation,
     ) -> Result<(), Refusal> {
-        let result = match operation {
-            Operation::Put(fragment) => {
-                self.put_fragment(context, &fragment.finish()?)?;
-                Ok(())
-            }
+        match operation {
+            Operation::Put(fragment) => self.writes.puts.push((id, fragment)),
             Operation::Fetch { authorization, start, limit, lease_s, cover } => {
                 let mailbox = self.finish_authorization(id, authorization)?;
                 self.send_page(context, id, &mailbox, &start, limit, cover)?;
@@ -151,25 +187,22 @@ impl MailboxService {
                         self.delayed_responses.insert(context.now + delay, id, Response::CoverPush(fragment));
                     }
                 }
-                return Ok(());
             }
             Operation::Acknowledge { authorization, tombstone, receipt } => {
                 let mailbox = self.finish_authorization(id, authorization)?;
-                self.delete_envelope(context, &mailbox, &tombstone.finish()?)?;
-                receipt.map_or(Ok(()), |receipt| self.store_receipt(context, receipt?))
+                self.delete_envelope(context, id, &mailbox, &tombstone, receipt)?;
             }
             Operation::AcknowledgeCover(authorization) => {
                 self.finish_authorization(id, authorization)?;
                 if self.commit.is_idle() {
                     // A commit without a write would end at once, which the guard could measure.
                     self.delayed_responses.insert(context.now + self.commit.last_duration(), id, Response::Saved);
-                    return Ok(());
+                } else {
+                    self.commit.defer_response(id, Response::Saved);
                 }
-                Ok(())
             }
-            Operation::SubmitReceipt(receipt) => self.store_receipt(context, receipt),
-        };
-        self.commit.defer_response(id, result.map_or_else(Response::Refused, |()| Response::Saved));
+            Operation::SubmitReceipt(receipt) => self.writes.receipts.push((id, receipt)),
+        }
         Ok(())
     }
 
@@ -234,15 +267,29 @@ impl MailboxService {
         Ok(())
     }
 
+    /// Erases an envelope, whether or not its `receipt` is valid.
     fn delete_envelope(
-        &self,
+        &mut self,
         context: &RelayContext,
+        id: RequestId,
         mailbox: &VerifiedAuthorization,
-        tombstone: &VerifiedTombstone,
+        tombstone: &Tombstone,
+        receipt: Option<Box<Receipt>>,
     ) -> Result<(), Refusal> {
         let (group, source) = (compute_group(context, mailbox), TombstoneSource::Owner(mailbox.address));
-        self.store.add_tombstone(mailbox.epoch, group, tombstone, source).map_err(|error| error.to_refusal())?;
+        let manifest =
+            self.store.add_tombstone(mailbox.epoch, group, tombstone, source).map_err(|error| error.to_refusal())?;
         context.metrics.deletions.inc();
+        match (receipt, manifest) {
+            (Some(receipt), Some(manifest)) => {
+                match prepare_acknowledged_receipt(context, ReceiptRecord { manifest, receipt: *receipt }) {
+                    Ok(receipt) => self.writes.receipts.push((id, receipt)),
+                    Err(refusal) => self.commit.defer_response(id, Response::Refused(refusal)),
+                }
+            }
+            (Some(_), None) => self.writes.unmatched_receipts.push((id, tombstone.token_id)),
+            (None, _) => self.commit.defer_response(id, Response::Saved),
+        }
         Ok(())
     }
 

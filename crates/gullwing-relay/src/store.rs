@@ -139,7 +139,7 @@ pub struct Page {
 /// The sender of a tombstone.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum TombstoneSource {
-    /// A client that has proved that it owns this mailbox.
+    /// A client that has proved that it owns this mailbox. That suffices for its first deletion of a stored envelope.
     Owner(MailboxAddress),
     /// Another relay. The store verifies the signature if it has the fragment.
     Peer(RelayIndex),

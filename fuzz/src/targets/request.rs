@@ -11,7 +11,7 @@ use gullwing_protocol::request::{ChannelBinding, Request, Response};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::{Calendar, Timestamp};
 use gullwing_protocol::token::TokenVerifier;
-use gullwing_protocol::tombstone::prepare_tombstone;
+use gullwing_protocol::tombstone::verify_tombstone;
 use gullwing_protocol::verification::{Prepared, VerifyError, verify_batch};
 
 use crate::samples::{SAMPLE, SIGNER, Sample, read_value};
@@ -36,7 +36,7 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
             assert_batch_agrees(|| prepare_authorization(&authorization, &relay_id, &ChannelBinding([5; 32])))
         }
         Some(Request::Acknowledge { tombstone, .. } | Request::AcknowledgeCompact(tombstone, _)) => {
-            assert_batch_agrees(|| prepare_tombstone(tombstone.clone(), &SAMPLE.fragment.manifest.private.address))
+            _ = verify_tombstone(tombstone, &SAMPLE.fragment.manifest.private.address);
         }
         Some(_) => {}
         None => return is_response,

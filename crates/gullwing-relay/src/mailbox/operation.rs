@@ -11,10 +11,10 @@ use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepar
 use gullwing_protocol::request::{ChannelBinding, MailboxAuthorization, Refusal, Request};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::{TokenId, TokenVerifier};
-use gullwing_protocol::tombstone::{Tombstone, VerifiedTombstone, prepare_tombstone};
-use gullwing_protocol::verification::{Prepared, SignatureBatch};
+use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::verification::Prepared;
 
-use crate::store::Store;
+use crate::context::RelayContext;
 
 /// A mailbox authorization, which is verified once per channel.
 pub(super) enum Authorization {
@@ -23,50 +23,22 @@ pub(super) enum Authorization {
 }
 
 /// A request that has passed every check except its Ed25519 equations.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "an operation lives for one batch, and the large ones are the common ones"
-)]
 pub(super) enum Operation {
     Put(Prepared<VerifiedPut>),
-    Fetch {
-        authorization: Authorization,
-        start: TokenId,
-        limit: u16,
-        lease_s: u16,
-        cover: CoverRequest,
-    },
-    Acknowledge {
-        authorization: Authorization,
-        tombstone: Prepared<VerifiedTombstone>,
-        /// Absent if the request has none or it is already stored. A refused receipt does not prevent the deletion.
-        receipt: Option<Result<Prepared<VerifiedReceipt>, Refusal>>,
-    },
+    Fetch { authorization: Authorization, start: TokenId, limit: u16, lease_s: u16, cover: CoverRequest },
+    Acknowledge { authorization: Authorization, tombstone: Tombstone, receipt: Option<Box<Receipt>> },
     SubmitReceipt(Prepared<VerifiedReceipt>),
     AcknowledgeCover(Authorization),
 }
 
-impl Authorization {
-    fn add_signatures<'a>(&'a mut self, batch: &mut SignatureBatch<'a>) {
-        if let Self::New(authorization) = self {
-            batch.add(authorization);
-        }
-    }
-}
-
 impl Operation {
-    pub(super) fn add_signatures<'a>(&'a mut self, batch: &mut SignatureBatch<'a>) {
+    /// Returns the authorization, if its signature has yet to be verified.
+    pub(super) fn get_new_authorization(&mut self) -> Option<&mut Prepared<VerifiedAuthorization>> {
         match self {
-            Self::Put(fragment) => batch.add(fragment),
-            Self::Fetch { authorization, .. } | Self::AcknowledgeCover(authorization) => {
-                authorization.add_signatures(batch)
-            }
-            Self::Acknowledge { authorization, tombstone, receipt } => {
-                authorization.add_signatures(batch);
-                batch.add(tombstone);
-                receipt.iter_mut().flatten().for_each(|receipt| batch.add(receipt));
-            }
-            Self::SubmitReceipt(receipt) => batch.add(receipt),
+            Self::Fetch { authorization: Authorization::New(authorization), .. }
+            | Self::Acknowledge { authorization: Authorization::New(authorization), .. }
+            | Self::AcknowledgeCover(Authorization::New(authorization)) => Some(authorization),
+            _ => None,
         }
     }
 }
@@ -77,7 +49,6 @@ pub(super) struct RequestChecker<'a> {
     pub(super) own_entry: &'a RelayEntry,
     pub(super) middle_class: OperatorClass,
     pub(super) time: Timestamp,
-    pub(super) store: &'a dyn Store,
     pub(super) binding: ChannelBinding,
     /// The authorization that was last verified on the request's channel.
     pub(super) cached_authorization: Option<&'a VerifiedAuthorization>,
@@ -94,39 +65,28 @@ impl RequestChecker<'_> {
                 lease_s,
                 cover,
             }),
-            Request::Acknowledge { authorization, tombstone, receipt } => {
-                self.prepare_acknowledgement(&authorization, tombstone, receipt)
-            }
+            Request::Acknowledge { authorization, tombstone, receipt } => Ok(Operation::Acknowledge {
+                authorization: self.prepare_authorization(&authorization)?,
+                tombstone,
+                receipt,
+            }),
             Request::AcknowledgeCover(authorization, _) => {
                 let authorization = authorization.as_ref().or(self.cached_authorization.map(|cached| &**cached));
                 self.prepare_authorization(authorization.ok_or(Refusal::Unauthorized)?).map(Operation::AcknowledgeCover)
             }
             Request::AcknowledgeCompact(tombstone, receipt) => {
-                let authorization = self.cached_authorization.ok_or(Refusal::Unauthorized)?;
-                self.prepare_acknowledgement(authorization, tombstone, Some(receipt))
+                let authorization =
+                    self.prepare_authorization(self.cached_authorization.ok_or(Refusal::Unauthorized)?)?;
+                Ok(Operation::Acknowledge { authorization, tombstone, receipt: Some(receipt) })
             }
             Request::SubmitReceipt(record) => {
-                let verifier = self.check_eligibility(&record.manifest)?;
+                self.check_receive_epoch(record.manifest.epoch)?;
+                let verifier = check_eligibility(self.directory, self.own_entry, &record.manifest)?;
                 let receipt = prepare_receipt(*record, &self.own_entry.node.id, verifier, self.directory.parameters())?;
                 Ok(Operation::SubmitReceipt(receipt))
             }
             Request::IssueTokens { .. } => Err(Refusal::Invalid),
         }
-    }
-
-    fn prepare_acknowledgement(
-        &self,
-        authorization: &MailboxAuthorization,
-        tombstone: Tombstone,
-        receipt: Option<Box<Receipt>>,
-    ) -> Result<Operation, Refusal> {
-        Ok(Operation::Acknowledge {
-            authorization: self.prepare_authorization(authorization)?,
-            receipt: receipt
-                .filter(|_| !self.store.has_receipt(&tombstone.token_id))
-                .map(|receipt| self.prepare_stored_receipt(&tombstone.token_id, *receipt)),
-            tombstone: prepare_tombstone(tombstone, &authorization.address)?,
-        })
     }
 
     /// Checks that this relay stores for `epoch`, and that the middle forwards in `direction` for it.
@@ -143,10 +103,6 @@ impl RequestChecker<'_> {
         if is_open { Ok(()) } else { Err(Refusal::EpochClosed) }
     }
 
-    fn get_token_verifier(&self, manifest: &PublicManifest) -> Result<&TokenVerifier, Refusal> {
-        Ok(&self.directory.get_issuer_key(&manifest.token.issuer_key_id).ok_or(Refusal::UnknownIssuerKey)?.verifier)
-    }
-
     fn prepare_put(&self, fragment: Fragment) -> Result<Prepared<VerifiedPut>, Refusal> {
         let manifest = &fragment.manifest.public;
         let parameters = self.directory.parameters();
@@ -155,18 +111,11 @@ impl RequestChecker<'_> {
         if !(calendar.get_put_opening(manifest.epoch)..calendar.get_put_cutoff(manifest.epoch)).contains(&self.time) {
             return Err(Refusal::EpochClosed);
         }
-        if !self.get_placement(manifest)?.put_candidates.contains(&self.own_entry.index) {
+        if !get_placement(self.directory, manifest)?.put_candidates.contains(&self.own_entry.index) {
             return Err(Refusal::NotCandidate);
         }
-        let verifier = self.get_token_verifier(manifest)?;
+        let verifier = get_token_verifier(self.directory, manifest)?;
         Ok(prepare_put(fragment, verifier, parameters)?)
-    }
-
-    fn get_placement(&self, manifest: &PublicManifest) -> Result<Arc<Placement>, Refusal> {
-        if manifest.group.0 >= self.directory.parameters().group_count {
-            return Err(Refusal::Invalid);
-        }
-        Ok(self.directory.get_placement(manifest.epoch, manifest.group))
     }
 
     fn prepare_authorization(&self, authorization: &MailboxAuthorization) -> Result<Authorization, Refusal> {
@@ -176,24 +125,40 @@ impl RequestChecker<'_> {
             _ => Authorization::New(prepare_authorization(authorization, &self.own_entry.node.id, &self.binding)?),
         })
     }
+}
 
-    /// Checks that an audit would let this relay claim a fragment of `manifest`, and returns its token's verifier.
-    fn check_eligibility(&self, manifest: &PublicManifest) -> Result<&TokenVerifier, Refusal> {
-        self.check_receive_epoch(manifest.epoch)?;
-        if !self.get_placement(manifest)?.members.contains(&self.own_entry.index) {
-            return Err(Refusal::NotCandidate);
-        }
-        self.get_token_verifier(manifest)
-    }
+fn get_token_verifier<'a>(
+    directory: &'a DirectoryView,
+    manifest: &PublicManifest,
+) -> Result<&'a TokenVerifier, Refusal> {
+    Ok(&directory.get_issuer_key(&manifest.token.issuer_key_id).ok_or(Refusal::UnknownIssuerKey)?.verifier)
+}
 
-    fn prepare_stored_receipt(
-        &self,
-        token_id: &TokenId,
-        receipt: Receipt,
-    ) -> Result<Prepared<VerifiedReceipt>, Refusal> {
-        let fragment = self.store.read_fragments(token_id).map_err(|error| error.to_refusal())?.pop();
-        let manifest = fragment.ok_or(Refusal::UnknownManifest)?.manifest.public;
-        self.check_eligibility(&manifest)?;
-        Ok(prepare_stored_receipt(ReceiptRecord { manifest, receipt }, &self.own_entry.node.id)?)
+fn get_placement(directory: &DirectoryView, manifest: &PublicManifest) -> Result<Arc<Placement>, Refusal> {
+    if manifest.group.0 >= directory.parameters().group_count {
+        return Err(Refusal::Invalid);
     }
+    Ok(directory.get_placement(manifest.epoch, manifest.group))
+}
+
+/// Checks that an audit would let `relay` claim a fragment of `manifest`, and returns its token's verifier.
+fn check_eligibility<'a>(
+    directory: &'a DirectoryView,
+    relay: &RelayEntry,
+    manifest: &PublicManifest,
+) -> Result<&'a TokenVerifier, Refusal> {
+    if !get_placement(directory, manifest)?.members.contains(&relay.index) {
+        return Err(Refusal::NotCandidate);
+    }
+    get_token_verifier(directory, manifest)
+}
+
+/// Prepares the receipt of an acknowledgement. The record's manifest must be that of the fragment that it erased.
+pub(super) fn prepare_acknowledged_receipt(
+    context: &RelayContext,
+    record: ReceiptRecord,
+) -> Result<Prepared<VerifiedReceipt>, Refusal> {
+    let own_entry = context.get_own_entry().ok_or(Refusal::NotCandidate)?;
+    check_eligibility(&context.directory, own_entry, &record.manifest)?;
+    Ok(prepare_stored_receipt(record, &own_entry.node.id)?)
 }

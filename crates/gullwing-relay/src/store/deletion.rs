@@ -75,9 +75,14 @@ impl State {
         if records.is_empty() {
             return Ok(false);
         }
-        let evidence = Evidence::Verified((&manifest.public).into());
-        if let Some(record) = records.iter().find(|record| matches!(record.evidence, Evidence::Verified(_))) {
-            return if record.evidence == evidence { Ok(true) } else { Err(StoreError::TokenReused) };
+        let digest = (&manifest.public).into();
+        if records.iter().find_map(|record| record.evidence.get_manifest_digest()).is_some_and(|other| other != digest)
+        {
+            return Err(StoreError::TokenReused);
+        }
+        let evidence = Evidence::Verified(digest);
+        if records.iter().any(|record| record.evidence == evidence && record.signature.is_some()) {
+            return Ok(true);
         }
         let is_valid = |tombstone| verify_tombstone(tombstone, &manifest.private.address).is_ok();
         let Some(record) = records.into_iter().find(|record| record.to_tombstone().is_some_and(is_valid)) else {
@@ -102,15 +107,9 @@ impl State {
                 (Err(error), _) => Err(error),
             };
         };
-        let Manifest { public, private } = fragment.manifest;
-        let is_authorized = match source {
-            TombstoneSource::Owner(address) => address == private.address,
-            TombstoneSource::Peer(_) => verify_tombstone(tombstone.clone(), &private.address).is_ok(),
-        };
-        if !is_authorized {
-            return Err(StoreError::ForeignTombstone);
-        }
-        let record = build_record((&public).into(), tombstone, Evidence::Verified((&public).into()));
+        let evidence = self.authenticate_deletion(&fragment.manifest, tombstone, source)?;
+        let public = fragment.manifest.public;
+        let record = build_record((&public).into(), tombstone, evidence);
         self.get_tombstone_table(public.epoch)?.write_record(&record)?;
         self.write_journal_record(slot_number, record)?;
         self.open_journal_slots.insert(tombstone.token_id, slot_number);
@@ -120,6 +119,27 @@ impl State {
             self.slots.erase_slot(other.slot_number);
         }
         Ok(Some(public))
+    }
+
+    /// Checks that the recipient of the stored envelope with `manifest` has ordered its deletion.
+    fn authenticate_deletion(
+        &self,
+        manifest: &Manifest,
+        tombstone: &Tombstone,
+        source: TombstoneSource,
+    ) -> Result<Evidence, StoreError> {
+        let digest = (&manifest.public).into();
+        if let TombstoneSource::Owner(address) = source {
+            if address != manifest.private.address {
+                return Err(StoreError::ForeignTombstone);
+            }
+            // Only the first deletion is unchecked, so invalid signatures cause at most one repair per relay and token.
+            if !self.find_tombstone_records(&tombstone.token_id)?.iter().any(TombstoneRecord::is_verified_deletion) {
+                return Ok(Evidence::Authorized(digest));
+            }
+        }
+        verify_tombstone(tombstone.clone(), &manifest.private.address).map_err(|_| StoreError::ForeignTombstone)?;
+        Ok(Evidence::Verified(digest))
     }
 
     pub(crate) fn unindex_fragment(&mut self, slot_number: u32, manifest: &PublicManifest) {
@@ -172,7 +192,8 @@ impl State {
         if records.iter().any(|record| record.has_receipt) {
             return Ok(false);
         }
-        let record = match records.into_iter().find(TombstoneRecord::is_verified_deletion) {
+        let deletions = records.into_iter().filter(TombstoneRecord::is_verified_deletion);
+        let record = match deletions.max_by_key(|record| record.evidence) {
             Some(record) => TombstoneRecord { has_receipt: true, ..record },
             None => {
                 let evidence = Evidence::Verified(manifest.into());

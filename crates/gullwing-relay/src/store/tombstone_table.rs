@@ -32,7 +32,7 @@ impl From<&PublicManifest> for ManifestDigest {
     }
 }
 
-/// The reason to believe a tombstone. Each value but `Verified` has its own quota.
+/// The reason to believe a tombstone. Each value without a manifest has its own quota.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum Evidence {
     /// A client sent it, for a token of which the relay had no fragment.
@@ -41,8 +41,21 @@ pub(super) enum Evidence {
     Peer(RelayIndex),
     /// This peer sent it after another one had.
     Corroborated(RelayIndex),
+    /// The mailbox of this manifest sent it on an authorized channel. The signature is checked only if the fragment
+    /// arrives again, and if it is invalid, the fragment is stored: the other holders would keep theirs.
+    Authorized(ManifestDigest),
     /// The relay checked it against this manifest.
     Verified(ManifestDigest),
+}
+
+impl Evidence {
+    /// Returns the manifest for which the token has paid, if the relay has seen one.
+    pub(crate) fn get_manifest_digest(self) -> Option<ManifestDigest> {
+        match self {
+            Self::Authorized(digest) | Self::Verified(digest) => Some(digest),
+            Self::Client | Self::Peer(_) | Self::Corroborated(_) => None,
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -60,9 +73,9 @@ impl TombstoneRecord {
         Some(Tombstone { token_id: self.token_id, signature: self.signature? })
     }
 
-    /// Returns whether the relay has verified an order to erase the token's fragments.
+    /// Returns whether the relay has verified that the recipient ordered the deletion, by its channel or its signature.
     pub(crate) fn is_verified_deletion(&self) -> bool {
-        self.signature.is_some() && matches!(self.evidence, Evidence::Verified(_))
+        self.signature.is_some() && self.evidence.get_manifest_digest().is_some()
     }
 
     /// Returns whether anti-entropy passes the tombstone on. If one peer's word were enough, its forgeries would
@@ -220,7 +233,7 @@ impl TombstoneTable {
         if let Some(count) = previous.as_ref().and_then(|previous| self.unverified_counts.get_mut(&previous.evidence)) {
             *count = count.saturating_sub(1);
         }
-        if !matches!(record.evidence, Evidence::Verified(_)) {
+        if record.evidence.get_manifest_digest().is_none() {
             *self.unverified_counts.entry(record.evidence).or_default() += 1;
         }
         Ok((id, record.is_replicated() && !previous.is_some_and(|previous| previous.is_replicated())))

@@ -103,20 +103,17 @@ async fn acknowledges_idempotently_and_does_not_restore_a_deleted_fragment() {
 }
 
 #[tokio::test]
-async fn accepts_a_compact_acknowledgement_only_with_a_valid_tombstone_and_on_the_owner_channel() {
+async fn accepts_a_compact_acknowledgement_only_on_the_owner_channel() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     let mailbox = target.create_mailbox();
     let envelope = target.store_envelope(&mailbox).await;
     let receipt = Box::new(envelope.receipt_signer.sign_receipt(0, &mailbox.storage.node.id));
-    let [request, forged_request] = [&mailbox.key, &target.create_mailbox().key]
-        .map(|key| Request::AcknowledgeCompact(key.sign_tombstone(envelope.id), receipt.clone()));
+    let request = Request::AcknowledgeCompact(mailbox.key.sign_tombstone(envelope.id), receipt);
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
     assert_refused(&mut circuit, request.clone(), Refusal::Unauthorized).await;
     circuit.fetch_fragments(&target.create_mailbox().key).await;
-    assert_refused(&mut circuit, request.clone(), Refusal::Invalid).await;
+    assert_refused(&mut circuit, request.clone(), Refusal::Unauthorized).await;
 
-    circuit.fetch_fragments(&mailbox.key).await;
-    assert_refused(&mut circuit, forged_request, Refusal::Invalid).await;
     assert_eq!(circuit.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
     for _ in 0..2 {
         assert_eq!(circuit.exchange_request(&request).await, Ok(Response::Saved));

@@ -13,7 +13,7 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_relay::replication::wire::{Header, Message, decode_packet, encode_packets};
 use gullwing_relay::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics, run_replication};
-use gullwing_relay::store::Store;
+use gullwing_relay::store::{Store, TombstoneSource};
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use parking_lot::Mutex;
@@ -251,6 +251,21 @@ impl Cluster {
             }
             store.commit().await.unwrap();
         }
+    }
+
+    /// Acknowledges as a dishonest recipient, with invalid signatures of `signature_byte`. Returns the erased fragment count.
+    pub async fn send_invalid_tombstones(&self, envelopes: &[Envelope], rank: usize, signature_byte: u8) -> usize {
+        let store = &self.relays[&rank].store;
+        let erase_fragment = |envelope: &&Envelope| {
+            let (tombstone, source) =
+                (envelope.forge_tombstone(signature_byte), TombstoneSource::Owner(envelope.address));
+            let result = store.add_tombstone(EPOCH, GROUP.group, &tombstone, source);
+            store.add_receipt(&envelope.build_receipt()).unwrap();
+            matches!(result, Ok(Some(_)))
+        };
+        let erased_count = envelopes.iter().filter(erase_fragment).count();
+        store.commit().await.unwrap();
+        erased_count
     }
 
     /// Returns the fragment index of each running holder, by rank. Panics on a wrong fragment or a second one.

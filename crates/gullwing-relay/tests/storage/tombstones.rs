@@ -43,6 +43,39 @@ async fn a_sender_tombstone_at_other_members_erases_no_copy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn invalid_tombstones_of_a_recipient_cause_one_repair_per_holder() {
+    let (cluster, envelopes) = Cluster::start_with_envelopes(4).await;
+    for rank in (0..10).rev() {
+        assert_eq!(cluster.send_invalid_tombstones(&envelopes, rank, 1).await, if rank < 5 { 4 } else { 0 });
+        sleep_seconds(180).await;
+        cluster.assert_holders(&envelopes, &[0, 1, 2, 3, 4]);
+    }
+    for (rank, signature_byte) in itertools::iproduct!(0..5, [1, 2]) {
+        assert_eq!(cluster.send_invalid_tombstones(&envelopes, rank, signature_byte).await, 0);
+    }
+    cluster.acknowledge_envelopes(&envelopes, &[2]).await;
+    sleep_seconds(120).await;
+    cluster.assert_holders(&envelopes, &[]);
+    assert_eq!(cluster.read_counter("repaired_fragments"), 20);
+    assert!(cluster.relays.values().all(|relay| relay.store.get_statistics().receipt_count == 4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_tombstones_of_a_recipient_block_no_retirement() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(4).await;
+    // The first two envelopes keep k fragments, and the others fewer.
+    for rank in 3..10 {
+        cluster.send_invalid_tombstones(&envelopes, rank, 1).await;
+    }
+    cluster.send_invalid_tombstones(&envelopes[2..], 2, 1).await;
+    cluster.relays[&0].retirement.cancel();
+    cluster.toggle_activity(0).await;
+    sleep_seconds(300).await;
+    assert!(cluster.relays.remove(&0).unwrap().task.is_finished());
+    assert!(envelopes[..2].iter().all(|envelope| cluster.count_indexes(envelope, &[]) == 5));
+}
+
+#[tokio::test(start_paused = true)]
 async fn tombstones_outlive_three_generations_of_relays() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(100).await;
     let disk = cluster.remove_relay(0).await;
