@@ -46,6 +46,8 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     let mailbox = target.create_mailbox();
     let fragment = target.store_envelope(&mailbox).await.fragments.remove(0);
+    // Until the relay has caught up, it would refuse the fetch below.
+    target.open_circuit(Direction::Receive, &mailbox.storage).await.fetch_fragments(&mailbox.key).await;
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
     assert_eq!(
         circuit.exchange_request(&Request::AcknowledgeCover(None, Padding::default())).await,
