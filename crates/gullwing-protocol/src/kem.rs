@@ -41,15 +41,28 @@ impl KeyPair {
         Self { bytes, private_key: Arc::new(private_key), public_key: public_key.expect("every key has a public key") }
     }
 
-    /// Returns `None` if `peer_key` has low order.
+    /// Returns the private key.
+    pub fn as_secret_bytes(&self) -> &[u8; 32] {
+        self.bytes.as_bytes()
+    }
+
+    /// Returns the encoded public key.
+    pub fn public_key(&self) -> [u8; 32] {
+        self.public_key.to_bytes().0
+    }
+
+    /// Passes the result of X25519 to `derive_key`, or returns `None` if `peer_key` has low order.
+    pub fn compute_shared_point<T>(&self, peer_key: &[u8; 32], derive_key: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        let peer_key = UnparsedPublicKey::new(&X25519, peer_key);
+        agreement::agree(&self.private_key, peer_key, (), |point| Ok(derive_key(point))).ok()
+    }
+
     fn derive_shared_secret(&self, peer_key: &PublicKey, context: [&PublicKey; 2]) -> Option<SharedSecret<X25519Kem>> {
         let context = context.map(|key| key.to_bytes().0);
         let mut secret = SharedSecret::<X25519Kem>::default();
-        let extract_and_expand = |point: &[u8]| {
-            HkdfSha256::extract_and_expand(point, SUITE_ID, context.as_flattened(), &mut secret.0).map_err(drop)
-        };
-        let peer_key = UnparsedPublicKey::new(&X25519, peer_key.to_bytes().0);
-        agreement::agree(&self.private_key, peer_key, (), extract_and_expand).ok()?;
+        let extract_and_expand =
+            |point: &[u8]| HkdfSha256::extract_and_expand(point, SUITE_ID, context.as_flattened(), &mut secret.0);
+        self.compute_shared_point(&peer_key.to_bytes().0, extract_and_expand)?.ok()?;
         Some(secret)
     }
 }

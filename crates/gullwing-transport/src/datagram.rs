@@ -1,8 +1,8 @@
 //! Cells over UDP.
 //!
 //! A relay has thousands of peers and sends each a cell now and then. A datagram *session* does that without TCP's
-//! acknowledgement packets, file descriptor and buffers, and starts in one round trip. Its keys are exported from a
-//! mutually authenticated TLS handshake.
+//! acknowledgement packets, file descriptor and buffers, and starts in one round trip. Its keys come from a
+//! mutually authenticated Noise handshake.
 //!
 //! Nothing is retransmitted, since requests are retried end to end. What exceeds a session's small window is left to
 //! the caller's TLS link, as is everything for a peer whose datagrams do not arrive.
@@ -15,6 +15,7 @@ pub(crate) mod client_handshake;
 mod client_listener;
 mod client_session;
 mod handshake;
+pub(crate) mod noise;
 mod packet;
 mod peer;
 mod receive;
@@ -36,11 +37,11 @@ use gullwing_protocol::signature::NodeId;
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
-use rustls::sign::CertifiedKey;
 use tokio::time::Instant;
 
 use self::client_listener::ClientListener;
 use self::handshake::Handshakes;
+use self::noise::RelayIdentity;
 pub use self::packet::{MAX_CLIENT_DATAGRAM_LENGTH, MAX_DATAGRAM_LENGTH};
 use self::packet::{SessionId, group_frames};
 use self::peer::Peer;
@@ -78,7 +79,7 @@ pub struct DatagramEndpoint {
 }
 
 impl DatagramEndpoint {
-    pub(crate) fn new(socket: Box<dyn DatagramSocket>, identity: Arc<CertifiedKey>) -> Self {
+    pub(crate) fn new(socket: Box<dyn DatagramSocket>, identity: RelayIdentity) -> Self {
         Self {
             socket: Arc::new(Mutex::new(socket)),
             clients: None,
@@ -101,8 +102,7 @@ impl DatagramEndpoint {
 
     /// Starts to accept the sessions of clients, which [`Self::take_client_links`] returns.
     pub fn accept_clients(&mut self, greeting: Greeting) {
-        self.clients =
-            Some(ClientListener::new(Arc::clone(&self.socket), Arc::clone(&self.handshakes.identity), greeting));
+        self.clients = Some(ClientListener::new(Arc::clone(&self.socket), self.handshakes.identity.clone(), greeting));
     }
 
     /// Returns the links of the clients whose handshake has completed. They receive through [`Self::poll_receive`].
@@ -120,7 +120,7 @@ impl DatagramEndpoint {
         // An answer uses the session of its request, whose window it opens.
         let usable_sessions = self.list_sessions(&relay.id).filter(|(_, session)| session.can_send(packet_count, now));
         if let Some((id, _)) = usable_sessions.max_by_key(|(_, session)| session.received_at) {
-            self.send_packets(id, frames);
+            group_frames(frames).for_each(|group| self.send_packet(id, group));
             return true;
         }
         self.dial_if_due(relay, now);
@@ -138,20 +138,11 @@ impl DatagramEndpoint {
         ids.filter_map(|id| Some((id, &**self.sessions.get(&id)?))).filter(move |(_, session)| session.peer == *peer)
     }
 
-    /// Sends `frames` in session `id`. The first datagram starts with what `send_buffer` holds.
-    fn send_packets(&mut self, id: SessionId, frames: &[Bytes]) {
+    /// Sends `frames`, which fit one packet, in session `id`.
+    fn send_packet(&mut self, id: SessionId, frames: &[Bytes]) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        for group in group_frames(frames) {
-            let prefix_length = self.send_buffer.len();
-            session.seal_packet(id, group, &mut self.send_buffer);
-            if self.send_buffer.len() > MAX_DATAGRAM_LENGTH {
-                self.socket.lock().send_to(self.send_buffer.drain(..prefix_length).as_slice(), session.address);
-            }
-            self.socket.lock().send_frames_to(self.send_buffer.drain(..).as_slice(), group, session.address);
-        }
-        if !self.send_buffer.is_empty() {
-            self.socket.lock().send_to(self.send_buffer.drain(..).as_slice(), session.address);
-        }
+        session.seal_packet(id, frames, &mut self.send_buffer);
+        self.socket.lock().send_frames_to(self.send_buffer.drain(..).as_slice(), frames, session.address);
     }
 
     fn is_id_used(&self, id: SessionId) -> bool {
@@ -176,7 +167,7 @@ impl DatagramEndpoint {
         }
         let id = self.draw_session_id();
         self.peers.entry(relay.id).or_insert_with(|| Peer::new(now)).record_dial(id, now);
-        self.handshakes.add_dial(id, relay.id, now);
+        self.handshakes.add_dial(id, relay.clone(), now);
         self.lookups.push(self.socket.lock().resolve_address(&relay.address).map(move |result| (id, result)).boxed());
     }
 
@@ -228,8 +219,8 @@ impl DatagramEndpoint {
     pub fn handle_tick(&mut self, now: Instant) {
         let fallback_delay = FALLBACK_DELAY + self.get_timeout_extension();
         for dial in self.handshakes.dials.values_mut().filter(|dial| now >= dial.started_at + fallback_delay) {
-            self.peers.entry(dial.peer).and_modify(Peer::record_failure);
-            self.returned_frames.push((dial.peer, std::mem::take(&mut dial.frames)));
+            self.peers.entry(dial.peer.id).and_modify(Peer::record_failure);
+            self.returned_frames.push((dial.peer.id, std::mem::take(&mut dial.frames)));
         }
         self.handshakes.remove_expired(now);
         self.clients.iter_mut().for_each(|clients| clients.remove_expired(now));

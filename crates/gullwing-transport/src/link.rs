@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{Sink, StreamExt as _};
 use gullwing_ledger::transaction::MAX_TRANSACTION_LENGTH;
+use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -139,8 +140,7 @@ pub trait Network: Send + Sync + 'static {
     /// `retransmission_timeout`. Fails at once with [`io::ErrorKind::Unsupported`] if the network has no datagrams.
     async fn connect_datagrams(
         &self,
-        _peer: NodeId,
-        _address: &str,
+        _peer: &NodeDescriptor,
         _retransmission_timeout: Duration,
     ) -> io::Result<DatagramLink> {
         Err(io::ErrorKind::Unsupported.into())

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::kem::X25519Kem as Kem;
+use gullwing_protocol::kem::{KeyPair, X25519Kem as Kem};
 use gullwing_protocol::request::{ChannelBinding, MAX_PAYLOAD_LENGTH, Request, Response};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use hpke::aead::ExportOnlyAead;
@@ -135,7 +135,7 @@ pub enum OnionError {
 
 /// The private half of a node's [`OnionKey`].
 #[derive(Clone)]
-pub struct OnionSecret(<Kem as hpke::Kem>::PrivateKey);
+pub struct OnionSecret(KeyPair);
 
 impl OnionSecret {
     /// Derives the onion key of the node with `identity`.
@@ -146,7 +146,11 @@ impl OnionSecret {
 
     /// Returns the key that the directory lists.
     pub fn public_key(&self) -> OnionKey {
-        OnionKey(Kem::sk_to_pk(&self.0).to_bytes().into())
+        OnionKey(self.0.public_key())
+    }
+
+    pub(crate) fn key_pair(&self) -> &KeyPair {
+        &self.0
     }
 }
 

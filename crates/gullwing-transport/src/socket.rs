@@ -50,8 +50,6 @@ pub trait DatagramSocket: Send {
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>>;
     /// Permits the socket to deliver *deferrable* datagrams, those whose first byte is odd, only once per `interval`.
     fn set_deferral_interval(&mut self, _interval: Option<Duration>) {}
-    /// Sets whether a deferrable datagram may overtake an earlier one that is not. Initially it may not.
-    fn set_reordering_allowed(&mut self, _is_allowed: bool) {}
 }
 
 /// A connected datagram socket. It may lose, repeat or reorder datagrams.

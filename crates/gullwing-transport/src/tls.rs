@@ -1,6 +1,6 @@
 //! Links over TLS 1.3, authenticated by raw Ed25519 public keys (RFC 7250).
 
-pub(crate) mod config;
+mod config;
 mod framing;
 mod handshakes;
 mod last_flight;
@@ -13,6 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::StreamExt as _;
 use futures::stream::BoxStream;
+use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use rustls::server::Acceptor;
 use rustls::sign::CertifiedKey;
@@ -25,6 +26,7 @@ use self::handshakes::run_handshakes;
 use self::last_flight::LastFlightBuffer;
 use crate::datagram::DatagramEndpoint;
 use crate::datagram::client_handshake::connect_to_guard;
+use crate::datagram::noise::RelayIdentity;
 use crate::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network};
 use crate::socket::{ByteStream, Sockets};
 
@@ -34,7 +36,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The production [`Network`].
 pub struct TlsNetwork {
     sockets: Arc<dyn Sockets>,
-    identity: Option<Arc<CertifiedKey>>,
+    /// For links, and for datagram sessions.
+    identity: Option<(Arc<CertifiedKey>, RelayIdentity)>,
 }
 
 impl TlsNetwork {
@@ -45,10 +48,10 @@ impl TlsNetwork {
 
     /// Returns a network that proves `identity` on incoming and outgoing links.
     pub fn for_node(sockets: Arc<dyn Sockets>, identity: &SigningKey) -> Self {
-        Self { sockets, identity: Some(config::build_certified_key(identity)) }
+        Self { sockets, identity: Some((config::build_certified_key(identity), RelayIdentity::new(identity))) }
     }
 
-    fn get_identity(&self) -> io::Result<Arc<CertifiedKey>> {
+    fn get_identity(&self) -> io::Result<(Arc<CertifiedKey>, RelayIdentity)> {
         self.identity.clone().ok_or_else(|| io::Error::other("listening requires an identity"))
     }
 }
@@ -57,7 +60,7 @@ impl TlsNetwork {
 impl Network for TlsNetwork {
     async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
         let stream = self.sockets.connect(address).await?;
-        let identity = self.identity.clone();
+        let identity = self.identity.as_ref().map(|(key, _)| Arc::clone(key));
         let stream = LastFlightBuffer::new(stream, identity.is_none());
         Ok(Box::pin(async move {
             let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol.name()));
@@ -70,11 +73,10 @@ impl Network for TlsNetwork {
 
     async fn connect_datagrams(
         &self,
-        peer: NodeId,
-        address: &str,
+        peer: &NodeDescriptor,
         retransmission_timeout: Duration,
     ) -> io::Result<DatagramLink> {
-        connect_to_guard(self.sockets.connect_datagrams(address).await?, peer, retransmission_timeout).await
+        connect_to_guard(self.sockets.connect_datagrams(&peer.address).await?, peer, retransmission_timeout).await
     }
 
     async fn listen(
@@ -84,7 +86,7 @@ impl Network for TlsNetwork {
         greeting: Option<Greeting>,
     ) -> io::Result<BoxStream<'static, Link>> {
         let acceptor =
-            LinkAcceptor { configs: ServerConfigs::new(self.get_identity()?, protocol.name()), protocol, greeting };
+            LinkAcceptor { configs: ServerConfigs::new(self.get_identity()?.0, protocol.name()), protocol, greeting };
         let streams = self.sockets.listen(address).await?.filter_map(|accepted| async {
             if let Err(error) = &accepted {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -96,7 +98,7 @@ impl Network for TlsNetwork {
     }
 
     async fn bind_datagrams(&self, address: &str) -> io::Result<Option<DatagramEndpoint>> {
-        let identity = self.get_identity()?;
+        let (_, identity) = self.get_identity()?;
         Ok(self.sockets.bind_datagrams(address).await?.map(|socket| DatagramEndpoint::new(socket, identity)))
     }
 }

@@ -13,7 +13,7 @@ use futures::stream::BoxStream;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_client::store::MemoryStore;
 use gullwing_client::{Client, DirectoryCache, Environment, RoutingOptions};
-use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, RelayIndex};
 use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::placement::compute_placement_group;
@@ -277,9 +277,9 @@ impl Network for DeviceNetwork {
         Ok(Box::pin(async move { Ok(start_middles_of_link(fleet, handshake.await?)) }))
     }
 
-    async fn connect_datagrams(&self, peer: NodeId, address: &str, timeout: Duration) -> io::Result<DatagramLink> {
-        self.start_guard(peer).await?;
-        let session = self.network.connect_datagrams(peer, address, timeout).await?;
+    async fn connect_datagrams(&self, peer: &NodeDescriptor, timeout: Duration) -> io::Result<DatagramLink> {
+        self.start_guard(peer.id).await?;
+        let session = self.network.connect_datagrams(peer, timeout).await?;
         Ok(DatagramLink { link: start_middles_of_link(Arc::clone(&self.fleet), session.link), ..session })
     }
 

@@ -74,10 +74,6 @@ impl DatagramSocket for EmulatedDatagramSocket {
         Poll::Ready(Ok(source))
     }
 
-    fn set_reordering_allowed(&mut self, is_allowed: bool) {
-        self.socket.set_reordering_allowed(is_allowed);
-    }
-
     fn set_deferral_interval(&mut self, interval: Option<Duration>) {
         self.socket.set_deferral_interval(interval);
     }

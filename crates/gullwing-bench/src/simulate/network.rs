@@ -18,6 +18,7 @@ use bytes::Bytes;
 use futures::StreamExt as _;
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
+use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_transport::datagram::DatagramEndpoint;
 use gullwing_transport::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network};
@@ -311,10 +312,10 @@ impl Network for Interface {
         Ok(Box::pin(self.clone().open_link(route, peer)))
     }
 
-    async fn connect_datagrams(&self, peer: NodeId, address: &str, timeout: Duration) -> io::Result<DatagramLink> {
+    async fn connect_datagrams(&self, peer: &NodeDescriptor, timeout: Duration) -> io::Result<DatagramLink> {
         let sessions = self.sessions.as_ref().ok_or(io::ErrorKind::Unsupported)?;
-        let session = sessions.connect_datagrams(peer, address, timeout).await?;
-        let route = Route::for_datagrams(self.machine, self.network.hosts.lock().by_address[address]);
+        let session = sessions.connect_datagrams(peer, timeout).await?;
+        let route = Route::for_datagrams(self.machine, self.network.hosts.lock().by_address[&peer.address]);
         Ok(DatagramLink { link: session_frames::tap_link(&self.network, route, session.link), ..session })
     }
 

@@ -265,8 +265,8 @@ impl Network for TestNetwork {
         Ok(Box::pin(self.clone().accept_link(peer, DEVICE_ROUND_TRIP_TIME)))
     }
 
-    async fn connect_datagrams(&self, peer: NodeId, _: &str, _: Duration) -> io::Result<DatagramLink> {
-        let guard = self.find_guard(peer);
+    async fn connect_datagrams(&self, peer: &NodeDescriptor, _: Duration) -> io::Result<DatagramLink> {
+        let guard = self.find_guard(peer.id);
         let delivery = self.lock().faults.datagrams;
         if delivery == DatagramDelivery::Unsupported {
             return Err(io::ErrorKind::Unsupported.into());
@@ -276,7 +276,7 @@ impl Network for TestNetwork {
             return std::future::pending().await;
         }
         self.wait_for_host(guard).await?;
-        let mut link = self.clone().accept_link(peer, Duration::ZERO).await?;
+        let mut link = self.clone().accept_link(peer.id, Duration::ZERO).await?;
         if delivery == DatagramDelivery::HandshakeOnly {
             link.stream = link.stream.take(1).chain(futures::stream::pending()).boxed();
         } else if delivery == DatagramDelivery::ResetAfterHandshake {

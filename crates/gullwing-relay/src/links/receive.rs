@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::StreamExt as _;
 use futures::stream::BoxStream;
-use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::directory::{DirectoryView, OnionKey};
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::Cell;
 use gullwing_transport::link::Link;
@@ -67,7 +67,8 @@ impl Links {
 
     fn poll_datagrams(&mut self, context: &mut Context<'_>, directory: &DirectoryView, events: &mut Vec<LinkEvent>) {
         let Some(endpoint) = &mut self.datagrams else { return };
-        let is_relay = |id: &NodeId| directory.find_relay(id).is_some();
+        let is_relay =
+            |id: &NodeId, key: &OnionKey| directory.find_relay(id).is_some_and(|relay| relay.node.onion_key == *key);
         let mut add_event = |peer, cell, length| events.push(LinkEvent::Datagram(peer, cell, length));
         self.has_unread_datagrams =
             (0..MAX_DATAGRAM_COUNT).all(|_| endpoint.poll_receive(context, is_relay, &mut add_event).is_ready());

@@ -11,7 +11,7 @@ use crate::onion::{build_nonce, expand_key};
 const MAX_PACKET_COUNT: u32 = 1 << 27;
 
 /// The initiator's sending key, then the responder's. AES key schedules would take 20 times the memory.
-pub(super) type SessionKeys = Zeroizing<[[u8; 32]; 2]>;
+type SessionKeys = Zeroizing<[[u8; 32]; 2]>;
 
 /// The end of a session. The value is the index of its sending key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,12 +61,20 @@ impl PacketCipher {
 
     /// Opens the `body` that follows the session id, at most once, and returns its packet number and plaintext.
     pub(super) fn open_packet<'a>(&mut self, body: &'a mut [u8]) -> Option<(u32, &'a [u8])> {
+        self.decrypt_packet(body).filter(|&(number, _)| self.replay_window.insert(number))
+    }
+
+    /// Returns whether the other end has sealed `body`, which can still be opened afterwards.
+    pub(super) fn is_authentic(&self, body: &[u8]) -> bool {
+        self.decrypt_packet(&mut body.to_vec()).is_some()
+    }
+
+    fn decrypt_packet<'a>(&self, body: &'a mut [u8]) -> Option<(u32, &'a [u8])> {
         let (number, ciphertext) = body.split_first_chunk_mut()?;
         let number = u32::from_le_bytes(*number);
         let nonce = Nonce::assume_unique_for_key(build_nonce(number));
         let key = expand_key(&self.keys[1 - self.side as usize]);
-        let content = key.open_in_place(nonce, Aad::empty(), ciphertext).ok()?;
-        self.replay_window.insert(number).then_some((number, content))
+        Some((number, key.open_in_place(nonce, Aad::empty(), ciphertext).ok()?))
     }
 }
 

@@ -1,54 +1,45 @@
 //! A client's handshake with its guard.
 
-use std::io::{self, Read as _};
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt as _, stream};
-use gullwing_protocol::signature::NodeId;
-use rustls::ClientConnection;
+use gullwing_protocol::directory::NodeDescriptor;
 use tokio::time::{Instant, timeout};
 
-use super::cipher::Side;
 use super::client_session::ClientSession;
-use super::handshake::{CLIENT_PROTOCOL_NAME, exchange_flights, export_cipher};
+use super::noise::Initiator;
 use super::packet::{ControlMessage, MAX_HELLO_COUNT, Packet, SessionId};
 use super::stream::ReliableStream;
 use crate::link::{DatagramLink, LossMonitor};
 use crate::socket::DatagramChannel;
-use crate::tls::config::{SERVER_NAME, build_client_config};
 
 /// Opens a session with the guard `peer`. The hello is repeated at intervals that double from
 /// `retransmission_timeout`.
 pub(crate) async fn connect_to_guard(
     mut channel: Box<dyn DatagramChannel>,
-    peer: NodeId,
+    peer: &NodeDescriptor,
     retransmission_timeout: Duration,
 ) -> io::Result<DatagramLink> {
-    let build_error = || io::Error::new(io::ErrorKind::InvalidData, format!("the TLS handshake with {peer} failed"));
-    let config = build_client_config(None, peer, CLIENT_PROTOCOL_NAME);
-    let mut connection = Box::new(ClientConnection::new(config, SERVER_NAME.into()).map_err(io::Error::other)?);
-    let first_flight = exchange_flights(&mut connection, &[]).ok_or_else(build_error)?;
+    let build_error = || io::Error::new(io::ErrorKind::InvalidData, format!("the handshake with {} failed", peer.id));
     // The packets of an even id are not deferrable.
     let id = SessionId::new(rand::random_range(1..=u32::MAX / 2) * 2).expect("the id is at least 2");
+    let (initiator, first_flight) = Initiator::start(None, id, peer).ok_or_else(build_error)?;
     let (flight, round_trip_time) = exchange_hellos(&mut *channel, id, &first_flight, retransmission_timeout).await?;
-    let flight = exchange_flights(&mut connection, &flight).ok_or_else(build_error)?;
-    let cipher = export_cipher(&connection, Side::Initiator).ok_or_else(build_error)?;
-    let mut early_data = Vec::new();
-    // The read ends with `WouldBlock`.
-    let _ = connection.reader().read_to_end(&mut early_data);
-    let greeting: Option<Bytes> = borsh::from_slice(&early_data)?;
+    let (cipher, payload) = initiator.finish(&flight).ok_or_else(build_error)?;
+    let greeting: Option<Bytes> = borsh::from_slice(&payload)?;
 
     let mut session =
         ClientSession::new(id, channel, cipher, ReliableStream::for_client(round_trip_time, Instant::now()));
     let round_trip_ms = round_trip_time.as_millis().try_into().unwrap_or(u16::MAX);
-    session.finish_prefix = ControlMessage::ClientFinish { round_trip_ms, flight }.encode(id);
+    session.finish_prefix = ControlMessage::ClientFinish { round_trip_ms }.encode(id);
     let loss = session.loss_monitor.insert(LossMonitor::default()).clone();
     if greeting.is_none() {
         // A long greeting follows the handshake, whose end must therefore be retransmitted.
         session.stream.write_frame(&[])?;
     }
-    let mut link = session.into_link(Some(peer));
+    let mut link = session.into_link(Some(peer.id));
     link.stream = stream::iter(greeting.map(Ok)).chain(link.stream).boxed();
     Ok(DatagramLink { link, round_trip_time, loss })
 }

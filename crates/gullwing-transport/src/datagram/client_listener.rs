@@ -4,34 +4,31 @@ mod channels;
 mod cookie;
 
 use std::hash::RandomState;
-use std::io::Write as _;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hashlink::LinkedHashMap;
-use rustls::sign::CertifiedKey;
-use rustls::{ServerConfig, ServerConnection};
 use tokio::time::Instant;
 
 use self::channels::{ChannelTable, SessionKey};
 use self::cookie::CookieKey;
 use super::SharedSocket;
-use super::cipher::Side;
 use super::client_session::ClientSession;
-use super::handshake::{CLIENT_PROTOCOL_NAME, exchange_flights, export_cipher};
+use super::noise::{ANSWER_OVERHEAD_LENGTH, Answer, RelayIdentity};
 use super::packet::{CLIENT_HELLO_LENGTH, ControlMessage, Cookie, MAX_HELLO_COUNT, SessionId};
 use super::stream::{ReliableStream, SegmentBudget};
 use crate::link::{Greeting, Link};
-use crate::tls::config::ServerConfigs;
 
 /// The longest answer to a hello, whose source address may be forged (RFC 9000, section 8).
 const MAX_ACCEPT_LENGTH: usize = 3 * CLIENT_HELLO_LENGTH;
+/// The bytes of that answer around its flight, and of the flight's payload around the greeting.
+const ACCEPT_FRAMING_LENGTH: usize = 14 + 5;
 /// The longest greeting that fits that answer. A longer one follows the handshake, which costs a round trip.
-const MAX_EARLY_GREETING_LENGTH: usize = MAX_ACCEPT_LENGTH - 416;
+const MAX_EARLY_GREETING_LENGTH: usize = MAX_ACCEPT_LENGTH - ACCEPT_FRAMING_LENGTH - ANSWER_OVERHEAD_LENGTH;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Handshakes that wait for their client, about 10 MB.
+/// Handshakes that wait for their client, under 1 MB.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
 /// At that count, a hello without a cookie replaces only a handshake of this age. Forged source addresses thus cost
 /// at most 256 key agreements a second, and cost other clients one round trip for a cookie.
@@ -40,10 +37,8 @@ const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(4);
 const SHARED_SEGMENT_COUNT: usize = 8192;
 
 struct PendingHandshake {
-    /// Taken by the first message that claims to finish the handshake, so that forged ones cannot fill its buffers.
-    connection: Option<ServerConnection>,
-    /// The answer, for a repeated hello.
-    flight: Vec<u8>,
+    /// `None` if the hello was invalid.
+    answer: Option<Answer>,
     answer_count: u8,
     late_greeting: Option<Bytes>,
     started_at: Instant,
@@ -51,7 +46,7 @@ struct PendingHandshake {
 
 pub(super) struct ClientListener {
     pub accepted_links: Vec<Link>,
-    config: Arc<ServerConfig>,
+    identity: RelayIdentity,
     greeting: Greeting,
     cookie_key: CookieKey,
     /// Oldest first. One that fails remains until it is replaced or expires.
@@ -61,10 +56,10 @@ pub(super) struct ClientListener {
 }
 
 impl ClientListener {
-    pub(super) fn new(socket: SharedSocket, identity: Arc<CertifiedKey>, greeting: Greeting) -> Self {
+    pub(super) fn new(socket: SharedSocket, identity: RelayIdentity, greeting: Greeting) -> Self {
         Self {
             accepted_links: Vec::new(),
-            config: ServerConfigs::new(identity, CLIENT_PROTOCOL_NAME).for_clients,
+            identity,
             greeting,
             cookie_key: CookieKey::generate(),
             handshakes: LinkedHashMap::default(),
@@ -101,7 +96,7 @@ impl ClientListener {
             return Some(ControlMessage::Retry(self.cookie_key.issue_cookie(id, source, now)));
         }
         let handshake = match (self.greeting)() {
-            Ok(greeting) => self.start_handshake(flight, greeting, now)?,
+            Ok(greeting) => self.start_handshake(id, flight, greeting, now)?,
             Err(congestion) => return Some(ControlMessage::Refuse(congestion)),
         };
         if is_full {
@@ -110,33 +105,28 @@ impl ClientListener {
         Some(self.handshakes.entry(key).or_insert(handshake).build_answer(attempt_index))
     }
 
-    fn start_handshake(&self, flight: &[u8], greeting: Bytes, now: Instant) -> Option<PendingHandshake> {
-        let mut connection = ServerConnection::new(Arc::clone(&self.config)).ok()?;
+    fn start_handshake(&self, id: SessionId, flight: &[u8], greeting: Bytes, now: Instant) -> Option<PendingHandshake> {
         let is_greeting_late = greeting.len() > MAX_EARLY_GREETING_LENGTH;
-        // The record is sent in either case, so that the client detects its removal.
-        connection.writer().write_all(&borsh::to_vec(&(!is_greeting_late).then_some(&greeting)).ok()?).ok()?;
-        let flight = exchange_flights(&mut connection, flight).unwrap_or_default();
+        let payload = borsh::to_vec(&(!is_greeting_late).then_some(&greeting)).ok()?;
         Some(PendingHandshake {
-            connection: Some(connection),
-            flight,
+            answer: self.identity.answer_client(id, flight, &payload),
             answer_count: 0,
             late_greeting: is_greeting_late.then_some(greeting),
             started_at: now,
         })
     }
 
-    /// Reads a client's last flight, which proves that it receives at its IP address.
+    /// Opens the session if `body` is that of a data packet from its client, which thus receives at its IP address.
     pub(super) fn finish_handshake(
         &mut self,
         (id, source): (SessionId, SocketAddr),
         round_trip_ms: u16,
-        flight: &[u8],
+        body: &[u8],
         now: Instant,
     ) -> Option<()> {
         let key = (source.ip(), id);
-        let connection = &mut self.handshakes.get_mut(&key)?.connection.take()?;
-        exchange_flights(connection, flight)?;
-        let cipher = export_cipher(connection, Side::Responder)?;
+        let Answer { cipher, .. } =
+            self.handshakes.get_mut(&key)?.answer.take_if(|answer| answer.cipher.is_authentic(body))?;
         let PendingHandshake { late_greeting, started_at, .. } = self.handshakes.remove(&key)?;
         // The guard's own measurement includes retransmissions, and the client's wait for its first request.
         let round_trip_time = Duration::from_millis(round_trip_ms.into()).min(now - started_at);
@@ -163,7 +153,7 @@ impl ClientListener {
 impl PendingHandshake {
     fn build_answer(&mut self, attempt_index: u8) -> ControlMessage {
         self.answer_count += 1;
-        let accept = ControlMessage::ClientAccept { attempt_index, flight: self.flight.clone() };
-        if self.flight.is_empty() || accept.get_length() > MAX_ACCEPT_LENGTH { ControlMessage::Reset } else { accept }
+        let Some(Answer { flight, .. }) = &self.answer else { return ControlMessage::Reset };
+        ControlMessage::ClientAccept { attempt_index, flight: flight.clone() }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! data:    session id (4) | packet number (4) | AES-256-GCM(content) | tag (16)
-//! control: zero (4) | session id (4) | message | zero padding, or a data packet after the last flight
+//! control: zero (4) | session id (4) | message | zero padding, or a data packet after `ClientFinish`
 //! ```
 //!
 //! Between relays the content is the received count (2) and cells. With a client it is a [`super::stream`] packet.
@@ -22,7 +22,7 @@ pub const MAX_DATAGRAM_LENGTH: usize = SEALING_OVERHEAD_LENGTH + size_of::<u16>(
 /// a cell needs.
 pub const MAX_CLIENT_DATAGRAM_LENGTH: usize = 1232;
 /// A third of the guard's flight with the longest status.
-pub(super) const CLIENT_HELLO_LENGTH: usize = 288;
+pub(super) const CLIENT_HELLO_LENGTH: usize = 176;
 /// The most hellos that a client sends, and that a guard answers, for one session.
 pub(super) const MAX_HELLO_COUNT: u8 = 8;
 
@@ -31,12 +31,11 @@ pub(super) type Cookie = [u8; 32];
 /// Names a session in both directions. The initiator draws it at random.
 pub(super) type SessionId = NonZeroU32;
 
-/// Starts or ends a session. The first three carry the flights of a TLS handshake.
+/// Starts or ends a session. The first two carry the flights of a handshake between relays.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) enum ControlMessage {
     Hello(Vec<u8>),
     Accept(Vec<u8>),
-    Finish(Vec<u8>),
     /// The sender does not have the session, or refuses to start it.
     Reset,
     /// The flights between a client and its guard. The guard repeats `attempt_index`, so that the client measures
@@ -50,9 +49,9 @@ pub(super) enum ControlMessage {
         attempt_index: u8,
         flight: Vec<u8>,
     },
+    /// Precedes the client's data packets until the guard has answered one.
     ClientFinish {
         round_trip_ms: u16,
-        flight: Vec<u8>,
     },
     /// The guard has too many unfinished handshakes, and accepts the hello only with this cookie.
     Retry(Cookie),
@@ -72,7 +71,7 @@ impl ControlMessage {
     }
 
     /// Returns the length of the datagram.
-    pub(super) fn get_length(&self) -> usize {
+    fn get_length(&self) -> usize {
         let message_length = borsh::object_length(self).expect("a message's length fits usize");
         self.get_min_length().max(2 * size_of::<SessionId>() + message_length)
     }

@@ -6,31 +6,30 @@ use std::task::{Context, Poll, ready};
 
 use borsh::BorshDeserialize as _;
 use futures::StreamExt as _;
+use gullwing_protocol::directory::OnionKey;
 use gullwing_protocol::signature::NodeId;
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
 use super::DatagramEndpoint;
 use super::handshake::Dial;
-use super::packet::{ControlMessage, MAX_DATAGRAM_LENGTH, Packet, SessionId};
+use super::packet::{ControlMessage, MAX_DATAGRAM_LENGTH, Packet, SessionId, group_frames};
 use super::peer::Peer;
 use super::session::Session;
 use crate::cell::Cell;
 
 impl DatagramEndpoint {
     /// Handles one datagram, and passes each of its cells to `handle_cell` with the sender and the encoded length.
-    /// Only an identity for which `is_relay` holds can start a session.
+    /// Only an id and onion key for which `is_relay` holds can start a session.
     pub fn poll_receive(
         &mut self,
         context: &mut Context<'_>,
-        is_relay: impl FnOnce(&NodeId) -> bool,
+        is_relay: impl FnOnce(&NodeId, &OnionKey) -> bool,
         mut handle_cell: impl FnMut(NodeId, Cell, usize),
     ) -> Poll<()> {
         self.poll_lookups(context);
         let mut storage = [MaybeUninit::uninit(); MAX_DATAGRAM_LENGTH];
         let mut buffer = ReadBuf::uninit(&mut storage);
-        // A data packet must not overtake the end of its handshake. Preventing that doubles the reads.
-        self.socket.lock().set_reordering_allowed(!self.handshakes.is_accepting());
         let result = ready!(self.socket.lock().poll_receive(context, &mut buffer));
         if let Ok(source) = result
             && let Some((peer, mut cells)) = self.handle_datagram(buffer.filled_mut(), source, is_relay)
@@ -63,26 +62,27 @@ impl DatagramEndpoint {
         &mut self,
         datagram: &'a mut [u8],
         source: SocketAddr,
-        is_relay: impl FnOnce(&NodeId) -> bool,
+        is_relay: impl FnOnce(&NodeId, &OnionKey) -> bool,
     ) -> Option<(NodeId, &'a [u8])> {
         let now = Instant::now();
         match Packet::parse(datagram)? {
             Packet::Data(id, _) => return self.handle_data(id, datagram, source, now),
-            Packet::Control(id, ControlMessage::Hello(flight), _) => self.handle_hello(id, &flight, source, now),
+            Packet::Control(id, ControlMessage::Hello(flight), _) => {
+                if !self.is_id_used(id) {
+                    let answer = self.handshakes.accept_hello((id, source), &flight, is_relay, now);
+                    let answer = answer.map_or(ControlMessage::Reset, ControlMessage::Accept);
+                    self.socket.lock().send_to(&answer.encode(id), source);
+                }
+            }
             Packet::Control(id, ControlMessage::Accept(flight), _) => self.handle_accept(id, &flight, now),
             Packet::Control(id, ControlMessage::Reset, _) => self.handle_reset(id),
-            Packet::Control(id, ControlMessage::Finish(flight), rest_offset) => {
-                if let Some(session) = self.handshakes.finish_accepted(id, &flight, is_relay, now) {
-                    self.insert_session(id, session);
-                }
-                return self.handle_data(id, &mut datagram[rest_offset..], source, now);
-            }
             Packet::Control(id, ControlMessage::ClientHello { attempt_index, cookie, flight }, _) => {
                 let answer = self.clients.as_mut()?.answer_hello((id, source), attempt_index, cookie, &flight, now)?;
                 self.socket.lock().send_to(&answer.encode(id), source);
             }
-            Packet::Control(id, ControlMessage::ClientFinish { round_trip_ms, flight }, rest_offset) => {
-                self.clients.as_mut()?.finish_handshake((id, source), round_trip_ms, &flight, now);
+            Packet::Control(id, ControlMessage::ClientFinish { round_trip_ms }, rest_offset) => {
+                let body = datagram.get(rest_offset + size_of::<SessionId>()..)?;
+                self.clients.as_mut()?.finish_handshake((id, source), round_trip_ms, body, now);
                 return self.handle_data(id, &mut datagram[rest_offset..], source, now);
             }
             Packet::Control(
@@ -105,32 +105,29 @@ impl DatagramEndpoint {
             return None;
         }
         let body = packet.get_mut(size_of::<SessionId>()..)?;
+        if let Some(session) = self.handshakes.finish_accepted(id, body, now) {
+            self.insert_session(id, session);
+        }
         if let Some(session) = self.sessions.get_mut(&id) {
             return Some((session.peer, session.open_packet(body, source, now)?));
         }
         let reset = ControlMessage::Reset.encode(id);
-        if reset.len() < body.len() {
+        if reset.len() < body.len() && !self.handshakes.contains(id) {
             self.socket.lock().send_to(&reset, source);
         }
         None
     }
 
-    fn handle_hello(&mut self, id: SessionId, flight: &[u8], source: SocketAddr, now: Instant) {
-        if !self.is_id_used(id) {
-            let answer = self.handshakes.accept_hello(id, flight, source, now);
-            self.socket
-                .lock()
-                .send_to(&answer.map_or(ControlMessage::Reset, ControlMessage::Accept).encode(id), source);
-        }
-    }
-
     fn handle_accept(&mut self, id: SessionId, flight: &[u8], now: Instant) {
         let Some(mut dial) = self.handshakes.dials.remove(&id) else { return };
-        let Some((session, last_flight)) = dial.finish(flight, now) else { return self.fail_dial(dial) };
+        let Some(session) = dial.finish(flight, now) else { return self.fail_dial(dial) };
         self.handshakes.durations.add_sample(now - dial.started_at);
-        self.insert_session(id, session).record_success(now);
-        self.send_buffer.extend(ControlMessage::Finish(last_flight).encode(id));
-        self.send_packets(id, &dial.frames);
+        self.insert_session(id, Box::new(session)).record_success(now);
+        // The responder completes the handshake with the first data packet.
+        if dial.frames.is_empty() {
+            self.send_packet(id, &[]);
+        }
+        group_frames(&dial.frames).for_each(|group| self.send_packet(id, group));
     }
 
     /// A reset is not authenticated. As with TCP's, a forged one costs a new handshake.
@@ -143,19 +140,19 @@ impl DatagramEndpoint {
     }
 
     fn fail_dial(&mut self, dial: Dial) {
-        self.peers.entry(dial.peer).and_modify(Peer::record_failure);
-        self.returned_frames.push((dial.peer, dial.frames));
+        self.peers.entry(dial.peer.id).and_modify(Peer::record_failure);
+        self.returned_frames.push((dial.peer.id, dial.frames));
     }
 
     /// Replaces the peer's session of the same side.
-    fn insert_session(&mut self, id: SessionId, session: Session) -> &mut Peer {
+    fn insert_session(&mut self, id: SessionId, session: Box<Session>) -> &mut Peer {
         let peer = self.peers.entry(session.peer).or_insert_with(|| Peer::new(session.created_at));
         if let Some(previous_id) = peer.sessions[session.cipher.side as usize].replace(id)
             && self.sessions.get(&previous_id).is_some_and(|previous| previous.peer == session.peer)
         {
             self.sessions.remove(&previous_id);
         }
-        self.sessions.insert(id, Box::new(session));
+        self.sessions.insert(id, session);
         peer
     }
 }

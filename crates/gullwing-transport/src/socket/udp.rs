@@ -92,7 +92,6 @@ pub(super) struct UdpSocket {
     urgent: Receiver,
     deferrable: Option<Receiver>,
     is_ipv4: bool,
-    is_reordering_allowed: bool,
 }
 
 impl UdpSocket {
@@ -104,12 +103,7 @@ impl UdpSocket {
         let deferrable = super::options::bind_odd_socket(&socket).and_then(Receiver::new).ok();
         #[cfg(not(target_os = "linux"))]
         let deferrable = None;
-        Ok(Self {
-            urgent: Receiver::new(socket)?,
-            deferrable,
-            is_ipv4: address.is_ipv4(),
-            is_reordering_allowed: false,
-        })
+        Ok(Self { urgent: Receiver::new(socket)?, deferrable, is_ipv4: address.is_ipv4() })
     }
 }
 
@@ -131,18 +125,7 @@ impl DatagramSocket for UdpSocket {
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
         let result = self.urgent.poll_read(context, |socket| read_datagram(socket, buffer));
         let (Poll::Pending, Some(deferrable)) = (&result, &mut self.deferrable) else { return result };
-        if self.is_reordering_allowed {
-            return deferrable.poll_read(context, |socket| read_datagram(socket, buffer));
-        }
-        // The runtime may not know of an urgent datagram yet.
-        deferrable.poll_read(context, |socket| match read_datagram(&self.urgent.socket, buffer) {
-            Poll::Pending => read_datagram(socket, buffer),
-            result => result,
-        })
-    }
-
-    fn set_reordering_allowed(&mut self, is_allowed: bool) {
-        self.is_reordering_allowed = is_allowed;
+        deferrable.poll_read(context, |socket| read_datagram(socket, buffer))
     }
 
     fn set_deferral_interval(&mut self, interval: Option<Duration>) {

@@ -29,10 +29,10 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 });
 
 /// The verifier ignores the server's name, and an IP address is never sent as SNI.
-pub(crate) const SERVER_NAME: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
+pub(super) const SERVER_NAME: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
 
 /// Returns the identity that the other end proved in its finished handshake.
-pub(crate) fn get_peer_identity(connection: &CommonState) -> Option<NodeId> {
+pub(super) fn get_peer_identity(connection: &CommonState) -> Option<NodeId> {
     parse_node_id(connection.peer_certificates()?.first()?)
 }
 
@@ -50,7 +50,7 @@ pub(super) fn build_certified_key(identity: &SigningKey) -> Arc<CertifiedKey> {
     Arc::new(CertifiedKey::new(vec![public_key_info.into()], key))
 }
 
-pub(crate) fn build_client_config(
+pub(super) fn build_client_config(
     identity: Option<Arc<CertifiedKey>>,
     peer: NodeId,
     protocol_name: &str,
@@ -69,14 +69,14 @@ pub(crate) fn build_client_config(
 
 /// The configurations between which a listener chooses by whether the `ClientHello` offers an identity.
 #[derive(Clone)]
-pub(crate) struct ServerConfigs {
+pub(super) struct ServerConfigs {
     pub for_nodes: Arc<ServerConfig>,
     /// Requests no identity, which lets application data follow the server's first flight.
     pub for_clients: Arc<ServerConfig>,
 }
 
 impl ServerConfigs {
-    pub(crate) fn new(identity: Arc<CertifiedKey>, protocol_name: &str) -> Self {
+    pub(super) fn new(identity: Arc<CertifiedKey>, protocol_name: &str) -> Self {
         let build_config = |verifier| {
             let mut config = ServerConfig::builder_with_provider(Arc::clone(&PROVIDER))
                 .with_protocol_versions(&[&rustls::version::TLS13])

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{SinkExt as _, StreamExt as _, TryStreamExt as _, stream};
-use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::signature::SigningKey;
 use gullwing_transport::cell::{Congestion, MAX_CELL_LENGTH};
 use gullwing_transport::datagram::MAX_CLIENT_DATAGRAM_LENGTH;
 use gullwing_transport::link::{DatagramLink, Greeting, Link};
@@ -186,7 +186,8 @@ async fn reports_a_refusal_and_rejects_another_identity() {
     let (path, _guard) = Path::start(Arc::new(|| Err(Congestion::Severe))).await;
     assert_eq!(path.connect_client().await.err().unwrap().downcast::<Congestion>().unwrap(), Congestion::Severe);
     let _guard = path.start_guard(build_greeting(20)).await;
-    assert_eq!(path.connect_to_identity(NodeId([2; 32])).await.err().unwrap().kind(), io::ErrorKind::InvalidData);
+    let error = path.connect_to_identity(&SigningKey::from_seed(&[2; 32])).await.err().unwrap();
+    assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
 }
 
 #[tokio::test(start_paused = true)]
@@ -203,7 +204,7 @@ async fn rejects_a_flight_whose_greeting_was_cut_off() {
 
 #[tokio::test(start_paused = true)]
 async fn sends_an_unvalidated_address_at_most_three_times_its_bytes() {
-    for (greeting_length, round_trip_count) in [(20, 1), (448, 1), (449, 2), (MAX_CELL_LENGTH, 2)] {
+    for (greeting_length, round_trip_count) in [(20, 1), (461, 1), (462, 2), (MAX_CELL_LENGTH, 2)] {
         let ((path, _guard), start) = (Path::start(build_greeting(greeting_length)).await, Instant::now());
         let mut session = path.connect_client().await.unwrap();
         assert_eq!(session.link.stream.next().await.unwrap().unwrap().len(), greeting_length);

@@ -4,6 +4,7 @@ mod clients;
 mod node;
 mod path;
 
+use gullwing_transport::cell::MAX_CHUNK_LENGTH;
 use gullwing_transport::datagram::{MAX_DATAGRAM_LENGTH, WINDOW_PACKET_COUNT};
 
 use crate::node::{Node, build_frames, connect_nodes};
@@ -18,8 +19,8 @@ async fn delivers_the_first_short_cells_in_the_third_datagram() {
     responder.receive_frames(vec![hello; 2]);
     let [accept] = responder.take_datagrams().try_into().unwrap();
     initiator.receive_frames(vec![accept; 2]);
-    let [finish] = initiator.take_datagrams().try_into().unwrap();
-    assert_eq!(responder.receive_frames(vec![finish; 2]), build_frames(4, 200));
+    let [packet] = initiator.take_datagrams().try_into().unwrap();
+    assert_eq!(responder.receive_frames(vec![packet; 2]), build_frames(4, 200));
 }
 
 #[tokio::test(start_paused = true)]
@@ -35,19 +36,32 @@ async fn returns_the_frames_if_either_identity_is_unexpected() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn starts_no_session_from_a_truncated_or_changed_last_flight() {
-    const FLIGHT_OFFSET: usize = 13;
-    for is_truncated in [false, true] {
-        let (mut initiator, mut responder) = (Node::start(1, 2).await, Node::start(2, 1).await);
-        initiator.try_send(&[]);
-        responder.receive_frames(initiator.take_datagrams());
-        initiator.receive_frames(responder.take_datagrams());
-        let mut finish = initiator.take_datagrams().remove(0);
-        let byte_index = if is_truncated { FLIGHT_OFFSET - size_of::<u32>() } else { finish.len() - 1 };
-        finish[byte_index] = finish[byte_index].wrapping_sub(1);
-        responder.receive_frames(vec![finish]);
-        assert_eq!(responder.endpoint.count_peers(), 0);
-    }
+async fn starts_a_session_only_with_an_unchanged_data_packet() {
+    let (mut initiator, mut responder) = (Node::start(1, 2).await, Node::start(2, 1).await);
+    initiator.try_send(&[]);
+    responder.receive_frames(initiator.take_datagrams());
+    initiator.receive_frames(responder.take_datagrams());
+    let [packet] = initiator.take_datagrams().try_into().unwrap();
+    let (last_byte, truncated) = packet.split_last().unwrap();
+    responder.receive_frames(vec![truncated.to_vec(), [truncated, &[last_byte ^ 1]].concat()]);
+    assert_eq!((responder.endpoint.count_peers(), responder.take_datagrams().len()), (0, 0));
+    responder.receive_frames(vec![packet]);
+    assert_eq!(responder.endpoint.count_peers(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn completes_the_handshake_with_any_data_packet_but_not_with_a_replay() {
+    let (mut initiator, mut responder) = (Node::start(1, 2).await, Node::start(2, 1).await);
+    let frames = build_frames(2, MAX_CHUNK_LENGTH);
+    initiator.try_send(&frames);
+    let [hello] = initiator.take_datagrams().try_into().unwrap();
+    responder.receive_frames(vec![hello.clone()]);
+    initiator.receive_frames(responder.take_datagrams());
+    let [_lost_packet, packet] = initiator.take_datagrams().try_into().unwrap();
+    assert_eq!(responder.receive_frames(vec![packet.clone()]), frames[1..]);
+    let mut restarted_responder = Node::start(2, 1).await;
+    assert!(restarted_responder.receive_frames(vec![hello, packet]).is_empty());
+    assert_eq!(restarted_responder.endpoint.count_peers(), 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -81,7 +81,8 @@ impl Node {
             assert_eq!((peer, length), (self.peer.id, cell.encode().len()));
             frames.push(cell.encode());
         };
-        while self.endpoint.poll_receive(context, |id| *id == self.peer.id, &mut add_frame).is_ready() {}
+        let is_relay = |id: &_, key: &_| (id, key) == (&self.peer.id, &self.peer.onion_key);
+        while self.endpoint.poll_receive(context, is_relay, &mut add_frame).is_ready() {}
         frames
     }
 

@@ -10,8 +10,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::StreamExt as _;
 use futures::future::BoxFuture;
-use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_protocol::signature::SigningKey;
 use gullwing_transport::link::{DatagramLink, Greeting, Link, Network as _, write_frames};
+use gullwing_transport::onion::build_descriptor;
 use gullwing_transport::socket::{DatagramChannel, DatagramSocket, Sockets};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
@@ -63,7 +64,7 @@ impl Path {
         JoinSet::from_iter([async move {
             let mut tasks = JoinSet::new();
             loop {
-                std::future::poll_fn(|context| endpoint.poll_receive(context, |_| false, |_, _, _| {})).await;
+                std::future::poll_fn(|context| endpoint.poll_receive(context, |_, _| false, |_, _, _| {})).await;
                 endpoint.handle_tick(Instant::now());
                 tasks.extend(endpoint.take_client_links().into_iter().map(echo_frames));
             }
@@ -71,11 +72,13 @@ impl Path {
     }
 
     pub async fn connect_client(&self) -> io::Result<DatagramLink> {
-        self.connect_to_identity(NodeId(build_guard_key().public_key())).await
+        self.connect_to_identity(&build_guard_key()).await
     }
 
-    pub async fn connect_to_identity(&self, guard: NodeId) -> io::Result<DatagramLink> {
-        TlsNetwork::for_client(Arc::new(self.clone())).connect_datagrams(guard, "", HELLO_TIMEOUT).await
+    pub async fn connect_to_identity(&self, guard: &SigningKey) -> io::Result<DatagramLink> {
+        TlsNetwork::for_client(Arc::new(self.clone()))
+            .connect_datagrams(&build_descriptor(guard, ""), HELLO_TIMEOUT)
+            .await
     }
 
     /// Delivers `datagram` to the guard at once.

@@ -63,7 +63,7 @@ impl LinkTask {
         node: &NodeDescriptor,
         hello_timeout: Duration,
     ) -> Result<io::Result<Connection>, HelloFailure> {
-        let result = self.core.network.connect_datagrams(node.id, &node.address, hello_timeout).await;
+        let result = self.core.network.connect_datagrams(node, hello_timeout).await;
         match result.as_ref().map_err(io::Error::kind) {
             Ok(_) => {}
             // The guard was only slow, and must not be sent both handshakes next time.
