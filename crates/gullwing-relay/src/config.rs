@@ -32,9 +32,8 @@ pub struct RelayConfig {
     /// Whether the relay exchanges cells with other relays over UDP where it can. Without it each peer costs a TCP
     /// connection, and waits about half a second at first contact. See `journal/relay-links.md`.
     pub datagram_links: bool,
-    /// Whether clients' signatures are verified in eight AVX-512 IFMA lanes, on a processor that has them. That saves
-    /// about a tenth of a message's CPU time. It is off because the library's authors rate it as alpha, and nothing
-    /// checks again what it accepts. Turn it on for measurements, or once it is stable. See `journal/cost-by-role.md`.
+    /// Whether manifests and receipts are verified in eight AVX-512 IFMA lanes, on a processor that has them. Without
+    /// it they take about three times as long, in the library that verifies all else. See `journal/storage-cpu.md`.
     pub ifma_signature_verification: bool,
 }
 
@@ -49,7 +48,7 @@ impl RelayConfig {
             bandwidth_limit_per_second: DEFAULT_BANDWIDTH_LIMIT,
             connection_limit: DEFAULT_CONNECTION_LIMIT,
             datagram_links: true,
-            ifma_signature_verification: false,
+            ifma_signature_verification: true,
         }
     }
 

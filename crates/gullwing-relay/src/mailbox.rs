@@ -21,7 +21,8 @@ use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_protocol::verification::{BatchVerifier, Prepared, SignatureBatch, verify_portably};
 use gullwing_transport::onion::{DestinationLayer, SequenceNumber};
-use rand::CryptoRng;
+use rand::rngs::StdRng;
+use rand::{CryptoRng, SeedableRng as _};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -64,6 +65,8 @@ pub(crate) struct MailboxService {
     retirement: CancellationToken,
     /// For manifests and receipts.
     verifier: BatchVerifier,
+    /// Verifiers draw different amounts, and a simulation's other random values must not depend on the processor.
+    verifier_rng: StdRng,
     writes: UnverifiedWrites,
     channels: Channels<DestinationLayer, Option<Box<VerifiedAuthorization>>>,
     subscriptions: Subscriptions,
@@ -85,6 +88,7 @@ impl MailboxService {
             catch_up,
             retirement,
             verifier,
+            verifier_rng: StdRng::from_rng(rng),
             writes: UnverifiedWrites::default(),
             channels: Channels::new(Role::Storage, rng),
             subscriptions: Subscriptions::new(),
@@ -116,7 +120,7 @@ impl MailboxService {
         let mut batch = SignatureBatch::default();
         writes.puts.iter_mut().for_each(|(_, fragment)| batch.add(fragment));
         writes.receipts.iter_mut().for_each(|(_, receipt)| batch.add(receipt));
-        batch.verify(self.verifier, &mut context.rng);
+        batch.verify(self.verifier, &mut self.verifier_rng);
         for (id, fragment) in writes.puts.drain(..) {
             match fragment.finish().map_err(Refusal::from).and_then(|fragment| self.put_fragment(context, &fragment)) {
                 Ok(()) => self.commit.defer_response(id, Response::Saved),
@@ -345,11 +349,7 @@ pub(crate) fn select_verifier(allows_ifma: bool) -> BatchVerifier {
     match allows_ifma {
         #[cfg(target_arch = "x86_64")]
         true if ifma_verifier::is_accelerated() => ifma_verifier::verify_signatures,
-        true => {
-            tracing::warn!("ifma_signature_verification has no effect, because the processor lacks AVX-512 IFMA");
-            verify_portably
-        }
-        false => verify_portably,
+        _ => verify_portably,
     }
 }
 

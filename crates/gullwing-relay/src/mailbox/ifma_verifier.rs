@@ -1,7 +1,8 @@
 //! Ed25519 verification in eight AVX-512 IFMA lanes, at a third to two thirds of the portable cost
-//! (`journal/cost-by-role.md`).
+//! (`journal/storage-cpu.md`).
 //!
-//! It sees only public values. The portable verifier decides about whatever it rejects, and about every audit.
+//! Its authors rate the library as alpha. So it sees no secret, and only the signatures of manifests and receipts. The
+//! portable verifier decides about whatever it rejects, and about every authorization, tombstone and audit.
 
 use commonware_codec::{Copying, DecodeExt as _};
 use commonware_cryptography::{BatchEntry, BatchVerifier as _};
@@ -45,11 +46,17 @@ mod tests {
     use gullwing_protocol::hash::compute_hash;
     use gullwing_protocol::signature::SigningKey;
     use itertools::Itertools as _;
+    use rand::RngExt as _;
+    use rand::seq::IndexedMutRandom as _;
 
     use super::*;
 
     fn sign_item(seed: u8) -> SignedMessage {
-        let key = SigningKey::from_seed(&[seed; 32]);
+        sign_with_seed([seed; 32])
+    }
+
+    fn sign_with_seed(seed: [u8; 32]) -> SignedMessage {
+        let key = SigningKey::from_seed(&seed);
         let message = [&[0], &compute_hash("test", &seed)[..]].concat().try_into().unwrap();
         SignedMessage { public_key: key.public_key(), message, signature: key.sign_value("test", &seed) }
     }
@@ -75,6 +82,20 @@ mod tests {
             let mut bytes = item.public_key.iter_mut().chain(&mut item.message).chain(&mut item.signature.0);
             *bytes.nth(bit_index / 8).unwrap() ^= 1 << (bit_index % 8);
             assert_validity(item, bit_index, false);
+        }
+    }
+
+    #[test]
+    #[ignore = "takes minutes: run it before changing the library's version"]
+    fn agrees_with_the_portable_verifier_on_random_batches() {
+        let rng = &mut rand::rng();
+        for _ in 0..100_000 {
+            let mut items: Vec<_> = (0..rng.random_range(1..=64)).map(|_| sign_with_seed(rng.random())).collect();
+            assert!(verify_signatures(&items, rng));
+            let item = items.choose_mut(rng).unwrap();
+            let mut bytes = item.public_key.iter_mut().chain(&mut item.message).chain(&mut item.signature.0);
+            *bytes.nth(rng.random_range(0..size_of::<SignedMessage>())).unwrap() ^= rng.random_range(1..=u8::MAX);
+            assert_eq!(item.is_valid(), verify_signatures(&items, rng));
         }
     }
 
