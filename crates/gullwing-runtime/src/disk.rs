@@ -32,6 +32,10 @@ pub trait Disk: Send + Sync + 'static {
 pub trait File: Send + Sync + 'static {
     /// Fills `buffer` from `offset`.
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Like [`Self::read_exact_at`], but adds nothing to the page cache if the system supports that.
+    fn read_uncached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
     /// Writes `bytes` at `offset`, extending the file if needed.
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Returns the length in bytes.
@@ -147,6 +151,15 @@ impl File for SystemFile {
         self.file.read_exact_at(buffer, offset)
     }
 
+    #[cfg(target_os = "linux")]
+    fn read_uncached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        use rustix::io::{ReadWriteFlags, preadv2};
+        const RWF_DONTCACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
+        // Older kernels and some file systems refuse the flag. The ordinary read reports any other error again.
+        let length = preadv2(&*self.file, &mut [io::IoSliceMut::new(buffer)], offset, RWF_DONTCACHE).unwrap_or(0);
+        self.read_exact_at(&mut buffer[length..], offset + length as u64)
+    }
+
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)
     }
@@ -180,6 +193,17 @@ mod tests {
         let mut policy = SyncPolicy::new(Duration::from_millis(limit_ms));
         durations_ms.iter().for_each(|&duration_ms| policy.add_sample(Duration::from_millis(duration_ms)));
         policy.is_inline()
+    }
+
+    #[test]
+    fn an_uncached_read_returns_unsynchronized_writes_and_fails_past_the_end() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = SystemDisk::open(&directory.path().join("state")).unwrap().open_file("file").unwrap();
+        file.write_all_at(b"abcd", 0).unwrap();
+        let mut buffer = [0; 3];
+        file.read_uncached_at(&mut buffer, 1).unwrap();
+        assert_eq!(&buffer, b"bcd");
+        assert_eq!(file.read_uncached_at(&mut buffer, 2).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
     }
 
     #[test]

@@ -101,6 +101,10 @@ impl RecordFile {
         self.file.read_exact_at(buffer, self.get_offset(position))
     }
 
+    pub(crate) fn read_uncached_records(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
+        self.file.read_uncached_at(buffer, self.get_offset(position))
+    }
+
     pub(crate) fn write_records(&self, records: &[u8], position: u64) -> io::Result<()> {
         self.file.write_all_at(records, self.get_offset(position))
     }

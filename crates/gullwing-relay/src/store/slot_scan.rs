@@ -6,7 +6,7 @@ use std::{io, thread};
 
 use super::format::RecordFile;
 use super::fragment_keys::FragmentKeys;
-use super::slot_file::{METADATA_SLOT_COUNT, decode_fragment_keys};
+use super::slot_file::{METADATA_SLOT_COUNT, SLOT_LENGTH, decode_fragment_keys};
 
 const BATCH_LENGTH: u32 = 256;
 /// Several readers overlap the disk's latency, the checksums and the hashing with the indexing.
@@ -24,15 +24,18 @@ pub(super) struct SlotBatch {
 }
 
 fn read_batches(file: &RecordFile, slot_numbers: Range<u32>) -> impl Iterator<Item = io::Result<SlotBatch>> {
+    let mut buffer = Vec::new();
     slot_numbers.clone().step_by(BATCH_LENGTH as usize).map(move |start| {
         let (mut batch, end) = (SlotBatch::default(), slot_numbers.end.min(start.saturating_add(BATCH_LENGTH)));
-        file.scan_records(start.into()..end.into(), |position, bytes| {
-            let slot_number = position as u32;
+        buffer.resize((end - start) as usize * SLOT_LENGTH, 0);
+        // In a virtual machine, filling gigabytes of page cache takes longer than reading and indexing them.
+        file.read_uncached_records(&mut buffer, start.into())?;
+        for (slot_number, bytes) in (start..end).zip(buffer.chunks_exact(SLOT_LENGTH)) {
             match decode_fragment_keys(bytes).filter(|_| slot_number >= METADATA_SLOT_COUNT) {
                 Some(keys) => batch.fragments.push((slot_number, keys)),
                 None => batch.other_slots.push((slot_number, bytes.to_vec())),
             }
-        })?;
+        }
         Ok(batch)
     })
 }
