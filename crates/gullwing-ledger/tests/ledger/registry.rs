@@ -142,6 +142,7 @@ fn returns_a_retired_relays_bond_after_its_last_possible_claim() {
     (0..2 * 8).for_each(|_| network.advance_time(3 * HOUR));
     assert_eq!(network.sum_balances([operator]), 100_000);
     assert_eq!(network.ledger.directory().get_relay(RelayIndex(0)), None);
+    assert_eq!(network.ledger.directory().get_relay(RelayIndex(1)).unwrap().index, RelayIndex(1));
     assert_eq!(
         network.apply_action(operator, network.build_registration(relay, operator)),
         Err(Rejection::NodeIdInUse)

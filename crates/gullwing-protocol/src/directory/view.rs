@@ -57,7 +57,8 @@ struct TrustAnchor {
 
 /// Tables that depend on the relay entries only, so that versions without a relay change share them.
 struct RelayTables {
-    positions: HashMap<NodeId, usize>,
+    positions_by_id: HashMap<NodeId, usize>,
+    positions_by_index: HashMap<RelayIndex, usize>,
     active_by_class: BTreeMap<OperatorClass, Vec<RelayIndex>>,
     placements: PlacementCache,
 }
@@ -68,8 +69,9 @@ impl RelayTables {
         for relay in relays.iter().filter(|relay| relay.is_active()) {
             active_by_class.entry(relay.class).or_default().push(relay.index);
         }
-        let positions = relays.iter().enumerate().map(|(position, relay)| (relay.node.id, position)).collect();
-        Self { positions, active_by_class, placements: PlacementCache::default() }
+        let positions_by_id = relays.iter().map(|relay| relay.node.id).zip(0..).collect();
+        let positions_by_index = relays.iter().map(|relay| relay.index).zip(0..).collect();
+        Self { positions_by_id, positions_by_index, active_by_class, placements: PlacementCache::default() }
     }
 }
 
@@ -185,12 +187,12 @@ impl DirectoryView {
 
     /// Returns the relay with `index`, active or not.
     pub fn get_relay(&self, index: RelayIndex) -> Option<&RelayEntry> {
-        self.directory.get_relay(index)
+        self.relay_tables.positions_by_index.get(&index).map(|&position| &self.directory.relays[position])
     }
 
     /// Returns the relay with the identity `id`, active or not.
     pub fn find_relay(&self, id: &NodeId) -> Option<&RelayEntry> {
-        self.relay_tables.positions.get(id).map(|&position| &self.directory.relays[position])
+        self.relay_tables.positions_by_id.get(id).map(|&position| &self.directory.relays[position])
     }
 
     /// Returns the active relays of `class`, in ascending order.
