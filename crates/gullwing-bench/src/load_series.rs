@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use crate::report::round_hundredths;
 use crate::time::Time;
 
 /// The length of an interval.
 pub(crate) const INTERVAL_DURATION: Duration = Duration::from_secs(5);
+const STALL_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The load of one interval.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -24,6 +26,8 @@ pub(crate) struct IntervalLoad {
     pub relay_file_count: u64,
     /// The busy fraction of each machine's cores, other programs included.
     pub machine_utilization: Vec<f64>,
+    /// The longest delay of any agent's timer. See [`measure_longest_stall`].
+    pub longest_stall_ms: u64,
 }
 
 impl IntervalLoad {
@@ -62,12 +66,18 @@ impl LoadSeries {
             load.device_cpu_s += other.device_cpu_s;
             load.relay_file_count += other.relay_file_count;
             load.machine_utilization.extend(other.machine_utilization);
+            load.longest_stall_ms = load.longest_stall_ms.max(other.longest_stall_ms);
         }
     }
 
     /// Returns the percentiles of the machines' utilization in the last interval that all have reported by `time`.
     pub(crate) fn summarize_utilization_before(&self, time: Time) -> Value {
         self.0.get(&get_interval_index(time).saturating_sub(2)).map_or(Value::Null, IntervalLoad::summarize_utilization)
+    }
+
+    /// Returns the longest stall of any machine in any interval.
+    pub(crate) fn get_longest_stall_ms(&self) -> u64 {
+        self.0.values().map(|load| load.longest_stall_ms).max().unwrap_or_default()
     }
 
     /// Returns one JSON object per interval, in time order.
@@ -82,6 +92,7 @@ impl LoadSeries {
                 "device_cpu_s": round_hundredths(load.device_cpu_s),
                 "relay_file_count": load.relay_file_count,
                 "machine_utilization": load.summarize_utilization(),
+                "longest_machine_stall_ms": load.longest_stall_ms,
             })
         })
     }
@@ -112,6 +123,20 @@ impl CoreUsage {
     }
 }
 
+/// Waits for `duration`, and returns the longest delay of a timer in it.
+///
+/// An agent is nearly idle, so its delay shows that the whole machine stopped, as when a hypervisor suspends it. A busy
+/// device worker causes schedule lag but no such delay.
+pub(crate) async fn measure_longest_stall(duration: Duration) -> Duration {
+    let (end, mut longest_stall) = (Instant::now() + duration, Duration::ZERO);
+    while Instant::now() < end {
+        let deadline = end.min(Instant::now() + STALL_SAMPLE_INTERVAL);
+        tokio::time::sleep_until(deadline).await;
+        longest_stall = longest_stall.max(deadline.elapsed());
+    }
+    longest_stall
+}
+
 /// Returns the number of open files of a process. Linux before 6.2 reports 0.
 pub(crate) fn count_open_files(process_id: u32) -> u64 {
     std::fs::metadata(format!("/proc/{process_id}/fd")).map_or(0, |metadata| metadata.len())
@@ -133,6 +158,14 @@ mod tests {
         let row = total.list_rows().last().unwrap();
         assert_eq!([&row["time_s"], &row["poll_count"]], [5, 6]);
         assert_eq!(row["machine_utilization"], json!({"p50": 0.3, "p95": 0.9, "max": 0.9}));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn measures_a_stall_of_the_runtime() {
+        assert_eq!(measure_longest_stall(INTERVAL_DURATION).await, Duration::ZERO);
+        let suspension = tokio::time::advance(Duration::from_secs(3));
+        let (stall, ()) = tokio::join!(measure_longest_stall(INTERVAL_DURATION), suspension);
+        assert_eq!(stall, Duration::from_secs(3) - STALL_SAMPLE_INTERVAL);
     }
 
     #[test]

@@ -23,7 +23,7 @@ pub use self::inspection::open_state_directory;
 use self::supervisor::{Supervisor, UsageMeter};
 use self::workers::start_workers;
 use crate::emulation::{Emulator, Stages};
-use crate::load_series::{self, CoreUsage, count_open_files};
+use crate::load_series::{self, CoreUsage, count_open_files, measure_longest_stall};
 use crate::plan::NodePlacement;
 use crate::records::{Records, Usage};
 use crate::time::{Time, split_interval};
@@ -130,7 +130,7 @@ impl MachineState {
         let [mut relay_usage, mut service_usage] = self.read_usage();
         let mut core_usage = CoreUsage::read();
         for interval in split_interval(clock.now()..drain_end, load_series::INTERVAL_DURATION) {
-            clock.wait_until(interval.end).await;
+            let stall = measure_longest_stall(interval.end - clock.now()).await;
             let [relays, services] = self.read_usage();
             let (relays, services) = (relay_usage.advance_to(relays), service_usage.advance_to(services));
             let (utilization, file_count) = (core_usage.advance_to(CoreUsage::read()), self.count_relay_files());
@@ -140,6 +140,7 @@ impl MachineState {
             let load = records.load_series.get_interval(interval.start);
             (load.relay_cpu_s, load.service_cpu_s, load.relay_file_count) = (relays.cpu_s, services.cpu_s, file_count);
             load.machine_utilization.push(utilization);
+            load.longest_stall_ms = stall.as_millis() as u64;
         }
         let state = Arc::clone(&self);
         let inventories = spawn_blocking(move || state.list_inventories()).await??;

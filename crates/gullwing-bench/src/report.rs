@@ -33,6 +33,8 @@ pub struct Details {
     pub lost_machine_count: u64,
     /// The machines whose own `schedule_lag_p99_ms` is above 50.
     pub overloaded_machine_count: u64,
+    /// The longest time for which any machine did not run its otherwise idle agent.
+    pub longest_machine_stall_ms: u64,
     /// The messages excluded from the latencies because the machine of their sender had failed.
     pub ineligible_message_count: u64,
     /// The CPU seconds of the simulated devices.

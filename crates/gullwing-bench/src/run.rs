@@ -5,6 +5,7 @@ mod evaluation;
 mod machine_faults;
 mod settle;
 
+use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -56,6 +57,9 @@ pub struct RunOptions {
     /// Write the operations and CPU time of each 5 seconds to this file, as JSON lines.
     #[arg(long, value_name = "FILE")]
     load_series: Option<PathBuf>,
+    /// Write the slowest twentieth of the sends after the warm-up to this file, as JSON lines.
+    #[arg(long, value_name = "FILE")]
+    slow_sends: Option<PathBuf>,
     /// Confine the relays to this many cores, and the devices and services to the others, to overload only the relays.
     #[arg(long)]
     relay_core_count: Option<NonZero<u16>>,
@@ -145,7 +149,8 @@ impl Coordinator<'_> {
     }
 
     async fn run_stages(&self, messages: Vec<ScheduledMessage>) -> anyhow::Result<Report> {
-        let start_delay = START_DELAY + START_DELAY_PER_MACHINE * self.agents.len() as u32;
+        let host_names: BTreeSet<_> = self.emulator.plan.hosts.iter().map(|host| &host.name).collect();
+        let start_delay = START_DELAY + START_DELAY_PER_MACHINE * host_names.len() as u32;
         let load_start_unix_us = get_unix_time_us() + start_delay.as_micros() as u64;
         tracing::info!(start_unix_s = load_start_unix_us as f64 / 1e6, "the load stage starts");
         self.broadcast_stages(Stages { load_start_unix_us, settle_start: None }).await;

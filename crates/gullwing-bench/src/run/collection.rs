@@ -1,5 +1,6 @@
 //! Streams the machines' records to the coordinator, so that a machine's failure loses only its last seconds.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -49,9 +50,15 @@ impl Collection {
 pub(super) async fn collect_records(agents: &[AgentClient], emulator: &Emulator) -> Collection {
     let collection = Mutex::new(Collection::default());
     let machines = agents.iter().zip(&emulator.layout.machines);
+    let collecting_count = AtomicUsize::new(agents.len());
+    let collections = machines.map(async |(agent, share)| {
+        collect_machine(agent, share, emulator, &collection).await;
+        collecting_count.fetch_sub(1, Ordering::Relaxed);
+    });
     tokio::select! {
-        _ = join_all(machines.map(|(agent, share)| collect_machine(agent, share, emulator, &collection))) => {}
+        _ = join_all(collections) => {}
         () = log_progress(emulator, &collection) => {}
+        () = log_unfinished_agents(emulator, &collecting_count) => {}
     }
     collection.into_inner()
 }
@@ -94,6 +101,15 @@ async fn collect_machine(
         collection.events.push(Event::for_relays(EventKind::Crash, last_contact..Time::MAX, share.relays.clone()));
     } else {
         collection.add_lost_machine(share, last_contact, Time::MAX);
+    }
+}
+
+/// Shows when rented machines can be released, since a destroyed one delays the report by [`FINAL_TIMEOUT`].
+async fn log_unfinished_agents(emulator: &Emulator, agent_count: &AtomicUsize) {
+    emulator.clock.wait_until(emulator.plan.workload.get_drain_end()).await;
+    loop {
+        tokio::time::sleep(COLLECTION_INTERVAL).await;
+        tracing::info!(agent_count = agent_count.load(Ordering::Relaxed), "waiting for the last records");
     }
 }
 

@@ -1,6 +1,8 @@
 //! Joins the schedule with the machines' records, and builds the report.
 
+use std::cmp::Reverse;
 use std::path::Path;
+use std::time::Duration;
 
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_runtime::files::WithPath as _;
@@ -18,6 +20,8 @@ use crate::workload::Event;
 
 /// The number of failures that a report lists.
 const MAX_FAILURE_COUNT: usize = 10;
+/// The share of the sends that `--slow-sends` lists.
+const SLOW_SEND_PERCENT: usize = 5;
 
 fn list_latency_rows(messages: &[SentMessage]) -> impl Iterator<Item = serde_json::Value> {
     let get_second = |message: &SentMessage| message.time.as_seconds() as u64;
@@ -25,6 +29,24 @@ fn list_latency_rows(messages: &[SentMessage]) -> impl Iterator<Item = serde_jso
         let mut histogram = Histogram::default();
         messages.iter().for_each(|message| histogram.record_latency(message.get_save_latency()));
         serde_json::json!({"time_s": get_second(&messages[0]), "send_to_saved": histogram.compute_percentiles()})
+    })
+}
+
+/// Lists the slowest sends from `warmup_end` on, the unsaved ones first.
+fn list_slow_send_rows(messages: &[SentMessage], warmup_end: Time) -> impl Iterator<Item = serde_json::Value> {
+    let mut messages: Vec<_> = messages.iter().filter(|message| message.time >= warmup_end).collect();
+    messages.sort_by_cached_key(|message| Reverse(message.get_save_latency().unwrap_or(Duration::MAX)));
+    messages.truncate((messages.len() * SLOW_SEND_PERCENT).div_ceil(100));
+    messages.into_iter().map(|message| {
+        let envelopes = message.save.iter().flat_map(|save| &save.envelopes);
+        let relays: Vec<_> = envelopes.flat_map(|envelope| &envelope.relays).map(|relay| relay.index).collect();
+        serde_json::json!({
+            "time_s": message.time.as_seconds(),
+            "sender": message.sender,
+            "recipient": message.recipient,
+            "send_to_saved_ms": message.get_save_latency().map(|latency| latency.as_millis() as u64),
+            "storage_relays": relays,
+        })
     })
 }
 
@@ -80,9 +102,11 @@ impl Coordinator<'_> {
         let Collection { mut records, lag, events, lost_machine_count, overloaded_machine_count } = collection;
         let history = records.take_history(workload.seed, messages);
         let verdict = self.compute_verdict(&history, events, directory);
+        let warmup_end = Time::from_seconds(workload.warmup_s);
         let results = [
             write_rows(self.options.series.as_deref(), list_latency_rows(&history.messages)),
             write_rows(self.options.load_series.as_deref(), records.load_series.list_rows()),
+            write_rows(self.options.slow_sends.as_deref(), list_slow_send_rows(&history.messages, warmup_end)),
         ];
         records.failures.extend(results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
         records.failures.truncate(MAX_FAILURE_COUNT);
@@ -105,6 +129,7 @@ impl Coordinator<'_> {
                 machine_count: self.agents.len(),
                 lost_machine_count,
                 overloaded_machine_count,
+                longest_machine_stall_ms: records.load_series.get_longest_stall_ms(),
                 ineligible_message_count: verdict.ineligible_count,
                 device_cpu_s: round_hundredths(records.device_usage.cpu_s),
                 relay_peak_resident_mib: round_hundredths(records.relay_usage.peak_resident_mib),
@@ -118,5 +143,24 @@ impl Coordinator<'_> {
                 failures: records.failures,
             },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::{Digest, Save};
+
+    #[test]
+    fn lists_the_unsaved_and_then_the_slowest_sends_after_the_warmup() {
+        let build_message = |sender: u32| {
+            let (time, save_time) = (Time::from_seconds(sender.into()), Time::from_seconds((2 * sender).into()));
+            let save = Save { time: save_time, id: Digest(0), envelopes: Box::default() };
+            let save = (!sender.is_multiple_of(25)).then_some(save);
+            SentMessage { time, sender, recipient: 0, payload: Digest(0), save }
+        };
+        let messages: Vec<_> = (0..50).map(build_message).collect();
+        let rows = list_slow_send_rows(&messages, Time::from_seconds(10.0));
+        assert_eq!(rows.map(|row| row["sender"].clone()).collect::<Vec<_>>(), [25, 49]);
     }
 }
