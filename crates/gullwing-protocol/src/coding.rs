@@ -1,5 +1,7 @@
 //! The systematic Reed-Solomon code over GF(2^8), and the lengths that follow from k and n.
 
+use std::sync::OnceLock;
+
 use reed_solomon_erasure::galois_8::{self, ReedSolomon};
 
 use crate::envelope::ENVELOPE_OVERHEAD;
@@ -11,6 +13,8 @@ use crate::verification::check_condition;
 const PUT_OVERHEAD: usize = 470;
 /// One receipt hash and one fragment hash.
 const MANIFEST_LENGTH_PER_FRAGMENT: usize = 60;
+/// With more fragments, the manifest would leave no bytes for a shard.
+const MAX_FRAGMENT_COUNT: usize = (MAX_PAYLOAD_LENGTH - PUT_OVERHEAD) / MANIFEST_LENGTH_PER_FRAGMENT;
 /// The least message bytes per envelope. It bounds a 64 KiB message to 256 tokens.
 const MIN_BODY_CAPACITY: usize = 256;
 
@@ -55,20 +59,41 @@ pub fn validate_coding(coding: Coding) -> Result<(), CodingError> {
     check_condition(coding.body_capacity() >= MIN_BODY_CAPACITY, CodingError::EnvelopeTooSmall(coding))
 }
 
+/// Returns the shared codec of `coding`. Building one inverts a matrix.
+fn get_codec(coding: Coding) -> Result<&'static ReedSolomon, CodingError> {
+    static CODECS: [[OnceLock<ReedSolomon>; MAX_FRAGMENT_COUNT]; MAX_FRAGMENT_COUNT] =
+        [const { [const { OnceLock::new() }; _] }; _];
+    validate_coding(coding)?;
+    let [data_count, parity_count] =
+        [coding.required_count, coding.fragment_count - coding.required_count].map(usize::from);
+    let build_codec = || ReedSolomon::new(data_count, parity_count).expect("both counts are positive and small");
+    Ok(CODECS[data_count][parity_count].get_or_init(build_codec))
+}
+
 /// Returns all n shards of the codeword that the k `(index, shard)` pairs of `known_shards` determine.
 pub(crate) fn complete_shards(
     coding: Coding,
     known_shards: impl IntoIterator<Item = (u8, Vec<u8>)>,
 ) -> Result<Vec<Vec<u8>>, CodingError> {
-    validate_coding(coding)?;
-    let codec = ReedSolomon::new(coding.required_count.into(), (coding.fragment_count - coding.required_count).into())
-        .map_err(|_| CodingError::InvalidCounts(coding))?;
+    let codec = get_codec(coding)?;
     let mut shards = vec![None; coding.fragment_count.into()];
     for (index, shard) in known_shards.into_iter().take(coding.required_count.into()) {
         *shards.get_mut(usize::from(index)).ok_or(CodingError::InvalidShards(coding))? = Some(shard);
     }
     codec.reconstruct(&mut shards).map_err(|_| CodingError::InvalidShards(coding))?;
     Ok(shards.into_iter().flatten().collect())
+}
+
+/// Returns the shard at `index` of `data`, which is padded with zeros to a multiple of k bytes.
+pub(crate) fn compute_shard(coding: Coding, mut data: Vec<u8>, index: u8) -> Result<Vec<u8>, CodingError> {
+    validate_coding(coding)?;
+    let shard_length = data.len().div_ceil(coding.required_count.into());
+    data.resize(shard_length * usize::from(coding.required_count), 0);
+    if let Some(slice) = data.chunks(shard_length).nth(index.into()) {
+        return Ok(slice.to_vec());
+    }
+    let shards = complete_shards(coding, (0..).zip(data.chunks(shard_length).map(<[u8]>::to_vec)))?;
+    shards.into_iter().nth(index.into()).ok_or(CodingError::InvalidShards(coding))
 }
 
 /// Returns one coefficient for each of the k `holder_indexes`, such that the shard at `missing_index` is the

@@ -5,15 +5,20 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::compact::TokenPrefix;
+use crate::genesis::Coding;
 use crate::receipt::Receipt;
+use crate::request::{FragmentForm, MAX_PAYLOAD_LENGTH};
 use crate::tombstone::Tombstone;
 
 /// The greatest length to which a page is padded.
 pub const MAX_PADDED_PAGE_LENGTH: u8 = 8;
 /// The most cover pushes of one fetch. More would not fit the shortest request layer.
 const MAX_PUSH_COUNT: usize = 4;
+/// The length of a put without its variant number, its index and the length of its shard.
+const FULL_PADDING_LENGTH: usize = MAX_PAYLOAD_LENGTH - 2 * size_of::<u8>() - size_of::<u32>();
 
-/// As many bytes as a [`crate::request::Request::AcknowledgeCompact`]. They also exceed the short response layer.
+/// As many bytes as a [`crate::request::Request::AcknowledgeCompact`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Padding(Box<[u8; size_of::<Tombstone>() + size_of::<Receipt>()]>);
 
@@ -28,12 +33,17 @@ impl Default for Padding {
 pub struct CoverFragment {
     /// Identifies the envelope among those of one [`CoverRequest`].
     pub envelope_index: u8,
-    padding: Padding,
+    padding: Vec<u8>,
 }
 
 impl CoverFragment {
-    fn new(envelope_index: u8) -> Self {
-        Self { envelope_index, padding: Padding::default() }
+    /// Returns a cover fragment whose encoding is as long as that of a real one in `form`.
+    pub(crate) fn new(envelope_index: u8, form: FragmentForm, coding: Coding) -> Self {
+        let padding_length = match form {
+            FragmentForm::Compact => size_of::<TokenPrefix>() + coding.compact_data_length(),
+            FragmentForm::Full => FULL_PADDING_LENGTH,
+        };
+        Self { envelope_index, padding: vec![0; padding_length] }
     }
 }
 
@@ -56,20 +66,22 @@ impl CoverRequest {
         }
     }
 
-    /// Returns the padding of a page with `fragment_count` real fragments.
-    pub fn list_page_padding(self, fragment_count: usize) -> impl ExactSizeIterator<Item = CoverFragment> {
-        (0..self.min_page_length.min(MAX_PADDED_PAGE_LENGTH)).skip(fragment_count).map(CoverFragment::new)
+    /// Returns the envelope indexes that pad a page with `fragment_count` real fragments.
+    pub fn list_page_padding(self, fragment_count: usize) -> impl ExactSizeIterator<Item = u8> {
+        (0..self.min_page_length.min(MAX_PADDED_PAGE_LENGTH)).skip(fragment_count)
     }
 
-    /// Returns each push with its delay after the fetch.
-    pub fn list_pushes(self) -> impl Iterator<Item = (Duration, CoverFragment)> {
+    /// Returns the delay after the fetch and the envelope index of each push.
+    pub fn list_pushes(self) -> impl Iterator<Item = (Duration, u8)> {
         let pushes =
             self.push_delays_ms.into_iter().zip(MAX_PADDED_PAGE_LENGTH..).filter(|&(delay_ms, _)| delay_ms > 0);
-        pushes.map(|(delay_ms, index)| (Duration::from_millis(delay_ms.into()), CoverFragment::new(index)))
+        pushes.map(|(delay_ms, index)| (Duration::from_millis(delay_ms.into()), index))
     }
 
     /// Returns whether an honest relay can answer this request with `fragment`.
     pub fn includes(self, fragment: &CoverFragment) -> bool {
-        self.list_page_padding(0).chain(self.list_pushes().map(|(_, push)| push)).any(|expected| expected == *fragment)
+        self.list_page_padding(0)
+            .chain(self.list_pushes().map(|(_, index)| index))
+            .any(|index| index == fragment.envelope_index)
     }
 }

@@ -4,19 +4,24 @@ mod plaintext;
 
 use std::collections::BTreeMap;
 
+use borsh::BorshDeserialize as _;
 use rand::CryptoRng;
 
 use self::plaintext::{Content, MAX_HEADER_LENGTH, decode_plaintext, encode_plaintext};
 use crate::coding::{CodingError, complete_shards, validate_coding};
+use crate::compact::CompactFragment;
 use crate::directory::PlacementGroup;
 use crate::encryption::{SEAL_OVERHEAD, open_ciphertext, seal_plaintext};
-use crate::fragment::{Fragment, Manifest, PrivateManifest, VerifiedFragment, compute_fragment_hash, sign_manifest};
+use crate::fragment::{
+    Fragment, Manifest, PrivateManifest, PublicManifest, VerifiedFragment, compute_fragment_hash, sign_manifest,
+};
 use crate::genesis::{Coding, NetworkId};
 use crate::hash::compute_hash;
 use crate::key_chain::{AdvertisedKey, KeyChain};
-use crate::mailbox::{MailboxAddress, MailboxKeys, MailboxSecret};
+use crate::mailbox::{EpochKey, MailboxAddress, MailboxKeys, MailboxSecret};
 use crate::message::MessagePart;
 use crate::receipt::{ReceiptSigner, derive_receipt_hashes};
+use crate::signature::Signature;
 use crate::time::Epoch;
 use crate::token::{SpendableToken, Token};
 use crate::verification::check_condition;
@@ -144,14 +149,84 @@ pub fn open_envelope(
     key_chain: &KeyChain,
 ) -> Result<OpenedEnvelope, OpenError> {
     let (Manifest { public, private }, envelope) = rebuild_envelope(fragments, coding)?;
-    let info = compute_info(&public.token, public.epoch, &private.address);
-    let mut keys = key_chain.derive_candidate_keys(public.epoch);
+    let opened =
+        decrypt_envelope(&envelope, &public.token, (public.epoch, private.address), coding, recipient, key_chain)?;
+    check_condition(opened.receipt_signer.compute_hashes(coding) == public.receipt_hashes, OpenError::ReceiptHashes)?;
+    Ok(opened)
+}
+
+/// An envelope that has decrypted, and the only manifest that it can have. Neither its token nor its signature is verified.
+#[derive(Debug)]
+pub struct UnverifiedEnvelope {
+    manifest: Manifest,
+    content: OpenedEnvelope,
+}
+
+impl UnverifiedEnvelope {
+    /// Returns the manifest that [`seal_envelope`] would have made.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Returns the content, if `fragment` has this envelope's manifest.
+    pub fn verify_content(self, fragment: &VerifiedFragment) -> Option<OpenedEnvelope> {
+        (fragment.manifest == self.manifest).then_some(self.content)
+    }
+}
+
+/// Decodes and decrypts the k lowest indexes of `fragments`, which were served for the address of `key` in `group`.
+///
+/// A failure may be the fault of any one holder, so it says nothing about the envelope.
+pub fn open_compact_fragments(
+    fragments: &[CompactFragment],
+    coding: Coding,
+    key: &EpochKey,
+    group: PlacementGroup,
+    recipient: &MailboxSecret,
+    key_chain: &KeyChain,
+) -> Option<UnverifiedEnvelope> {
+    let known_shards: BTreeMap<u8, Vec<u8>> = fragments
+        .iter()
+        .filter(|fragment| fragment.has_valid_shape(coding))
+        .map(|fragment| (fragment.index, fragment.data.clone()))
+        .collect();
+    // The code acts on each byte position separately, so one decoding yields the envelope and the credentials.
+    let shards = complete_shards(coding, known_shards).ok()?;
+    let (envelope_shards, credential_shards): (Vec<_>, Vec<_>) =
+        shards.iter().map(|shard| shard.split_at(coding.shard_length())).unzip();
+    let [envelope, credentials] =
+        [&envelope_shards, &credential_shards].map(|shards| shards[..coding.required_count.into()].concat());
+    let (token, signature) = <(Token, Signature)>::deserialize(&mut credentials.as_slice()).ok()?;
+    // Under ZIP 215 one signature by a key of small order is valid for every manifest, so it would not show that the
+    // holders have the manifest that is computed here.
+    ed25519_dalek::VerifyingKey::from_bytes(&token.one_time_key).ok().filter(|key| !key.is_weak())?;
+    let (epoch, address) = (key.epoch(), key.address());
+    let content = decrypt_envelope(&envelope, &token, (epoch, address), coding, recipient, key_chain).ok()?;
+
+    let fragment_hashes = envelope_shards.into_iter().map(compute_fragment_hash).collect();
+    let seal_tag = content.part.seed.derive_tag_key().compute_tag(&token.compute_id());
+    let private = PrivateManifest { address, fragment_hashes, seal_tag };
+    let (receipt_hashes, private_hash) = (content.receipt_signer.compute_hashes(coding), private.compute_hash());
+    let public = PublicManifest { token, epoch, group, receipt_hashes, private_hash, signature };
+    Some(UnverifiedEnvelope { manifest: Manifest { public, private }, content })
+}
+
+fn decrypt_envelope(
+    envelope: &[u8],
+    token: &Token,
+    (epoch, address): (Epoch, MailboxAddress),
+    coding: Coding,
+    recipient: &MailboxSecret,
+    key_chain: &KeyChain,
+) -> Result<OpenedEnvelope, OpenError> {
+    let info = compute_info(token, epoch, &address);
+    let mut keys = key_chain.derive_candidate_keys(epoch);
     keys.insert(keys.len().min(1), recipient.derive_decryption_key());
     let (plaintext, envelope_secret) =
-        keys.iter().find_map(|key| open_ciphertext(key, &info, &envelope)).ok_or(OpenError::Undecryptable)?;
+        keys.iter().find_map(|key| open_ciphertext(key, &info, envelope)).ok_or(OpenError::Undecryptable)?;
     let Content { sender, previous_sender, advertised_key, part } =
         decode_plaintext(&plaintext, &info, coding, recipient)?;
-    let receipt_signer = ReceiptSigner::new(envelope_secret, recipient, public).ok_or(OpenError::ReceiptHashes)?;
+    let receipt_signer = ReceiptSigner::new(envelope_secret, recipient, token.compute_id());
     Ok(OpenedEnvelope { sender, previous_sender, advertised_key, part, receipt_signer })
 }
 

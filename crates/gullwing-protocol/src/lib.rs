@@ -6,6 +6,7 @@ mod blinding;
 pub mod bytes_type;
 pub mod certificate;
 pub mod coding;
+pub mod compact;
 pub mod contact_link;
 pub mod cover;
 pub mod directory;

@@ -103,13 +103,15 @@ pub struct ReceiptSigner {
 }
 
 impl ReceiptSigner {
-    /// Returns `None` unless `manifest` commits to the receipts of `envelope_secret`.
-    pub(crate) fn new(envelope_secret: Secret, recipient: &MailboxSecret, manifest: &PublicManifest) -> Option<Self> {
+    pub(crate) fn new(envelope_secret: Secret, recipient: &MailboxSecret, token_id: TokenId) -> Self {
         let key = recipient.blind_root_key(&derive_receipt_factor(&envelope_secret, recipient.keys()));
-        let expected_hashes = compute_receipt_hashes(&envelope_secret, ReceiptKey(key.public_key()));
-        let is_committed =
-            manifest.receipt_hashes.iter().zip(expected_hashes).all(|(hash, expected)| *hash == expected);
-        is_committed.then(|| Self { token_id: manifest.token.compute_id(), envelope_secret, key })
+        Self { token_id, envelope_secret, key }
+    }
+
+    /// Returns the receipt hashes that the envelope's manifest must have.
+    pub(crate) fn compute_hashes(&self, coding: Coding) -> Vec<ReceiptHash> {
+        let hashes = compute_receipt_hashes(&self.envelope_secret, ReceiptKey(self.key.public_key()));
+        hashes.take(coding.fragment_count.into()).collect()
     }
 
     /// Pays the relay with `relay_id` for the fragment at `index`.

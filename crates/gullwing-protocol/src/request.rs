@@ -2,14 +2,16 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::compact::{CompactFragment, TokenPrefix};
 use crate::cover::{CoverFragment, CoverRequest, Padding};
 use crate::define_bytes_type;
 use crate::fragment::Fragment;
+use crate::genesis::Coding;
 use crate::mailbox::MailboxAddress;
 use crate::receipt::{Receipt, ReceiptRecord};
 use crate::signature::Signature;
 use crate::time::Epoch;
-use crate::token::{BlindSignature, BlindedToken, IssuerKeyId, TokenId, VoucherSecret};
+use crate::token::{BlindSignature, BlindedToken, IssuerKeyId, VoucherSecret};
 use crate::tombstone::Tombstone;
 
 /// The longest encoding of a [`Request`] or [`Response`] that fits a cell, in bytes.
@@ -44,13 +46,15 @@ pub enum Request {
         /// The mailbox to list.
         authorization: MailboxAuthorization,
         /// The inclusive lower bound of the page.
-        start: TokenId,
+        start: TokenPrefix,
         /// The most fragments in the page.
         limit: u16,
         /// For how long new fragments are sent as [`Response::Push`]. Zero does not subscribe.
         lease_s: u16,
         /// The cover fragments to add to the page and to the pushes.
         cover: CoverRequest,
+        /// The form of the page's fragments and of the pushes.
+        form: FragmentForm,
     },
     /// Deletes a delivered envelope and pays for it. Answered by [`Response::Saved`].
     Acknowledge {
@@ -80,24 +84,59 @@ pub enum Request {
     AcknowledgeCover(Option<MailboxAuthorization>, Padding),
 }
 
+/// How a relay serves fragments.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FragmentForm {
+    /// As [`ServedFragment::Compact`].
+    Compact,
+    /// As [`ServedFragment::Full`].
+    Full,
+}
+
+/// An entry of a page, or a push.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ServedFragment {
+    /// About half as long as the full form, but verifiable only with k - 1 others.
+    Compact(CompactFragment),
+    /// The fragment as it was put.
+    Full(Box<Fragment>),
+    /// Padding of the length of the requested form.
+    Cover(CoverFragment),
+}
+
+impl FragmentForm {
+    /// Returns `fragment` in this form.
+    pub fn convert_fragment(self, fragment: &Fragment, coding: Coding) -> ServedFragment {
+        match self {
+            Self::Compact => ServedFragment::Compact(CompactFragment::new(fragment, coding)),
+            Self::Full => ServedFragment::Full(Box::new(fragment.clone())),
+        }
+    }
+
+    /// Returns a fragment in this form of the cover envelope with `envelope_index`.
+    pub fn build_cover(self, envelope_index: u8, coding: Coding) -> ServedFragment {
+        ServedFragment::Cover(CoverFragment::new(envelope_index, self, coding))
+    }
+}
+
 /// One answer to a [`Request`]. Responses may be lost, repeated or reordered.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Response {
     /// The request's effect is durable.
     Saved,
     /// One fragment of a page.
-    Fragment(Box<Fragment>),
+    Fragment(ServedFragment),
     /// The summary of a page. The page is complete once `fragment_count` distinct fragments have arrived.
     FetchEnd {
         /// The number of fragments in the page.
         fragment_count: u16,
         /// The `start` of the next page, if there is one.
-        next_start: Option<TokenId>,
+        next_start: Option<TokenPrefix>,
         /// Whether the relay had durably stopped accepting puts for the epoch before it read the page.
         is_final: bool,
     },
-    /// A fragment that arrived during a subscription's lease.
-    Push(Box<Fragment>),
+    /// A fragment that arrived during a subscription's lease, or cover that the fetch scheduled.
+    Push(ServedFragment),
     /// An issuer's signatures, in request order.
     Tokens {
         /// One per blinded token.
@@ -107,16 +146,12 @@ pub enum Response {
     },
     /// The request was not completed.
     Refused(Refusal),
-    /// Padding of a page, which counts in its `fragment_count`.
-    CoverFragment(CoverFragment),
-    /// A push that the fetch scheduled.
-    CoverPush(CoverFragment),
 }
 
 impl Response {
     /// Returns whether this is sent during a lease, and not as part of a request's answer.
     pub fn is_push(&self) -> bool {
-        matches!(self, Self::Push(_) | Self::CoverPush(_))
+        matches!(self, Self::Push(_))
     }
 }
 

@@ -13,7 +13,6 @@ use bytes::Bytes;
 use futures::FutureExt as _;
 use futures::future::OptionFuture;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
-use gullwing_protocol::request::MAX_PAYLOAD_LENGTH;
 use gullwing_protocol::signature::NodeId;
 use tokio::sync::{mpsc, watch};
 use tokio::task::coop::unconstrained;
@@ -205,9 +204,11 @@ impl EventLoop {
 }
 
 fn count_input(events: &[LinkEvent]) -> InputCounts {
+    /// A cell with one compact fragment of 3 of 5. The request of a routine poll is shorter.
+    const MIN_FRAGMENT_CELL_LENGTH: usize = 662;
     let is_fragment = |event: &&LinkEvent| match event {
-        LinkEvent::Received(_, frame) => frame.len() > MAX_PAYLOAD_LENGTH,
-        LinkEvent::Datagram(_, _, length) => *length > MAX_PAYLOAD_LENGTH,
+        LinkEvent::Received(_, frame) => frame.len() >= MIN_FRAGMENT_CELL_LENGTH,
+        LinkEvent::Datagram(_, _, length) => *length >= MIN_FRAGMENT_CELL_LENGTH,
         _ => false,
     };
     InputCounts { event_count: events.len(), fragment_count: events.iter().filter(is_fragment).count() }

@@ -10,13 +10,14 @@ mod subscriptions;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::PlacementGroup;
-use gullwing_protocol::fragment::{Fragment, VerifiedPut};
+use gullwing_protocol::fragment::VerifiedPut;
 use gullwing_protocol::mailbox::VerifiedAuthorization;
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt};
-use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::request::{FragmentForm, Refusal, Request, Response};
 use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_protocol::verification::{BatchVerifier, Prepared, SignatureBatch, verify_portably};
@@ -56,6 +57,13 @@ struct UnverifiedWrites {
     receipts: Vec<(RequestId, Prepared<VerifiedReceipt>)>,
     /// The receipts of envelopes without a stored fragment. Each can only repeat an earlier one, maybe of this batch.
     unmatched_receipts: Vec<(RequestId, TokenId)>,
+}
+
+/// Where the fragments of a fetch go, and in which form.
+#[derive(Debug, Clone, Copy)]
+struct FragmentRoute {
+    request: RequestId,
+    form: FragmentForm,
 }
 
 /// Serves the requests that middles forward to this relay.
@@ -181,14 +189,16 @@ impl MailboxService {
     ) -> Result<(), Refusal> {
         match operation {
             Operation::Put(fragment) => self.writes.puts.push((id, fragment)),
-            Operation::Fetch { authorization, start, limit, lease_s, cover } => {
+            Operation::Fetch { authorization, start, limit, lease_s, cover, form } => {
                 let mailbox = self.finish_authorization(id, authorization)?;
-                self.send_page(context, id, &mailbox, &start, limit, cover)?;
+                let route = FragmentRoute { request: id, form };
+                self.send_page(context, route, &mailbox, start, limit, cover)?;
                 if lease_s > 0 {
                     let duration = Duration::from_secs(lease_s.into());
-                    self.subscriptions.add_lease((mailbox.epoch, mailbox.address), id, duration, context.now);
-                    for (delay, fragment) in cover.list_pushes() {
-                        self.delayed_responses.insert(context.now + delay, id, Response::CoverPush(fragment));
+                    self.subscriptions.add_lease((mailbox.epoch, mailbox.address), route, duration, context.now);
+                    for (delay, envelope_index) in cover.list_pushes() {
+                        let fragment = form.build_cover(envelope_index, context.directory.parameters().coding);
+                        self.delayed_responses.insert(context.now + delay, id, Response::Push(fragment));
                     }
                 }
             }
@@ -232,9 +242,9 @@ impl MailboxService {
         context.metrics.puts.inc();
         if matches!(outcome, PutOutcome::Stored) {
             let mailbox = (fragment.manifest.public.epoch, fragment.manifest.private.address);
-            for subscriber in self.subscriptions.get_subscribers(mailbox, context.now) {
-                let push = Response::Push(Box::new(Fragment::clone(fragment)));
-                self.channels.send_response(context, subscriber.channel, &(subscriber.number, push));
+            for FragmentRoute { request, form } in self.subscriptions.get_subscribers(mailbox, context.now) {
+                let push = Response::Push(form.convert_fragment(fragment, context.directory.parameters().coding));
+                self.channels.send_response(context, request.channel, &(request.number, push));
                 context.metrics.served_fragments.inc();
             }
         }
@@ -244,9 +254,9 @@ impl MailboxService {
     fn send_page(
         &mut self,
         context: &mut RelayContext,
-        id: RequestId,
+        FragmentRoute { request: id, form }: FragmentRoute,
         mailbox: &VerifiedAuthorization,
-        start: &TokenId,
+        start: TokenPrefix,
         limit: u16,
         cover: CoverRequest,
     ) -> Result<(), Refusal> {
@@ -255,18 +265,25 @@ impl MailboxService {
         }
         let middle = self.channels.get_mut(id.channel).ok_or(Refusal::Overloaded)?.previous_hop();
         let max_length = (context.links.get_queue_capacity(middle) / PAGE_QUEUE_DIVISOR).clamp(1, MAX_PAGE_LENGTH);
-        let page = self.store.read_page(mailbox.epoch, &mailbox.address, start, max_length.min(limit.into()));
+        let page = self.store.read_page(
+            mailbox.epoch,
+            &mailbox.address,
+            &start.to_lower_bound(),
+            max_length.min(limit.into()),
+        );
         let page = page.map_err(|error| error.to_refusal())?;
         let fragment_count = page.fragments.len() as u16;
         context.metrics.fetches.inc();
         context.metrics.served_fragments.inc_by(fragment_count.into());
-        for fragment in page.fragments {
-            self.send_response(context, id, Response::Fragment(Box::new(fragment)));
+        let coding = context.directory.parameters().coding;
+        for fragment in &page.fragments {
+            self.send_response(context, id, Response::Fragment(form.convert_fragment(fragment, coding)));
         }
         let padding = cover.list_page_padding(fragment_count.into());
         let fragment_count = fragment_count + padding.len() as u16;
-        padding.for_each(|fragment| self.send_response(context, id, Response::CoverFragment(fragment)));
-        let summary = Response::FetchEnd { fragment_count, next_start: page.next_start, is_final: page.is_final };
+        padding.for_each(|index| self.send_response(context, id, Response::Fragment(form.build_cover(index, coding))));
+        let next_start = page.next_start.map(TokenPrefix::from);
+        let summary = Response::FetchEnd { fragment_count, next_start, is_final: page.is_final };
         self.send_response(context, id, summary);
         Ok(())
     }

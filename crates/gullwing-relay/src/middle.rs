@@ -2,6 +2,8 @@
 
 mod aggregation;
 
+use std::cmp::Reverse;
+
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::time::Phase;
@@ -65,10 +67,12 @@ impl Middle {
 
     /// Sends the replies that are due, each channel's in as few cells as they fit.
     pub(crate) fn flush_replies(&mut self, context: &mut RelayContext) {
-        while let Some((handle, replies, is_late)) = self.replies.pop_due_replies(context.now) {
+        while let Some((handle, mut replies, is_late)) = self.replies.pop_due_replies(context.now) {
             if is_late && let Some(channel) = self.channels.get_mut(handle) {
                 channel.state = AwaitedCount::default();
             }
+            // A short reply between two fragments would keep them from sharing a cell.
+            replies.sort_by_key(|reply| Reverse(reply.layer.as_ref().map_or(0, |layer| layer.len())));
             for list in pack_entries(replies) {
                 self.channels.send_response(context, handle, &list);
             }

@@ -70,8 +70,8 @@ pub struct MiddleLayer;
 
 impl Layer for MiddleLayer {
     const LABEL: &'static str = "gullwing/v1/middle-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[688, MAX_MIDDLE_LAYER_LENGTH];
-    const RESPONSE_LENGTHS: &'static [usize] = &[320, 576, MAX_MIDDLE_LAYER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[448, 640, MAX_MIDDLE_LAYER_LENGTH];
+    const RESPONSE_LENGTHS: &'static [usize] = &[232, 368, 760, 888, MAX_MIDDLE_LAYER_LENGTH];
     type Request = Vec<Forward>;
     type Response = Vec<Reply>;
 }
@@ -82,29 +82,39 @@ pub struct DestinationLayer;
 
 impl Layer for DestinationLayer {
     const LABEL: &'static str = "gullwing/v1/destination-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[200, 280, 416, MAX_DESTINATION_LAYER_LENGTH];
-    const RESPONSE_LENGTHS: &'static [usize] = &[80, MAX_DESTINATION_LAYER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[184, 280, 416, MAX_DESTINATION_LAYER_LENGTH];
+    const RESPONSE_LENGTHS: &'static [usize] = &[56, 648, 832, MAX_DESTINATION_LAYER_LENGTH];
     type Request = Request;
     type Response = (SequenceNumber, Response);
 }
 
-/// Splits [`Forward`]s or [`Reply`]s, in order, into lists that each fit one middle layer.
-pub fn pack_entries<T: BorshSerialize>(entries: impl IntoIterator<Item = T>) -> Vec<Vec<T>> {
-    const CAPACITY: usize = MAX_MIDDLE_LAYER_LENGTH - REQUEST_HEADER_LENGTH - LIST_PREFIX_LENGTH - TAG_LENGTH;
-    let mut lists: Vec<Vec<T>> = Vec::new();
-    let mut list_length = 0;
-    for entry in entries {
-        let entry_length = borsh::object_length(&entry).expect("an entry's length fits usize");
-        list_length += entry_length;
-        match lists.last_mut() {
-            Some(list) if list_length <= CAPACITY => list.push(entry),
-            _ => {
-                lists.push(vec![entry]);
-                list_length = entry_length;
-            }
-        }
-    }
-    lists
+/// An element of the list in a middle layer.
+pub trait Entry: BorshSerialize {
+    /// The length of that layer's cleartext header.
+    const HEADER_LENGTH: usize;
+}
+
+impl Entry for Forward {
+    const HEADER_LENGTH: usize = REQUEST_HEADER_LENGTH;
+}
+
+impl Entry for Reply {
+    const HEADER_LENGTH: usize = NONCE_LEN;
+}
+
+/// Splits `entries`, in order, into lists that each fit one middle layer.
+pub fn pack_entries<T: Entry>(entries: Vec<T>) -> impl Iterator<Item = Vec<T>> {
+    let capacity = MAX_MIDDLE_LAYER_LENGTH - T::HEADER_LENGTH - LIST_PREFIX_LENGTH - TAG_LENGTH;
+    let mut entries = entries.into_iter();
+    std::iter::from_fn(move || {
+        let mut list_length = 0;
+        let fitting_entries = entries.as_slice().iter().take_while(|entry| {
+            list_length += borsh::object_length(entry).expect("an entry's length fits usize");
+            list_length <= capacity
+        });
+        let entry_count = fitting_entries.count().max(1);
+        Some(entries.by_ref().take(entry_count).collect::<Vec<_>>()).filter(|list| !list.is_empty())
+    })
 }
 
 /// A layer that cannot be sealed or opened.

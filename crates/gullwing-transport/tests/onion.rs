@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use gullwing_protocol::directory::{OnionKey, RelayIndex};
-use gullwing_protocol::request::Response;
+use gullwing_protocol::genesis::Coding;
+use gullwing_protocol::request::{FragmentForm, Response};
 use gullwing_protocol::signature::SigningKey;
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, MAX_CELL_LENGTH, Reply};
 use gullwing_transport::onion::*;
@@ -90,8 +91,20 @@ fn carries_the_largest_destination_layer_in_one_cell_each_way() {
 
 #[test]
 fn packs_entries_up_to_the_middle_layer_length() {
-    for (length, expected) in [(200, vec![6, 1]), (416, vec![3, 3, 1]), (1292, vec![1; 7])] {
+    for (length, expected) in [(184, vec![6, 1]), (416, vec![3, 3, 1]), (1292, vec![1; 7])] {
         let lists = pack_entries(vec![build_forward(length); 7]);
-        assert_eq!(lists.iter().map(Vec::len).collect::<Vec<_>>(), expected);
+        assert_eq!(lists.map(|list| list.len()).collect::<Vec<_>>(), expected);
     }
+}
+
+#[test]
+fn carries_two_compact_fragments_of_the_default_coding_in_one_cell() {
+    let secret = generate_secret();
+    let (_, layer) = seal_first_request(&secret, &vec![]);
+    let cover = FragmentForm::Compact.build_cover(0, Coding { required_count: 3, fragment_count: 5 });
+    let storage = accept_channel::<DestinationLayer>(&secret, &layer).unwrap();
+    let push = storage.seal_response(&(SequenceNumber(0), Response::Push(cover)), &mut rand::rng()).unwrap();
+    let lists: Vec<_> = pack_entries(vec![Reply { destination: DESTINATION, layer: Ok(push) }; 5]).collect();
+    assert_eq!(lists.iter().map(Vec::len).collect::<Vec<_>>(), [2, 2, 1]);
+    accept_channel::<MiddleLayer>(&secret, &layer).unwrap().seal_response(&lists[0], &mut rand::rng()).unwrap();
 }

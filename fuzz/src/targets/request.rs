@@ -7,14 +7,14 @@ use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::mailbox::prepare_authorization;
 use gullwing_protocol::receipt::prepare_receipt;
-use gullwing_protocol::request::{ChannelBinding, Request, Response};
+use gullwing_protocol::request::{ChannelBinding, FragmentForm, Request, Response};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::{Calendar, Timestamp};
 use gullwing_protocol::token::TokenVerifier;
 use gullwing_protocol::tombstone::verify_tombstone;
 use gullwing_protocol::verification::{Prepared, VerifyError, verify_batch};
 
-use crate::samples::{SAMPLE, SIGNER, Sample, read_value};
+use crate::samples::{GENESIS, SAMPLE, SIGNER, Sample, read_value};
 use crate::{create_rng, decode_canonical};
 
 static VERIFIER: LazyLock<TokenVerifier> = LazyLock::new(|| TokenVerifier::new(SIGNER.public_key()).unwrap());
@@ -50,10 +50,11 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
         Request::Put(fragment.clone().into()),
         Request::Fetch {
             authorization: read_value("authorization"),
-            start: tombstone.token_id,
+            start: tombstone.token_id.into(),
             limit: 8,
             lease_s: 60,
             cover: Default::default(),
+            form: FragmentForm::Compact,
         },
         Request::Acknowledge {
             authorization: read_value("authorization"),
@@ -63,5 +64,7 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
         Request::AcknowledgeCompact(tombstone, receipt.receipt.clone().into()),
         Request::SubmitReceipt(receipt.into()),
     ];
-    requests.iter().map(encode_value).chain([encode_value(&Response::Push(fragment.into()))]).collect()
+    let pushes = [FragmentForm::Compact, FragmentForm::Full]
+        .map(|form| encode_value(&Response::Push(form.convert_fragment(&fragment, GENESIS.parameters.coding))));
+    requests.iter().map(encode_value).chain(pushes).collect()
 }

@@ -7,6 +7,7 @@ use anyhow::Context as _;
 use gullwing_client::SendReport;
 use gullwing_client::routing::{CircuitKey, EventKind, Exchange, Router};
 use gullwing_client::store::StoreError;
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::envelope::open_envelope;
 use gullwing_protocol::fragment::{Fragment, verify_fragment};
@@ -14,7 +15,7 @@ use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::receipt::ReceiptRecord;
-use gullwing_protocol::request::{MailboxAuthorization, Request, Response};
+use gullwing_protocol::request::{FragmentForm, MailboxAuthorization, Request, Response, ServedFragment};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
@@ -50,10 +51,11 @@ impl RawMailbox {
             let (key, address) = (signer.derive_epoch_key(&self.router.network_id(), self.epoch), self.address);
             exchange.submit(Destination::Relay(index), move |binding| Request::Fetch {
                 authorization: MailboxAuthorization { address, ..key.sign_authorization(&id, &binding) },
-                start: TokenId([0; 32]),
+                start: TokenPrefix::MIN,
                 limit: PAGE_LIMIT,
                 lease_s: 0,
                 cover: Default::default(),
+                form: FragmentForm::Full,
             });
         }
         exchange
@@ -74,7 +76,7 @@ async fn collect_responses(mut exchange: Exchange) -> (Vec<Fragment>, Vec<Respon
     let (mut fragments, mut responses) = (Vec::new(), Vec::new());
     while let Some(event) = exchange.next_event().await {
         match event.kind {
-            EventKind::Fragment(fragment) => fragments.push(*fragment),
+            EventKind::Fragment(ServedFragment::Full(fragment)) => fragments.push(*fragment),
             EventKind::Completed(response) => responses.push(response),
             _ => {}
         }

@@ -25,7 +25,7 @@ const EVENT_RESOLUTION_MS: u64 = 200;
 /// How much of a ciphertext is compared. Two that are equal anywhere under AES-GCM are equal here.
 const CIPHERTEXT_PREFIX_LENGTH: usize = 56;
 /// A cell above this length carries a fragment.
-pub(super) const FRAGMENT_CELL_LENGTH: usize = 1_000;
+pub(super) const FRAGMENT_CELL_LENGTH: usize = 700;
 /// One relay in this many interferes. It is coprime to the period of the class assignment.
 const ACTIVE_RELAY_STRIDE: usize = 5;
 const DROP_PROBABILITY: f64 = 0.25;

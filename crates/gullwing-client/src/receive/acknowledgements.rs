@@ -152,7 +152,7 @@ impl AcknowledgementQueue {
 
     /// Handles the event of a request, if it is an acknowledgement.
     pub(crate) fn handle_event(&mut self, request_id: RequestId, kind: &EventKind) {
-        if matches!(kind, EventKind::Late | EventKind::Fragment(_) | EventKind::CoverFragment(_)) {
+        if matches!(kind, EventKind::Late | EventKind::Fragment(_)) {
             return;
         }
         let Some((entry, form)) = self.in_flight.remove(&request_id) else { return };

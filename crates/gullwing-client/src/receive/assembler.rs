@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use gullwing_protocol::compact::{CompactFragment, TokenPrefix};
 use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
-use gullwing_protocol::fragment::{Fragment, PublicManifest, VerifiedFragment, verify_put};
+use gullwing_protocol::envelope::{OpenedEnvelope, UnverifiedEnvelope};
+use gullwing_protocol::fragment::{Fragment, Manifest, PublicManifest, VerifiedFragment, verify_put};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::token::TokenId;
@@ -14,7 +16,7 @@ use super::acknowledgements::Acknowledgement;
 use super::cover::COVER_TOKEN_ID;
 use super::progress::{PendingEnvelope, count_distinct};
 
-/// The most envelopes in memory, at about 4 kB each. Past it unopened ones are dropped, and a later poll
+/// The most verified envelopes in memory, at about 4 kB each. Past it unopened ones are dropped, and a later poll
 /// fetches them again.
 const MAX_ASSEMBLY_COUNT: usize = 1024;
 
@@ -22,6 +24,9 @@ define_bytes_type!(
     /// The hash of a manifest. Unlike a token id, it differs between envelopes that reuse one token.
     redacted EnvelopeId, 32
 );
+
+/// The id of an envelope whose manifest is unknown. No hash has this value.
+const UNVERIFIED_ID: EnvelopeId = EnvelopeId([0; 32]);
 
 impl From<&PublicManifest> for EnvelopeId {
     fn from(manifest: &PublicManifest) -> Self {
@@ -41,10 +46,15 @@ pub(crate) enum Rejection {
 /// The fragments of one envelope that a session has seen.
 pub(crate) struct Assembly {
     pub id: EnvelopeId,
+    /// Only its prefix is known while the envelope is unverified.
     pub token_id: TokenId,
-    /// Empty for a cover envelope.
+    /// Empty for a cover envelope and for an unverified one.
     pub fragments: Vec<VerifiedFragment>,
-    /// The relay that served each of `fragments`.
+    /// Empty unless the envelope is unverified.
+    pub compact_fragments: Vec<CompactFragment>,
+    /// The result of opening `fragments`, if it is already known.
+    pub content: Option<Box<OpenedEnvelope>>,
+    /// The relay that served each fragment.
     pub relays: Vec<RelayIndex>,
     /// Whether a fragment arrived since the inbox last examined the envelope.
     pub is_modified: bool,
@@ -62,6 +72,8 @@ impl Assembly {
             id,
             token_id,
             fragments: Vec::new(),
+            compact_fragments: Vec::new(),
+            content: None,
             relays: Vec::new(),
             is_modified: false,
             committed_count: 0,
@@ -76,6 +88,25 @@ impl Assembly {
         self.search_start = self.search_start.or(search_start);
     }
 
+    fn list_indexes(&self) -> impl Iterator<Item = u8> {
+        let compact_indexes = self.compact_fragments.iter().map(|fragment| fragment.index);
+        self.fragments.iter().map(|fragment| fragment.index).chain(compact_indexes)
+    }
+
+    fn has_fragment(&self, relay: RelayIndex, index: u8) -> bool {
+        self.relays.iter().zip(self.list_indexes()).any(|served| served == (&relay, index))
+    }
+
+    /// Returns whether it has only compact fragments, which a relay may have invented.
+    pub(crate) fn is_unverified(&self) -> bool {
+        self.id == UNVERIFIED_ID
+    }
+
+    /// Returns whether it is unverified, or is cover that stands for an unverified envelope.
+    pub(crate) fn lacks_manifest(&self) -> bool {
+        self.fragments.is_empty() && !self.is_opened()
+    }
+
     pub(crate) fn is_cover(&self) -> bool {
         self.token_id == COVER_TOKEN_ID
     }
@@ -85,17 +116,13 @@ impl Assembly {
     }
 
     pub(crate) fn count_indexes(&self) -> usize {
-        if self.is_cover() {
-            self.relays.len()
-        } else {
-            count_distinct(self.fragments.iter().map(|fragment| fragment.index))
-        }
+        if self.is_cover() { self.relays.len() } else { count_distinct(self.list_indexes()) }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Assembler {
-    assemblies: BTreeMap<EnvelopeId, Assembly>,
+    assemblies: BTreeMap<(TokenPrefix, EnvelopeId), Assembly>,
     has_overflowed: bool,
 }
 
@@ -117,7 +144,7 @@ impl Assembler {
         }
         let id = EnvelopeId::from(&manifest.public);
         let token_id = manifest.public.token.compute_id();
-        let fragment = if let Some(assembly) = self.assemblies.get(&id) {
+        let fragment = if let Some(assembly) = self.assemblies.get(&(token_id.into(), id)) {
             assembly.fragments[0].verify_sibling(fragment, directory.parameters().coding)
         } else {
             let issuer_key =
@@ -126,9 +153,8 @@ impl Assembler {
         };
         let fragment = fragment.map_err(|_| Rejection::Invalid)?;
 
-        let assembly = self.assemblies.entry(id).or_insert_with(|| Assembly::new(id, token_id));
-        let mut served = assembly.relays.iter().zip(&assembly.fragments);
-        if !served.any(|(holder, held)| (*holder, held.index) == (relay, fragment.index)) {
+        let assembly = self.get_or_insert_assembly(id, token_id);
+        if !assembly.has_fragment(relay, fragment.index) {
             assembly.fragments.push(fragment);
             assembly.record_relay(relay, search_start);
         }
@@ -136,15 +162,69 @@ impl Assembler {
         Ok(token_id)
     }
 
+    fn get_or_insert_assembly(&mut self, id: EnvelopeId, token_id: TokenId) -> &mut Assembly {
+        self.assemblies.entry((token_id.into(), id)).or_insert_with(|| Assembly::new(id, token_id))
+    }
+
+    pub(crate) fn add_compact_fragment(&mut self, relay: RelayIndex, fragment: CompactFragment, search_start: Instant) {
+        let assembly = self.get_or_insert_assembly(UNVERIFIED_ID, fragment.token_prefix.to_lower_bound());
+        if !assembly.has_fragment(relay, fragment.index) {
+            assembly.compact_fragments.push(fragment);
+            assembly.record_relay(relay, Some(search_start));
+        }
+    }
+
+    /// Returns the manifest of a verified envelope with `prefix`.
+    pub(crate) fn find_manifest(&self, prefix: TokenPrefix) -> Option<&Manifest> {
+        let mut assemblies = self.assemblies.range((prefix, UNVERIFIED_ID)..=(prefix, EnvelopeId([u8::MAX; 32])));
+        assemblies.find_map(|(_, assembly)| Some(&assembly.fragments.first()?.manifest))
+    }
+
+    /// Removes and returns the unverified envelopes that have a new fragment, or whose manifest has arrived.
+    pub(crate) fn take_modified_unverified(&mut self) -> Vec<Assembly> {
+        let mut keys = Vec::new();
+        for (&key @ (prefix, _), assembly) in &self.assemblies {
+            if assembly.is_unverified() && (assembly.is_modified || self.find_manifest(prefix).is_some()) {
+                keys.push(key);
+            }
+        }
+        keys.iter().filter_map(|key| self.assemblies.remove(key)).collect()
+    }
+
+    /// Reinserts a result of [`Self::take_modified_unverified`] that needs more fragments.
+    pub(crate) fn restore_unverified(&mut self, assembly: Assembly) {
+        self.assemblies.insert((assembly.token_id.into(), assembly.id), Assembly { is_modified: false, ..assembly });
+    }
+
+    /// Keeps the content of `envelope` for the inbox, if its manifest has been verified.
+    pub(crate) fn add_content(&mut self, envelope: UnverifiedEnvelope) {
+        let manifest = &envelope.manifest().public;
+        if let Some(assembly) = self.assemblies.get_mut(&(manifest.token.compute_id().into(), manifest.into())) {
+            assembly.content = envelope.verify_content(&assembly.fragments[0]).map(Box::new);
+        }
+    }
+
+    /// Drops the fragments that `relay` has served of envelopes that [lack a manifest](Assembly::lacks_manifest).
+    pub(crate) fn discard_unverified_fragments(&mut self, relay: RelayIndex) {
+        self.assemblies.retain(|_, assembly| {
+            if assembly.lacks_manifest() {
+                let mut relays = assembly.relays.iter();
+                assembly.compact_fragments.retain(|_| relays.next() != Some(&relay));
+                assembly.relays.retain(|other| *other != relay);
+            }
+            !assembly.relays.is_empty()
+        });
+    }
+
     pub(crate) fn add_cover_fragment(&mut self, relay: RelayIndex, id: EnvelopeId, search_start: Instant) {
-        let assembly = self.assemblies.entry(id).or_insert_with(|| Assembly::new(id, COVER_TOKEN_ID));
+        let assembly = self.get_or_insert_assembly(id, COVER_TOKEN_ID);
         if !assembly.relays.contains(&relay) {
             assembly.record_relay(relay, Some(search_start));
         }
     }
 
-    pub(crate) fn remove_assembly(&mut self, id: EnvelopeId) {
-        self.assemblies.remove(&id);
+    pub(crate) fn remove_assembly(&mut self, id: EnvelopeId, token_id: TokenId) {
+        self.assemblies.remove(&(token_id.into(), id));
     }
 
     /// Drops the unopened cover envelopes for which `should_discard`.
@@ -154,11 +234,12 @@ impl Assembler {
 
     /// Pages ascend by token id, so the lowest unopened envelope is the least likely to be completed.
     fn enforce_capacity(&mut self) {
+        let verified = self.assemblies.iter().filter(|(_, assembly)| !assembly.is_unverified());
         if self.assemblies.len() > MAX_ASSEMBLY_COUNT
-            && let Some((_, id)) =
-                self.iter().filter(|entry| !entry.is_opened()).map(|entry| (entry.token_id, entry.id)).min()
+            && verified.clone().count() > MAX_ASSEMBLY_COUNT
+            && let Some((&key, _)) = verified.clone().find(|(_, assembly)| !assembly.is_opened())
         {
-            self.assemblies.remove(&id);
+            self.assemblies.remove(&key);
             self.has_overflowed = true;
         }
     }
@@ -168,7 +249,7 @@ impl Assembler {
         self.has_overflowed
     }
 
-    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = &Assembly> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Assembly> {
         self.assemblies.values()
     }
 
@@ -188,6 +269,6 @@ impl Assembler {
             let fragments = assembly.fragments.iter().cloned().map(VerifiedFragment::into_inner);
             PendingEnvelope(assembly.relays.iter().copied().zip(fragments).collect())
         };
-        self.iter().filter(|assembly| !assembly.is_opened() && !assembly.is_cover()).map(build_envelope).collect()
+        self.iter().filter(|assembly| !assembly.is_opened() && !assembly.lacks_manifest()).map(build_envelope).collect()
     }
 }

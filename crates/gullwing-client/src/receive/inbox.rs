@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::envelope::{OpenedEnvelope, open_envelope};
+use gullwing_protocol::fragment::Manifest;
 use gullwing_protocol::message::{MessageId, MessageKind, MessagePart};
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, ReceiptSigner};
 use gullwing_protocol::time::Epoch;
@@ -26,6 +28,8 @@ use crate::store::{StoreError, Table, Transaction};
 /// an id, so nobody else can suppress a message by using its id first.
 const DELIVERED_IDS: Table<MessageId, ()> = Table::new("delivered_ids");
 const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::new("envelopes");
+/// A cache of verified manifests, without which a late or repeated compact fragment would need the full form.
+pub(super) const MANIFESTS: Table<(AddressId, TokenPrefix), Manifest> = Table::new("manifests");
 const PARTIAL_MESSAGES: Table<(ContactId, MailboxId, MessageId, u16), PartialMessage> = Table::new("partial_messages");
 const DISCARDED_COUNT: Table<(), u64> = Table::new("discarded_count");
 
@@ -72,6 +76,12 @@ pub(crate) fn commit_assembly(
     assembly: &mut Assembly,
 ) -> Result<Option<Delivery>, StoreError> {
     assembly.is_modified = false;
+    let manifest_key = (plan.address, assembly.token_id.into());
+    if let Some(fragment) = assembly.fragments.first()
+        && !MANIFESTS.contains(transaction, &manifest_key)?
+    {
+        MANIFESTS.put(transaction, &manifest_key, &fragment.manifest)?;
+    }
     let stored_record = ENVELOPES.get(transaction, &assembly.id)?;
     let is_new = stored_record.is_none();
     let (mut record, delivery) = match stored_record {
@@ -105,22 +115,25 @@ pub(crate) fn commit_assembly(
 fn open_assembly(
     transaction: &mut dyn Transaction,
     plan: &Plan,
-    assembly: &Assembly,
+    assembly: &mut Assembly,
 ) -> Result<(EnvelopeRecord, Option<Delivery>), StoreError> {
-    let (delivery, receipt_signer) =
-        match open_envelope(&assembly.fragments, plan.coding(), &plan.secrets.secret, &plan.secrets.key_chain) {
-            Ok(envelope) => {
-                let delivery = accept_envelope(transaction, plan, &envelope, assembly.token_id)?;
-                discard_other_seals(transaction, plan, assembly.id, &envelope.part)?;
-                (delivery, Some(envelope.receipt_signer))
-            }
-            Err(error) => {
-                tracing::debug!(%error, "discarding an envelope");
-                let discarded_count = count_discarded_envelopes(transaction)? + 1;
-                DISCARDED_COUNT.put(transaction, &(), &discarded_count)?;
-                (None, None)
-            }
-        };
+    let content = match assembly.content.take() {
+        Some(content) => Ok(*content),
+        None => open_envelope(&assembly.fragments, plan.coding(), &plan.secrets.secret, &plan.secrets.key_chain),
+    };
+    let (delivery, receipt_signer) = match content {
+        Ok(envelope) => {
+            let delivery = accept_envelope(transaction, plan, &envelope, assembly.token_id)?;
+            discard_other_seals(transaction, plan, assembly.id, &envelope.part)?;
+            (delivery, Some(envelope.receipt_signer))
+        }
+        Err(error) => {
+            tracing::debug!(%error, "discarding an envelope");
+            let discarded_count = count_discarded_envelopes(transaction)? + 1;
+            DISCARDED_COUNT.put(transaction, &(), &discarded_count)?;
+            (None, None)
+        }
+    };
     Ok((EnvelopeRecord::new(plan.address, receipt_signer), delivery))
 }
 
@@ -230,6 +243,7 @@ pub(crate) fn list_partial_messages(transaction: &mut dyn Transaction) -> Result
 
 pub(crate) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
     ENVELOPES.delete_matching(transaction, |_, record| record.epoch < oldest_epoch)?;
+    MANIFESTS.delete_matching(transaction, |(address, _), _| address.epoch < oldest_epoch)?;
     PARTIAL_MESSAGES.delete_matching(transaction, |_, partial| partial.newest_epoch < oldest_epoch)?;
     superseded::delete_expired_records(transaction, oldest_epoch)
 }

@@ -1,5 +1,6 @@
 //! One visit to one address, on that address's circuit.
 
+mod compact;
 mod deferred_work;
 mod selection;
 
@@ -10,6 +11,7 @@ use futures::FutureExt as _;
 use gullwing_protocol::cover::{CoverFragment, CoverRequest};
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::request::ServedFragment;
 use gullwing_transport::cell::Destination;
 use tokio::time::{Instant, timeout_at};
 
@@ -159,15 +161,19 @@ impl<'a> Session<'a> {
 
     async fn run_until_idle(&mut self, deadline: Instant) -> Result<(), StoreError> {
         loop {
+            self.verify_compact_fragments()?;
             self.commit_changes()?;
             let now = Instant::now();
-            self.submit_requests(now);
+            self.submit_requests(now, deadline);
             let next_search =
                 self.assembler.iter().filter_map(|assembly| assembly.search_start).filter(|start| *start > now).min();
             if now >= deadline || (next_search.is_none() && !self.is_awaiting_answers()) {
                 break;
             }
-            let timers = next_search.into_iter().chain(self.acknowledgements.get_batch_time(now));
+            let timers = next_search
+                .into_iter()
+                .chain(self.acknowledgements.get_batch_time(now))
+                .chain(self.get_fallback_time(now, deadline));
             match timeout_at(timers.fold(deadline, Instant::min), self.wait_for_event()).await {
                 Ok(Some(event)) => self.handle_event(event),
                 Ok(None) => break,
@@ -178,6 +184,7 @@ impl<'a> Session<'a> {
                 self.handle_event(event);
             }
         }
+        self.abandon_unverified_envelopes();
         self.acknowledgements.abandon_requests();
         self.commit_changes()?;
         self.save_deferral()?;
@@ -192,10 +199,11 @@ impl<'a> Session<'a> {
         self.has_response |= matches!(kind, EventKind::Completed(_));
         self.has_failure |= matches!(kind, EventKind::Late | EventKind::Failed(_));
         match (destination, kind) {
-            (Destination::Relay(relay), EventKind::Fragment(fragment)) => self.handle_fragment(relay, *fragment),
-            (Destination::Relay(relay), EventKind::CoverFragment(fragment)) => {
-                self.handle_cover_fragment(relay, &fragment)
-            }
+            (Destination::Relay(relay), EventKind::Fragment(fragment)) => match fragment {
+                ServedFragment::Compact(fragment) => self.handle_compact_fragment(relay, fragment),
+                ServedFragment::Full(fragment) => self.handle_fragment(relay, *fragment),
+                ServedFragment::Cover(fragment) => self.handle_cover_fragment(relay, &fragment),
+            },
             (_, kind) => {
                 self.sources.iter_mut().for_each(|source| source.handle_event(request_id, &kind));
                 self.acknowledgements.handle_event(request_id, &kind);
@@ -208,7 +216,7 @@ impl<'a> Session<'a> {
         let search_start = get_search_start(&self.plan, source);
         let result =
             self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, Some(search_start));
-        source.record_fragment(result.ok());
+        source.record_fragment(result.ok().map(Into::into));
         self.has_unknown_issuer_key |= result == Err(Rejection::UnknownIssuerKey);
     }
 
@@ -271,9 +279,10 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    fn submit_requests(&mut self, now: Instant) {
+    fn submit_requests(&mut self, now: Instant, deadline: Instant) {
         self.discard_incomplete_cover(now);
         self.select_sources(now);
+        self.request_missing_manifests(now, deadline);
         let fragment_count = usize::from(self.plan.coding().fragment_count);
         let assemblies = self.assembler.take_finished_assemblies(|assembly| {
             let is_expected = self.sources.iter().any(|source| source.is_responsive() && source.may_serve(assembly));
@@ -293,9 +302,13 @@ impl<'a> Session<'a> {
         let paging =
             self.sources.iter().filter(|source| source.is_responsive() || (source.is_late() && source.has_backlog()));
         let lowest_cursor = paging.map(|source| source.cursor).min();
-        let is_window_open = self.assembler.iter().len() < PAGING_WINDOW;
-        for source in &mut self.sources {
-            if source.state == SourceState::Paused && (is_window_open || Some(source.cursor) == lowest_cursor) {
+        // An unverified envelope counts only for its holders, so invented ones pause no other relay.
+        let is_window_open = |relay| {
+            let is_counted = |assembly: &&Assembly| !assembly.is_unverified() || assembly.relays.contains(&relay);
+            self.assembler.iter().filter(is_counted).count() < PAGING_WINDOW
+        };
+        for source in self.sources.iter_mut().filter(|source| source.state == SourceState::Paused) {
+            if Some(source.cursor) == lowest_cursor || is_window_open(source.relay) {
                 source.request_page(&mut self.exchange, &self.plan);
             }
         }
@@ -387,7 +400,7 @@ impl<'a> Session<'a> {
             discard_seals(transaction, &self.plan, &seals).map(|()| seals)
         })?;
         for seal in seals {
-            self.assembler.remove_assembly(seal.envelope_id);
+            self.assembler.remove_assembly(seal.envelope_id, seal.token_id);
             pending.retain(|envelope| envelope.compute_id() != Some(seal.envelope_id));
         }
         Ok(())

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::request::{MailboxAuthorization, Refusal, Request, Response};
-use gullwing_protocol::token::TokenId;
+use gullwing_protocol::request::{FragmentForm, MailboxAuthorization, Refusal, Request, Response};
 use gullwing_transport::cell::Destination;
 
 use super::assembler::Assembly;
@@ -20,7 +20,8 @@ pub(crate) const LEASE: Duration = Duration::from_secs(LEASE_S as u64);
 const LEASE_S: u16 = 60;
 
 /// How many pages without a valid fragment in their range a relay may send. Every other page advances past a
-/// paid token, so a lying relay cannot prolong a session at no cost.
+/// paid token, so a lying relay cannot prolong a session at no cost. A compact fragment counts as valid until it
+/// makes the session [restart](Source::restart_in_full_form) the listing, which happens at most once.
 const MAX_INVALID_PAGE_COUNT: u8 = 3;
 
 /// How far past the first n relays the holders of an already opened envelope are searched for. A fragment lies
@@ -75,10 +76,12 @@ pub(crate) struct Source {
     pub has_answered: bool,
     /// The cover that its first page asks for.
     pub cover: CoverRequest,
+    /// The form in which it is asked to serve fragments.
+    pub form: FragmentForm,
     /// All token ids below this one have been listed.
-    pub cursor: TokenId,
-    /// The lowest valid token id from `cursor` that the current page has contained.
-    lowest_token_id: Option<TokenId>,
+    pub cursor: TokenPrefix,
+    /// The lowest valid token prefix from `cursor` that the current page has contained.
+    lowest_prefix: Option<TokenPrefix>,
     invalid_page_count: u8,
     /// Whether every page was final and every fragment valid. A put can land behind the cursor until a page is
     /// final, and a fragment that was corrupted in one answer may be intact in the next.
@@ -98,8 +101,9 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
         is_likely_holder: rank < fragment_count + HEDGE_DEPTH && !exchange.is_silent(relay),
         has_answered: false,
         cover: CoverRequest::default(),
-        cursor: TokenId([0; 32]),
-        lowest_token_id: None,
+        form: FragmentForm::Compact,
+        cursor: TokenPrefix::MIN,
+        lowest_prefix: None,
         invalid_page_count: 0,
         is_final: true,
     };
@@ -108,19 +112,28 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
 
 impl Source {
     pub(crate) fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan) {
-        let (start, lease_s) = (self.cursor, if plan.is_subscription { LEASE_S } else { 0 });
-        let cover = if start == TokenId([0; 32]) { self.cover } else { CoverRequest::default() };
+        let (start, form, lease_s) = (self.cursor, self.form, if plan.is_subscription { LEASE_S } else { 0 });
+        let cover = if start == TokenPrefix::MIN { self.cover } else { CoverRequest::default() };
         let build_request =
-            move |authorization| Request::Fetch { authorization, start, limit: PAGE_LENGTH, lease_s, cover };
+            move |authorization| Request::Fetch { authorization, start, limit: PAGE_LENGTH, lease_s, cover, form };
         let request_id = submit_authorized_request(exchange, plan, self.relay, build_request);
         self.state = request_id.map_or(SourceState::Failed, SourceState::Fetching);
     }
 
-    /// Records a fragment, with its token id if it is valid.
-    pub(crate) fn record_fragment(&mut self, token_id: Option<TokenId>) {
-        self.is_final &= token_id.is_some();
-        let unlisted_token_id = token_id.filter(|token_id| *token_id >= self.cursor);
-        self.lowest_token_id = self.lowest_token_id.into_iter().chain(unlisted_token_id).min();
+    /// Discards the listing so far, so that the mailbox is listed again with manifests.
+    pub(crate) fn restart_in_full_form(&mut self, exchange: &mut Exchange) {
+        if let SourceState::Fetching(request_id) | SourceState::Late(request_id) = self.state {
+            exchange.cancel(request_id);
+        }
+        (self.form, self.state) = (FragmentForm::Full, SourceState::Paused);
+        (self.cursor, self.lowest_prefix) = (TokenPrefix::MIN, None);
+    }
+
+    /// Records a fragment, with its token prefix if it is valid.
+    pub(crate) fn record_fragment(&mut self, prefix: Option<TokenPrefix>) {
+        self.is_final &= prefix.is_some();
+        let unlisted_prefix = prefix.filter(|prefix| *prefix >= self.cursor);
+        self.lowest_prefix = self.lowest_prefix.into_iter().chain(unlisted_prefix).min();
     }
 
     /// Handles the event of a request, if it is this source's fetch.
@@ -130,7 +143,7 @@ impl Source {
         }
         self.has_answered |= matches!(kind, EventKind::Completed(_));
         self.state = match *kind {
-            EventKind::Fragment(_) | EventKind::CoverFragment(_) => self.state,
+            EventKind::Fragment(_) => self.state,
             EventKind::Late => SourceState::Late(request_id),
             EventKind::Completed(Response::FetchEnd { next_start, is_final, .. }) => {
                 self.is_final &= is_final;
@@ -141,8 +154,8 @@ impl Source {
         };
     }
 
-    fn advance_cursor(&mut self, next_start: TokenId) -> SourceState {
-        if self.lowest_token_id.take().is_none_or(|token_id| token_id >= next_start) {
+    fn advance_cursor(&mut self, next_start: TokenPrefix) -> SourceState {
+        if self.lowest_prefix.take().is_none_or(|prefix| prefix >= next_start) {
             self.invalid_page_count += 1;
         }
         if next_start <= self.cursor || self.invalid_page_count > MAX_INVALID_PAGE_COUNT {
@@ -180,11 +193,11 @@ impl Source {
 
     /// Returns whether it has sent only valid pages and has more.
     pub(crate) fn has_backlog(&self) -> bool {
-        self.cursor != TokenId([0; 32]) && self.invalid_page_count == 0 && !self.is_finished()
+        self.cursor != TokenPrefix::MIN && self.invalid_page_count == 0 && !self.is_finished()
     }
 
     /// Returns whether its remaining pages may add a fragment to `assembly`.
     pub(crate) fn may_serve(&self, assembly: &Assembly) -> bool {
-        self.cursor <= assembly.token_id && !assembly.relays.contains(&self.relay)
+        self.cursor <= assembly.token_id.into() && !assembly.relays.contains(&self.relay)
     }
 }

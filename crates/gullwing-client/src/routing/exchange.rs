@@ -9,10 +9,8 @@ mod transmission;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gullwing_protocol::cover::CoverFragment;
 use gullwing_protocol::directory::{Direction, RelayIndex};
-use gullwing_protocol::fragment::Fragment;
-use gullwing_protocol::request::{ChannelBinding, Request, Response};
+use gullwing_protocol::request::{ChannelBinding, Request, Response, ServedFragment};
 use gullwing_transport::cell::Destination;
 use rand::RngExt as _;
 use tokio::sync::{mpsc, watch};
@@ -46,9 +44,7 @@ pub struct Event {
 #[derive(Debug)]
 pub enum EventKind {
     /// An unverified fragment of a page, or a push. It may repeat.
-    Fragment(Box<Fragment>),
-    /// The same for a cover envelope.
-    CoverFragment(CoverFragment),
+    Fragment(ServedFragment),
     /// The final response. A [`Response::FetchEnd`] follows all the fragments of its page.
     Completed(Response),
     /// The destination is late or unreachable, so the caller should ask another. Retries continue.

@@ -114,7 +114,7 @@ impl<'a> Upload<'a> {
         let Some(put) = self.puts.get_mut(&request_id) else { return };
         let Put { position, relay, .. } = *put;
         match kind {
-            EventKind::Fragment(_) | EventKind::CoverFragment(_) => return,
+            EventKind::Fragment(_) => return,
             EventKind::Late => put.is_late = true,
             EventKind::Completed(Response::Saved) => self.handle_acknowledgement(request_id, position, relay),
             EventKind::Completed(Response::Refused(refusal)) => {

@@ -107,7 +107,7 @@ impl TokenWallet {
                     result = result.and_then(|quota| Ok(quota.min(batch_result?)));
                 }
                 EventKind::Failed(error) => return Err(error.into()),
-                EventKind::Late | EventKind::Fragment(_) | EventKind::CoverFragment(_) => {}
+                EventKind::Late | EventKind::Fragment(_) => {}
             }
         }
     }

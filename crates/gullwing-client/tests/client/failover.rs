@@ -6,10 +6,10 @@ use std::time::Duration;
 use gullwing_client::PollMode;
 use gullwing_client::routing::{Backoff, CircuitKey, EventKind, Hedging, RoutingError, RoutingOptions};
 use gullwing_client::send::{SendError, read_progress};
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageId};
-use gullwing_protocol::request::Request;
-use gullwing_protocol::token::TokenId;
+use gullwing_protocol::request::{FragmentForm, Request, ServedFragment};
 use gullwing_transport::cell::Destination;
 use tokio::time::{Instant, sleep};
 
@@ -198,17 +198,20 @@ async fn transfers_the_longest_message_despite_lost_repeated_and_reordered_cells
         let epoch_key = device.recipient.derive_epoch_key(&device.router.network_id(), FIRST_EPOCH);
         exchange.submit(Destination::Relay(relay), move |binding| Request::Fetch {
             authorization: epoch_key.sign_authorization(&relay_id, &binding),
-            start: TokenId([0; 32]),
+            start: TokenPrefix::MIN,
             limit: 64,
             lease_s: 0,
             cover: Default::default(),
+            form: FragmentForm::Full,
         });
         let mut token_ids = BTreeSet::new();
         while let Some(event) = exchange.next_event().await {
             match event.kind {
-                EventKind::Fragment(fragment) => _ = token_ids.insert(fragment.manifest.public.token.compute_id()),
+                EventKind::Fragment(ServedFragment::Full(fragment)) => {
+                    _ = token_ids.insert(fragment.manifest.public.token.compute_id())
+                }
                 EventKind::Completed(_) => assert_eq!(token_ids.len(), 4),
-                EventKind::Late | EventKind::CoverFragment(_) => {}
+                EventKind::Late | EventKind::Fragment(_) => {}
                 EventKind::Failed(error) => panic!("{error}"),
             }
         }

@@ -1,6 +1,7 @@
 //! The client against a scripted network, on simulated time.
 
 mod catch_up;
+mod compact;
 mod connectivity;
 mod cover;
 mod device;

@@ -2,21 +2,34 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, verify_stored_receipt};
-use gullwing_protocol::request::{MailboxAuthorization, Refusal, Request, Response};
+use gullwing_protocol::request::{FragmentForm, MailboxAuthorization, Refusal, Request, Response};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::{Tombstone, verify_tombstone};
 
 use crate::nodes::Nodes;
 
+/// More than the client's paging window.
+const INVENTED_COUNT: usize = 400;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StorageFault {
     AnswersEmpty,
     CorruptsFragments,
+    /// Serves the right shard with another signature of the manifest and of the token.
+    CorruptsSignatures,
+    /// Serves its shard under the next index.
+    FalsifiesIndexes,
+    /// Answers each fetch with `INVENTED_COUNT` fragments of new token ids, and announces another page.
+    InventsEnvelopes,
+    /// The same for the first page, and does not answer for the second.
+    InventsEnvelopesAndStalls,
     DropsAcknowledgements,
     /// Has no cached authorization.
     EvictsChannels,
@@ -32,6 +45,8 @@ pub struct StorageState {
     /// The verified receipts, with their fragment indexes.
     pub receipts: BTreeSet<(TokenId, u8, RelayIndex)>,
     pub fetch_count: usize,
+    /// The fetches that asked for manifests.
+    pub full_fetch_count: usize,
     pub fetched_epochs: BTreeMap<RelayIndex, BTreeSet<Epoch>>,
     /// Whether the relays pad pages. Without that, request counts are exact.
     pub serves_cover: bool,
@@ -52,8 +67,8 @@ impl Nodes {
         self.storage.acknowledgement_count +=
             usize::from(matches!(request, Request::Acknowledge { .. } | Request::AcknowledgeCompact(..)));
         match request {
-            Request::Fetch { authorization, start, limit, cover, .. } => {
-                self.read_page(relay, &authorization, start, limit.into(), cover, time)
+            Request::Fetch { authorization, start, limit, cover, form, .. } => {
+                self.read_page(relay, &authorization, (start, limit.into()), cover, form, time)
             }
             _ if self.storage.faults.get(&relay) == Some(&StorageFault::DropsAcknowledgements) => Vec::new(),
             _ if self.storage.faults.get(&relay) == Some(&StorageFault::RefusesAcknowledgements) => {
@@ -105,12 +120,13 @@ impl Nodes {
         &mut self,
         relay: RelayIndex,
         mailbox: &MailboxAuthorization,
-        start: TokenId,
-        limit: usize,
+        (start, limit): (TokenPrefix, usize),
         cover: CoverRequest,
+        form: FragmentForm,
         time: Timestamp,
     ) -> Vec<Response> {
         self.storage.fetch_count += 1;
+        self.storage.full_fetch_count += usize::from(form == FragmentForm::Full);
         self.storage.fetched_epochs.entry(relay).or_default().insert(mailbox.epoch);
         let stored = self
             .fragments
@@ -120,14 +136,31 @@ impl Nodes {
             .filter(|fragment| fragment.manifest.private.address == mailbox.address);
         let sorted: BTreeMap<_, _> =
             stored.map(|fragment| ((compute_token_id(fragment), fragment.index), fragment)).collect();
-        let mut remainder = sorted.range((start, 0)..).map(|(_, fragment)| *fragment);
+        let mut remainder = sorted.range((start.to_lower_bound(), 0)..).map(|(_, fragment)| *fragment);
         let mut page: Vec<_> = remainder.by_ref().take(limit).cloned().collect();
-        let mut next_start = remainder.next().map(compute_token_id);
+        let mut next_start = remainder.next().map(compute_token_id).map(TokenPrefix::from);
         match self.storage.faults.get(&relay) {
             Some(StorageFault::AnswersEmpty) => (page, next_start) = (Vec::new(), None),
             Some(StorageFault::CorruptsFragments) => page.iter_mut().for_each(|fragment| fragment.data[0] ^= 1),
+            Some(StorageFault::CorruptsSignatures) => page.iter_mut().for_each(|fragment| {
+                let manifest = &mut fragment.manifest.public;
+                (manifest.signature.0, manifest.token.signature) = ([1; _], [1; _]);
+            }),
+            Some(StorageFault::FalsifiesIndexes) => {
+                page.iter_mut().for_each(|fragment| fragment.index = (fragment.index + 1) % 5)
+            }
+            Some(StorageFault::InventsEnvelopesAndStalls) if start != TokenPrefix::MIN => return Vec::new(),
+            Some(StorageFault::InventsEnvelopes | StorageFault::InventsEnvelopesAndStalls) => {
+                page = sorted.values().copied().cycle().take(INVENTED_COUNT).cloned().collect();
+                for (index, fragment) in page.iter_mut().enumerate() {
+                    fragment.manifest.public.token.one_time_key =
+                        compute_hash("gullwing/v1/example", &(self.storage.fetch_count, index));
+                }
+                let prefixes: BTreeSet<TokenPrefix> = page.iter().map(|entry| compute_token_id(entry).into()).collect();
+                next_start = prefixes.range(start..).nth(1).copied();
+            }
             Some(StorageFault::PagesEndlessly) => {
-                next_start.insert(TokenId([0; 32])).0[24..]
+                next_start.insert(TokenPrefix::MIN).0[8..]
                     .copy_from_slice(&(self.storage.fetch_count as u64).to_be_bytes());
             }
             Some(StorageFault::RefusesFetches) => return vec![Response::Refused(Refusal::Overloaded)],
@@ -139,9 +172,11 @@ impl Nodes {
             | None => {}
         }
         let is_final = time >= self.directory.parameters().calendar.get_put_cutoff(mailbox.epoch);
-        let padding =
-            cover.list_page_padding(page.len()).filter(|_| self.storage.serves_cover).map(Response::CoverFragment);
-        let page: Vec<_> = page.into_iter().map(Box::new).map(Response::Fragment).chain(padding).collect();
+        let coding = self.directory.parameters().coding;
+        let padding = cover.list_page_padding(page.len()).filter(|_| self.storage.serves_cover);
+        let page = page.iter().map(|fragment| form.convert_fragment(fragment, coding));
+        let page: Vec<_> =
+            page.chain(padding.map(|index| form.build_cover(index, coding))).map(Response::Fragment).collect();
         let summary = Response::FetchEnd { fragment_count: page.len() as u16, next_start, is_final };
         // The summary precedes its page, as it can after reordering.
         [summary].into_iter().chain(page).collect()

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::hash::encode_value;
-use gullwing_protocol::request::{ChannelBinding, Refusal, Request, Response};
+use gullwing_protocol::request::{ChannelBinding, FragmentForm, Refusal, Request, Response};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::token::{BlindSignature, IssuerKey, Modulus, TokenId, TokenVerifier};
 use gullwing_protocol::voucher::Voucher;
@@ -40,17 +40,20 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
         build_sample(&Request::Put(fragments[0].clone().into())),
         build_sample(&Request::Fetch {
             authorization: authorization.clone(),
-            start: token_id,
+            start: token_id.into(),
             limit: 8,
             lease_s: 60,
             cover: Default::default(),
+            form: FragmentForm::Compact,
         }),
         build_sample(&Request::AcknowledgeCompact(tombstone.clone(), record.receipt.clone().into())),
         build_sample(&Request::Acknowledge { authorization, tombstone, receipt }),
         build_sample(&Request::SubmitReceipt(record.into())),
         build_sample(&Request::IssueTokens { voucher: voucher.secret, issuer_key_id, blinded_tokens }),
-        build_sample(&Response::Push(fragments[0].clone().into())),
-        build_sample(&Response::FetchEnd { fragment_count: 1, next_start: Some(token_id), is_final: true }),
+        build_sample(&Response::Push(FragmentForm::Full.convert_fragment(&fragments[0], fixture.parameters.coding))),
+        build_sample(&FragmentForm::Compact.convert_fragment(&fragments[4], fixture.parameters.coding)),
+        build_sample(&FragmentForm::Compact.build_cover(1, fixture.parameters.coding)),
+        build_sample(&Response::FetchEnd { fragment_count: 1, next_start: Some(token_id.into()), is_final: true }),
         build_sample(&Response::Tokens { signatures: vec![BlindSignature([1; 256])], remaining_count: 2 }),
         build_sample(&Response::Refused(Refusal::CatchingUp)),
         build_sample(&ContactLink { keys: *fixture.sender.keys(), voucher: Some(voucher) }),

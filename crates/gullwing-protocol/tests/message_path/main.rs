@@ -1,6 +1,7 @@
 //! Tests of the message path's formats and cryptography.
 
 mod coding;
+mod compact;
 mod decoders;
 mod envelope;
 mod fixture;

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayEntry};
 use gullwing_protocol::fragment::{Fragment, PublicManifest, VerifiedPut, prepare_put};
 use gullwing_protocol::mailbox::{VerifiedAuthorization, prepare_authorization};
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepare_receipt, prepare_stored_receipt};
-use gullwing_protocol::request::{ChannelBinding, MailboxAuthorization, Refusal, Request};
+use gullwing_protocol::request::{ChannelBinding, FragmentForm, MailboxAuthorization, Refusal, Request};
 use gullwing_protocol::time::{Epoch, Timestamp};
-use gullwing_protocol::token::{TokenId, TokenVerifier};
+use gullwing_protocol::token::TokenVerifier;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_protocol::verification::Prepared;
 
@@ -25,8 +26,19 @@ pub(super) enum Authorization {
 /// A request that has passed every check except its Ed25519 equations.
 pub(super) enum Operation {
     Put(Prepared<VerifiedPut>),
-    Fetch { authorization: Authorization, start: TokenId, limit: u16, lease_s: u16, cover: CoverRequest },
-    Acknowledge { authorization: Authorization, tombstone: Tombstone, receipt: Option<Box<Receipt>> },
+    Fetch {
+        authorization: Authorization,
+        start: TokenPrefix,
+        limit: u16,
+        lease_s: u16,
+        cover: CoverRequest,
+        form: FragmentForm,
+    },
+    Acknowledge {
+        authorization: Authorization,
+        tombstone: Tombstone,
+        receipt: Option<Box<Receipt>>,
+    },
     SubmitReceipt(Prepared<VerifiedReceipt>),
     AcknowledgeCover(Authorization),
 }
@@ -58,12 +70,13 @@ impl RequestChecker<'_> {
     pub(super) fn prepare_operation(&self, request: Request) -> Result<Operation, Refusal> {
         match request {
             Request::Put(fragment) => self.prepare_put(*fragment).map(Operation::Put),
-            Request::Fetch { authorization, start, limit, lease_s, cover } => Ok(Operation::Fetch {
+            Request::Fetch { authorization, start, limit, lease_s, cover, form } => Ok(Operation::Fetch {
                 authorization: self.prepare_authorization(&authorization)?,
                 start,
                 limit,
                 lease_s,
                 cover,
+                form,
             }),
             Request::Acknowledge { authorization, tombstone, receipt } => Ok(Operation::Acknowledge {
                 authorization: self.prepare_authorization(&authorization)?,

@@ -6,7 +6,7 @@ use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::time::Epoch;
 use tokio::time::Instant;
 
-use super::RequestId;
+use super::FragmentRoute;
 use crate::cache::ExpiringCache;
 use crate::channels::MAX_CHANNEL_COUNT;
 
@@ -15,7 +15,7 @@ const MAX_LEASE: Duration = Duration::from_secs(900);
 const MAX_SUBSCRIBERS_PER_MAILBOX: usize = 4;
 
 struct Lease {
-    request: RequestId,
+    route: FragmentRoute,
     expires_at: Instant,
 }
 
@@ -26,29 +26,29 @@ impl Subscriptions {
         Self(ExpiringCache::new(MAX_CHANNEL_COUNT, 2 * MAX_LEASE))
     }
 
-    /// Starts or renews the lease of the channel of `request`.
+    /// Starts or renews the lease of the channel of `route`.
     pub(super) fn add_lease(
         &mut self,
         mailbox: (Epoch, MailboxAddress),
-        request: RequestId,
+        route: FragmentRoute,
         duration: Duration,
         now: Instant,
     ) {
         let mut leases = self.0.remove(&mailbox).unwrap_or_default();
-        leases.retain(|lease| lease.request.channel != request.channel && lease.expires_at > now);
+        leases.retain(|lease| lease.route.request.channel != route.request.channel && lease.expires_at > now);
         leases.truncate(MAX_SUBSCRIBERS_PER_MAILBOX - 1);
-        leases.insert(0, Lease { request, expires_at: now + duration.min(MAX_LEASE) });
+        leases.insert(0, Lease { route, expires_at: now + duration.min(MAX_LEASE) });
         self.0.insert(mailbox, leases);
     }
 
-    /// Returns the requests whose leases on `mailbox` are in force.
+    /// Returns the routes whose leases on `mailbox` are in force.
     pub(super) fn get_subscribers(
         &mut self,
         mailbox: (Epoch, MailboxAddress),
         now: Instant,
-    ) -> impl Iterator<Item = RequestId> {
+    ) -> impl Iterator<Item = FragmentRoute> {
         let leases = self.0.get_mut(&mailbox).into_iter().flatten();
-        leases.filter(move |lease| lease.expires_at > now).map(|lease| lease.request)
+        leases.filter(move |lease| lease.expires_at > now).map(|lease| lease.route)
     }
 
     pub(super) fn remove_expired(&mut self, now: Instant) {
@@ -58,10 +58,12 @@ impl Subscriptions {
 
 #[cfg(test)]
 mod tests {
+    use gullwing_protocol::request::FragmentForm;
     use gullwing_transport::onion::SequenceNumber;
 
     use super::*;
     use crate::channels::ChannelHandle;
+    use crate::mailbox::RequestId;
 
     #[test]
     fn keeps_one_lease_per_channel_until_it_expires() {
@@ -69,9 +71,15 @@ mod tests {
         let mailbox = (Epoch(0), MailboxAddress([0; 32]));
         for channel in [1, 2, 3, 4, 5, 5] {
             let request = RequestId { channel: ChannelHandle(channel), number: SequenceNumber(0) };
-            subscriptions.add_lease(mailbox, request, Duration::MAX, now);
+            subscriptions.add_lease(
+                mailbox,
+                FragmentRoute { request, form: FragmentForm::Compact },
+                Duration::MAX,
+                now,
+            );
         }
-        let channels: Vec<_> = subscriptions.get_subscribers(mailbox, now).map(|request| request.channel.0).collect();
+        let channels: Vec<_> =
+            subscriptions.get_subscribers(mailbox, now).map(|route| route.request.channel.0).collect();
         assert_eq!(channels, [5, 4, 3, 2]);
         assert_eq!(subscriptions.get_subscribers(mailbox, now + MAX_LEASE).count(), 0);
     }

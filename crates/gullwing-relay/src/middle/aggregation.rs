@@ -1,17 +1,24 @@
-//! Holds a circuit's short replies until all have arrived, and an envelope's pushes until n have, so that each later
-//! hop writes them together.
+//! Holds a circuit's replies until its requests are answered or n fragments have arrived, so that they share cells and
+//! each later hop writes them together.
 
 use std::time::Duration;
 
-use gullwing_transport::cell::Reply;
+use gullwing_transport::cell::{Destination, Reply};
 use gullwing_transport::onion::{DestinationLayer, Layer as _};
-use hashlink::LinkedHashMap;
+use hashlink::linked_hash_map::{Entry, LinkedHashMap};
 use tokio::time::Instant;
 
 use crate::channels::ChannelHandle;
 
 /// The longest time for which a slow or silent destination delays the replies of the others.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(25);
+/// The most fragments that fit one cell.
+const FRAGMENTS_PER_CELL: usize = 2;
+
+fn is_fragment(reply: &Reply) -> bool {
+    let is_long = reply.layer.as_ref().is_ok_and(|layer| layer.len() != DestinationLayer::RESPONSE_LENGTHS[0]);
+    is_long && matches!(reply.destination, Destination::Relay(_))
+}
 
 /// The number of a channel's requests whose last reply has not arrived.
 #[derive(Debug, Default)]
@@ -37,27 +44,23 @@ impl ReplyBuffer {
         Self { fragment_count, held: LinkedHashMap::new(), ready: LinkedHashMap::new() }
     }
 
-    /// Adds `reply`. A page's fragment or a failure is not held, because the client acts on it at once.
+    /// Adds `reply`. A failure is not held, because the client acts on it at once.
     pub(super) fn add_reply(&mut self, handle: ChannelHandle, awaited: &mut AwaitedCount, reply: Reply, now: Instant) {
-        let is_short = reply.layer.as_ref().is_ok_and(|layer| layer.len() == DestinationLayer::RESPONSE_LENGTHS[0]);
-        awaited.0 = awaited.0.saturating_sub((is_short || reply.layer.is_err()).into());
-        let is_fragment = !is_short && reply.layer.is_ok();
-        let is_last = if is_fragment {
-            self.held.get(&handle).is_some_and(|(_, replies)| replies.len() + 1 >= self.fragment_count)
-        } else {
-            !is_short || awaited.0 == 0
+        let (is_failure, ends_request) = (reply.layer.is_err(), !is_fragment(&reply));
+        awaited.0 = awaited.0.saturating_sub(ends_request.into());
+        let (_, replies) = match self.held.entry(handle) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert((now + MAX_HOLD_TIME, Vec::with_capacity(self.fragment_count))),
         };
-        if is_fragment && (awaited.0 > 0 || self.ready.contains_key(&handle)) {
-            // A fragment fills its cell, so the short replies that it released would cost another.
-            self.release_replies(handle, vec![reply]);
-        } else if is_last {
-            let mut replies = self.held.remove(&handle).map(|(_, replies)| replies).unwrap_or_default();
-            replies.push(reply);
+        replies.push(reply);
+        let held_count = replies.iter().filter(|reply| is_fragment(reply)).count();
+        if is_failure || (awaited.0 == 0 && (ends_request || held_count >= self.fragment_count)) {
+            let (_, replies) = self.held.remove(&handle).expect("the reply was just added");
             self.release_replies(handle, replies);
-        } else if let Some((_, replies)) = self.held.get_mut(&handle) {
-            replies.push(reply);
-        } else {
-            self.held.insert(handle, (now + MAX_HOLD_TIME, vec![reply]));
+        } else if awaited.0 > 0 && held_count >= FRAGMENTS_PER_CELL {
+            // These fill their cells, so the short replies would cost another.
+            let fragments = replies.extract_if(.., |reply| is_fragment(reply)).collect();
+            self.release_replies(handle, fragments);
         }
     }
 
@@ -84,7 +87,6 @@ impl ReplyBuffer {
 #[cfg(test)]
 mod tests {
     use gullwing_protocol::directory::RelayIndex;
-    use gullwing_transport::cell::Destination;
 
     use super::*;
 
@@ -100,10 +102,11 @@ mod tests {
     }
 
     #[test]
-    fn releases_fragments_at_once_and_short_replies_with_the_last_one_or_at_the_deadline() {
+    fn releases_fragments_in_pairs_and_short_replies_with_the_last_one_or_at_the_deadline() {
         assert_eq!(count_due_replies(3, &[0, 0], Duration::ZERO), 0);
         assert_eq!(count_due_replies(3, &[0, 0, 0], Duration::ZERO), 3);
-        assert_eq!(count_due_replies(3, &[0, 1, 0], Duration::ZERO), 1);
+        assert_eq!(count_due_replies(3, &[0, 1, 0], Duration::ZERO), 0);
+        assert_eq!(count_due_replies(3, &[0, 1, 0, 1], Duration::ZERO), 2);
         assert_eq!(count_due_replies(3, &[0, 1, 0, 0], Duration::ZERO), 4);
         assert_eq!(count_due_replies(3, &[0, 0], MAX_HOLD_TIME), 2);
     }

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::{SinkExt as _, StreamExt as _};
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::RelayEntry;
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::receipt::Receipt;
-use gullwing_protocol::request::{MailboxAuthorization, Refusal, Request, Response};
+use gullwing_protocol::request::{FragmentForm, MailboxAuthorization, Refusal, Request, Response, ServedFragment};
 use gullwing_protocol::token::TokenId;
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply, SESSION_IDLE_TIMEOUT};
 use gullwing_transport::link::{Link, LinkProtocol, Network};
@@ -16,7 +17,6 @@ use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer};
 use tokio::time::Instant;
 
 pub const TIMEOUT: Duration = Duration::from_secs(90);
-pub const FIRST_TOKEN_ID: TokenId = TokenId([0; 32]);
 
 /// Calls `attempt` until it returns a value.
 pub async fn wait_until<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
@@ -47,13 +47,20 @@ pub async fn receive_cell(link: &mut Link) -> Option<Cell> {
 }
 
 pub fn build_fetch(authorization: MailboxAuthorization) -> Request {
-    Request::Fetch { authorization, start: FIRST_TOKEN_ID, limit: u16::MAX, lease_s: 0, cover: Default::default() }
+    Request::Fetch {
+        authorization,
+        start: TokenPrefix::MIN,
+        limit: u16::MAX,
+        lease_s: 0,
+        cover: Default::default(),
+        form: FragmentForm::Full,
+    }
 }
 
 #[derive(Debug, PartialEq)]
 pub struct Page {
     pub fragments: Vec<Fragment>,
-    pub next_start: Option<TokenId>,
+    pub next_start: Option<TokenPrefix>,
     pub is_final: bool,
 }
 
@@ -145,20 +152,21 @@ impl Circuit {
     }
 
     /// Fetches a page, once the relay has caught up.
-    pub async fn fetch_page(&mut self, key: &EpochKey, start: TokenId, lease_s: u16) -> Page {
+    pub async fn fetch_page(&mut self, key: &EpochKey, start: TokenPrefix, lease_s: u16) -> Page {
         let request = Request::Fetch {
             authorization: self.sign_authorization(key),
             start,
             limit: u16::MAX,
             lease_s,
             cover: Default::default(),
+            form: FragmentForm::Full,
         };
         wait_until(async || {
             self.send_request(&request).await;
             let mut fragments = Vec::new();
             loop {
                 match self.receive_response().await.unwrap() {
-                    Response::Fragment(fragment) => fragments.push(*fragment),
+                    Response::Fragment(ServedFragment::Full(fragment)) => fragments.push(*fragment),
                     Response::FetchEnd { fragment_count, next_start, is_final } => {
                         assert_eq!(fragments.len(), usize::from(fragment_count));
                         return Some(Page { fragments, next_start, is_final });
@@ -172,6 +180,6 @@ impl Circuit {
     }
 
     pub async fn fetch_fragments(&mut self, key: &EpochKey) -> Vec<Fragment> {
-        self.fetch_page(key, FIRST_TOKEN_ID, 0).await.fragments
+        self.fetch_page(key, TokenPrefix::MIN, 0).await.fragments
     }
 }

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::{CoverRequest, Padding};
 use gullwing_protocol::directory::Direction;
+use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::receipt::ReceiptRecord;
-use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::request::{FragmentForm, Refusal, Request, Response, ServedFragment};
 
-use crate::circuit::{FIRST_TOKEN_ID, build_fetch, wait_until};
+use crate::circuit::{build_fetch, wait_until};
 use crate::network::TestNetwork;
 use crate::refusals::assert_refused;
 
@@ -22,7 +24,7 @@ async fn pages_a_backlog_in_token_order() {
     }
     expected_ids.sort();
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
-    let first = circuit.fetch_page(&mailbox.key, FIRST_TOKEN_ID, 0).await;
+    let first = circuit.fetch_page(&mailbox.key, TokenPrefix::MIN, 0).await;
     let second = circuit.fetch_page(&mailbox.key, first.next_start.unwrap(), 0).await;
     assert_eq!((first.fragments.len(), second.next_start), (64, None));
     let fragments = first.fragments.iter().chain(&second.fragments);
@@ -34,11 +36,11 @@ async fn pushes_only_the_fragments_of_the_subscribed_mailbox() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     let mailbox = target.create_mailbox();
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
-    assert_eq!(circuit.fetch_page(&mailbox.key, FIRST_TOKEN_ID, 600).await.fragments, []);
+    assert_eq!(circuit.fetch_page(&mailbox.key, TokenPrefix::MIN, 600).await.fragments, []);
     let other = std::iter::repeat_with(|| target.create_mailbox()).find(|other| other.storage == mailbox.storage);
     target.store_envelope(&other.unwrap()).await;
     let fragment = target.store_envelope(&mailbox).await.fragments.remove(0);
-    assert_eq!(circuit.receive_response().await, Ok(Response::Push(Box::new(fragment))));
+    assert_eq!(circuit.receive_response().await, Ok(Response::Push(ServedFragment::Full(Box::new(fragment)))));
 }
 
 #[tokio::test]
@@ -55,13 +57,17 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
     );
     let (authorization, cover) =
         (circuit.sign_authorization(&mailbox.key), CoverRequest::new(2, [std::time::Duration::from_millis(50)]));
-    circuit.send_request(&Request::Fetch { authorization, start: FIRST_TOKEN_ID, limit: 8, lease_s: 60, cover }).await;
+    let (form, coding) = (FragmentForm::Compact, Coding { required_count: 3, fragment_count: 5 });
+    circuit
+        .send_request(&Request::Fetch { authorization, start: TokenPrefix::MIN, limit: 8, lease_s: 60, cover, form })
+        .await;
     let mut expected_responses = vec![
-        Response::Fragment(Box::new(fragment.clone())),
+        Response::Fragment(form.convert_fragment(&fragment, coding)),
         Response::FetchEnd { fragment_count: 2, next_start: None, is_final: false },
     ];
-    expected_responses.extend(cover.list_page_padding(1).map(Response::CoverFragment));
-    expected_responses.extend(cover.list_pushes().map(|(_, fragment)| Response::CoverPush(fragment)));
+    expected_responses
+        .extend(cover.list_page_padding(1).map(|index| Response::Fragment(form.build_cover(index, coding))));
+    expected_responses.extend(cover.list_pushes().map(|(_, index)| Response::Push(form.build_cover(index, coding))));
     for _ in 0..4 {
         let response = circuit.receive_response().await.unwrap();
         expected_responses.retain(|expected| *expected != response);
@@ -71,7 +77,7 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
         circuit.exchange_request(&Request::AcknowledgeCover(None, Padding::default())).await,
         Ok(Response::Saved)
     );
-    assert_eq!(circuit.fetch_page(&mailbox.key, FIRST_TOKEN_ID, 0).await.fragments, [fragment]);
+    assert_eq!(circuit.fetch_page(&mailbox.key, TokenPrefix::MIN, 0).await.fragments, [fragment]);
 }
 
 #[tokio::test]
@@ -155,9 +161,9 @@ async fn keeps_a_final_answer_after_a_restart_with_an_earlier_clock() {
     let mut network = TestNetwork::start().await;
     let (mailbox, epoch) = (network.target.create_mailbox(), network.target.epoch);
     let mut circuit = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
-    assert!(!circuit.fetch_page(&mailbox.key, FIRST_TOKEN_ID, 0).await.is_final);
+    assert!(!circuit.fetch_page(&mailbox.key, TokenPrefix::MIN, 0).await.is_final);
     network.set_time(network.calendar.get_put_cutoff(epoch));
-    wait_until(async || circuit.fetch_page(&mailbox.key, FIRST_TOKEN_ID, 0).await.is_final.then_some(())).await;
+    wait_until(async || circuit.fetch_page(&mailbox.key, TokenPrefix::MIN, 0).await.is_final.then_some(())).await;
 
     network.set_time(network.calendar.get_start(epoch));
     network.restart_relay(&mailbox.storage, |_| {}).await;

@@ -18,6 +18,8 @@ use crate::simulate::world::World;
 
 /// A longer silence ends a burst.
 const MAX_BURST_GAP: Duration = Duration::from_secs(1);
+/// The length of a layer with two compact fragments.
+const RESPONSE_PAIR_LENGTH: u16 = 1357;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct ObservedCell {
@@ -38,7 +40,8 @@ impl Shape {
         let is_fragment = |cell: &&ObservedCell| {
             cell.is_from_client == (direction == Direction::Send) && usize::from(cell.length) > FRAGMENT_CELL_LENGTH
         };
-        self.cells.iter().filter(is_fragment).count()
+        let is_pair = |cell: &ObservedCell| !cell.is_from_client && cell.length == RESPONSE_PAIR_LENGTH;
+        self.cells.iter().filter(is_fragment).map(|cell| 1 + usize::from(is_pair(cell))).sum()
     }
 
     pub(super) fn remove_times(&self) -> Self {

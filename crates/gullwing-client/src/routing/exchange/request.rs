@@ -79,7 +79,7 @@ pub(crate) struct Page {
 impl Page {
     /// Records `response`, and returns the event for a fragment that is new.
     pub(crate) fn add_response(&mut self, response: Response) -> Option<EventKind> {
-        if matches!(response, Response::Fragment(_) | Response::CoverFragment(_))
+        if matches!(response, Response::Fragment(_))
             && (self.fragment_hashes.len() >= MAX_PAGE_LENGTH
                 || !self.fragment_hashes.insert(compute_hash("gullwing/v1/page-entry", &response)))
         {
@@ -87,9 +87,6 @@ impl Page {
         }
         match response {
             Response::Push(fragment) | Response::Fragment(fragment) => Some(EventKind::Fragment(fragment)),
-            Response::CoverPush(fragment) | Response::CoverFragment(fragment) => {
-                Some(EventKind::CoverFragment(fragment))
-            }
             response => {
                 self.final_response = Some(response);
                 None
