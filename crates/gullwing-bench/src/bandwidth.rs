@@ -4,10 +4,12 @@
 //! time. The directory lists a whole fleet under churn, of which only the relays that a client needs are started.
 //! The phone closes its connections after every poll and every send, which is the worst case.
 
+mod cells;
 mod directory;
 mod fleet;
 mod sockets;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -19,6 +21,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use serde::Serialize;
 
+use self::cells::CellBytes;
 use self::fleet::Fleet;
 use crate::plan::UdpAccess;
 use crate::simulate::credentials::get_signer;
@@ -62,6 +65,9 @@ pub struct DailyBytes {
     pub poll_bytes: u64,
     /// During sends, with the tokens and directory updates that they fetched.
     pub send_bytes: u64,
+    /// `total_bytes` by operation and kind. Requests and responses are named by the length of their onion layer, and
+    /// `transport` is handshakes, packet headers and acknowledgements of packets.
+    pub bytes_by_kind: BTreeMap<String, u64>,
     /// The messages that the phone received.
     pub delivered_count: usize,
 }
@@ -110,10 +116,11 @@ fn create_clients(
     fleet: &Arc<Fleet>,
     udp: UdpAccess,
     byte_count: &Arc<AtomicU64>,
+    cell_bytes: &Arc<CellBytes>,
     message_count: usize,
 ) -> anyhow::Result<(Client, Client)> {
-    let phone = fleet.create_client(0, udp, Arc::clone(byte_count))?;
-    let peer = fleet.create_client(1, udp, Arc::default())?;
+    let phone = fleet.create_client(0, udp, Arc::clone(byte_count), Arc::clone(cell_bytes))?;
+    let peer = fleet.create_client(1, udp, Arc::default(), Arc::default())?;
     for name in (0..CONTACT_COUNT).map(format_contact_name) {
         phone.add_contact(&name, &peer.create_mailbox(&name)?)?;
     }
@@ -140,8 +147,8 @@ async fn send_message(fleet: &Fleet, sender: &Client, contact_name: &str, body: 
 async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyhow::Result<DailyBytes> {
     let fleet = Fleet::start(options.relay_count, options.seed).await?;
     fleet.advance_calendar(DAY / 2).await?;
-    let byte_count = Arc::default();
-    let (phone, peer) = create_clients(&fleet, options.device_udp, &byte_count, message_count)?;
+    let (byte_count, cell_bytes) = (Arc::default(), Arc::default());
+    let (phone, peer) = create_clients(&fleet, options.device_udp, &byte_count, &cell_bytes, message_count)?;
     phone.import_directory(&fleet.get_directory().encode_file())?;
     let (mut result, body) = (DailyBytes::default(), vec![0; options.message_length]);
     for (time, action) in build_schedule(options, message_count) {
@@ -159,8 +166,13 @@ async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyho
         tokio::time::sleep(BACKGROUND_TIME).await;
         [&phone, &peer].into_iter().for_each(Client::suspend);
         fleet.stop_other_relays(&phone.get_link(None)?.keys);
-        let total = if action == Action::Poll { &mut result.poll_bytes } else { &mut result.send_bytes };
-        *total += byte_count.swap(0, Ordering::Relaxed);
+        let (operation, total) =
+            if action == Action::Poll { ("poll", &mut result.poll_bytes) } else { ("send", &mut result.send_bytes) };
+        let action_bytes = byte_count.swap(0, Ordering::Relaxed);
+        *total += action_bytes;
+        for (kind, bytes) in cell_bytes.take_counts(action_bytes) {
+            *result.bytes_by_kind.entry(format!("{operation}_{kind}")).or_default() += bytes;
+        }
     }
     ensure!(
         result.delivered_count == message_count,

@@ -34,6 +34,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::DAY;
+use super::cells::CellBytes;
 use super::directory::{Population, certify_directory, serve_link};
 use super::sockets::{Listeners, MemorySockets};
 use crate::plan::UdpAccess;
@@ -128,12 +129,13 @@ impl Fleet {
         self.credentials.create_voucher(&self.genesis, 10_000, &mut self.fork_rng())
     }
 
-    /// Creates client `index`, whose traffic is added to `byte_count`.
+    /// Creates client `index`, whose traffic is added to `byte_count`, and its cells also to `cell_bytes`.
     pub(crate) fn create_client(
         self: &Arc<Self>,
         index: u32,
         udp: UdpAccess,
         byte_count: Arc<AtomicU64>,
+        cell_bytes: Arc<CellBytes>,
     ) -> anyhow::Result<Client> {
         let machine = Machine::Client(index);
         let network = TlsNetwork::for_client(self.create_sockets(machine, Arc::clone(&byte_count)));
@@ -147,7 +149,7 @@ impl Fleet {
         });
         Ok(Client::new(Environment {
             clock: self.clock.clone(),
-            network: Arc::new(DeviceNetwork { fleet: Arc::clone(self), network }),
+            network: Arc::new(DeviceNetwork { fleet: Arc::clone(self), network, cell_bytes }),
             store: Arc::new(MemoryStore::default()),
             rng: self.fork_rng(),
             directory_cache: DirectoryCache::new(Arc::clone(&self.genesis)),
@@ -248,6 +250,7 @@ impl Fleet {
 struct DeviceNetwork {
     fleet: Arc<Fleet>,
     network: TlsNetwork,
+    cell_bytes: Arc<CellBytes>,
 }
 
 async fn start_middle(fleet: Arc<Fleet>, frame: Bytes) -> io::Result<Bytes> {
@@ -274,13 +277,15 @@ impl Network for DeviceNetwork {
     async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
         self.start_guard(peer).await?;
         let (handshake, fleet) = (self.network.dial(peer, address, protocol).await?, Arc::clone(&self.fleet));
-        Ok(Box::pin(async move { Ok(start_middles_of_link(fleet, handshake.await?)) }))
+        let cell_bytes = Arc::clone(&self.cell_bytes);
+        Ok(Box::pin(async move { Ok(start_middles_of_link(fleet, cell_bytes.observe_link(handshake.await?))) }))
     }
 
     async fn connect_datagrams(&self, peer: &NodeDescriptor, timeout: Duration) -> io::Result<DatagramLink> {
         self.start_guard(peer.id).await?;
         let session = self.network.connect_datagrams(peer, timeout).await?;
-        Ok(DatagramLink { link: start_middles_of_link(Arc::clone(&self.fleet), session.link), ..session })
+        let link = start_middles_of_link(Arc::clone(&self.fleet), self.cell_bytes.observe_link(session.link));
+        Ok(DatagramLink { link, ..session })
     }
 
     async fn listen(
