@@ -14,7 +14,7 @@ const PUT_OVERHEAD: usize = 470;
 /// One receipt hash and one fragment hash.
 const MANIFEST_LENGTH_PER_FRAGMENT: usize = 60;
 /// With more fragments, the manifest would leave no bytes for a shard.
-const MAX_FRAGMENT_COUNT: usize = (MAX_PAYLOAD_LENGTH - PUT_OVERHEAD) / MANIFEST_LENGTH_PER_FRAGMENT;
+pub const MAX_FRAGMENT_COUNT: usize = (MAX_PAYLOAD_LENGTH - PUT_OVERHEAD) / MANIFEST_LENGTH_PER_FRAGMENT;
 /// The least message bytes per envelope. It bounds a 64 KiB message to 256 tokens.
 const MIN_BODY_CAPACITY: usize = 256;
 

@@ -8,7 +8,7 @@ use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::time::Phase;
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
-use gullwing_transport::onion::{DestinationLayer, Layer as _, MiddleLayer, pack_entries};
+use gullwing_transport::onion::{DestinationLayer, Layer as _, MiddleLayer, PrefixTable, pack_entries};
 use rand::CryptoRng;
 use tokio::time::Instant;
 
@@ -21,20 +21,26 @@ use crate::request_queue::{Role, SealedRequest};
 /// destinations is the handle of its channel.
 pub(crate) struct Middle {
     channels: Channels<MiddleLayer, AwaitedCount>,
+    prefixes: PrefixTable<ChannelHandle>,
     replies: ReplyBuffer,
 }
 
 impl Middle {
     pub(crate) fn new(coding: Coding, rng: &mut impl CryptoRng) -> Self {
-        Self { channels: Channels::new(Role::Middle, rng), replies: ReplyBuffer::new(coding.fragment_count.into()) }
+        Self {
+            channels: Channels::new(Role::Middle, rng),
+            prefixes: PrefixTable::default(),
+            replies: ReplyBuffer::new(coding.fragment_count.into()),
+        }
     }
 
     /// Opens `request`, whose guard has this relay's class, and forwards its entries.
     pub(crate) fn forward_request(&mut self, context: &mut RelayContext, request: &SealedRequest) {
         let Some(guard) = context.directory.get_relay(request.peer) else { return };
-        let Some((handle, _, mut forwards)) = self.channels.open_request(context, guard.node.id, request) else {
+        let Some((handle, _, forwards)) = self.channels.open_request(context, guard.node.id, request) else {
             return;
         };
+        let mut forwards = self.prefixes.restore_followers(handle, forwards);
         // The minimum length also bounds the fan-out of one cell.
         forwards.retain(|forward| DestinationLayer::REQUEST_LENGTHS.contains(&forward.layer.len()));
         if let Some(channel) = self.channels.get_mut(handle) {

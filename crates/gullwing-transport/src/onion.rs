@@ -12,6 +12,7 @@
 //! request can recreate a channel, so responses use random nonces and not a counter.
 
 pub(crate) mod replay;
+mod shared_prefix;
 
 use std::marker::PhantomData;
 
@@ -31,6 +32,8 @@ use rand::CryptoRng;
 use zeroize::Zeroizing;
 
 use self::replay::ReplayWindow;
+use self::shared_prefix::{FOLLOWER_LENGTH, LEADER_LENGTH};
+pub use self::shared_prefix::{PrefixTable, RequestBatch};
 use crate::cell::{Forward, MAX_LAYER_OFFSET, Reply};
 
 const CHANNEL_ID_LENGTH: usize = 32;
@@ -70,7 +73,7 @@ pub struct MiddleLayer;
 
 impl Layer for MiddleLayer {
     const LABEL: &'static str = "gullwing/v1/middle-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[448, 640, MAX_MIDDLE_LAYER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[448, 640, 1212, MAX_MIDDLE_LAYER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[232, 368, 760, 888, MAX_MIDDLE_LAYER_LENGTH];
     type Request = Vec<Forward>;
     type Response = Vec<Reply>;
@@ -82,7 +85,7 @@ pub struct DestinationLayer;
 
 impl Layer for DestinationLayer {
     const LABEL: &'static str = "gullwing/v1/destination-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[184, 280, 416, MAX_DESTINATION_LAYER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[184, 280, 416, LEADER_LENGTH, FOLLOWER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[56, 648, 832, MAX_DESTINATION_LAYER_LENGTH];
     type Request = Request;
     type Response = (SequenceNumber, Response);
@@ -224,10 +227,23 @@ impl<L: Layer> ClientChannel<L> {
 
     /// Seals `request` under the next sequence number. A retry must be sealed again.
     pub fn seal_request(&mut self, request: &L::Request) -> Result<(SequenceNumber, Bytes), OnionError> {
+        self.seal_batched_request(request, &mut RequestBatch::default())
+    }
+
+    /// Like [`Self::seal_request`], but the layer omits a prefix that the middle can copy from an earlier one of `batch`.
+    pub fn seal_batched_request(
+        &mut self,
+        request: &L::Request,
+        batch: &mut RequestBatch,
+    ) -> Result<(SequenceNumber, Bytes), OnionError> {
         let number = self.next_sequence_number;
         self.next_sequence_number = number.checked_add(1).ok_or(OnionError::Exhausted)?;
         let header: [&[u8]; 2] = [&self.id.0, &number.to_le_bytes()];
-        let layer = seal_layer(self.keys.request_key(), build_nonce(number), &header, request, L::REQUEST_LENGTHS)?;
+        let key = self.keys.request_key();
+        let layer = match select_length(REQUEST_HEADER_LENGTH, request, L::REQUEST_LENGTHS)? {
+            LEADER_LENGTH => shared_prefix::seal_request(key, number, &header, request, batch),
+            length => seal_layer(key, build_nonce(number), &header, request, &[], length),
+        };
         Ok((SequenceNumber(number), layer))
     }
 
@@ -235,7 +251,7 @@ impl<L: Layer> ClientChannel<L> {
     pub fn open_response(&self, layer: &[u8]) -> Result<L::Response, OnionError> {
         check_length(layer, L::RESPONSE_LENGTHS)?;
         let (nonce, ciphertext) = layer.split_first_chunk().expect("every permitted length exceeds the header");
-        open_layer(self.keys.response_key(), *nonce, ciphertext)
+        open_layer(self.keys.response_key(), *nonce, ciphertext, &[])
     }
 }
 
@@ -278,7 +294,13 @@ impl<L: Layer> ServerChannel<L> {
         let (number, ciphertext) =
             layer[CHANNEL_ID_LENGTH..].split_first_chunk().expect("every permitted length exceeds the header");
         let number = u32::from_le_bytes(*number);
-        let request = open_layer(self.keys.request_key(), build_nonce(number), ciphertext)?;
+        let key = self.keys.request_key();
+        let request = match layer.len() {
+            length @ (LEADER_LENGTH | FOLLOWER_LENGTH) => {
+                shared_prefix::open_request(key, number, ciphertext, length == LEADER_LENGTH)?
+            }
+            _ => open_layer(key, build_nonce(number), ciphertext, &[])?,
+        };
         if !self.replay_window.insert(number) {
             return Err(OnionError::Replayed);
         }
@@ -289,7 +311,8 @@ impl<L: Layer> ServerChannel<L> {
     pub fn seal_response(&self, response: &L::Response, rng: &mut impl CryptoRng) -> Result<Bytes, OnionError> {
         let mut nonce = [0; NONCE_LEN];
         rng.fill_bytes(&mut nonce);
-        seal_layer(self.keys.response_key(), nonce, &[&nonce], response, L::RESPONSE_LENGTHS)
+        let length = select_length(NONCE_LEN, response, L::RESPONSE_LENGTHS)?;
+        Ok(seal_layer(self.keys.response_key(), nonce, &[&nonce], response, &[], length))
     }
 }
 
@@ -307,33 +330,45 @@ pub(crate) fn expand_key(key: &[u8; 32]) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("an AES-256 key has 32 bytes"))
 }
 
+/// Returns the first of `lengths` that fits a layer with `content`.
+fn select_length(header_length: usize, content: &impl BorshSerialize, lengths: &[usize]) -> Result<usize, OnionError> {
+    let length = header_length + borsh::object_length(content).expect("the content's length fits usize") + TAG_LENGTH;
+    lengths.iter().copied().find(|&padded| padded >= length).ok_or(OnionError::InvalidLength { length })
+}
+
+/// Returns a layer of `length` bytes, which ends with `associated_data`.
 fn seal_layer(
     key: &[u8; 32],
     nonce: [u8; NONCE_LEN],
     header: &[&[u8]],
     content: &impl BorshSerialize,
-    lengths: &[usize],
-) -> Result<Bytes, OnionError> {
-    let header_length: usize = header.iter().map(|field| field.len()).sum();
-    let length = header_length + borsh::object_length(content).expect("the content's length fits usize") + TAG_LENGTH;
-    let padded_length =
-        *lengths.iter().find(|&&padded| padded >= length).ok_or(OnionError::InvalidLength { length })?;
-    let mut layer = Vec::with_capacity(MAX_LAYER_OFFSET + padded_length);
+    associated_data: &[u8],
+    length: usize,
+) -> Bytes {
+    let mut layer = Vec::with_capacity(MAX_LAYER_OFFSET + length);
     header.iter().for_each(|field| layer.extend_from_slice(field));
+    let header_length = layer.len();
     content.serialize(&mut layer).expect("a vector accepts every write");
-    layer.resize(padded_length - TAG_LENGTH, 0);
+    layer.resize(length - TAG_LENGTH - associated_data.len(), 0);
+    let nonce = Nonce::assume_unique_for_key(nonce);
     let tag = expand_key(key)
-        .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut layer[header_length..])
+        .seal_in_place_separate_tag(nonce, Aad::from(associated_data), &mut layer[header_length..])
         .expect("a cell is below AES-GCM's length limit");
     layer.extend_from_slice(tag.as_ref());
-    Ok(layer.into())
+    layer.extend_from_slice(associated_data);
+    layer.into()
 }
 
-fn open_layer<T: BorshDeserialize>(key: &[u8; 32], nonce: [u8; NONCE_LEN], ciphertext: &[u8]) -> Result<T, OnionError> {
+fn open_layer<T: BorshDeserialize>(
+    key: &[u8; 32],
+    nonce: [u8; NONCE_LEN],
+    ciphertext: &[u8],
+    associated_data: &[u8],
+) -> Result<T, OnionError> {
     let buffer = &mut [0; MAX_MIDDLE_LAYER_LENGTH][..ciphertext.len()];
     buffer.copy_from_slice(ciphertext);
     let mut plaintext: &[u8] = expand_key(key)
-        .open_in_place(Nonce::assume_unique_for_key(nonce), Aad::empty(), buffer)
+        .open_in_place(Nonce::assume_unique_for_key(nonce), Aad::from(associated_data), buffer)
         .map_err(|_| OnionError::Unauthentic)?;
     T::deserialize(&mut plaintext).map_err(|_| OnionError::Malformed)
 }

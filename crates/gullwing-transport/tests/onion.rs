@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use gullwing_protocol::directory::{OnionKey, RelayIndex};
 use gullwing_protocol::genesis::Coding;
-use gullwing_protocol::request::{FragmentForm, Response};
+use gullwing_protocol::request::{FragmentForm, Request, Response};
 use gullwing_protocol::signature::SigningKey;
+use gullwing_protocol::token::{BlindedToken, IssuerKeyId, VoucherSecret};
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, MAX_CELL_LENGTH, Reply};
 use gullwing_transport::onion::*;
 
@@ -81,7 +82,7 @@ fn rejects_a_low_order_onion_key() {
 #[test]
 fn carries_the_largest_destination_layer_in_one_cell_each_way() {
     let secret = generate_secret();
-    let forward = build_forward(*DestinationLayer::REQUEST_LENGTHS.last().unwrap());
+    let forward = build_forward(*DestinationLayer::RESPONSE_LENGTHS.last().unwrap());
     let replies = vec![Reply { destination: DESTINATION, layer: Ok(forward.layer.clone()) }];
     let (client, layer) = seal_first_request(&secret, &vec![forward]);
     let server = accept_channel::<MiddleLayer>(&secret, &layer).unwrap();
@@ -107,4 +108,69 @@ fn carries_two_compact_fragments_of_the_default_coding_in_one_cell() {
     let lists: Vec<_> = pack_entries(vec![Reply { destination: DESTINATION, layer: Ok(push) }; 5]).collect();
     assert_eq!(lists.iter().map(Vec::len).collect::<Vec<_>>(), [2, 2, 1]);
     accept_channel::<MiddleLayer>(&secret, &layer).unwrap().seal_response(&lists[0], &mut rand::rng()).unwrap();
+}
+
+/// Returns a request of the longest length whose prefix depends only on `prefix_byte`.
+fn build_long_request(prefix_byte: u8, remainder_byte: u8) -> Request {
+    let blinded_tokens = [prefix_byte, 0, 0, remainder_byte].map(|byte| BlindedToken([byte; _])).into();
+    Request::IssueTokens { voucher: VoucherSecret([8; _]), issuer_key_id: IssuerKeyId([0; _]), blinded_tokens }
+}
+
+/// Seals `requests` as one batch, each on its own channel.
+fn seal_batch(secret: &OnionSecret, requests: &[Request]) -> Vec<Forward> {
+    let mut batch = RequestBatch::default();
+    let seal_request = |request| {
+        let mut channel = ClientChannel::<DestinationLayer>::new(&secret.public_key(), &mut rand::rng()).unwrap();
+        Forward { destination: DESTINATION, layer: channel.seal_batched_request(request, &mut batch).unwrap().1 }
+    };
+    requests.iter().map(seal_request).collect()
+}
+
+fn open_destination_layer(secret: &OnionSecret, layer: &[u8]) -> Result<Request, OnionError> {
+    let id = ServerChannel::<DestinationLayer>::read_channel_id(layer)?;
+    Ok(ServerChannel::<DestinationLayer>::accept(secret, &id)?.open_request(layer)?.1)
+}
+
+#[test]
+fn sends_five_requests_with_one_prefix_in_three_cells_that_may_arrive_in_any_order() {
+    let secret = generate_secret();
+    let requests: Vec<_> = (0..10).map(|index| build_long_request(index / 5, index)).collect();
+    let cells: Vec<_> = pack_entries(seal_batch(&secret, &requests)).collect();
+    assert_eq!(cells.iter().map(Vec::len).collect::<Vec<_>>(), [1, 2, 2, 1, 2, 2]);
+    for order in [[0, 1, 2, 3, 4, 5], [5, 4, 3, 2, 1, 0], [1, 3, 2, 0, 5, 4]] {
+        let mut table = PrefixTable::default();
+        let forwards = order.iter().flat_map(|&index| table.restore_followers(1, cells[index].clone()));
+        let opened: Vec<_> = forwards.map(|forward| open_destination_layer(&secret, &forward.layer).unwrap()).collect();
+        assert!(opened.len() == 10 && requests.iter().all(|request| opened.contains(request)), "order={order:?}");
+    }
+}
+
+#[test]
+fn rejects_a_leader_or_follower_with_any_modified_byte() {
+    let secret = generate_secret();
+    let forwards = seal_batch(&secret, &[0, 1].map(|index| build_long_request(0, index)));
+    for Forward { layer, .. } in PrefixTable::default().restore_followers(1, forwards) {
+        for offset in 0..layer.len() {
+            let mut changed = layer.to_vec();
+            changed[offset] ^= 1;
+            assert!(open_destination_layer(&secret, &changed).is_err(), "length={}, offset={offset}", layer.len());
+        }
+    }
+}
+
+#[test]
+fn encrypts_the_prefix_of_a_retry_under_a_new_key() {
+    let mut channel =
+        ClientChannel::<DestinationLayer>::new(&generate_secret().public_key(), &mut rand::rng()).unwrap();
+    let [first, second] = [(); 2].map(|()| channel.seal_request(&build_long_request(0, 0)).unwrap().1);
+    assert_ne!(first.last_chunk::<16>(), second.last_chunk());
+}
+
+#[test]
+fn restores_no_follower_from_another_channel_or_an_evicted_prefix() {
+    let forwards = seal_batch(&generate_secret(), &[0, 1].map(|index| build_long_request(0, index)));
+    let mut table = PrefixTable::default();
+    (0..5000).for_each(|channel| drop(table.restore_followers(channel, forwards[..1].to_vec())));
+    let restored_counts = [0, 4999, 5000].map(|channel| table.restore_followers(channel, forwards[1..].to_vec()).len());
+    assert_eq!(restored_counts, [0, 1, 0]);
 }

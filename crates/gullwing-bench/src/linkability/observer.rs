@@ -75,6 +75,10 @@ impl Trace {
 
     fn add_ciphertext(&mut self, layer: &[u8]) {
         self.add_bytes(&layer[..layer.len().min(CIPHERTEXT_PREFIX_LENGTH)]);
+        if layer.len() > FRAGMENT_CELL_LENGTH {
+            // A put ends with a second ciphertext.
+            self.add_bytes(&layer[layer.len() - CIPHERTEXT_PREFIX_LENGTH..]);
+        }
     }
 
     fn sort_events(&mut self) {

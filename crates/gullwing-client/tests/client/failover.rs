@@ -18,12 +18,12 @@ use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::user::create_conversation;
 
 #[tokio::test(start_paused = true)]
-async fn saves_with_five_cells_and_one_round_trip_after_the_handshake() {
+async fn saves_with_three_cells_and_one_round_trip_after_the_handshake() {
     let network = TestNetwork::new();
     let device = Device::new(&network, 2);
     assert_eq!(device.save_message(0).await, Duration::from_millis(550));
     assert_eq!(device.save_message(1).await, Duration::from_millis(250));
-    assert_eq!(network.lock().nodes.observations.len(), 10);
+    assert_eq!(network.lock().nodes.observations.len(), 6);
     assert_eq!(network.lock().handshake_count, 2);
 }
 

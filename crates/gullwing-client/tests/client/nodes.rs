@@ -11,7 +11,9 @@ use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::BlindedToken;
 use gullwing_transport::cell::{Cell, Destination, Forward, ForwardFailure, Reply};
-use gullwing_transport::onion::{ChannelId, DestinationLayer, Layer, MiddleLayer, OnionSecret, ServerChannel};
+use gullwing_transport::onion::{
+    ChannelId, DestinationLayer, Layer, MiddleLayer, OnionSecret, PrefixTable, ServerChannel,
+};
 
 use crate::network::{Faults, TOKEN_SIGNER};
 use crate::storage::StorageState;
@@ -37,6 +39,7 @@ pub struct Nodes {
     pub storage: StorageState,
     pub refused_cell_count: usize,
     pub voucher_quota: u64,
+    prefixes: PrefixTable<ChannelId>,
     debited_tokens: BTreeSet<BlindedToken>,
     relay_secrets: Vec<OnionSecret>,
     issuer_secret: OnionSecret,
@@ -60,6 +63,7 @@ impl Nodes {
             storage,
             refused_cell_count: 0,
             voucher_quota: 1000,
+            prefixes: PrefixTable::default(),
             debited_tokens,
             relay_secrets,
             issuer_secret,
@@ -121,6 +125,7 @@ impl Nodes {
                 let layers = forwards.iter().map(|forward| &forward.layer).chain([&layer]);
                 let channel_ids = layers.map(|layer| read_channel_id(layer)).collect();
                 self.observations.push(Observation { guard, middle, destinations, channel_ids });
+                let forwards = self.prefixes.restore_followers(read_channel_id(&layer), forwards);
                 let seal_reply = |reply| Ok(channel.seal_response(&vec![reply], &mut rand::rng()).unwrap());
                 let replies =
                     forwards.into_iter().flat_map(|forward| self.forward_request(middle, forward, faults, time));

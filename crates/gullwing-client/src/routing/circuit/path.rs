@@ -6,7 +6,9 @@ use bytes::Bytes;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::request::{ChannelBinding, Request, Response};
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
-use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer, SequenceNumber, pack_entries};
+use gullwing_transport::onion::{
+    ClientChannel, DestinationLayer, MiddleLayer, RequestBatch, SequenceNumber, pack_entries,
+};
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::sync::mpsc;
@@ -59,6 +61,8 @@ pub(crate) struct Path {
     tag: Option<(LinkId, CircuitTag)>,
     middle_channel: ClientChannel<MiddleLayer>,
     destination_channels: Vec<(Destination, ClientChannel<DestinationLayer>)>,
+    /// The requests that were sealed since the last [`Self::send_forwards`].
+    batch: RequestBatch,
     routes: BTreeMap<(Destination, SequenceNumber), ReplyRoute>,
 }
 
@@ -71,6 +75,7 @@ impl Path {
             tag: None,
             middle_channel: ClientChannel::new(&middle.node.onion_key, rng)?,
             destination_channels: Vec::new(),
+            batch: RequestBatch::default(),
             routes: BTreeMap::new(),
         })
     }
@@ -93,8 +98,10 @@ impl Path {
             self.destination_channels.reserve_exact(1);
             self.destination_channels.push((destination, channel));
         }
+        let mut batch = std::mem::take(&mut self.batch);
         let channel = self.find_channel(destination).expect("the channel was just inserted");
-        let (sequence_number, layer) = channel.seal_request(&build_request(channel.binding()))?;
+        let (sequence_number, layer) = channel.seal_batched_request(&build_request(channel.binding()), &mut batch)?;
+        self.batch = batch;
         self.routes.insert((destination, sequence_number), route);
         Ok((AttemptId { path_id: self.id, sequence_number }, Forward { destination, layer }))
     }
@@ -114,6 +121,7 @@ impl Path {
         link: &GuardLink,
         rng: &mut StdRng,
     ) -> Result<(), RoutingError> {
+        self.batch = RequestBatch::default();
         self.tag.take_if(|(link_id, _)| *link_id != link.id);
         let (_, tag) = *self.tag.get_or_insert_with(|| (link.id, CircuitTag(rng.random())));
         for entries in pack_entries(forwards) {
