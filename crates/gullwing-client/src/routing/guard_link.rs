@@ -17,11 +17,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::task::LinkTask;
 use self::transport::{Transport, TransportHistory};
-use super::Core;
 use super::clock::{ClockReading, ClockSample};
+use super::guard_selection::LinkQuery;
 use super::guard_set::GuardSet;
 use super::options::Hedging;
 use super::round_trip::RoundTripEstimator;
+use super::{Core, Priority};
 use crate::store::{Store, StoreError};
 
 /// The time allowed for the TCP and TLS handshakes, and for the answer to a probe.
@@ -33,6 +34,8 @@ const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 const PREFERENCE_DELAY_DIVISOR: u32 = 16;
 /// The most guards of one sample that are sent a hello while none answers.
 pub(super) const MAX_HELLO_COUNT: usize = 3;
+/// The multiple of a handshake's timeouts if it is more likely queued at an overloaded guard than lost.
+pub(super) const OVERLOAD_BACKOFF_FACTOR: u32 = 4;
 /// A link that closes sooner after opening counts as a failure of its guard.
 const MIN_LINK_LIFETIME: Duration = Duration::from_secs(1);
 /// The most cells queued for one guard, about 1.4 MB. Further cells are dropped and later retransmitted.
@@ -266,7 +269,7 @@ impl GuardLinks {
         &mut self,
         core: &Arc<Core>,
         guard: &RelayEntry,
-        set: GuardSet,
+        &LinkQuery { set, priority, .. }: &LinkQuery,
         follows_refusal: bool,
         now: Instant,
     ) {
@@ -274,9 +277,11 @@ impl GuardLinks {
         self.next_id += 1;
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
         let transport = self.select_transport(core, guard.index, set, now);
-        let is_hedge = follows_refusal
+        // If datagrams are blocked, the fallback of an earlier hello succeeds first.
+        let has_backoff = follows_refusal
+            || priority == Priority::Background
             || self.links.iter().any(|link| link.set == set && link.has_pending_hello() && link.started_at < now);
-        let task = LinkTask { core: core.clone(), id, guard: guard.index, set, transport, is_hedge };
+        let task = LinkTask { core: core.clone(), id, guard: guard.index, set, transport, has_backoff };
         self.links.reserve_exact(1);
         self.links.push(GuardLink {
             id,

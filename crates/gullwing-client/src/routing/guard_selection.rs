@@ -7,7 +7,7 @@ use gullwing_protocol::directory::RelayIndex;
 use tokio::time::{Instant, timeout_at};
 
 use super::clock::ClockReading;
-use super::guard_link::{GuardLink, GuardLinks, LINK_TIMEOUT, LinkId, MAX_HELLO_COUNT};
+use super::guard_link::{GuardLink, GuardLinks, LINK_TIMEOUT, LinkId, MAX_HELLO_COUNT, OVERLOAD_BACKOFF_FACTOR};
 use super::guard_set::GuardSet;
 use super::overlap::Contact;
 use super::refusals::{Priority, RefusalRecord};
@@ -16,13 +16,9 @@ use super::{Core, Router, RoutingError, State};
 
 /// For how long a relay that failed is tried after the others. The directory lists it as inactive by then.
 pub(super) const FAILURE_MEMORY: Duration = Duration::from_secs(120);
-/// The milliseconds added to the hedge timeout before another guard is dialed, by the number of unanswered
-/// handshakes that were hedges themselves. Those indicate overload, which a further handshake would increase.
-const HANDSHAKE_BACKOFFS_MS: [u64; 3] = [0, 700, 1400];
-/// The least such delay of a background operation. It exceeds the time that an overloaded guard takes to refuse.
-const MIN_BACKGROUND_BACKOFF: Duration = Duration::from_millis(250);
-/// The least such delay after a refusal, when an unanswered hello is more likely queued than lost.
-const REFUSED_HELLO_BACKOFF: Duration = Duration::from_millis(700);
+/// The multiple of the hedge timeout for a background operation's TCP handshake.
+const BACKGROUND_BACKOFF_FACTOR: u32 = 2;
+const MAX_BACKOFF_FACTOR: u32 = 8;
 
 /// One operation's need for a guard link.
 pub(super) struct LinkQuery<'a> {
@@ -143,7 +139,7 @@ impl Core {
             let next_guard = find_next_guard(&state.links, refusals, &guards, query, now)
                 .filter(|&guard| open_rank.is_none_or(|rank| get_refusal_rank(guard) < rank));
             if let Some(guard) = next_guard.and_then(|guard| state.directory.get_relay(guard)) {
-                state.links.start_link(self, guard, query.set, refusals.is_some(), now);
+                state.links.start_link(self, guard, query, refusals.is_some(), now);
             } else if !(can_grow && state.samples.try_grow_guards(query.set, self.clock.now())) {
                 if let Some(link_id) = select_open_link(&mut state.links, &guards, now) {
                     return LinkSelection::Ready(link_id);
@@ -184,6 +180,9 @@ fn select_open_link(links: &mut GuardLinks, guards: &[RelayIndex], now: Instant)
 }
 
 /// Returns when the connections in progress are late, or `None` if another should start regardless.
+///
+/// Unanswered handshakes indicate overload, to which another would add, so each multiplies the timeout. The first few
+/// are exempt, unless a guard has just refused the client.
 fn get_hedge_time(
     links: &GuardLinks,
     guards: &[RelayIndex],
@@ -196,19 +195,22 @@ fn get_hedge_time(
     let latest_step = awaited_links
         .map(|link| link.handshake_started_at.unwrap_or(link.started_at) + link.get_scheduling_allowance())
         .max()?;
-    let handshake_count = connecting_links().filter(|link| link.handshake_started_at.is_some()).count();
-    let hedge_count = handshake_count.saturating_sub(parallel_count);
-    let mut backoff = Duration::from_millis(HANDSHAKE_BACKOFFS_MS[hedge_count.min(HANDSHAKE_BACKOFFS_MS.len() - 1)]);
-    if priority == Priority::Background && handshake_count > 0 {
-        backoff = backoff.max(MIN_BACKGROUND_BACKOFF);
+    let is_handshaking = |link: &GuardLink| link.handshake_started_at.is_some();
+    if connecting_links().count() < parallel_count && !connecting_links().any(is_handshaking) {
+        return None;
     }
-    if connecting_links().any(|link| link.follows_refusal && link.has_pending_hello()) {
-        backoff = backoff.max(REFUSED_HELLO_BACKOFF);
-    } else if connecting_links().count() < MAX_HELLO_COUNT && connecting_links().all(GuardLink::has_pending_hello) {
-        backoff = Duration::ZERO;
-    }
-    (handshake_count > 0 || connecting_links().count() >= parallel_count)
-        .then(|| latest_step + links.round_trip.get_timeout() + backoff)
+    let follows_refusal = connecting_links().any(|link| link.follows_refusal);
+    let counts_hellos = follows_refusal || priority == Priority::Background;
+    let unanswered_count =
+        connecting_links().filter(|link| is_handshaking(link) || (counts_hellos && link.has_pending_hello())).count();
+    let (exempt_count, min_factor) = match priority {
+        _ if connecting_links().all(GuardLink::has_pending_hello) => (MAX_HELLO_COUNT - 1, 1),
+        Priority::Background if unanswered_count > 0 => (parallel_count, BACKGROUND_BACKOFF_FACTOR),
+        _ => (parallel_count, 1),
+    };
+    let exponent = unanswered_count.saturating_sub(if follows_refusal { 0 } else { exempt_count });
+    let factor = OVERLOAD_BACKOFF_FACTOR.saturating_pow(exponent as u32).clamp(min_factor, MAX_BACKOFF_FACTOR);
+    Some(latest_step + links.round_trip.get_timeout() * factor)
 }
 
 fn find_next_guard(

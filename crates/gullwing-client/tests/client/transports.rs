@@ -114,6 +114,28 @@ async fn a_refused_client_waits_for_a_slow_guard() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_routine_poll_sends_slow_guards_only_three_hellos() {
+    let (network, _alice, bob) = create_conversation();
+    let relays = network.genesis.directory.relays.iter();
+    network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, Duration::from_millis(700))).collect();
+    network.lock().faults.datagrams = DatagramDelivery::Complete;
+    assert!(bob.run_poll(PollMode::Routine).await.is_complete);
+    assert_eq!(network.lock().hellos.len(), 3);
+    assert!(network.lock().connections.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_routine_poll_waits_for_blocked_datagrams_once() {
+    let (network, alice, bob) = create_conversation();
+    network.lock().faults.datagrams = DatagramDelivery::Blocked;
+    for timeout_ms in [1600, 600] {
+        alice.save_text("bob", "text").await;
+        assert_eq!(bob.poll(PollMode::Routine, Duration::from_millis(timeout_ms)).await.unwrap().delivered.len(), 1);
+        bob.suspend();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_busy_device_does_not_blame_its_guard() {
     let guard = find_receive_guards().await[0];
     let (network, _alice, bob) = create_conversation();
@@ -123,6 +145,20 @@ async fn a_busy_device_does_not_blame_its_guard() {
     let (report, ()) = tokio::join!(bob.run_poll(PollMode::Routine), tokio::time::advance(Duration::from_millis(100)));
     assert!(report.is_complete);
     assert_eq!(network.lock().hellos, [guard]);
+    assert!(network.lock().connections.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_over_tcp_does_not_count_against_datagrams() {
+    let guards = find_receive_guards().await;
+    let (network, _alice, bob) = create_conversation();
+    network.lock().faults.datagrams = DatagramDelivery::Blocked;
+    network.lock().faults.guards_refusing_connections.extend(guards);
+    assert!(!bob.run_poll(PollMode::Routine).await.is_complete);
+    sleep(Duration::from_secs(200)).await;
+    network.lock().faults = Faults { datagrams: DatagramDelivery::Complete, ..Faults::default() };
+    network.lock().connections.clear();
+    assert!(bob.run_poll(PollMode::Routine).await.is_complete);
     assert!(network.lock().connections.is_empty());
 }
 

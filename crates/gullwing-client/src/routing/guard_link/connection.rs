@@ -9,15 +9,13 @@ use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_transport::link::{DatagramLink, Link, LinkProtocol, LossMonitor};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::OVERLOAD_BACKOFF_FACTOR;
 use super::task::LinkTask;
 use super::transport::Transport;
 
 /// A guard whose host has answered the fallback dial gets the dial's duration divided by this to answer the hello.
 /// An overloaded guard would otherwise do both handshakes.
 const HELLO_GRACE_DIVISOR: u32 = 2;
-/// The hello timeouts after which a hedge falls back to TCP. If datagrams are blocked, the earlier link's fallback
-/// succeeds by then. If the guards are slow, another fallback would only add to their load.
-const HEDGE_FALLBACK_FACTOR: u32 = 4;
 
 /// A link whose handshake is complete.
 pub(super) struct Connection {
@@ -39,11 +37,8 @@ impl LinkTask {
         if self.transport == Transport::Tcp {
             return self.connect_tcp(node, false).await;
         }
-        let dial_delay = match self.transport {
-            Transport::Datagrams if self.is_hedge => hello_timeout * HEDGE_FALLBACK_FACTOR,
-            Transport::Datagrams => hello_timeout,
-            _ => Duration::ZERO,
-        };
+        let hello_timeout = hello_timeout * if self.has_backoff { OVERLOAD_BACKOFF_FACTOR } else { 1 };
+        let dial_delay = if self.transport == Transport::Datagrams { hello_timeout } else { Duration::ZERO };
         let mut session = pin!(self.connect_datagrams(node, hello_timeout).fuse());
         let has_sent_hello = match timeout(dial_delay, &mut session).await {
             Ok(Ok(result)) => return result,
@@ -65,9 +60,7 @@ impl LinkTask {
     ) -> Result<io::Result<Connection>, HelloFailure> {
         let result = self.core.network.connect_datagrams(node, hello_timeout).await;
         match result.as_ref().map_err(io::Error::kind) {
-            Ok(_) => {}
-            // The guard was only slow, and must not be sent both handshakes next time.
-            Err(io::ErrorKind::ResourceBusy) => self.core.state.lock().links.transports.record_success(self.guard),
+            Ok(_) | Err(io::ErrorKind::ResourceBusy) => {}
             Err(io::ErrorKind::Unsupported) => return Err(HelloFailure::Unsupported),
             Err(_) => {
                 if let Some(link) = self.core.state.lock().links.get_link_mut(self.id) {
@@ -95,9 +88,14 @@ impl LinkTask {
         }
         if has_sent_hello {
             self.core.state.lock().links.transports.record_failure(self.guard);
-            self.core.record_hello_outcome(false);
         }
         let handshake_started_at = Instant::now();
-        Ok(Connection { link: handshake.await?, round_trip_time: handshake_started_at.elapsed(), loss: None })
+        // An overloaded guard delays hellos too, so its refusal says nothing about the device's network.
+        let link = handshake.await?;
+        let round_trip_time = handshake_started_at.elapsed();
+        if has_sent_hello {
+            self.core.record_hello_outcome(false);
+        }
+        Ok(Connection { link, round_trip_time, loss: None })
     }
 }

@@ -25,8 +25,8 @@ pub(super) struct LinkTask {
     pub guard: RelayIndex,
     pub set: GuardSet,
     pub transport: Transport,
-    /// Whether an earlier hello to another guard is unanswered, or a guard has just refused the client.
-    pub is_hedge: bool,
+    /// Whether the hello's repetition and the fallback to TCP wait longer, to spare a guard that may be overloaded.
+    pub has_backoff: bool,
 }
 
 impl LinkTask {
@@ -117,6 +117,7 @@ impl LinkTask {
     /// Removes the link without blaming its guard, and backs off unless another guard has admitted the client.
     fn handle_refusal(&self, state: &mut State, congestion: Congestion) {
         state.links.remove_link(self.id);
+        state.links.transports.record_refusal(self.guard);
         let guards = state.samples.get_guards(&state.directory, self.set);
         let has_admitted = |link: &GuardLink| link.is_in_first_session(Instant::now());
         if !guards.iter().filter_map(|&guard| state.links.find_link(guard)).any(has_admitted) {

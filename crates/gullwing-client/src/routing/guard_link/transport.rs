@@ -64,6 +64,13 @@ impl TransportHistory {
         self.failures.push(DatagramFailure { guard, skip_count, remaining_skip_count: skip_count });
     }
 
+    /// Records that `guard` is overloaded. That explains its late datagrams, unless the network is known to block them.
+    pub(super) fn record_refusal(&mut self, guard: RelayIndex) {
+        if !self.may_block_datagrams {
+            self.record_success(guard);
+        }
+    }
+
     /// Records that a session with `guard` has carried cells in both directions.
     pub(super) fn record_success(&mut self, guard: RelayIndex) {
         self.failures.retain(|failure| failure.guard != guard);
