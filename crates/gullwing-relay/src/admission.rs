@@ -36,6 +36,8 @@ const BUSY_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// Shorter delays come from the event loop's pacing and ordinary scheduling, and count as zero.
 const MIN_SIGNIFICANT_DELAY: Duration = Duration::from_millis(16);
+/// For how long after refusing a connection a relay expects to refuse more.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(1);
 
 /// A proportional-integral controller of the admission probability.
 struct Controller {
@@ -81,6 +83,7 @@ impl Controller {
 struct AdmissionState {
     controller: Controller,
     next_sample_time: Instant,
+    last_refusal_time: Option<Instant>,
     /// The direction of the circuits for which the relay is a guard.
     direction: Direction,
     /// The shortest standing delay of that direction's request queue since the last sample.
@@ -100,6 +103,7 @@ impl AdmissionControl {
         let state = AdmissionState {
             controller: Controller::new(),
             next_sample_time: Instant::now(),
+            last_refusal_time: None,
             direction: Direction::Receive,
             request_delay: None,
             rng,
@@ -121,8 +125,17 @@ impl AdmissionControl {
     /// Decides whether to serve a client's new connection, and its first session.
     pub(crate) fn admit_connection(&self) -> Result<(), Congestion> {
         let result = self.admit_session();
-        if result.is_ok() { &self.metrics.admitted_connections } else { &self.metrics.refused_connections }.inc();
+        if result.is_ok() {
+            self.metrics.admitted_connections.inc();
+        } else {
+            self.metrics.refused_connections.inc();
+            self.state.lock().last_refusal_time = Some(Instant::now());
+        }
         result
+    }
+
+    pub(crate) fn is_refusing_connections(&self, now: Instant) -> bool {
+        self.state.lock().last_refusal_time.is_some_and(|time| now < time + REFUSAL_MEMORY)
     }
 
     pub(crate) fn get_queueing_delay_ms(&self) -> u16 {
@@ -178,6 +191,16 @@ mod tests {
             controller.add_sample(*backlog, RECEIVE_TARGET_DELAY);
         }
         (busy_time.div_duration_f64(BUSY_SAMPLE_INTERVAL * sample_count), max_delay)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn remembers_a_refused_connection_briefly() {
+        let metrics = Arc::new(Metrics::register(&mut Default::default()));
+        let (admission, now) = (AdmissionControl::new(rand::make_rng(), metrics), Instant::now());
+        assert!(admission.admit_connection().is_ok() && !admission.is_refusing_connections(now));
+        admission.state.lock().controller.base_probability = MIN_ADMISSION_PROBABILITY;
+        while admission.admit_connection().is_ok() {}
+        assert!(admission.is_refusing_connections(now) && !admission.is_refusing_connections(now + REFUSAL_MEMORY));
     }
 
     #[test]

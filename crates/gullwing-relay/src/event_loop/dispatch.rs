@@ -14,6 +14,9 @@ use crate::request_queue::{Role, SealedRequest};
 
 /// Requests taken from each queue per iteration. It bounds an iteration to about 20 ms.
 const BATCH_LENGTH: usize = 128;
+/// The same for recipients' requests at a guard that refuses connections. A hello waits for the whole iteration, and
+/// its client sends further hellos unless the refusal arrives within its hedge timeout.
+const REFUSING_BATCH_LENGTH: usize = 16;
 
 impl EventLoop {
     pub(super) fn handle_link_event(&mut self, event: LinkEvent) {
@@ -164,8 +167,10 @@ impl EventLoop {
             [(Direction::Send, &mut self.send_requests), (Direction::Receive, &mut self.receive_requests)]
         {
             context.admission.record_request_delay(direction, queue.get_standing_delay(BATCH_LENGTH, context.now));
+            let is_refusing = direction == Direction::Receive && context.admission.is_refusing_connections(context.now);
+            let batch_length = if is_refusing { REFUSING_BATCH_LENGTH } else { BATCH_LENGTH };
             let mut served_count = 0;
-            while served_count < BATCH_LENGTH
+            while served_count < batch_length
                 && let Some(request) = queue.pop(context.now)
             {
                 served_count += usize::from(request.is_ok());
