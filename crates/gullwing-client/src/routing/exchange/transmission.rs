@@ -24,6 +24,9 @@ const RECEIVE_WINDOW_LENGTH: usize = 192;
 const LIVENESS_PERIOD: Duration = Duration::from_secs(1);
 /// The same for a guard that carries polls.
 const RECEIVE_LIVENESS_PERIOD: Duration = Duration::from_secs(10);
+/// The multiple of the hedge timeout for the first attempt of an acknowledgement on a path that has just answered. Its
+/// relay is probably slow to commit, and another path would cost it a refusal, a key agreement and an authorization.
+const ACKNOWLEDGEMENT_TIMEOUT_FACTOR: f64 = 4.0;
 
 impl Exchange {
     /// Sends the attempts that are due. Returns when to call again if they have to wait for a guard link.
@@ -182,15 +185,23 @@ impl Exchange {
         link_id: LinkId,
         now: Instant,
     ) -> Result<(PathId, Forward), RoutingError> {
-        let timeout_factor = self.draw_timeout_factor(state, request_id, now);
+        let mut timeout_factor = self.draw_timeout_factor(state, request_id, now);
         let request = self.requests.get_mut(&request_id).expect("only outstanding requests are due");
         let count_uses = |path_id: &&PathId| request.count_attempts(|attempt| attempt.id.path_id == **path_id);
         let path_id = *paths.iter().min_by_key(count_uses).ok_or(RoutingError::NoMiddle)?;
         let circuit = state.circuits.get_circuit(self.circuit_id);
         let path = circuit.get_or_create_path(path_id, &state.directory, &mut state.rng)?;
+        let is_path_live =
+            request.attempts.is_empty() && path.last_reply_at.is_some_and(|time| now < time + RECEIVE_LIVENESS_PERIOD);
         let build_request = |binding| {
             let content = (request.build_request)(binding);
             request.is_subscription = matches!(content, Request::Fetch { lease_s: 1.., .. });
+            if self.circuit_id.direction() == Direction::Receive
+                && !matches!(content, Request::Fetch { .. })
+                && is_path_live
+            {
+                timeout_factor = ACKNOWLEDGEMENT_TIMEOUT_FACTOR;
+            }
             content
         };
         let route = ReplyRoute { request_id, inbox: self.inbox_sender.clone() };
