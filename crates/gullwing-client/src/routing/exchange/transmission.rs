@@ -141,25 +141,24 @@ impl Exchange {
         };
         let get_operator = |relay| state.directory.get_relay(relay).map(|entry| entry.operator);
         let circuit = state.circuits.get_circuit(self.circuit_id);
-        let mut middles =
+        let middles =
             circuit.get_middles(&mut state.samples, &state.directory, self.router.core().clock.now()).to_vec();
-        middles.retain(|&middle| get_operator(middle) != get_operator(guard));
-        let get_use = |middle| {
-            state.contacts.get_middle_use(self.router.options(), &state.directory, self.circuit_id.key, middle)
+        let rank_middle = |middle| {
+            let failure_time = circuit.silent_hops.get_failure_time(Hop::Middle(middle), now);
+            let middle_use =
+                state.contacts.get_middle_use(self.router.options(), &state.directory, self.circuit_id.key, middle);
+            ((failure_time, silent_relays.contains(&middle), middle_use), PathId { guard, middle })
         };
-        let is_silent =
-            |middle| circuit.silent_hops.contains(Hop::Middle(middle), now) || silent_relays.contains(&middle);
-        if middles.iter().any(|&middle| get_use(middle) != MiddleUse::OtherAddress && !is_silent(middle)) {
-            middles.retain(|&middle| get_use(middle) != MiddleUse::OtherAddress);
+        let mut paths: Vec<_> = middles
+            .into_iter()
+            .filter(|&middle| get_operator(middle) != get_operator(guard))
+            .map(rank_middle)
+            .collect();
+        paths.sort_by_key(|&(rank, _)| rank);
+        if let Some(((None, false, MiddleUse::None | MiddleUse::OtherRole), _)) = paths.first() {
+            paths.retain(|&((.., middle_use), _)| middle_use != MiddleUse::OtherAddress);
         }
-        middles.sort_by_key(|&middle| {
-            (
-                circuit.silent_hops.get_failure_time(Hop::Middle(middle), now),
-                silent_relays.contains(&middle),
-                get_use(middle),
-            )
-        });
-        middles.into_iter().map(|middle| PathId { guard, middle }).collect()
+        paths.into_iter().map(|(_, path_id)| path_id).collect()
     }
 
     /// The first retry is a failover, and keeps the timeout. Later ones back off with jitter, and stalled requests
