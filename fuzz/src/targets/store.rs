@@ -16,7 +16,7 @@ const HEADER_LENGTH: usize = 64;
 const MAX_CHECKED_LENGTH: usize = 1240;
 const FILES: [(&str, usize); 4] = [
     ("fragments.slots", 1344),
-    ("tombstones-20.log", 128),
+    ("tombstones-20.log", 136),
     ("receipts-00000000000000000000000000000000.log", 705),
     ("claim-00000000000000000000000000000000.log", 706),
 ];

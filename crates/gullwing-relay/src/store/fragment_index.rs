@@ -7,6 +7,7 @@ use std::hash::{BuildHasher as _, RandomState};
 
 use gullwing_protocol::mailbox::MailboxAddress;
 use hashbrown::HashTable;
+use itertools::Itertools as _;
 use siphasher::sip::SipHasher13;
 use tokio::time::Instant;
 
@@ -20,6 +21,7 @@ const SPARE: u8 = 1 << 7;
 const RECOVERED: u8 = 1 << 6;
 /// The bits of `Entry::flags` that hold the cyclic successor of the fragment's index.
 const NEXT_INDEX_MASK: u8 = RECOVERED - 1;
+const LOAD_BATCH_LENGTH: usize = 256;
 
 #[derive(Clone, Copy, Default)]
 struct Entry {
@@ -112,22 +114,27 @@ impl FragmentIndex {
         self.hasher.hash_one(address) as u32
     }
 
-    fn add_entry(&mut self, slot: u32, keys: &FragmentKeys, flags: u8, stored_at_s: u16) {
+    fn write_entry(&mut self, slot: u32, keys: &FragmentKeys, flags: u8, stored_at_s: u16) {
         let prefix = TokenPrefix::from(&keys.token_id);
-        // A relay counts for one index of a token.
-        let spare_flag = if self.list_token_slots(prefix).next().is_none() { 0 } else { SPARE };
-        let flags = flags | spare_flag | (keys.index.wrapping_add(1) % self.fragment_count);
+        let flags = flags | (keys.index.wrapping_add(1) % self.fragment_count);
         let mailbox_tag = self.compute_mailbox_tag(&keys.address);
         if self.entries.len() <= slot as usize {
             self.entries.resize(slot as usize + 1, Entry::default());
         }
         self.entries[slot as usize] = Entry { prefix, mailbox_tag, stored_at_s, index: keys.index, flags };
-        let hash_slot = |slot: &u32| self.hasher.hash_one(self.entries[*slot as usize].prefix);
-        self.slots_by_token.insert_unique(hash_slot(&slot), slot, hash_slot);
+    }
+
+    /// Makes `slot` findable by its token's prefix, which has `hash`.
+    fn insert_token_entry(&mut self, slot: u32, hash: u64) {
+        self.slots_by_token.insert_unique(hash, slot, |&slot| self.hasher.hash_one(self.entries[slot as usize].prefix));
     }
 
     pub(crate) fn insert(&mut self, slot: u32, keys: &FragmentKeys) {
-        self.add_entry(slot, keys, 0, self.get_uptime_s());
+        let prefix = TokenPrefix::from(&keys.token_id);
+        // A relay counts for one index of a token.
+        let flags = if self.list_token_slots(prefix).next().is_none() { 0 } else { SPARE };
+        self.write_entry(slot, keys, flags, self.get_uptime_s());
+        self.insert_token_entry(slot, self.hasher.hash_one(prefix));
         let group = self.groups.entry(keys.group).or_default();
         group.by_token.insert(&self.entries, slot);
         let position = group.find_mailbox_position(&self.entries, self.entries[slot as usize].mailbox_key());
@@ -136,7 +143,7 @@ impl FragmentIndex {
 
     /// Adds a fragment during recovery, which ends with [`Self::finish_loading`].
     pub(crate) fn load_fragment(&mut self, slot: u32, keys: &FragmentKeys) {
-        self.add_entry(slot, keys, RECOVERED, 0);
+        self.write_entry(slot, keys, RECOVERED, 0);
         self.groups.entry(keys.group).or_default().by_token.push_unsorted(&self.entries, slot);
     }
 
@@ -144,7 +151,22 @@ impl FragmentIndex {
         for group in self.groups.values_mut() {
             group.by_token.sort(&self.entries);
             group.by_mailbox = group.by_token.ids().to_vec();
+            for (&previous_slot, &slot) in group.by_mailbox.iter().tuple_windows() {
+                if self.entries[previous_slot as usize].prefix == self.entries[slot as usize].prefix {
+                    group.by_token.replace_weight(self.entries[slot as usize].weight(), 0);
+                    self.entries[slot as usize].flags |= SPARE;
+                }
+            }
             group.by_mailbox.sort_by_cached_key(|&slot| self.entries[slot as usize].mailbox_key());
+        }
+        // With the hashes computed first, the cache misses of the insertions overlap.
+        let slot_count = self.entries.len() as u32;
+        for start in (0..slot_count).step_by(LOAD_BATCH_LENGTH) {
+            let slots = (start..slot_count).take(LOAD_BATCH_LENGTH);
+            let slots = slots.filter(|&slot| self.entries[slot as usize].flags & RECOVERED != 0);
+            let batch: Vec<_> = slots.map(|slot| (slot, self.hasher.hash_one(self.get_prefix(slot)))).collect();
+            prefetch_buckets(&self.slots_by_token, batch.iter().map(|&(_, hash)| hash));
+            batch.into_iter().for_each(|(slot, hash)| self.insert_token_entry(slot, hash));
         }
     }
 
@@ -179,10 +201,6 @@ impl FragmentIndex {
     /// Returns the groups that have fragments, oldest epoch first.
     pub(crate) fn list_groups(&self) -> impl Iterator<Item = GroupId> {
         self.groups.keys().copied()
-    }
-
-    pub(crate) fn prefetch_tokens(&self, prefixes: impl Iterator<Item = TokenPrefix>) {
-        prefetch_buckets(&self.slots_by_token, prefixes.map(|prefix| self.hasher.hash_one(prefix)));
     }
 
     fn list_token_slots(&self, prefix: TokenPrefix) -> impl Iterator<Item = u32> {

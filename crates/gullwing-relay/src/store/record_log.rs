@@ -12,7 +12,7 @@ use gullwing_runtime::disk::Disk;
 use super::StoreError;
 use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record};
 
-pub(super) const TOMBSTONE_RECORD_LENGTH: usize = 128;
+pub(super) const TOMBSTONE_RECORD_LENGTH: usize = 136;
 /// The encoded length of a `ReceiptRecord` without its receipt hashes.
 const RECEIPT_BASE_LENGTH: usize = 541;
 

@@ -127,7 +127,6 @@ impl State {
 
     fn load_batch(&mut self, batch: SlotBatch) -> io::Result<()> {
         let list_keys = || batch.fragments.iter().map(|(_, keys)| keys);
-        self.fragments.prefetch_tokens(list_keys().map(|keys| (&keys.token_id).into()));
         for (epoch, table) in &self.tombstones {
             table.prefetch_tokens(
                 list_keys().filter(|keys| keys.group.epoch == *epoch).map(|keys| (&keys.token_id).into()),

@@ -90,6 +90,14 @@ impl TombstoneRecord {
     }
 }
 
+/// A record of the log.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct LogRecord {
+    /// Stored, because computing three million of them delays a start by almost a second.
+    fingerprint: u64,
+    tombstone: TombstoneRecord,
+}
+
 struct Entry {
     fingerprint: u64,
     /// A keyed hash of the token's prefix.
@@ -141,9 +149,9 @@ impl TombstoneTable {
         };
         for start in (0..log.record_count()).step_by(LOAD_BATCH_LENGTH as usize) {
             let end = log.record_count().min(start + LOAD_BATCH_LENGTH);
-            let records = log.read_records::<TombstoneRecord>(start..end)?;
+            let records = log.read_records::<LogRecord>(start..end)?;
             *damaged_record_count += end - start - records.len() as u64;
-            table.prefetch_tokens(records.iter().map(|(_, record)| (&record.token_id).into()));
+            table.prefetch_tokens(records.iter().map(|(_, record)| (&record.tombstone.token_id).into()));
             records.iter().try_for_each(|(position, record)| table.load_record(*position, record))?;
         }
         table.replicated_sets.values_mut().for_each(|set| set.sort(&table.entries));
@@ -154,11 +162,11 @@ impl TombstoneTable {
         prefetch_buckets(&self.ids_by_token, prefixes.map(|prefix| widen_tag(self.hasher.hash_one(prefix) as u32)));
     }
 
-    fn load_record(&mut self, position: u64, record: &TombstoneRecord) -> io::Result<()> {
+    fn load_record(&mut self, position: u64, record: &LogRecord) -> io::Result<()> {
         let (id, is_newly_replicated) = self.index_record(record, position)?;
         self.entries[id as usize].position = position as u32;
         if is_newly_replicated {
-            self.replicated_sets.entry(record.group).or_default().push_unsorted(&self.entries, id);
+            self.replicated_sets.entry(record.tombstone.group).or_default().push_unsorted(&self.entries, id);
         }
         Ok(())
     }
@@ -191,10 +199,11 @@ impl TombstoneTable {
 
     fn read_record(&self, id: u32) -> io::Result<Option<TombstoneRecord>> {
         let position = u64::from(self.entries[id as usize].position);
-        match self.get_tail_range(position) {
-            Some(range) => Ok(decode_record(&self.tail[range])),
-            None => Ok(self.log.read_records(position..position + 1)?.pop().map(|(_, record)| record)),
-        }
+        let record: Option<LogRecord> = match self.get_tail_range(position) {
+            Some(range) => decode_record(&self.tail[range]),
+            None => self.log.read_records(position..position + 1)?.pop().map(|(_, record)| record),
+        };
+        Ok(record.map(|record| record.tombstone))
     }
 
     fn read_records(&self, ids: &[u32]) -> io::Result<Vec<TombstoneRecord>> {
@@ -218,8 +227,8 @@ impl TombstoneTable {
 
     /// Finds the entry of `record`, or adds one at `position`, and updates the quota counts. Returns the entry's id,
     /// and whether it must join its group's replicated set.
-    fn index_record(&mut self, record: &TombstoneRecord, position: u64) -> io::Result<(u32, bool)> {
-        let fingerprint = record.compute_fingerprint();
+    fn index_record(&mut self, record: &LogRecord, position: u64) -> io::Result<(u32, bool)> {
+        let LogRecord { fingerprint, tombstone: ref record } = *record;
         let token_tag = self.hasher.hash_one(TokenPrefix::from(&record.token_id)) as u32;
         let existing_id = self.find_ids(token_tag).find(|&id| self.entries[id as usize].fingerprint == fingerprint);
         let previous = existing_id.map(|id| self.read_record(id)).transpose()?.flatten();
@@ -242,7 +251,8 @@ impl TombstoneTable {
     /// Adds `record`, replacing the one with the same group, token and signature.
     pub(crate) fn write_record(&mut self, record: &TombstoneRecord) -> io::Result<()> {
         let (end_position, entry_count) = (self.count_records(), self.entries.len());
-        let (id, is_newly_replicated) = self.index_record(record, end_position)?;
+        let log_record = LogRecord { fingerprint: record.compute_fingerprint(), tombstone: record.clone() };
+        let (id, is_newly_replicated) = self.index_record(&log_record, end_position)?;
         let entry = &mut self.entries[id as usize];
         if u64::from(entry.position) < self.first_mutable_position {
             entry.position = end_position as u32;
@@ -251,7 +261,7 @@ impl TombstoneTable {
         let range = self.get_tail_range(position).expect("mutable positions are in the tail");
         self.tail.resize(self.tail.len().max(range.end), 0);
         self.tail[range.clone()].fill(0);
-        encode_record(record, &mut self.tail[range]).expect("every tombstone record fits TOMBSTONE_RECORD_LENGTH");
+        encode_record(&log_record, &mut self.tail[range]).expect("every tombstone record fits TOMBSTONE_RECORD_LENGTH");
         if is_newly_replicated {
             let set = self.replicated_sets.entry(record.group).or_default();
             // The set already has the entry if its previous record was damaged while the store was open.

@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 
 use gullwing_protocol::time::Epoch;
-use gullwing_relay::store::{Grant, Replica as _, Store as _, StoreError};
+use gullwing_relay::store::{Grant, Inventory, KeyRange, Replica as _, Store as _, StoreError};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use rand::SeedableRng as _;
@@ -56,7 +56,7 @@ async fn opens_the_sample_of_format_version_1() {
         ],
         [1, 2, 2, 0]
     );
-    let prefix = store.list_fragments(GROUP, gullwing_relay::store::KeyRange::ALL, 1)[0].prefix;
+    let prefix = store.list_fragments(GROUP, KeyRange::ALL, 1)[0].prefix;
     let held = store.read_held_fragment(GROUP, prefix).unwrap().unwrap();
     assert_eq!(held.grants, [SAMPLE_GRANT]);
     assert!(read_mailbox(&store, &held.fragment.manifest.private.address).is_final);
@@ -131,4 +131,15 @@ async fn recovers_every_fragment_of_a_store_that_is_read_concurrently() {
     let reopened = open_store(&disk).await;
     assert_eq!(reopened.get_statistics(), store.get_statistics());
     assert!(token_ids.iter().all(|token_id| reopened.read_fragments(token_id).unwrap().len() == 1));
+}
+
+#[tokio::test]
+async fn counts_for_the_same_index_of_a_token_after_a_restart() {
+    let envelopes = seal_envelopes(1, 3);
+    let (disk, store) = create_store(&envelopes).await;
+    envelopes[1].fragments[2..4].iter().for_each(|fragment| _ = store.put_fragment(fragment).unwrap());
+    store.commit().await.unwrap();
+    let [digest, expected] = [open_store(&disk).await, store]
+        .map(|store| store.replica().compute_digest(GROUP, Inventory::Fragments, KeyRange::ALL));
+    assert_eq!((digest, digest.count), (expected, 5));
 }
