@@ -1,4 +1,4 @@
-//! Compact fragments, which a holder can falsify without immediate detection.
+//! Fragments that travel without their manifest, under forgery and loss.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -80,4 +80,19 @@ async fn invented_envelopes_do_not_pause_the_paging_of_other_holders() {
         assert_eq!(bob.list_received_texts().len(), 2);
     }
     assert!(times[1] <= times[0] + ROUND_TRIP_TIME, "times={times:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_lost_cell_of_a_send_moves_at_most_one_fragment_out_of_the_routinely_polled_relays() {
+    for cell_index in 0..6 {
+        let (network, alice, _bob) = create_conversation();
+        let holders = alice.save_text("bob", "hello").await;
+        network.lock().nodes.fragments.values_mut().for_each(Vec::clear);
+        network.lock().nodes.cells_until_loss = Some(cell_index);
+        alice.save_text("bob", &"x".repeat(2000)).await;
+        let nodes = &network.lock().nodes;
+        let polled_count: usize = holders[..3].iter().map(|relay| nodes.fragments[relay].len()).sum();
+        assert_eq!(nodes.cells_until_loss, None);
+        assert!(polled_count >= 5, "cell_index={cell_index}: polled_count={polled_count}, expected at least 5 of 6");
+    }
 }

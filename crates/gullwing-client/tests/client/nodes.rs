@@ -38,6 +38,8 @@ pub struct Nodes {
     pub fragments: BTreeMap<RelayIndex, Vec<Fragment>>,
     pub storage: StorageState,
     pub refused_cell_count: usize,
+    /// How many request cells reach their middle before one is lost.
+    pub cells_until_loss: Option<usize>,
     pub voucher_quota: u64,
     prefixes: PrefixTable<ChannelId>,
     debited_tokens: BTreeSet<BlindedToken>,
@@ -62,6 +64,7 @@ impl Nodes {
             fragments,
             storage,
             refused_cell_count: 0,
+            cells_until_loss: None,
             voucher_quota: 1000,
             prefixes: PrefixTable::default(),
             debited_tokens,
@@ -119,6 +122,10 @@ impl Nodes {
                 Vec::from_iter(faults.is_silence_detected.then_some((Duration::ZERO, refusal)))
             }
             Cell::ToGuard { tag, middle, layer } => {
+                if self.cells_until_loss.take_if(|count| *count == 0).is_some() {
+                    return Vec::new();
+                }
+                self.cells_until_loss = self.cells_until_loss.map(|count| count - 1);
                 let mut channel = accept_channel::<MiddleLayer>(&self.relay_secrets[middle.0 as usize], &layer);
                 let (_, forwards) = channel.open_request(&layer).unwrap();
                 let destinations = forwards.iter().map(|forward| forward.destination).collect();

@@ -49,6 +49,13 @@ struct SealedPrefix {
 #[derive(Default)]
 pub struct RequestBatch(Option<Box<SealedPrefix>>);
 
+impl Forward {
+    /// Returns whether the middle forwards this only if it also receives its leader.
+    pub fn is_abbreviated(&self) -> bool {
+        self.layer.len() == ABBREVIATED_LENGTH
+    }
+}
+
 fn derive_prefix_key(request_key: &[u8; 32], sequence_number: u32) -> PrefixKey {
     Zeroizing::new(compute_hash("gullwing/v1/prefix-key", &(request_key, sequence_number)))
 }

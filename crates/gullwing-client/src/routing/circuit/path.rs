@@ -61,8 +61,10 @@ pub(crate) struct Path {
     tag: Option<(LinkId, CircuitTag)>,
     middle_channel: ClientChannel<MiddleLayer>,
     destination_channels: Vec<(Destination, ClientChannel<DestinationLayer>)>,
-    /// The requests that were sealed since the last [`Self::send_forwards`].
+    /// The requests that were sealed since the last [`Self::end_batch`].
     batch: RequestBatch,
+    /// The last request that was sealed without abbreviation.
+    pub leader_id: Option<RequestId>,
     routes: BTreeMap<(Destination, SequenceNumber), ReplyRoute>,
 }
 
@@ -76,6 +78,7 @@ impl Path {
             middle_channel: ClientChannel::new(&middle.node.onion_key, rng)?,
             destination_channels: Vec::new(),
             batch: RequestBatch::default(),
+            leader_id: None,
             routes: BTreeMap::new(),
         })
     }
@@ -102,8 +105,17 @@ impl Path {
         let channel = self.find_channel(destination).expect("the channel was just inserted");
         let (sequence_number, layer) = channel.seal_batched_request(&build_request(channel.binding()), &mut batch)?;
         self.batch = batch;
+        let forward = Forward { destination, layer };
+        if !forward.is_abbreviated() {
+            self.leader_id = Some(route.request_id);
+        }
         self.routes.insert((destination, sequence_number), route);
-        Ok((AttemptId { path_id: self.id, sequence_number }, Forward { destination, layer }))
+        Ok((AttemptId { path_id: self.id, sequence_number }, forward))
+    }
+
+    /// Ensures that the next request is not abbreviated.
+    pub(crate) fn end_batch(&mut self) {
+        self.batch = RequestBatch::default();
     }
 
     pub(crate) fn remove_route(&mut self, destination: Destination, sequence_number: SequenceNumber) {
@@ -117,11 +129,14 @@ impl Path {
     /// Sends `forwards` to the middle in as few cells as possible.
     pub(in crate::routing) fn send_forwards(
         &mut self,
-        forwards: Vec<Forward>,
+        mut forwards: Vec<Forward>,
         link: &GuardLink,
         rng: &mut StdRng,
     ) -> Result<(), RoutingError> {
-        self.batch = RequestBatch::default();
+        self.end_batch();
+        // A routine poll asks the relays of the leader and the first two followers, so no two of those share a cell.
+        let follower_runs = forwards.split_mut(|forward| !forward.is_abbreviated());
+        follower_runs.flat_map(|run| run.chunks_exact_mut(4)).for_each(|followers| followers.swap(1, 2));
         self.tag.take_if(|(link_id, _)| *link_id != link.id);
         let (_, tag) = *self.tag.get_or_insert_with(|| (link.id, CircuitTag(rng.random())));
         for entries in pack_entries(forwards) {

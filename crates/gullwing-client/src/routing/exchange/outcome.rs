@@ -30,6 +30,8 @@ impl Exchange {
         let Some(attempt_index) = request.attempts.iter().position(|attempt| attempt.id == attempt_id) else { return };
         let attempt = &mut request.attempts[attempt_index];
         let (circuit, now) = (state.circuits.get_circuit(self.circuit_id), Instant::now());
+        let leader_id = attempt.unconfirmed_leader.unwrap_or(request_id);
+        let has_reached_middle = !matches!(outcome, Outcome::PathFailure(_));
         match outcome {
             Outcome::Response(response) => self.handle_response(state, request_id, attempt_index, response),
             _ if attempt.state != AttemptState::Sent => {}
@@ -55,6 +57,11 @@ impl Exchange {
                 if failure_count >= if is_deferrable { MAX_OVERLOAD_REPORT_COUNT } else { SAMPLE_LENGTH } {
                     self.fail_request(circuit, request_id, failure.into());
                 }
+            }
+        }
+        if has_reached_middle {
+            for attempt in self.requests.values_mut().flat_map(|request| &mut request.attempts) {
+                attempt.unconfirmed_leader.take_if(|id| *id == leader_id && attempt.id.path_id == attempt_id.path_id);
             }
         }
     }
@@ -152,6 +159,10 @@ impl Exchange {
                 }
             }
             if attempt.state == AttemptState::Shed {
+                continue;
+            }
+            // Substitutes for all followers of a lost leader would hide their envelope from routine polls.
+            if attempt.unconfirmed_leader.is_some() && attempt.has_path_replied(circuit) {
                 continue;
             }
             if attempt.has_path_replied(circuit) || circuit.silent_hops.contains(destination_hop, now) {

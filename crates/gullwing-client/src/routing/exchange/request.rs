@@ -59,6 +59,8 @@ pub(crate) struct Attempt {
     pub state: AttemptState,
     /// The multiple of the hedge timeout after which this attempt is late: the backoff and its jitter.
     pub timeout_factor: f64,
+    /// The request whose prefix this attempt omits, until a reply shows that the middle has received it.
+    pub unconfirmed_leader: Option<RequestId>,
     pub page: Page,
 }
 

@@ -192,6 +192,10 @@ impl Exchange {
         let path = circuit.get_or_create_path(path_id, &state.directory, &mut state.rng)?;
         let is_path_live =
             request.attempts.is_empty() && path.last_reply_at.is_some_and(|time| now < time + RECEIVE_LIVENESS_PERIOD);
+        if request.attempts.iter().any(|attempt| attempt.sent_at < now) {
+            // A retry depends on no other cell.
+            path.end_batch();
+        }
         let build_request = |binding| {
             let content = (request.build_request)(binding);
             request.is_subscription = matches!(content, Request::Fetch { lease_s: 1.., .. });
@@ -206,6 +210,7 @@ impl Exchange {
         let route = ReplyRoute { request_id, inbox: self.inbox_sender.clone() };
         let (id, forward) =
             path.seal_request(request.destination, build_request, route, &state.directory, &mut state.rng)?;
+        let unconfirmed_leader = path.leader_id.filter(|_| forward.is_abbreviated());
         if let (None, Some(link)) = (request.deadline, state.links.get_link(link_id)) {
             request.extend_deadline(circuit, link.get_expected_delay(), now);
         }
@@ -218,6 +223,7 @@ impl Exchange {
             postponed_at: None,
             state: AttemptState::Sent,
             timeout_factor,
+            unconfirmed_leader,
             page,
         });
         state.contacts.record_contact(path_id.middle, Contact::Middle(self.circuit_id.key), now);
