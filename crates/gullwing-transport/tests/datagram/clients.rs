@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{SinkExt as _, StreamExt as _, TryStreamExt as _, stream};
 use gullwing_protocol::signature::SigningKey;
-use gullwing_transport::cell::{Congestion, MAX_CELL_LENGTH};
+use gullwing_protocol::time::Timestamp;
+use gullwing_transport::cell::{Cell, Congestion, MAX_CELL_LENGTH, RelaySet};
 use gullwing_transport::datagram::MAX_CLIENT_DATAGRAM_LENGTH;
 use gullwing_transport::link::{DatagramLink, Greeting, Link};
 use rand::rngs::StdRng;
@@ -204,7 +205,12 @@ async fn rejects_a_flight_whose_greeting_was_cut_off() {
 
 #[tokio::test(start_paused = true)]
 async fn sends_an_unvalidated_address_at_most_three_times_its_bytes() {
-    for (greeting_length, round_trip_count) in [(20, 1), (461, 1), (462, 2), (MAX_CELL_LENGTH, 2)] {
+    let silent_relays = RelaySet::default();
+    let status = Cell::Status { time: Timestamp(0), directory_version: 0, queueing_delay_ms: 0, silent_relays };
+    let max_status_length = status.encode().len() + RelaySet::MAX_LENGTH;
+    for (greeting_length, round_trip_count) in
+        [(20, 1), (max_status_length, 1), (461, 1), (462, 2), (MAX_CELL_LENGTH, 2)]
+    {
         let ((path, _guard), start) = (Path::start(build_greeting(greeting_length)).await, Instant::now());
         let mut session = path.connect_client().await.unwrap();
         assert_eq!(session.link.stream.next().await.unwrap().unwrap().len(), greeting_length);
