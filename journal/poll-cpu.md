@@ -64,7 +64,7 @@ cannot show: one round trip instead of two for a new peer, no acknowledgement pa
 | Option | Why not |
 | --- | --- |
 | Keys from the relays' static keys, with no handshake | Onion keys are static, so links are the only forward secrecy of mailbox addresses |
-| Noise | A second handshake library, for the same round trip |
+| Noise | A second handshake library, for the same round trip. [Adopted later](#noise-handshakes) |
 | Acknowledging and retransmitting datagrams | The acknowledgement of an answer is a third packet, and wakes a process |
 | A fixed rate limit instead of a window | It does not react to loss |
 | TLS resumption for clients | It saves one signature, and the client's `Finished` still wakes the guard |
@@ -86,6 +86,62 @@ handshakes per peer and held 776,000 sockets until the idle timeout.
 Two early runs with UDP and a drain of only 4 s, at least one of them with an overloaded generator, left 58 and 73 of 1,681
 messages undelivered at the end, and the TCP run beside them none. The cause was not established. A later run with the
 same drain, and every run with 8 s, left none.
+
+## Noise handshakes
+
+Sessions now start with Noise NK for a client and IK between relays, in place of TLS flights. **An empty poll is about 7%
+cheaper, and still misses 385 µs. The scaling limit was not shown to be met.** The clearer gain is a phone's bytes.
+
+An empty poll on cached circuits, before → after:
+
+| Process | Packets received | Public-key operations | Wake-ups in `capacity` |
+| --- | --- | --- | --- |
+| Guard | 4: hello, request, response, close | 1 key generation; 1 agreement and 1 signature → 2 agreements | with the middle, 3.4 to 4.4 → 2.9 to 4.0 |
+| Middle | 4: request, 3 replies | none | |
+| 3 storage relays | 3 | none | 2.0 to 2.4 → 2.2 to 2.3 |
+
+`capacity --poll-count 5000` ran alternately on 8 cores of a machine with a load average near 100. The same binary gave 558 to 1,128 µs
+within ten minutes, so the storage relays, whose work did not change, are the control.
+
+| Measure | TLS (51afa88) | Noise |
+| --- | --- | --- |
+| Empty poll, µs | 1,054, 958, 1,160, 934 | 736, 844, 1,128, 1,128 |
+| Guards and middles ÷ storage relays, in those runs | 2.35, 2.30, 2.17, 2.18 | 1.94, 1.94, 2.03, 2.02 |
+| Relays' samples in curve operations | 8.0% | 10.1% |
+| In the handshake library and hashes | 7.7% | 2.1% |
+| In the kernel; of that, waking and switching | 47%; 28 points | 50%; 31 points |
+| `bandwidth`, MB idle / active, seed 1 | 0.787 / 1.909 | 0.734 / 1.769 |
+| The same, seed 3 | 0.893 / 1.975 | 0.841 / 1.829 |
+| Rollover of 24 relays and 10,000 devices, one run: send to saved p50 / p99 / p99.9 of 1,148 sends, ms | 416 / 436 / 473 | 415 / 438 / 524 |
+| Its relay CPU, s; bytes per device | 39.9; 8,077 | 38.8; 7,338 |
+| First 45 s of `relays-1000.toml`, two runs: poll, ms | 2.41, 2.80 | 2.31, 2.62 |
+| First message, ms | 15.9, 16.2 | 16.1, 13.8 |
+| Of the second, in AWS-LC's curves, hashes and the handshake library | 3.8 | 2.9 |
+
+A connection is 548 bytes shorter. Between relays, the first data packet replaces the third flight. A session that starts with
+a put thus takes three datagrams and not four, survives the loss of its first packet, and needs no ordering between a relay's two
+sockets. But the two wake-ups remain, and IK's eight agreements cost as much as TLS's two agreements, two signatures and two
+verifications: 2.3 against 2.2 ms of curve operations per first message, onion layers included. The gain is about 1 ms at most, and
+the limit needs 3.5. The code did not shrink either, because `snow` needs an adapter for AWS-LC.
+
+| Option | Outcome |
+| --- | --- |
+| No close packet | Measured by discarding it in the devices' `send`. Guards and middles ÷ storage: 2.10, 2.16, 2.02, against 2.03, 2.09, 2.13 with it. No gain; the sessions that stay in memory probably cost what the packet did |
+| XK between relays | By the profile, two agreements fewer would save 0.4 ms per first message. It needs the third flight again |
+| A separate static key for Noise | Cleaner than sharing the onion key, but 96 kB more in a directory of 3,000 relays |
+| The request in NK's first flight | Would save a wake-up and a round trip of the device, 150 ms. A seized guard's key would then open recorded first cells, and the client would choose its path without the status |
+| The same under a single-use ticket | Has forward secrecy, but the ticket links two connections at the guard |
+| A middle that sleeps until all replies are due | A busy one pauses already. On an idle one, the replies' spread is that of the network |
+
+`snow` does not erase its chaining key, so an initiator overwrites its state on drop. Ephemeral keys come from the operating
+system, because the state of `rand::rng` reveals its earlier output.
+
+## Silent relays in a status
+
+A status listed silent relays as 4-byte indexes. More than 106 did not fit the guard's answer, and cost every new connection a
+round trip just when many relays had failed. The set is now Rice-coded gaps in at most 424 bytes (51afa88), which hold any subset
+of 3,000 consecutive indexes, or 450 of 25,000. A bitmap would do the former, but grows as the registry's indexes become sparse.
+A longer set is truncated, so every status fits the answer. Tests check these lengths; the latency gain was not measured.
 
 ## Not tried
 
