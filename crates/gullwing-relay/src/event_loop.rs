@@ -4,6 +4,7 @@
 //! batches its signature verification, commits and link writes.
 
 mod dispatch;
+mod timer;
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -11,14 +12,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt as _;
-use futures::future::OptionFuture;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::signature::NodeId;
 use tokio::sync::{mpsc, watch};
 use tokio::task::coop::unconstrained;
-use tokio::time::{Instant, MissedTickBehavior, sleep_until};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use self::timer::{LoopTimer, TimerEvent};
 use crate::context::RelayContext;
 use crate::directory_server::DirectoryServer;
 use crate::guard::Guard;
@@ -55,11 +56,14 @@ pub(crate) struct EventLoop {
     /// Requests on senders' circuits. They have their own queue, so polls cannot starve them.
     send_requests: RequestQueue,
     receive_requests: RequestQueue,
+    idle_tick_interval: Duration,
 }
 
 impl EventLoop {
     pub(crate) fn new(mut context: RelayContext, sources: EventSources, mailboxes: MailboxService) -> Self {
+        let epoch_duration = context.directory.parameters().calendar.epoch_duration();
         Self {
+            idle_tick_interval: MAX_IDLE_TICK_INTERVAL.min(epoch_duration / MIN_TICKS_PER_EPOCH),
             middle: Middle::new(context.directory.parameters().coding, &mut context.rng),
             context,
             sources,
@@ -73,13 +77,10 @@ impl EventLoop {
 
     /// Serves until `shutdown`, then answers the requests whose writes have started.
     pub(crate) async fn run(mut self, mut pacer: Option<Pacer>, shutdown: CancellationToken) {
-        let mut ticks = tokio::time::interval(TICK_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut timer = LoopTimer::new();
         let mut shutdown = std::pin::pin!(shutdown.cancelled());
         let mut events = Vec::new();
-        let mut is_idle = false;
         loop {
-            let was_idle = std::mem::take(&mut is_idle);
             let has_backlog = self.has_backlog();
             if has_backlog {
                 // Lets the other tasks run, and the runtime poll the sockets.
@@ -87,23 +88,19 @@ impl EventLoop {
             }
             let flush_deadline =
                 self.middle.get_flush_deadline().into_iter().chain(self.mailboxes.get_response_deadline()).min();
+            timer.schedule_wake_up(self.get_max_tick_interval(), flush_deadline);
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
-                _ = ticks.tick() => {
-                    self.handle_tick();
-                    is_idle = true;
+                event = poll_fn(|task| timer.poll_event(task)) => {
+                    if event == TimerEvent::Tick {
+                        self.handle_tick();
+                    }
                 }
                 result = self.mailboxes.wait_for_commit() => self.mailboxes.finish_commit(&mut self.context, result),
                 Some(message) = self.sources.from_replication.recv() => self.send_peer_cell(message),
                 () = receive_events(&mut self.context, &mut events) => {}
-                Some(()) = OptionFuture::from(flush_deadline.map(sleep_until)) => {}
                 () = std::future::ready(()), if has_backlog => {}
-            }
-            if was_idle && !is_idle {
-                // The caches date each access by the time of this call.
-                self.remove_expired(Instant::now());
-                ticks.reset();
             }
             self.run_iteration(&mut events, pacer.as_mut());
             let pause = pacer
@@ -117,11 +114,6 @@ impl EventLoop {
                 }
             }
             self.context.links.flush_cells(&self.context.directory, self.context.now);
-            is_idle = is_idle && !self.context.links.needs_ticks();
-            if is_idle {
-                let epoch_duration = self.context.directory.parameters().calendar.epoch_duration();
-                ticks.reset_after((epoch_duration / MIN_TICKS_PER_EPOCH).clamp(TICK_INTERVAL, MAX_IDLE_TICK_INTERVAL));
-            }
             if let Some((sleep_thread, time)) = pause {
                 // The other tasks run before the pause, and the runtime polls the sockets after it.
                 tokio::task::yield_now().await;
@@ -130,6 +122,10 @@ impl EventLoop {
             }
         }
         self.stop().await;
+    }
+
+    fn get_max_tick_interval(&self) -> Duration {
+        if self.context.links.needs_ticks() { TICK_INTERVAL } else { self.idle_tick_interval }
     }
 
     fn has_backlog(&self) -> bool {

@@ -5,6 +5,7 @@
 mod connection;
 mod next_hops;
 mod peer;
+mod peer_table;
 mod ready_queue;
 mod receive;
 mod send;
@@ -28,6 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::connection::{Connection, ConnectionState};
 use self::next_hops::WarmUp;
 use self::peer::{Peer, PeerAction};
+use self::peer_table::PeerTable;
 use self::ready_queue::ReadyQueue;
 pub(crate) use self::receive::LinkEvent;
 use self::receive::accept_links;
@@ -66,8 +68,7 @@ pub(crate) struct Links {
     ready_links: Arc<ReadyQueue>,
     /// In order of `received_at`.
     entries: LinkedHashMap<LinkId, LinkEntry>,
-    /// The nodes that have a link, owe an answer or have failed.
-    peers: BTreeMap<NodeId, Peer>,
+    peers: PeerTable,
     /// The relays that have sent a replication message since the last tick.
     replicating_peers: BTreeSet<NodeId>,
     /// The cells for each node since the last flush, unless they are in its link's queue.
@@ -108,7 +109,7 @@ impl Links {
             accepted_links,
             ready_links: Arc::default(),
             entries: LinkedHashMap::new(),
-            peers: BTreeMap::new(),
+            peers: PeerTable::default(),
             replicating_peers: BTreeSet::new(),
             staged_frames: BTreeMap::new(),
             unflushed_links: Vec::new(),
@@ -126,7 +127,7 @@ impl Links {
         let (network, peer, address) = (Arc::clone(&self.network), node.id, node.address.clone());
         let handshake = Box::pin(async move { network.connect(peer, &address, LinkProtocol::Cells).await });
         let id = self.insert_link(Some(peer), ConnectionState::Connecting(handshake));
-        self.peers.entry(peer).or_default().link = Some(id);
+        self.peers.update_peer(peer, |peer| peer.link = Some(id));
         id
     }
 
@@ -152,7 +153,7 @@ impl Links {
 
     /// Returns the node whose outgoing cells use link `id`.
     fn get_routed_peer(&self, id: LinkId) -> Option<NodeId> {
-        self.get_peer(id).filter(|node| self.peers.get(node).is_some_and(|peer| peer.link == Some(id)))
+        self.get_peer(id).filter(|node| self.peers.get_link(node) == Some(id))
     }
 
     /// Returns the authenticated identity at the other end of link `id`.
@@ -174,7 +175,7 @@ impl Links {
 
     pub(crate) fn close_link(&mut self, id: LinkId) {
         if let Some(node) = self.get_routed_peer(id) {
-            self.peers.entry(node).or_default().record_disconnection();
+            self.peers.update_peer(node, Peer::record_disconnection);
         }
         self.remove_entry(id);
     }
@@ -184,13 +185,13 @@ impl Links {
         let entry = self.entries.to_back(&id)?;
         entry.received_at = now;
         let node = entry.peer.filter(|node| find_node(directory, node).is_some())?;
-        self.peers.entry(node).or_default().record_activity(Some(id));
+        self.peers.update_peer(node, |peer| peer.record_activity(Some(id)));
         Some(node)
     }
 
     /// Records a cell in a datagram from `node`.
     pub(crate) fn record_datagram(&mut self, node: NodeId) {
-        self.peers.entry(node).and_modify(|peer| peer.record_activity(None));
+        self.peers.record_datagram(node);
     }
 
     /// Records a replication message from `node`.
@@ -248,12 +249,7 @@ impl Links {
         }
         let extension = self.datagrams.as_ref().map_or(Duration::ZERO, DatagramEndpoint::get_timeout_extension);
         let extension_ticks = extension.div_duration_f32(TICK_INTERVAL) as u32;
-        let actions: Vec<_> = self
-            .peers
-            .iter_mut()
-            .filter_map(|(&node, peer)| Some((node, peer.link, peer.handle_tick(extension_ticks)?)))
-            .collect();
-        for (node, link, action) in actions {
+        for (node, link, action) in self.peers.handle_tick(extension_ticks) {
             match find_node(directory, &node).map(|descriptor| (descriptor, action)) {
                 Some((descriptor, PeerAction::Probe)) => self.probe_peer(descriptor, link),
                 Some((descriptor, PeerAction::Reconnect)) => {
@@ -263,7 +259,7 @@ impl Links {
                 }
                 _ => {
                     link.inspect(|&id| self.remove_entry(id));
-                    self.peers.remove(&node);
+                    self.peers.remove_peer(&node);
                 }
             }
         }

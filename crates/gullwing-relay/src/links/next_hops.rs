@@ -56,7 +56,7 @@ impl Links {
     pub(crate) fn needs_ticks(&self) -> bool {
         !self.warm_up.relays.is_empty()
             || self.datagrams.as_ref().is_some_and(DatagramEndpoint::is_dialing)
-            || self.peers.values().any(|peer| !peer.is_idle())
+            || self.peers.needs_ticks()
     }
 
     /// Returns the next hops of `relay` that have stopped answering it. A senders' guard adds those that became
@@ -75,8 +75,7 @@ impl Links {
         let deactivated = candidates
             .iter()
             .filter(move |other| !other.is_active() && other.activity_changes.last() > Some(&period_start));
-        let silent_peers = self.peers.iter().filter(|(_, peer)| peer.is_silent());
-        let silent_relays = silent_peers.filter_map(|(id, _)| directory.find_relay(id));
+        let silent_relays = self.peers.list_silent_peers().filter_map(|id| directory.find_relay(id));
         let mut listed_relays = BTreeSet::new();
         let next_hops =
             silent_relays.chain(deactivated).filter(move |other| is_next_hop(relay, other, &storage_phases));

@@ -13,6 +13,7 @@ use gullwing_transport::datagram::{DatagramEndpoint, WINDOW_PACKET_COUNT};
 use tokio::time::Instant;
 
 use super::connection::{Connection, ConnectionState, RESERVED_CELL_COUNT};
+use super::peer::Peer;
 use super::{LinkId, Links, find_node};
 
 /// Cells in one link's send queue. Further cells are refused.
@@ -23,7 +24,7 @@ const SHARED_CELL_COUNT: usize = 32_768;
 impl Links {
     /// Sends `cell` to `node`, and expects some cell in return.
     pub(crate) fn send_request(&mut self, node: &NodeDescriptor, cell: Cell) -> Result<(), ForwardFailure> {
-        if !self.peers.entry(node.id).or_default().admit_request() {
+        if !self.peers.update_peer(node.id, Peer::admit_request) {
             return Err(ForwardFailure::Unreachable);
         }
         self.send_to_node(node, cell)
@@ -64,7 +65,7 @@ impl Links {
     }
 
     fn get_connection(&self, node: &NodeId) -> Option<&Connection> {
-        Some(&self.entries.get(&self.peers.get(node)?.link?)?.connection)
+        Some(&self.entries.get(&self.peers.get_link(node)?)?.connection)
     }
 
     fn record_sent_bytes(&mut self, length: usize) {
@@ -99,11 +100,11 @@ impl Links {
     }
 
     fn get_or_open_link(&mut self, node: &NodeDescriptor) -> Result<LinkId, ForwardFailure> {
-        let peer = self.peers.entry(node.id).or_default();
-        if let Some(id) = peer.link {
+        if let Some(id) = self.peers.get_link(&node.id) {
             return Ok(id);
         }
-        peer.admit_request().then(|| self.open_link(node)).ok_or(ForwardFailure::Unreachable)
+        let is_admitted = self.peers.update_peer(node.id, Peer::admit_request);
+        is_admitted.then(|| self.open_link(node)).ok_or(ForwardFailure::Unreachable)
     }
 
     fn move_to_link(&mut self, node: &NodeDescriptor, frames: Vec<Bytes>) {

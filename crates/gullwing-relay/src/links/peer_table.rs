@@ -1,0 +1,99 @@
+//! The nodes that have a link, owe an answer or have failed.
+
+use std::collections::BTreeMap;
+
+use gullwing_protocol::signature::NodeId;
+
+use super::LinkId;
+use super::peer::{Peer, PeerAction};
+
+#[derive(Default)]
+pub(super) struct PeerTable {
+    peers: BTreeMap<NodeId, Peer>,
+    /// The peers that have a running timeout.
+    timeout_count: usize,
+    /// Whether a peer was silent at the last tick. The relay's status then lists it until the next.
+    had_silent_peer: bool,
+}
+
+impl PeerTable {
+    pub(super) fn len(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub(super) fn get_link(&self, node: &NodeId) -> Option<LinkId> {
+        self.peers.get(node)?.link
+    }
+
+    pub(super) fn list_silent_peers(&self) -> impl Iterator<Item = &NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.is_silent()).map(|(node, _)| node)
+    }
+
+    /// Calls `update` with the entry of `node`, which is created if needed.
+    pub(super) fn update_peer<T>(&mut self, node: NodeId, update: impl FnOnce(&mut Peer) -> T) -> T {
+        let peer = self.peers.entry(node).or_default();
+        self.timeout_count -= usize::from(!peer.is_idle());
+        let result = update(peer);
+        self.timeout_count += usize::from(!peer.is_idle());
+        result
+    }
+
+    /// Records a cell in a datagram from `node`, which needs no entry for that.
+    pub(super) fn record_datagram(&mut self, node: NodeId) {
+        if self.peers.contains_key(&node) {
+            self.update_peer(node, |peer| peer.record_activity(None));
+        }
+    }
+
+    pub(super) fn remove_peer(&mut self, node: &NodeId) {
+        self.timeout_count -= usize::from(self.peers.remove(node).is_some_and(|peer| !peer.is_idle()));
+    }
+
+    pub(super) fn needs_ticks(&self) -> bool {
+        self.timeout_count > 0 || self.had_silent_peer
+    }
+
+    /// Returns the nodes that need an action, each with its link.
+    pub(super) fn handle_tick(&mut self, extension_ticks: u32) -> Vec<(NodeId, Option<LinkId>, PeerAction)> {
+        let mut actions = Vec::new();
+        (self.timeout_count, self.had_silent_peer) = (0, false);
+        for (&node, peer) in &mut self.peers {
+            actions.extend(peer.handle_tick(extension_ticks).map(|action| (node, peer.link, action)));
+            self.timeout_count += usize::from(!peer.is_idle());
+            self.had_silent_peer |= peer.is_silent();
+        }
+        actions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODES: [NodeId; 2] = [NodeId([1; 32]), NodeId([2; 32])];
+
+    #[test]
+    fn needs_ticks_until_every_peer_has_answered() {
+        let mut table = PeerTable::default();
+        [0, 1, 1].into_iter().for_each(|index| assert!(table.update_peer(NODES[index], Peer::admit_request)));
+        table.handle_tick(0);
+        let results = [0, 0, 1].map(|index| {
+            table.record_datagram(NODES[index]);
+            table.needs_ticks()
+        });
+        assert_eq!(results, [true, true, false]);
+    }
+
+    #[test]
+    fn needs_one_tick_after_a_silent_peer_answers() {
+        let mut table = PeerTable::default();
+        table.update_peer(NODES[0], Peer::admit_request);
+        while table.list_silent_peers().count() == 0 {
+            table.handle_tick(0);
+        }
+        table.record_datagram(NODES[0]);
+        assert!(table.needs_ticks());
+        table.handle_tick(0);
+        assert!(!table.needs_ticks());
+    }
+}
