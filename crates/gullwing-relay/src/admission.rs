@@ -13,8 +13,8 @@ use gullwing_transport::cell::Congestion;
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::metrics::Metrics;
 
@@ -34,6 +34,10 @@ const MAX_DELAY_RATIO: f64 = 2.0;
 const WINDOW_LENGTH: usize = 3;
 const BUSY_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval of an idle controller until it has seen [`MIN_EVENTS_PER_IDLE_SAMPLE`] sessions or iterations of the
+/// event loop. Its timer would otherwise cause most wake-ups of a lightly loaded relay.
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(2500);
+const MIN_EVENTS_PER_IDLE_SAMPLE: usize = 32;
 /// Shorter delays come from the event loop's pacing and ordinary scheduling, and count as zero.
 const MIN_SIGNIFICANT_DELAY: Duration = Duration::from_millis(16);
 /// For how long after refusing a connection a relay expects to refuse more.
@@ -88,7 +92,20 @@ struct AdmissionState {
     direction: Direction,
     /// The shortest standing delay of that direction's request queue since the last sample.
     request_delay: Option<Duration>,
+    /// The sessions and iterations since the last sample.
+    event_count: usize,
+    /// Notified when `event_count` reaches [`MIN_EVENTS_PER_IDLE_SAMPLE`].
+    activity: Arc<Notify>,
     rng: StdRng,
+}
+
+impl AdmissionState {
+    fn record_event(&mut self) {
+        self.event_count += 1;
+        if self.event_count == MIN_EVENTS_PER_IDLE_SAMPLE {
+            self.activity.notify_waiters();
+        }
+    }
 }
 
 /// The relay's admission state, which the listener and the event loop share.
@@ -106,6 +123,8 @@ impl AdmissionControl {
             last_refusal_time: None,
             direction: Direction::Receive,
             request_delay: None,
+            event_count: 0,
+            activity: Arc::default(),
             rng,
         };
         Self { state: Arc::new(Mutex::new(state)), metrics }
@@ -114,7 +133,9 @@ impl AdmissionControl {
     /// Decides whether to serve a new session on a client's open connection. A refusal costs a fifth of a poll, so
     /// the fewer clients are admitted, the fewer are advised to retry.
     pub(crate) fn admit_session(&self) -> Result<(), Congestion> {
-        let AdmissionState { controller, next_sample_time, rng, .. } = &mut *self.state.lock();
+        let mut state = self.state.lock();
+        state.record_event();
+        let AdmissionState { controller, next_sample_time, rng, .. } = &mut *state;
         let probability = controller.get_admission_probability(next_sample_time.elapsed());
         if rng.random_bool(probability) {
             return Ok(());
@@ -146,18 +167,36 @@ impl AdmissionControl {
     pub(crate) fn record_request_delay(&self, direction: Direction, delay: Duration) {
         let mut state = self.state.lock();
         if direction == state.direction {
+            state.record_event();
             state.request_delay = Some(delay.min(state.request_delay.unwrap_or(delay)));
         }
+    }
+
+    /// Waits until the next sample is due, and returns that time.
+    async fn wait_for_sample(&self) -> Instant {
+        let (is_idle, activity) = {
+            let mut state = self.state.lock();
+            state.event_count = 0;
+            (state.controller.is_idle(), Arc::clone(&state.activity).notified_owned())
+        };
+        let start = Instant::now();
+        let mut sample_time = start + if is_idle { IDLE_SAMPLE_INTERVAL } else { BUSY_SAMPLE_INTERVAL };
+        if is_idle {
+            if timeout_at(start + MAX_SAMPLE_INTERVAL, activity).await.is_err() {
+                return start + MAX_SAMPLE_INTERVAL;
+            }
+            sample_time = sample_time.max(Instant::now() + BUSY_SAMPLE_INTERVAL);
+        }
+        self.state.lock().next_sample_time = sample_time;
+        sleep_until(sample_time).await;
+        sample_time
     }
 
     /// Samples the queueing delay of the relay `id` until the future is dropped. The lateness of this task's timer
     /// covers what no queue shows: the wait for the operating system's scheduler and for the relay's other tasks.
     pub(crate) async fn run_controller(self, id: NodeId, directory: watch::Receiver<Arc<DirectoryView>>) {
         loop {
-            let is_idle = self.state.lock().controller.is_idle();
-            let sample_time = Instant::now() + if is_idle { IDLE_SAMPLE_INTERVAL } else { BUSY_SAMPLE_INTERVAL };
-            self.state.lock().next_sample_time = sample_time;
-            sleep_until(sample_time).await;
+            let sample_time = self.wait_for_sample().await;
             let listed_direction = directory.borrow().find_relay(&id).map(|entry| entry.class.direction);
             let AdmissionState { controller, direction, request_delay, .. } = &mut *self.state.lock();
             *direction = listed_direction.unwrap_or(*direction);
@@ -216,6 +255,21 @@ mod tests {
             simulate_queue(&mut controller, &mut backlog, 0.5, 100);
             assert!(controller.is_idle());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn samples_rarely_without_input_or_delay() {
+        let metrics = Arc::new(Metrics::register(&mut Default::default()));
+        let admission = AdmissionControl::new(rand::make_rng(), metrics);
+        let measure_interval = async |session_count| {
+            let admit_sessions = async { (0..session_count).for_each(|_| admission.admit_session().unwrap()) };
+            let start = Instant::now();
+            futures::join!(admission.wait_for_sample(), admit_sessions).0 - start
+        };
+        assert_eq!(measure_interval(MIN_EVENTS_PER_IDLE_SAMPLE).await, IDLE_SAMPLE_INTERVAL);
+        assert_eq!(measure_interval(MIN_EVENTS_PER_IDLE_SAMPLE - 1).await, MAX_SAMPLE_INTERVAL);
+        admission.state.lock().controller.add_sample(SEND_TARGET_DELAY, RECEIVE_TARGET_DELAY);
+        assert_eq!(measure_interval(0).await, BUSY_SAMPLE_INTERVAL);
     }
 
     #[test]
