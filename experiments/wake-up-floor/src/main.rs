@@ -1,7 +1,8 @@
 //! The CPU time of one wake-up: a ring of processes passes one datagram around. See `journal/wake-up-cost.md`.
 //!
 //! Usage: `wake-up-floor blocking|epoll|epoll-timeout|epoll-drain|tokio [LINE_COUNT STRIDE]`. Each wake-up also reads
-//! `LINE_COUNT` cache lines that are `STRIDE` bytes apart.
+//! `LINE_COUNT` cache lines that are `STRIDE` bytes apart. With
+//! `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` they are in huge pages.
 
 use std::io;
 use std::net::UdpSocket;
