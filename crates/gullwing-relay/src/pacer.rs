@@ -2,14 +2,21 @@
 //!
 //! Below saturation each packet would otherwise wake the thread with cold caches, and have its own write, signature
 //! equation and commit. The whole thread sleeps, because one that waits for its sockets is woken by every packet.
-//! `journal/poll-cpu.md` has the gain and the cost in latency.
+//! `journal/poll-cpu.md` and `journal/wake-up-cost.md` have the gain and the cost in latency.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The time between two paced iterations, and so the most that one hop is delayed, on a relay that carries sends.
-const SEND_INTERVAL: Duration = Duration::from_millis(2);
+/// The time between two paced iterations, and so the most that one hop is delayed, on a relay that carries messages.
+const MIN_MESSAGE_INTERVAL: Duration = Duration::from_millis(2);
+/// The same while the machine lacks CPU time, when longer batches shorten the queues by more than they add.
+const MAX_MESSAGE_INTERVAL: Duration = Duration::from_millis(8);
+/// Between these bounds, the interval is this multiple of the scheduling delay beyond [`TOLERATED_SCHEDULING_DELAY`].
+const SCHEDULING_DELAY_FACTOR: u32 = 16;
+const TOLERATED_SCHEDULING_DELAY: Duration = Duration::from_micros(500);
+/// The number of pauses over which the scheduling delay is smoothed.
+const SMOOTHING_LENGTH: u32 = 64;
 /// The longest interval of a relay that has seen no sender's request for [`SEND_IDLE_TIMEOUT`]. A poll waits up to
 /// five times, which together must not exceed the margin of a client's hedge timer.
 const MAX_RECEIVE_INTERVAL: Duration = Duration::from_millis(12);
@@ -23,7 +30,7 @@ const MIN_BATCH_LENGTH: f64 = 2.0;
 /// The interval without sends is at most the round-trip time between relays divided by this. On a fast network,
 /// pauses would otherwise throttle clients that wait for each answer, and with them the batches.
 const ROUND_TRIP_DIVISOR: u32 = 4;
-/// The received fragments per second from which [`MAX_RECEIVE_INTERVAL`] applies on any network. Unlike polls, pushes
+/// The received fragments per second from which a relay pauses, and defers polls, on any network. Unlike polls, pushes
 /// arrive at the same rate however long they wait. See `journal/cost-by-role.md`.
 const BUSY_FRAGMENT_RATE: f64 = 1000.0;
 
@@ -39,12 +46,17 @@ pub(crate) struct InputCounts {
 }
 
 pub(crate) struct Pacer {
-    pub(crate) sleep_thread: ThreadSleep,
+    sleep_thread: ThreadSleep,
     period_start: Instant,
     input: InputCounts,
     /// The events per second of the last period.
     event_rate: f64,
-    receive_interval: Duration,
+    /// Whether the last period reached [`BUSY_FRAGMENT_RATE`].
+    has_many_fragments: bool,
+    /// `None` on a fast network.
+    receive_interval: Option<Duration>,
+    /// The mean time from the scheduled end of a pause until the thread runs.
+    scheduling_delay: Duration,
     carries_sends_until: Instant,
 }
 
@@ -56,7 +68,9 @@ impl Pacer {
             period_start: now,
             input: InputCounts::default(),
             event_rate: 0.0,
-            receive_interval: Duration::ZERO,
+            has_many_fragments: false,
+            receive_interval: None,
+            scheduling_delay: Duration::ZERO,
             carries_sends_until: now,
         }
     }
@@ -75,13 +89,12 @@ impl Pacer {
             let elapsed_time = now - std::mem::replace(&mut self.period_start, now);
             let InputCounts { event_count, fragment_count } = std::mem::take(&mut self.input);
             self.event_rate = event_count as f64 / elapsed_time.as_secs_f64();
-            let is_busy = fragment_count as f64 >= BUSY_FRAGMENT_RATE * elapsed_time.as_secs_f64();
-            let interval = if is_busy {
-                MAX_RECEIVE_INTERVAL
-            } else {
-                MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR)
-            };
-            self.receive_interval = if interval < MIN_RECEIVE_INTERVAL { Duration::ZERO } else { interval };
+            self.has_many_fragments = fragment_count as f64 >= BUSY_FRAGMENT_RATE * elapsed_time.as_secs_f64();
+            let interval = MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR);
+            self.receive_interval = (interval >= MIN_RECEIVE_INTERVAL).then_some(interval);
+            if !self.is_batch_expected(MIN_MESSAGE_INTERVAL) {
+                self.scheduling_delay = Duration::ZERO;
+            }
         }
         if has_send_request {
             self.carries_sends_until = now + SEND_IDLE_TIMEOUT;
@@ -90,14 +103,33 @@ impl Pacer {
 
     /// Returns the time for which the iteration after the one at `started_at` waits, if it does.
     pub(crate) fn get_next_iteration_time(&self, started_at: Instant) -> Option<Instant> {
-        let interval = if started_at < self.carries_sends_until { SEND_INTERVAL } else { self.receive_interval };
-        self.is_batch_expected(interval).then(|| started_at + interval)
+        let is_carrying_sends = started_at < self.carries_sends_until;
+        if !is_carrying_sends && let Some(interval) = self.receive_interval {
+            return self.is_batch_expected(interval).then(|| started_at + interval);
+        }
+        let interval = self.scheduling_delay.saturating_sub(TOLERATED_SCHEDULING_DELAY) * SCHEDULING_DELAY_FACTOR;
+        ((is_carrying_sends || self.has_many_fragments) && self.is_batch_expected(MIN_MESSAGE_INTERVAL))
+            .then(|| started_at + interval.clamp(MIN_MESSAGE_INTERVAL, MAX_MESSAGE_INTERVAL))
+    }
+
+    /// Blocks the thread until `time`.
+    pub(crate) fn pause_until(&mut self, time: Instant) {
+        if let Some(duration) = time.checked_duration_since(Instant::now()) {
+            (self.sleep_thread)(duration);
+            self.record_scheduling_delay(time.elapsed());
+        }
+    }
+
+    fn record_scheduling_delay(&mut self, delay: Duration) {
+        // The limit keeps one stop of the process from lengthening the pauses.
+        let sum = self.scheduling_delay * (SMOOTHING_LENGTH - 1) + delay.min(MAX_RECEIVE_INTERVAL);
+        self.scheduling_delay = sum / SMOOTHING_LENGTH;
     }
 
     /// Returns the interval at which a relay that cannot pause for that long reads polls, if it defers them.
     pub(crate) fn get_deferral_interval(&self, now: Instant) -> Option<Duration> {
-        Some(self.receive_interval)
-            .filter(|&interval| now < self.carries_sends_until && self.is_batch_expected(interval))
+        let interval = if self.has_many_fragments { Some(MAX_RECEIVE_INTERVAL) } else { self.receive_interval };
+        interval.filter(|&interval| now < self.carries_sends_until && self.is_batch_expected(interval))
     }
 
     fn is_batch_expected(&self, interval: Duration) -> bool {
@@ -143,7 +175,7 @@ mod tests {
 
     #[test]
     fn pauses_on_a_fast_network_only_while_many_fragments_arrive() {
-        for (has_send_request, expected_ms) in [(false, [Some(12), None]), (true, [Some(2); 2])] {
+        for (has_send_request, expected_ms) in [(false, [Some(2), None]), (true, [Some(2); 2])] {
             let mut pacer = Pacer::new(drop);
             let intervals_ms = [200, 50].map(|fragment_count| {
                 let (now, input) =
@@ -152,6 +184,21 @@ mod tests {
                 pacer.get_next_iteration_time(now).map(|time| (time - now).as_millis())
             });
             assert_eq!(intervals_ms, expected_ms);
+        }
+    }
+
+    #[test]
+    fn lengthens_pauses_only_after_sustained_scheduling_delays() {
+        for (delay_us, pause_count, expected_ms) in [(600, 1000, 2), (30_000_000, 1, 2), (850, 1000, 5), (5000, 20, 8)]
+        {
+            let mut pacer = Pacer::new(drop);
+            (0..pause_count).for_each(|_| pacer.record_scheduling_delay(Duration::from_micros(delay_us)));
+            let intervals_ms = [500, 50, 500].map(|event_count| {
+                let now = pacer.period_start + MEASUREMENT_PERIOD;
+                pacer.record_input(InputCounts { event_count, fragment_count: 0 }, true, now, || Duration::ZERO);
+                pacer.get_next_iteration_time(now).map(|time| (time - now).as_millis())
+            });
+            assert_eq!(intervals_ms, [Some(expected_ms), None, Some(2)]);
         }
     }
 
