@@ -13,6 +13,8 @@ const DATAGRAM_TIMEOUT_TICKS: u32 = 5;
 const UNREACHABLE_TICKS: u32 = 6;
 /// Ticks without an answer before a link, or the attempt to open one, is abandoned.
 const LINK_TIMEOUT_TICKS: u32 = 20;
+/// A link's handshake takes this many round trips, and a session's takes one.
+const LINK_ROUND_TRIP_COUNT: u32 = 2;
 /// The longest delay after a refused connection. It also delays the first request to a restarted peer.
 const MAX_BACKOFF_TICKS: u32 = 3;
 /// Ticks after the last request for which a failure is remembered. It exceeds the time in which the directory
@@ -37,6 +39,8 @@ pub(super) struct Peer {
     pub(super) link: Option<LinkId>,
     /// Ticks since the oldest request after which nothing has arrived.
     silent_ticks: Option<u32>,
+    /// The value of `silent_ticks` at the last timeout of a link.
+    link_timeout_tick: u32,
     demand_ticks: u32,
     backoff_ticks: u32,
     failure_count: u32,
@@ -67,12 +71,12 @@ impl Peer {
     /// Records that the link was refused or closed. The next attempt fails just as quickly, so it is made on demand.
     pub(super) fn record_disconnection(&mut self) {
         self.link = None;
-        self.silent_ticks = None;
+        (self.silent_ticks, self.link_timeout_tick) = (None, 0);
         self.backoff_ticks = self.failure_count.min(MAX_BACKOFF_TICKS);
         self.failure_count = self.failure_count.saturating_add(1);
     }
 
-    /// `extension_ticks` lengthens the wait for datagrams, while those of other peers are slow too.
+    /// `extension_ticks` lengthens the wait for each round trip, while the handshakes with other peers are slow too.
     pub(super) fn handle_tick(&mut self, extension_ticks: u32) -> Option<PeerAction> {
         self.demand_ticks = self.demand_ticks.saturating_sub(1);
         self.backoff_ticks = self.backoff_ticks.saturating_sub(1);
@@ -81,9 +85,12 @@ impl Peer {
             return (self.link.is_none() && self.demand_ticks == 0).then_some(PeerAction::Remove);
         };
         *silent_ticks += 1;
-        if silent_ticks.is_multiple_of(LINK_TIMEOUT_TICKS)
-            || (self.link.is_none() && *silent_ticks >= datagram_timeout_ticks)
-        {
+        let timeout_ticks = LINK_TIMEOUT_TICKS + LINK_ROUND_TRIP_COUNT * extension_ticks;
+        let has_link_timed_out = *silent_ticks >= self.link_timeout_tick + timeout_ticks;
+        if has_link_timed_out {
+            self.link_timeout_tick = *silent_ticks;
+        }
+        if has_link_timed_out || (self.link.is_none() && *silent_ticks >= datagram_timeout_ticks) {
             return Some(if self.demand_ticks > 0 { PeerAction::Reconnect } else { PeerAction::Remove });
         }
         (*silent_ticks == PROBE_TICKS).then_some(PeerAction::Probe)
@@ -116,6 +123,16 @@ mod tests {
         peer.admit_request();
         assert_eq!(run_ticks(&mut peer, UNREACHABLE_TICKS - 1), [PeerAction::Probe, PeerAction::Reconnect]);
         assert!(peer.admit_request());
+    }
+
+    #[test]
+    fn waits_longer_for_a_link_while_handshakes_are_slow() {
+        for (extension_ticks, expected_ticks) in [(0, [20, 40]), (16, [52, 104])] {
+            let mut peer = Peer { link: Some(LinkId(0)), ..Peer::default() };
+            peer.admit_request();
+            let ticks = (1..200).filter(|_| peer.handle_tick(extension_ticks) == Some(PeerAction::Reconnect));
+            assert_eq!(ticks.take(2).collect::<Vec<_>>(), expected_ticks);
+        }
     }
 
     #[test]
