@@ -276,6 +276,29 @@ async fn a_reply_avoids_the_phase_that_stored_the_message() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reply_avoids_the_phase_that_stored_a_message_near_expiry() {
+    let (network, alice, bob) = create_conversation();
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    alice.save_text("bob", "text").await;
+    let calendar = network.genesis.parameters.calendar;
+    let is_forwarding_near_expiry = |time| {
+        calendar.expires_within(FIRST_EPOCH, 2, time) && calendar.get_forwarding_phase(time) == FIRST_EPOCH.phase()
+    };
+    while !is_forwarding_near_expiry(network.get_time()) {
+        sleep(HOUR).await;
+    }
+    network.publish_directory(&[]);
+    let _result = poll_until_wait(&network, &bob, Full).await;
+    assert_eq!(bob.list_received_texts(), ["text"]);
+    network.lock().connections.clear();
+    bob.mint_tokens(1);
+    // The issuer's key has expired, which the send finds out after it has connected.
+    bob.send("alice", b"reply", HOUR).await.unwrap_err();
+    let guard = network.lock().connections[0];
+    assert_ne!(network.genesis.directory.get_relay(guard).unwrap().class.phase, FIRST_EPOCH.phase());
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_epoch_that_never_closes_does_not_starve_the_current_one() {
     let (network, alice, bob) = create_conversation();
     for _ in 0..2 {
