@@ -4,6 +4,7 @@
 
 [The second study](message-cost.md) ended at 630 messages per core-second, against a target of 4,000 (250 µs each). Two
 thirds of the cost were unexplained. **The target is still missed**, and so is rnostr's 2,400.
+[storage-cpu.md](storage-cpu.md) continues it for storage relays.
 
 ## Where the time goes
 
