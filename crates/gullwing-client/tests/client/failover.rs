@@ -78,6 +78,16 @@ async fn saves_despite_every_combination_of_a_silent_guard_middle_and_storage_re
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_silent_substitute_costs_one_hedge_timeout() {
+    let route = find_route().await;
+    for (silent_ranks, expected_ms) in [(&[0][..], 880), (&[0, 5], 1210), (&[0, 1, 5, 6], 1210), (&[1, 5, 6], 1540)] {
+        let network = TestNetwork::new();
+        network.lock().faults.silent_relays.extend(silent_ranks.iter().map(|&rank| route.preference_list[rank]));
+        assert_eq!(Device::new(&network, 1).save_message(0).await.as_millis(), expected_ms, "{silent_ranks:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn leaves_a_guard_that_goes_silent_on_an_open_link() {
     let (route, network) = (find_route().await, TestNetwork::new());
     let device = Device::new(&network, 2);

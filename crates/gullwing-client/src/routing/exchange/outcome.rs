@@ -1,5 +1,6 @@
 //! The handling of responses, refusals and timeouts, and the attribution of a failure to one hop.
 
+use gullwing_protocol::directory::Direction;
 use gullwing_protocol::request::Response;
 use gullwing_transport::cell::{Congestion, ForwardFailure};
 use tokio::time::Instant;
@@ -131,10 +132,7 @@ impl Exchange {
         while let Some(request) = self.requests.values().find(is_expired) {
             self.fail_request(circuit, request.id, RoutingError::Timeout);
         }
-        let mut destinations =
-            self.requests.values().filter(|request| !request.attempts.is_empty()).map(|request| request.destination);
-        let first_destination = destinations.next();
-        let has_one_destination = destinations.all(|destination| Some(destination) == first_destination);
+        let is_silence_ambiguous = self.is_silence_ambiguous();
         for request in self.requests.values_mut() {
             request.resume_slow_attempt(circuit);
             if request.get_hedge_time(circuit, &state.links).is_none_or(|time| now < time)
@@ -176,11 +174,22 @@ impl Exchange {
             }
             request.attempts[attempt_index].state = AttemptState::PathTimedOut;
             record_path_failure(request, attempt_index, circuit, now);
-            // Silence from the only destination may as well be the destination's.
-            if has_one_destination {
+            if is_silence_ambiguous {
                 self.events.extend(request.mark_late());
             }
         }
+    }
+
+    /// Returns whether so few destinations owe an answer that the silence of a path may as well be theirs.
+    fn is_silence_ambiguous(&self) -> bool {
+        let is_partly_saved = self.has_response && self.circuit_id.direction() == Direction::Send;
+        let is_awaited =
+            |request: &&PendingRequest| !(request.attempts.is_empty() || (is_partly_saved && request.is_late));
+        let mut destinations = self.requests.values().filter(is_awaited).map(|request| request.destination);
+        let first = destinations.next();
+        // A send may have two substitutes outstanding, beside the late puts that they replace.
+        let second = if is_partly_saved { destinations.find(|&other| Some(other) != first) } else { None };
+        destinations.all(|other| [first, second].contains(&Some(other)))
     }
 }
 
