@@ -94,3 +94,19 @@ async fn cover_adds_no_relay_to_a_full_poll_of_many_epochs() {
     }
     assert_eq!(fetched_epochs[0], fetched_epochs[1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn withheld_answers_cause_the_same_fetches_for_cover_as_for_a_message() {
+    let mut fetch_counts = Vec::new();
+    for has_message in [false, true] {
+        let (network, alice, bob) = create_conversation();
+        network.lock().nodes.storage.serves_cover = !has_message;
+        network.set_silent_relays(&alice.save_text("bob", "hello").await[2..]);
+        network.lock().nodes.fragments.retain(|_, _| has_message);
+        sleep(11 * HOUR).await;
+        bob.run_poll(Routine).await;
+        let storage = &network.lock().nodes.storage;
+        fetch_counts.push((storage.fetch_count, storage.full_fetch_count));
+    }
+    assert_eq!(fetch_counts, [(9, 2); 2]);
+}
