@@ -26,7 +26,9 @@ moves at least one relay to that form, so a visit has at most one failed decodin
 - **Small-order keys.** Under ZIP 215 one signature by such a key fits every manifest. A sender could have stored wrong
   receipt hashes while the recipient computed right ones, and had its message delivered unpaid. Such a key takes the full form.
 - **Paging.** Invented envelopes could fill the window that pauses the honest relays. They now count only for their own relay.
-- **Cover** falls back as well. A middle could otherwise recognize it by withholding three answers.
+- **Cover** in a page falls back as well. A middle could otherwise recognize it by withholding three answers. **Open:** a
+  subscription that falls back repeats its cover request, so until its next renewal a guard can recognize cover pushes. Ending
+  the subscription at once would let a forging holder cause a renewal every half second.
 
 The onion layers got lengths that fit the new contents, and page cursors shrank to 16 bytes. These were not measured separately.
 

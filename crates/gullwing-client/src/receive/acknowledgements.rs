@@ -27,8 +27,7 @@ pub(crate) const ACKNOWLEDGEMENTS: Table<(EnvelopeId, RelayIndex), Acknowledgeme
 /// The most acknowledgements that await an answer on one circuit.
 const MAX_IN_FLIGHT_COUNT: usize = 192;
 
-/// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets,
-/// and their tombstones share a key in the relay's signature equation.
+/// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the client owes one relay for one envelope.

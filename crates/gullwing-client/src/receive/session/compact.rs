@@ -95,8 +95,8 @@ impl Session<'_> {
         fragment_counts.into_iter().max_by_key(|&(_, count)| count).map(|(relay, _)| relay)
     }
 
-    /// Falls back for the envelopes that will not reach k fragments, which can then be stored as pending. Cover is
-    /// included, or a middle could recognize it by withholding the answers of some relays.
+    /// Falls back for the envelopes that will not reach k fragments, which can then be stored as pending. The cover
+    /// of a page is included, or a middle could recognize it by withholding the answers of some relays.
     pub(super) fn request_missing_manifests(&mut self, now: Instant, deadline: Instant) {
         let is_incomplete = |assembly: &Assembly| {
             let expected_count =
