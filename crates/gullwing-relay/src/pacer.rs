@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The time between two paced iterations, and so the most that one hop is delayed, on a relay that carries messages.
-const MIN_MESSAGE_INTERVAL: Duration = Duration::from_millis(2);
-/// The same while the machine lacks CPU time, when longer batches shorten the queues by more than they add.
-const MAX_MESSAGE_INTERVAL: Duration = Duration::from_millis(8);
-/// Between these bounds, the interval is this multiple of the scheduling delay beyond [`TOLERATED_SCHEDULING_DELAY`].
+/// The time between two paced iterations, and so the most that one hop is delayed, on a relay that carries sends.
+const SEND_INTERVAL: Duration = Duration::from_millis(2);
+/// On a fast network, the interval for pushes is this multiple of the scheduling delay beyond
+/// [`TOLERATED_SCHEDULING_DELAY`]. Long batches are worth their latency only while the machine lacks CPU time.
 const SCHEDULING_DELAY_FACTOR: u32 = 16;
-const TOLERATED_SCHEDULING_DELAY: Duration = Duration::from_micros(500);
+const TOLERATED_SCHEDULING_DELAY: Duration = Duration::from_micros(300);
 /// The number of pauses over which the scheduling delay is smoothed.
 const SMOOTHING_LENGTH: u32 = 64;
 /// The longest interval of a relay that has seen no sender's request for [`SEND_IDLE_TIMEOUT`]. A poll waits up to
@@ -92,7 +91,7 @@ impl Pacer {
             self.has_many_fragments = fragment_count as f64 >= BUSY_FRAGMENT_RATE * elapsed_time.as_secs_f64();
             let interval = MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR);
             self.receive_interval = (interval >= MIN_RECEIVE_INTERVAL).then_some(interval);
-            if !self.is_batch_expected(MIN_MESSAGE_INTERVAL) {
+            if !self.has_many_fragments {
                 self.scheduling_delay = Duration::ZERO;
             }
         }
@@ -103,13 +102,17 @@ impl Pacer {
 
     /// Returns the time for which the iteration after the one at `started_at` waits, if it does.
     pub(crate) fn get_next_iteration_time(&self, started_at: Instant) -> Option<Instant> {
-        let is_carrying_sends = started_at < self.carries_sends_until;
-        if !is_carrying_sends && let Some(interval) = self.receive_interval {
-            return self.is_batch_expected(interval).then(|| started_at + interval);
-        }
+        let interval = if started_at < self.carries_sends_until {
+            SEND_INTERVAL
+        } else {
+            self.receive_interval.max(self.get_push_interval())?
+        };
+        self.is_batch_expected(interval).then(|| started_at + interval)
+    }
+
+    fn get_push_interval(&self) -> Option<Duration> {
         let interval = self.scheduling_delay.saturating_sub(TOLERATED_SCHEDULING_DELAY) * SCHEDULING_DELAY_FACTOR;
-        ((is_carrying_sends || self.has_many_fragments) && self.is_batch_expected(MIN_MESSAGE_INTERVAL))
-            .then(|| started_at + interval.clamp(MIN_MESSAGE_INTERVAL, MAX_MESSAGE_INTERVAL))
+        self.has_many_fragments.then_some(interval.clamp(MIN_RECEIVE_INTERVAL, MAX_RECEIVE_INTERVAL))
     }
 
     /// Blocks the thread until `time`.
@@ -175,7 +178,7 @@ mod tests {
 
     #[test]
     fn pauses_on_a_fast_network_only_while_many_fragments_arrive() {
-        for (has_send_request, expected_ms) in [(false, [Some(2), None]), (true, [Some(2); 2])] {
+        for (has_send_request, expected_ms) in [(false, [Some(4), None]), (true, [Some(2); 2])] {
             let mut pacer = Pacer::new(drop);
             let intervals_ms = [200, 50].map(|fragment_count| {
                 let (now, input) =
@@ -189,16 +192,18 @@ mod tests {
 
     #[test]
     fn lengthens_pauses_only_after_sustained_scheduling_delays() {
-        for (delay_us, pause_count, expected_ms) in [(600, 1000, 2), (30_000_000, 1, 2), (850, 1000, 5), (5000, 20, 8)]
+        for (delay_us, pause_count, expected_ms) in [(500, 1000, 4), (30_000_000, 1, 4), (850, 1000, 8), (5000, 20, 12)]
         {
             let mut pacer = Pacer::new(drop);
             (0..pause_count).for_each(|_| pacer.record_scheduling_delay(Duration::from_micros(delay_us)));
             let intervals_ms = [500, 50, 500].map(|event_count| {
                 let now = pacer.period_start + MEASUREMENT_PERIOD;
-                pacer.record_input(InputCounts { event_count, fragment_count: 0 }, true, now, || Duration::ZERO);
+                pacer.record_input(InputCounts { event_count, fragment_count: event_count }, false, now, || {
+                    Duration::ZERO
+                });
                 pacer.get_next_iteration_time(now).map(|time| (time - now).as_millis())
             });
-            assert_eq!(intervals_ms, [Some(expected_ms), None, Some(2)]);
+            assert_eq!(intervals_ms, [Some(expected_ms), None, Some(4)]);
         }
     }
 
