@@ -30,8 +30,11 @@ const GAIN_PER_SECOND: f64 = 0.8;
 const PROPORTIONAL_DELAY_RATIO: f64 = 1.5;
 /// Longer delays, as a multiple of the target, reduce the base probability no faster.
 const MAX_DELAY_RATIO: f64 = 2.0;
-/// The queueing delay is the median of this many samples, so that one pause of the process refuses nobody.
+/// The queueing delay is the median of this many samples, so that one pause of the process has no lasting effect.
 const WINDOW_LENGTH: usize = 3;
+/// The late arrivals above which one overdue sample counts as overload. Waiting for the median would admit several
+/// seconds of work at the start of a burst.
+const MAX_LATE_ARRIVAL_COUNT: usize = 16;
 const BUSY_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval of an idle controller until it has seen [`MIN_EVENTS_PER_IDLE_SAMPLE`] sessions or iterations of the
@@ -49,11 +52,18 @@ struct Controller {
     /// The integral term, which converges to the share of the arrivals that the relay can serve.
     base_probability: f64,
     target_delay: Duration,
+    /// The sessions that have arrived while the next sample was overdue by more than `target_delay`.
+    late_arrival_count: usize,
 }
 
 impl Controller {
     fn new() -> Self {
-        Self { delays: MedianFilter::default(), base_probability: 1.0, target_delay: RECEIVE_TARGET_DELAY }
+        Self {
+            delays: MedianFilter::default(),
+            base_probability: 1.0,
+            late_arrival_count: 0,
+            target_delay: RECEIVE_TARGET_DELAY,
+        }
     }
 
     fn get_queueing_delay(&self) -> Duration {
@@ -69,11 +79,18 @@ impl Controller {
         let factor = (GAIN_PER_SECOND * elapsed_s * (1.0 - ratio.min(MAX_DELAY_RATIO))).exp();
         self.base_probability = (self.base_probability * factor).clamp(MIN_ADMISSION_PROBABILITY, 1.0);
         self.target_delay = target_delay;
+        self.late_arrival_count = 0;
+    }
+
+    /// Records the arrival of a session, and returns the probability of admitting it.
+    fn record_arrival(&mut self, overdue_time: Duration) -> f64 {
+        self.late_arrival_count += usize::from(overdue_time > self.target_delay);
+        self.get_admission_probability(overdue_time)
     }
 
     /// `overdue_time` is the lateness of the next sample so far. It limits what a burst adds before that sample.
     fn get_admission_probability(&self, overdue_time: Duration) -> f64 {
-        let was_late = !self.delays.samples()[0].is_zero();
+        let was_late = !self.delays.samples()[0].is_zero() || self.late_arrival_count > MAX_LATE_ARRIVAL_COUNT;
         let delay = self.get_queueing_delay().max(if was_late { overdue_time } else { Duration::ZERO });
         let ratio = delay.div_duration_f64(self.target_delay) / PROPORTIONAL_DELAY_RATIO;
         MIN_ADMISSION_PROBABILITY.max(self.base_probability / ratio.max(1.0).powi(2))
@@ -136,7 +153,7 @@ impl AdmissionControl {
         let mut state = self.state.lock();
         state.record_event();
         let AdmissionState { controller, next_sample_time, rng, .. } = &mut *state;
-        let probability = controller.get_admission_probability(next_sample_time.elapsed());
+        let probability = controller.record_arrival(next_sample_time.elapsed());
         if rng.random_bool(probability) {
             return Ok(());
         }
@@ -177,6 +194,7 @@ impl AdmissionControl {
         let (is_idle, activity) = {
             let mut state = self.state.lock();
             state.event_count = 0;
+            state.next_sample_time = Instant::now() + MAX_SAMPLE_INTERVAL;
             (state.controller.is_idle(), Arc::clone(&state.activity).notified_owned())
         };
         let start = Instant::now();
@@ -270,6 +288,16 @@ mod tests {
         assert_eq!(measure_interval(MIN_EVENTS_PER_IDLE_SAMPLE - 1).await, MAX_SAMPLE_INTERVAL);
         admission.state.lock().controller.add_sample(SEND_TARGET_DELAY, RECEIVE_TARGET_DELAY);
         assert_eq!(measure_interval(0).await, BUSY_SAMPLE_INTERVAL);
+    }
+
+    #[test]
+    fn limits_a_burst_before_its_first_sample() {
+        let (mut controller, overdue_time) = (Controller::new(), RECEIVE_TARGET_DELAY * 5);
+        assert!((0..1000).all(|_| controller.record_arrival(RECEIVE_TARGET_DELAY) >= 1.0));
+        assert!((0..MAX_LATE_ARRIVAL_COUNT).all(|_| controller.record_arrival(overdue_time) >= 1.0));
+        assert!(controller.record_arrival(overdue_time) < 0.1);
+        controller.add_sample(overdue_time, RECEIVE_TARGET_DELAY);
+        assert!(controller.record_arrival(Duration::ZERO) >= 1.0);
     }
 
     #[test]

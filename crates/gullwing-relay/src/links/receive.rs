@@ -16,8 +16,8 @@ use super::{LinkId, Links};
 
 /// The events after which one poll stops reading links, about 6 MB. The rest waits in the kernel.
 const MAX_EVENT_COUNT: usize = 4096;
-/// The datagrams that one poll reads.
-const MAX_DATAGRAM_COUNT: usize = 512;
+/// The datagrams that one poll reads. If hellos waited longer than TCP connections, clients would send both.
+const MAX_DATAGRAM_COUNT: usize = 2048;
 
 /// Input for the event loop.
 pub(crate) enum LinkEvent {
