@@ -51,7 +51,7 @@ What a dishonest recipient still gets for a token:
 Verifying a tombstone when it is first offered to a peer was not built. It would not restore the fragment, and the
 tombstone is in the digest long before that.
 
-## IFMA verification by default
+## IFMA verification by default, withdrawn
 
 The library was off because it is rated alpha and decided about every signature. It now sees only manifests and receipts.
 
@@ -65,7 +65,9 @@ data-dependent pointer computations that were found in its AVX-512 backend each 
 not an audit. Its version is pinned. It agreed with the portable library on 100,000 random batches, each valid and with
 one changed byte (`agrees_with_the_portable_verifier_on_random_batches`). Random inputs would not find a rare carry error.
 
-A processor without IFMA gains nothing from this.
+It was the default from 6a7c773, and is off again. Anyone can send a relay input for this library, a panic would stop every
+relay with IFMA at once, and a wrong acceptance would cost an honest relay its pay. That is too much for 9% on some processors.
+The second profile above has it on.
 
 ## Opening a full store
 

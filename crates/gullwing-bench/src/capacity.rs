@@ -70,9 +70,9 @@ pub struct CapacityOptions {
     /// Relays exchange cells over TCP only.
     #[arg(long)]
     no_datagram_links: bool,
-    /// Relays verify all signatures with the portable library, even on a processor with AVX-512 IFMA.
+    /// Relays verify manifests and receipts with the experimental AVX-512 IFMA library.
     #[arg(long)]
-    no_ifma_signature_verification: bool,
+    ifma_signature_verification: bool,
     /// Seeds the recipients and the payloads.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -136,7 +136,7 @@ fn configure_relays(options: &CapacityOptions, emulator: &Emulator, run_director
         let data_directory = run_directory.join(node.role.format_name());
         let config = RelayConfig {
             datagram_links: !options.no_datagram_links,
-            ifma_signature_verification: !options.no_ifma_signature_verification,
+            ifma_signature_verification: options.ifma_signature_verification,
             ..read_config(&data_directory)?
         };
         replace_file(&data_directory.join(CONFIG_FILE_NAME), config.to_commented_toml().as_bytes())?;

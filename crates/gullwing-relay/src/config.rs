@@ -32,8 +32,9 @@ pub struct RelayConfig {
     /// Whether the relay exchanges cells with other relays over UDP where it can. Without it each peer costs a TCP
     /// connection, and waits about half a second at first contact. See `journal/relay-links.md`.
     pub datagram_links: bool,
-    /// Whether manifests and receipts are verified in eight AVX-512 IFMA lanes, on a processor that has them. Without
-    /// it they take about three times as long, in the library that verifies all else. See `journal/storage-cpu.md`.
+    /// Whether manifests and receipts are verified in eight AVX-512 IFMA lanes, on a processor that has them. It saves
+    /// about 9% of a message's CPU time, and is off because its library is rated alpha. Turn it on for a relay that is
+    /// short of CPU. See `journal/storage-cpu.md`.
     pub ifma_signature_verification: bool,
 }
 
@@ -48,7 +49,7 @@ impl RelayConfig {
             bandwidth_limit_per_second: DEFAULT_BANDWIDTH_LIMIT,
             connection_limit: DEFAULT_CONNECTION_LIMIT,
             datagram_links: true,
-            ifma_signature_verification: true,
+            ifma_signature_verification: false,
         }
     }
 
