@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 pub use self::assignment::{Assignment, NodeFiles};
 pub use self::inspection::open_state_directory;
@@ -153,6 +154,8 @@ impl MachineState {
 pub struct Machine {
     state: Arc<MachineState>,
     tasks: JoinSet<()>,
+    supervisors: JoinSet<()>,
+    shutdown: CancellationToken,
 }
 
 impl Machine {
@@ -171,13 +174,15 @@ impl Machine {
             is_finished: AtomicBool::new(false),
         });
         stages.into_iter().for_each(|stages| state.set_stages(stages));
-        let mut machine = Self { state: Arc::clone(&state), tasks: JoinSet::new() };
+        let (mut supervisors, shutdown) = (JoinSet::new(), CancellationToken::new());
         for (node_index, (node, meter)) in node_indexes.into_iter().zip(&state.nodes) {
-            let (supervisor, name) =
-                (Supervisor::new(Arc::clone(&state), node_index, Arc::clone(meter)), node.role.format_name());
-            machine.spawn_task(async move { supervisor.run().await.context(name) });
+            let supervision = Supervisor::new(Arc::clone(&state), node_index, Arc::clone(meter)).run(shutdown.clone());
+            let (state, name) = (Arc::clone(&state), node.role.format_name());
+            supervisors.spawn(async move {
+                supervision.await.context(name).unwrap_or_else(|error| state.record_failure(&error))
+            });
         }
-        Ok(machine)
+        Ok(Self { state, tasks: JoinSet::new(), supervisors, shutdown })
     }
 
     /// Creates this machine's devices and their tokens, and records their history from t = 0.
@@ -202,18 +207,15 @@ impl Machine {
         });
     }
 
-    fn spawn_task(&mut self, task: impl Future<Output = anyhow::Result<()>> + Send + 'static) {
-        let state = Arc::clone(&self.state);
-        self.tasks.spawn(async move { task.await.unwrap_or_else(|error| state.record_failure(&error)) });
-    }
-
     /// Returns the state that the machine's tasks share.
     pub fn state(&self) -> &Arc<MachineState> {
         &self.state
     }
 
-    /// Kills every process.
+    /// Ends every process.
     pub async fn stop(mut self) {
         self.tasks.shutdown().await;
+        self.shutdown.cancel();
+        self.supervisors.join_all().await;
     }
 }

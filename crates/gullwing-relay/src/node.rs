@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
@@ -74,7 +75,13 @@ pub struct RelayInputs {
 }
 
 /// Runs a relay until `shutdown`, or until it has retired. Dropping the future stops the relay as a crash would.
-pub async fn run_node(inputs: RelayInputs, shutdown: CancellationToken) -> Result<(), RelayError> {
+// The box keeps the relay's machine code in this crate, so that a profile of one executable applies to the others.
+#[inline(never)]
+pub fn run_node(inputs: RelayInputs, shutdown: CancellationToken) -> BoxFuture<'static, Result<(), RelayError>> {
+    Box::pin(supervise_node(inputs, shutdown))
+}
+
+async fn supervise_node(inputs: RelayInputs, shutdown: CancellationToken) -> Result<(), RelayError> {
     let mut node = Node::open(inputs).await?;
     let event_loop = node.spawn_data_plane(shutdown.child_token()).await?;
     node.spawn_ledger_workers();

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::process::Child;
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 use super::{MachineState, count_cores};
 use crate::channel::Channel;
@@ -26,6 +27,7 @@ use crate::workload::EventKind;
 
 /// The CPU time that a relay's first start costs, for each relay of the network.
 const START_CPU_TIME_PER_PEER: Duration = Duration::from_micros(200);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the timeline requires of a node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -86,8 +88,18 @@ impl Supervisor {
         Self { machine, node_index, role, meter, stages, state: NodeState::Down(EventKind::Crash), process: None }
     }
 
-    /// Supervises the node until the future is dropped.
-    pub(super) async fn run(mut self) -> anyhow::Result<()> {
+    /// Supervises the node until `shutdown`. A running process then exits normally, which an instrumented build
+    /// needs in order to write its profile.
+    pub(super) async fn run(mut self, shutdown: CancellationToken) -> anyhow::Result<()> {
+        shutdown.run_until_cancelled(self.follow_timeline()).await.transpose()?;
+        if let (Some((mut child, channel)), NodeState::Running) = (self.process, self.state) {
+            drop(channel);
+            tokio::time::timeout(EXIT_TIMEOUT, child.wait()).await.ok();
+        }
+        Ok(())
+    }
+
+    async fn follow_timeline(&mut self) -> anyhow::Result<()> {
         let (emulator, mut stages) = (Arc::clone(&self.machine.emulator), self.stages.clone());
         let is_founder = self.role.to_relay().is_none_or(|instance| instance.generation == 0);
         if is_founder && stages.borrow().is_none() {

@@ -140,7 +140,7 @@ fn evict_page_cache(state_directory: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Starts the relay, measures it, and kills it.
+/// Starts the relay, measures it, and stops it.
 async fn measure_restart(
     case: &'static str,
     data_directory: &Path,
@@ -168,7 +168,8 @@ async fn measure_restart(
         tombstone_count: read_count("tombstones")?,
         receipt_count: read_count("receipts")?,
     };
-    relay.kill().await?;
+    crate::process::signal_child(&relay, rustix::process::Signal::TERM)?;
+    relay.wait().await?;
     Ok(restart)
 }
 
