@@ -22,7 +22,6 @@ mod session;
 mod sources;
 mod starvation;
 mod superseded;
-mod unconfirmed_deletions;
 
 use std::time::Duration;
 
@@ -99,15 +98,12 @@ impl Client {
     /// Returns the time until the next background poll, exponentially distributed with mean `mean_interval`. With a
     /// fixed period, a relay could recognize the client across days by the phase of its polls.
     ///
-    /// The delay is shorter if a deferred relay is due earlier, so a catch-up ends within 10 minutes. Its mean is a
-    /// minute, and then doubles, while the relays have not confirmed the deletion of a delivered message.
+    /// The delay is shorter if a deferred relay is due earlier, so a catch-up ends within 10 minutes.
     pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
         let mut rng = self.router().fork_rng();
         // The next poll reports a failure of the store.
-        let visits = self.list_deferred_visits().unwrap_or_default();
-        let retry_interval = self.get_deletion_retry_interval(&visits).unwrap_or_default();
-        let delay = draw_exponential_delay(&mut rng, mean_interval.min(retry_interval.unwrap_or(Duration::MAX)));
-        visits.iter().map(|visit| visit.delay).fold(delay, Duration::min)
+        let visit_delays = self.list_deferred_visits().unwrap_or_default().into_iter().map(|visit| visit.delay);
+        visit_delays.fold(draw_exponential_delay(&mut rng, mean_interval), Duration::min)
     }
 
     /// Returns how many envelopes were deleted unread because they did not decrypt or authenticate.

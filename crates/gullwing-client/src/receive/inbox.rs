@@ -103,12 +103,7 @@ pub(crate) fn commit_assembly(
             let receipt = record.issue_receipt(plan, relay, fragment.index)?;
             Some(ReceiptRecord { manifest: fragment.manifest.public.clone(), receipt })
         });
-        let mut entry =
-            Acknowledgement { receipt, ..Acknowledgement::new(assembly.id, relay, plan.address, &tombstone) };
-        // A fragment that is served again must not reset the backoff.
-        if !is_new && let Some(queued_entry) = ACKNOWLEDGEMENTS.get(transaction, &entry.key())? {
-            entry.retry = queued_entry.retry;
-        }
+        let entry = Acknowledgement { receipt, ..Acknowledgement::new(assembly.id, relay, plan.address, &tombstone) };
         ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
         assembly.acknowledgements.push(entry);
     }

@@ -281,6 +281,6 @@ impl Plan {
     }
 }
 
-pub(super) fn is_relay_active(directory: &DirectoryView, relay: RelayIndex) -> bool {
+fn is_relay_active(directory: &DirectoryView, relay: RelayIndex) -> bool {
     directory.get_relay(relay).is_some_and(RelayEntry::is_active)
 }

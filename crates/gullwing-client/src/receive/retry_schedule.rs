@@ -8,7 +8,7 @@ use gullwing_protocol::time::Timestamp;
 /// The delay doubles from one second to about 68 minutes.
 const MAX_EXPONENT: u8 = 12;
 
-/// Decides whether a poll includes a retry.
+/// Decides whether a poll includes a retry. It starts no poll, so it needs no jitter.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RetrySchedule {
     last_attempt: Timestamp,
@@ -18,12 +18,8 @@ pub(crate) struct RetrySchedule {
 impl RetrySchedule {
     /// Returns whether the delay has passed, or the clock has been set back.
     pub(crate) fn is_due(&self, now: Timestamp) -> bool {
-        let delay = Duration::from_secs(self.get_backoff_factor().into());
+        let delay = Duration::from_secs(1 << self.attempt_count.saturating_sub(1).min(MAX_EXPONENT));
         self.attempt_count == 0 || !(self.last_attempt..self.last_attempt + delay).contains(&now)
-    }
-
-    pub(crate) fn get_backoff_factor(&self) -> u32 {
-        1 << self.attempt_count.saturating_sub(1).min(MAX_EXPONENT)
     }
 
     pub(crate) fn record_attempt(&mut self, now: Timestamp) {

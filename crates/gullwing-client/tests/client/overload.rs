@@ -10,8 +10,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::device::{Device, find_route};
 use crate::network::{DAY, Faults, TestNetwork};
-use crate::receive::assert_acknowledged;
-use crate::storage::StorageFault;
 use crate::user::{User, create_conversation};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -52,32 +50,6 @@ async fn a_reported_queueing_delay_prevents_hedges() {
         Device::new(&network, 1).save_message(0).await;
         assert_eq!(network.lock().nodes.observations.len() > 5, has_hedges);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_slow_commit_does_not_repeat_acknowledgements() {
-    let (network, alice, bob) = create_conversation();
-    alice.save_text("bob", "text").await;
-    let slow_network = network.clone();
-    bob.set_event_handler(move |_| slow_network.lock().faults.queueing_delay = Duration::from_secs(1));
-    assert_eq!(bob.receive_texts(PollMode::Full).await, ["text"]);
-    assert_eq!(network.lock().nodes.storage.acknowledgement_count, 5);
-}
-
-#[tokio::test(start_paused = true)]
-async fn polls_early_until_a_deletion_is_confirmed() {
-    let (network, alice, bob) = create_conversation();
-    alice.save_text("bob", "text").await;
-    let holders: Vec<_> = network.lock().nodes.fragments.keys().copied().collect();
-    for (refusing_count, expected_delay_s) in [(5, 60.0), (5, 120.0), (2, 900.0), (0, 900.0)] {
-        let faults = holders[..refusing_count].iter().map(|&relay| (relay, StorageFault::RefusesAcknowledgements));
-        network.lock().nodes.storage.faults = faults.collect();
-        bob.run_poll(PollMode::Routine).await;
-        let delay = (0..400).map(|_| bob.draw_poll_delay(Duration::from_secs(900))).sum::<Duration>() / 400;
-        assert!((0.75..1.25).contains(&(delay.as_secs_f64() / expected_delay_s)), "{delay:?}");
-        sleep(delay).await;
-    }
-    assert_acknowledged(&network, 1);
 }
 
 #[tokio::test(start_paused = true)]
