@@ -301,11 +301,12 @@ mod tests {
     }
 
     #[test]
-    fn refuses_nobody_after_one_pause() {
-        let mut controller = Controller::new();
-        for delay_s in [30, 0, 0, 0, 0] {
-            assert!(controller.get_admission_probability(Duration::from_secs(delay_s)) >= 1.0);
-            controller.add_sample(Duration::from_secs(delay_s), RECEIVE_TARGET_DELAY);
+    fn one_pause_has_no_effect_after_its_sample() {
+        let (mut controller, pause) = (Controller::new(), Duration::from_secs(30));
+        (0..100).for_each(|_| _ = controller.record_arrival(pause));
+        for delay in [pause, Duration::ZERO, Duration::ZERO, Duration::ZERO] {
+            controller.add_sample(delay, RECEIVE_TARGET_DELAY);
+            assert!(controller.record_arrival(Duration::ZERO) >= 1.0);
         }
     }
 }
