@@ -111,7 +111,7 @@ connections used TCP, so slow guards get both handshakes. Two guesses did not ex
 - **Failing over at once on a refused session.** It replaced nine retries at the same guard, with which one guard could stall routine
   polls for 5 minutes. Staying on the guard delivered 1,685 and 1,333, against 1,581 and 1,426.
 - **A refusal over TCP teaches a client that datagrams are blocked.** Without that it delivered 1,542 against 1,421, in one run, and
-  sent more hellos on a network that does block them (`experiments/refusal-keeps-datagrams.patch`).
+  sent more hellos on a network that does block them.
 
 `rollover-overload.toml` on one machine at 9934c45 saved and delivered all 57,175 messages without a violation, in one run. The
 rollover p99 was 4.8 s, poll to delivered 44 s, and the schedule lag 558 ms. `churn.toml --settle` saved all 40,244 messages and
@@ -121,4 +121,80 @@ At ce4eec5 I ran `steady.toml` and `churn.toml --settle` at once, beside a linka
 machine. They lagged by 771 and 200 ms. The first had 153 unsaved and 340 `lost`, and the second 5 `late_deletion`. I did not trace
 them. One after the other they lagged by 3 ms, saved everything and had no violation.
 
-Not tried: a longer interval between the repetitions of a hello after a refusal.
+## Goodput at three and five times the load
+
+Counters every 4 s showed a second stable state. The start of the burst admitted about 3 s of work. Hellos then waited longer than
+TCP connections, because an iteration read 512 datagrams and accepted 1,024 connections. Every client fell back to TCP, took the
+refusal there as proof that UDP was blocked, and was refused about five times per poll. Those refusals kept the guards a second late.
+
+All runs had a drain of 12 s and ran on reserved cores of a machine with a load average of 60 to 110, mostly two at once. Identical
+code varied by a third. "In the burst" is receipts divided by five at 24 s; load 1 delivers 659 to 721.
+
+| Load 3, cumulative | In the burst | Delivered of 3,858 | Send p99, s |
+| --- | --- | --- | --- |
+| 541c15c | 49 | 1,280 | 3.5 |
+| The same with `--device-udp off` | 16 | 1,167 | 2.2 |
+| Routine polls fall back to TCP after four timeouts; a refusal does not count against UDP | 26 | 675 | 2.8 |
+| Slower repeated hellos and fourth guard, a refusal clears a guard's UDP failures, 4,096 datagrams per read, and the two rejected changes below | 315 | 2,189 | 1.5 |
+| 32 requests per iteration, and a still slower fourth guard | 615 | 2,594 | 0.77 |
+| 16 requests, and a fallback after eight timeouts | 701 | 2,931 | 0.69 |
+| As committed, with Noise handshakes and 512 datagrams | 836 | 3,411 | 0.65 |
+| The same with `--device-udp off` | 285 | 2,068 | 0.90 |
+
+One change at a time, from a variant with 32 requests that had 575 and 2,650. Each is one run, and within the noise except for the
+send p99 of 1.3 s with 128 requests, against 0.8 to 0.9 s.
+
+| Change | In the burst | Delivered | Outcome |
+| --- | --- | --- | --- |
+| 128 requests per iteration | 508 | 2,548 | 16, only while refusing, so other relays keep their batches |
+| Hellos repeated after one timeout | 483 | 2,522 | Four timeouts: a fifth fewer refusals |
+| Refusing guards do not report their target as the least delay | 646 | 2,828 | That report was rejected |
+| No slower fallback after a recent UDP answer, and no clearing by a refusal | 481 | 2,641 | The first was rejected: it slows a send after a change of network |
+| A target of 60 ms | 695 | 2,796 | Rejected: send p99 1.05 s |
+| A faster decrease and more idle samples | 632 | 2,945 | Not kept |
+
+**Wrong guess: the client's fallback timer is the cause.** By itself it gained nothing, because any fixed timer expires once a guard is
+a second late. The guard has to answer in time.
+
+Load 5 still collapsed, with 15 and 20 deliveries in the burst. Reading 2,048 datagrams, or a fallback after 16 timeouts, gave 157 to 435
+in five runs, and the one that I inspected still had guards that were 3 s late. Its guards had admitted 5,000 polls at the start, before their
+first late sample. With the limit of 16 late arrivals, twelve runs gave 380 to 871, although their devices lagged. Among those, the slower
+fallback, a slower next guard and an accept batch of 32 made no clear difference, and 2,048 datagrams gave 575 and 687 against 511 and 498.
+`docs/overload.md` has the final runs. At load 3 they deliver 72 to 103% of load 1 during the burst, while saving three times as many.
+
+The price: on a network that blocks UDP, a device's first routine poll takes 1,668 instead of 1,017 ms at the p99. Its first send is
+unchanged, at 938 against 964 ms. With 16,000 devices and 60 messages/s, the rollover p99 was 452 ms against 450 ms at 541c15c, and with
+silent relays 671 against 766 ms. Each is one run, and includes all other changes since that commit.
+
+## `lost` and `late_deletion` without enough CPU
+
+At 541c15c, with relays and devices starved together:
+
+| Run | Drain, s | `lost` | `late_deletion` |
+| --- | --- | --- | --- |
+| `burst.toml` on two contended cores, lag 12 s | 420 | 0 | 207 |
+| Two thirds of it, on one core for 44 s, lag 12 s | 1,100 | 0 | 0 |
+| A quarter of `churn.toml`, on one core for 70 s, lag 22 s | 130 | 0 | 0 |
+| `churn.toml` on four contended cores, whose devices never recovered, lag 76 s | 200 | 1,736 | 2,202 |
+
+Both are late, not permanent. In the second run 40 fragments remained at 360 s, and they disappeared along with new receipts until 1,008 s. So
+their acknowledgements had failed, no relay had a tombstone, and their recipients poll every 900 s. The third run left 215 of 7,918
+messages `pending`. That fits the loss of three holders while repair was starved, but I did not trace them one by one.
+
+**Withdrawn: an early poll for an unconfirmed deletion** (`experiments/early-poll-for-deletions.patch`). A review found that a sender can
+queue such tombstones at will, and so set the poll rate of all the recipient's mailboxes and link them.
+
+## The collapse of `capacity`
+
+Stalling every `fdatasync` during 450 ms of each second reproduces the refusal per message of `cost-by-role.md`. An acknowledgement
+timed out after 180 ms and moved to another middle. Its new channel had no authorization, so the relay did a key agreement, refused
+it, and then verified a third copy. Acknowledgements now wait four timeouts. One run each, with 3,000 mailboxes:
+
+| Per message | Refusals | Key agreements | Cells | Puts |
+| --- | --- | --- | --- | --- |
+| Before, without stalls | 0 | 4.4 | 49 | 5.1 |
+| Before | 0.94 | 7.7 | 64 | 7.0 |
+| After | 0 | 6.2 | 55 | 6.5 |
+
+The rate rose from 595 to 768 messages/s, but that build also had cheaper verification. Puts are still hedged on a slow disk, because a
+user waits for them.
