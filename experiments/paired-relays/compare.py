@@ -15,11 +15,11 @@ PHASE_NAMES = ["first poll", "poll", "idle", "saturated", "half rate"]
 MIN_CELL_COUNT = 800
 
 
-def get_variant_index(relay_index, run_index):
+def get_variant_index(relay_index: int, run_index: int) -> int:
     return (relay_index // CLASS_COUNT + run_index) % 2
 
 
-def measure_run(run_index):
+def measure_run(run_index: int) -> dict[tuple[str, str], list[float]]:
     """Returns the CPU microseconds per received cell of both variants, by phase and role."""
     variants = {
         f"VARIANT_relay-{index}.0": sys.argv[2 + get_variant_index(index, run_index)] for index in range(RELAY_COUNT)
@@ -28,7 +28,7 @@ def measure_run(run_index):
     process = subprocess.run(command, env=os.environ | variants, capture_output=True, text=True)
     assert process.stdout, process.stderr[-2000:]
     rows = [list(map(int, line.split()[3:])) for line in process.stderr.splitlines() if line.startswith("USAGE")]
-    totals = {}
+    totals: dict[tuple[str, str], list[list[float]]] = {}
     for phase_index, phase_name in enumerate(PHASE_NAMES):
         for index in range(RELAY_COUNT):
             start, end = (rows[(2 * phase_index + offset) * RELAY_COUNT + index] for offset in [0, 1])
