@@ -168,3 +168,92 @@ The last run had a drain of 120 s. Until the rollover it carried the fleet's pea
 642 ms. Then exactly ten machines, as many as simulated devices, saturated for two minutes, while the median machine was 20 to 30%
 busy. That fits the devices' hedging. They also had 40,000 devices per address, which exceeds the usual range of ephemeral UDP
 ports. The two were not separated, so the run does not show what the relays can carry.
+
+## The whole fleet on 223 machines
+
+Above 256 machines the network opens tunnels on demand, and one core has no reserve for them. So this run used fewer and larger
+machines, each with four or five agents of three relays. Two ninths of the 1,000 operators forward the polls, so 222 machines had about one each.
+
+### Rehearsals
+
+`fleet-peak.toml` scaled, one run per row. Each had a further machine for the services.
+
+| Commit | Machines × cores | Relays | Devices | Messages/s | Relays failing in the window | Rollover p99 / p99.9, ms | `lost` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 51afa88 | 5 × 8 | 60 | 80,000 | 174 | 20% | 1,075 / 1,869 | 0 |
+| 51afa88 | 24 × 6 | 324 | 432,000 | 940 | 4% | 630 / 833 | 0 |
+| 51afa88 | 24 × 6 | 3,000 | 200,000 | 1,800 | 4% | unfinished | 50,120 of 215,316 |
+| 9e226b0 | 66 × 4 | 3,000 | 150,000 | 750 | 3% | 976 / 2,043 | 0 |
+| 62b9fc8 | 222 × 8 | 3,000 | 4,000,000 | 8,700 | 3% | 964 / 1,373 | 0 |
+
+The second row has the last one's load per machine, and predicted its CPU within a third but not its tail. Both defects appeared only
+with 3,000 relays, so rehearse with the real number of relays and few devices too.
+
+**Redials without a backoff.** In the third row each machine had 125 relays. The two slowest never recovered from the catch-up at the
+start, although there was no client yet. Their tunnels carried about 40,000 packets a second and dropped up to 100,000, the round trip grew to
+100 s, and one had 200,000 TCP sockets. A relay replaced an unanswered link every 5 s, so above a round trip of 2.5 s no attempt
+could finish, and the attempts kept the queue full. The load then saturated the other machines too, and two more were failed after the window. The timeout now grows to 13 s
+while handshakes are slow (510a470). That run was not repeated, and there is still no backoff, which would delay the recovery from a partition.
+
+**A silent substitute.** In the fourth row `--slow-sends` showed sends of 2 to 21 s, often to the same storage relays. A substitute for
+a late put is alone on its path, so its silence was attributed to the middle. The rule for a single destination did not apply, because
+the late put counted as a second one. The client then tried other middles with a backoff, and not the next relay. In a small network some middle
+soon knows the failure and refuses, which hid this.
+
+| Undetected silent relays, of the list's 10 | Slowest combination before, ms | After (2b60f57) |
+| --- | --- | --- |
+| 1 | 880 | 880 |
+| 2 | 20,880 | 1,210 |
+| 3 | 21,210 | 1,540 |
+| 4 | 41,210 | 1,870 |
+| 5 | 41,540 | 20,550 |
+
+These are simulated times over TCP, for every combination. If the top five are all silent, nothing answers, and the client backs off as
+under overload. The change was not measured by itself on real machines.
+
+### The remaining miss
+
+| Interval, s | Stage | p99, ms | p99.9, ms | Sends above 900 ms |
+| --- | --- | --- | --- | --- |
+| 60–75 | Peak | about 500 | 884 | 0.05% |
+| 75–90 | Rollover window | 699 | 892 | 0.09% |
+| 90–100 | Seven machines fail | 1,100 | 1,649 | 3.9% |
+| 100–110 | | 992 | 1,345 | 2.0% |
+| 110–125 | | 847 | 1,111 | 0.7% |
+| 125–135 | Six return | 993 | 1,674 | 1.9% |
+
+The target allows 1% above 900 ms, and the window had 1.5%. The likely causes, which the run does not separate:
+
+- A relay learns of a failure only from its own requests. By arithmetic a senders' middle uses one storage relay every 8 s, and a guard one
+  middle every 13 s, which fits the decay. An undetected failure costs 730 or 850 ms on an ideal network.
+- The tunnels' p90 round trip rose from 5 to between 30 and 40 ms in the window, and the p99 rose by 200 ms before any failure. That is more than
+  those two cases have to spare. The 24-machine rehearsal had 8 ms at the same packet rate per machine.
+- Returning relays get a new link from most of their peers at once, and are used again while they are still slow. A paused and a partitioned
+  machine that I examined had a round trip of 2 s for 10 s, and 26,000 TCP sockets: the redials of the third rehearsal, on a smaller scale. 48 of
+  the window's 60 sends above 3 s are in its last 10 s.
+
+Not tried: probing an operator's other relays when one falls silent, and a shorter first hedge timeout. A dozen sends took over 3 s
+before the machines returned, up to 21 s, and the record does not show why. The largest utilization in the series is 100% from 95 to 125 s. That is
+probably an artefact of the paused agents, which recorded those intervals when they resumed. No machine with devices was above 85% when sampled.
+
+The run took 8 minutes of the machines' time: 150 s to start them, 20 s to copy the program, 37 s of setup, 200 s of load and drain,
+and 2 s for the last records. A destroyed machine delays the report by a minute, so the coordinator now logs when the others can be released.
+
+### The load generator at 20,000 devices per machine
+
+| Resource | Peak |
+| --- | --- |
+| UDP sockets | 16,000 per machine, or 2,000 per process |
+| Memory | 85 MiB per process of 2,500 devices, and 1.4 GB per machine with its relays |
+| Schedule lag, p99 | 5.7 ms, and no machine above 50 |
+
+I expected to run out of ephemeral ports, and widened their range to 49,000. The default of 28,000 would have sufficed, so
+`experiments/shared-udp-ports.patch` was not needed.
+
+The 2 s stalls of `client-datagrams.md` did not recur on any unsaturated machine, which includes the 1,600 device processes of the last run. Their
+cause is still unknown. `rollover.toml` confined to eight cores saturates them and lags by 2.9 s, so a shortage of CPU has that symptom. A
+real-time process on the development machine saw no pause above 0.15 s in 55 minutes, which does not support the guess that the
+whole machine stops. The report now has `longest_machine_stall_ms` to tell the two apart.
+
+At 900 relays the devices' second largest symbol, at 5.8%, was a loop around the binary search for a relay's entry. I took all of it for the
+search. With a hash table it has 3.8%, and the functions that look up operators fell from 9.1 to 6.5% together, in one profile each.

@@ -16,8 +16,8 @@ DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 POLL_STAGE, FIRST_MESSAGE_STAGE, MESSAGE_STAGE = range(10, 30), range(30, 40), range(70, 110)
 DRAIN_END = 120
 MAX_COST_RATIO = 1.5
-# The stages of workloads/fleet.toml, in seconds.
-WARMUP_END, PEAK_STAGE, ROLLOVER_WINDOW = 60, (240, 720), (480, 540)
+# The stages of workloads/fleet-peak.toml, and the machine faults of its run, in seconds.
+WARMUP_END, ROLLOVER_WINDOW, FAULT_INTERVAL, LOAD_END = 60, (75, 135), (91, 128), 140
 # The same for workloads/rollover.toml.
 SMALL_WARMUP_END, SMALL_ROLLOVER_WINDOW = 15, (50, 110)
 TARGET_P99_MS = 900
@@ -89,13 +89,15 @@ def plot_fleet() -> None:
         (latency_axes, "latency", "send_to_saved", ["p50", "p99"]),
         (load_axes, "load", "machine_utilization", ["p50", "p95", "max"]),
     ]:
-        rows = [row for row in read_rows(DOCS_DIRECTORY / f"data/fleet/{name}.jsonl") if row["time_s"] >= WARMUP_END]
-        axes.axvspan(*PEAK_STAGE, color="0.95")
-        axes.axvspan(*ROLLOVER_WINDOW, color="0.85")
+        rows = [row for row in read_rows(DOCS_DIRECTORY / f"data/fleet/{name}.jsonl") if row["time_s"] < LOAD_END]
+        axes.axvspan(*ROLLOVER_WINDOW, color="0.95")
+        axes.axvspan(*FAULT_INTERVAL, color="0.85")
+        axes.axvline(WARMUP_END, color="0.5", linestyle="--", lw=1)
         for percentile in percentiles:
             axes.plot([row["time_s"] for row in rows], [row[field][percentile] for row in rows], label=percentile, lw=1)
     latency_axes.axhline(TARGET_P99_MS, color="black", linestyle=":", label="p99 target")
-    latency_axes.set(ylabel="send to saved (ms)", ylim=(0, None), title="light: peak load, dark: rollover window")
+    latency_axes.set(ylabel="send to saved (ms)", ylim=(0, None))
+    latency_axes.set_title("dashed: end of the warm-up, light: rollover window, dark: 7 machines down")
     load_axes.set(xlabel="time (s)", ylabel="machine utilization", ylim=(0, 1.02))
     for axes in figure.axes:
         axes.legend(loc="lower left", ncols=3)
