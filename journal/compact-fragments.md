@@ -93,6 +93,10 @@ The send guard's figures moved by less than a point. `linkability --skip-control
 The first run gave a cover detection of 0.62. The instrument took five long cells for one envelope, which now has three, so it
 selected irregular bursts. It now counts fragments, and treats a layer of over 700 bytes as one, not only of over 1,000.
 
+A model review found that a subscription's fallback requested its cover pushes again. They then came twice, once in each form,
+while a real push came once, so a guard could tell them apart. A cover push now follows the channel's current lease, and the
+fallback requests none.
+
 ## Not built
 
 Five acknowledgements in one cell need 27 bytes less in each, and would save about 330 bytes per envelope.

@@ -66,6 +66,12 @@ impl CoverRequest {
         }
     }
 
+    /// Returns a request for only the padding of the page.
+    #[must_use]
+    pub fn without_pushes(self) -> Self {
+        Self { push_delays_ms: [0; _], ..self }
+    }
+
     /// Returns the envelope indexes that pad a page with `fragment_count` real fragments.
     pub fn list_page_padding(self, fragment_count: usize) -> impl ExactSizeIterator<Item = u8> {
         (0..self.min_page_length.min(MAX_PADDED_PAGE_LENGTH)).skip(fragment_count)

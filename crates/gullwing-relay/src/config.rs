@@ -33,8 +33,8 @@ pub struct RelayConfig {
     /// connection, and waits about half a second at first contact. See `journal/relay-links.md`.
     pub datagram_links: bool,
     /// Whether manifests and receipts are verified in eight AVX-512 IFMA lanes, on a processor that has them. It saves
-    /// about 9% of a message's CPU time, and is off because its library is rated alpha. Turn it on for a relay that is
-    /// short of CPU. See `journal/storage-cpu.md`.
+    /// about 9% of a message's CPU time, and is off because its library is rated alpha: a defect could fail a claim.
+    /// Turn it on in a test network, or once the library is stable. See `journal/storage-cpu.md`.
     pub ifma_signature_verification: bool,
 }
 

@@ -28,7 +28,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::commit::{CommittedResponses, GroupCommit};
-use self::delayed_responses::DelayedResponses;
+use self::delayed_responses::{DelayedResponse, DelayedResponses};
 use self::operation::{Authorization, Operation, RequestChecker, prepare_acknowledged_receipt};
 use self::subscriptions::Subscriptions;
 use crate::channels::{ChannelHandle, Channels};
@@ -194,11 +194,11 @@ impl MailboxService {
                 let route = FragmentRoute { request: id, form };
                 self.send_page(context, route, &mailbox, start, limit, cover)?;
                 if lease_s > 0 {
-                    let duration = Duration::from_secs(lease_s.into());
-                    self.subscriptions.add_lease((mailbox.epoch, mailbox.address), route, duration, context.now);
+                    let (mailbox, duration) = ((mailbox.epoch, mailbox.address), Duration::from_secs(lease_s.into()));
+                    self.subscriptions.add_lease(mailbox, route, duration, context.now);
                     for (delay, envelope_index) in cover.list_pushes() {
-                        let fragment = form.build_cover(envelope_index, context.directory.parameters().coding);
-                        self.delayed_responses.insert(context.now + delay, id, Response::Push(fragment));
+                        let push = DelayedResponse::Push { mailbox, envelope_index };
+                        self.delayed_responses.insert(context.now + delay, id, push);
                     }
                 }
             }
@@ -210,7 +210,11 @@ impl MailboxService {
                 self.finish_authorization(id, authorization)?;
                 if self.commit.is_idle() {
                     // A commit without a write would end at once, which the guard could measure.
-                    self.delayed_responses.insert(context.now + self.commit.last_duration(), id, Response::Saved);
+                    self.delayed_responses.insert(
+                        context.now + self.commit.last_duration(),
+                        id,
+                        DelayedResponse::Saved,
+                    );
                 } else {
                     self.commit.defer_response(id, Response::Saved);
                 }
@@ -335,7 +339,16 @@ impl MailboxService {
 
     pub(crate) fn send_delayed_responses(&mut self, context: &mut RelayContext) {
         while let Some((id, response)) = self.delayed_responses.pop_due_response(context.now) {
-            self.send_response(context, id, response);
+            match response {
+                DelayedResponse::Saved => self.send_response(context, id, Response::Saved),
+                DelayedResponse::Push { mailbox, envelope_index } => {
+                    let is_own_route = |route: &FragmentRoute| route.request.channel == id.channel;
+                    let route = self.subscriptions.get_subscribers(mailbox, context.now).find(is_own_route);
+                    let Some(FragmentRoute { request, form }) = route else { continue };
+                    let fragment = form.build_cover(envelope_index, context.directory.parameters().coding);
+                    self.send_response(context, request, Response::Push(fragment));
+                }
+            }
         }
     }
 

@@ -113,7 +113,12 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
 impl Source {
     pub(crate) fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan) {
         let (start, form, lease_s) = (self.cursor, self.form, if plan.is_subscription { LEASE_S } else { 0 });
-        let cover = if start == TokenPrefix::MIN { self.cover } else { CoverRequest::default() };
+        let cover = match form {
+            _ if start != TokenPrefix::MIN => CoverRequest::default(),
+            FragmentForm::Compact => self.cover,
+            // The relay still has the pushes that the compact fetch requested.
+            FragmentForm::Full => self.cover.without_pushes(),
+        };
         let build_request =
             move |authorization| Request::Fetch { authorization, start, limit: PAGE_LENGTH, lease_s, cover, form };
         let request_id = submit_authorized_request(exchange, plan, self.relay, build_request);

@@ -7,7 +7,8 @@ use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::routing::RoutingOptions;
 use gullwing_client::store::MemoryStore;
 use gullwing_protocol::directory::RelayIndex;
-use tokio::time::sleep;
+use gullwing_protocol::request::FragmentForm;
+use tokio::time::{sleep, timeout};
 
 use crate::network::{HOUR, TestNetwork};
 use crate::storage::StorageFault;
@@ -109,4 +110,15 @@ async fn withheld_answers_cause_the_same_fetches_for_cover_as_for_a_message() {
         fetch_counts.push((storage.fetch_count, storage.full_fetch_count));
     }
     assert_eq!(fetch_counts, [(9, 2); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fallback_does_not_request_the_cover_pushes_again() {
+    let (network, alice, bob) = create_conversation();
+    network.set_storage_fault(&alice.save_text("bob", "hello").await[..1], StorageFault::InventsEnvelopes);
+    let options = RoutingOptions { mean_cover_interval: Some(HOUR / 360), ..RoutingOptions::default() };
+    timeout(HOUR / 30, User::with_options(&network, bob.store.clone(), 3, options).follow()).await.unwrap_err();
+    let storage = &network.lock().nodes.storage;
+    assert!(storage.full_fetch_count > 0 && storage.cover_push_forms.contains(&FragmentForm::Compact));
+    assert!(!storage.cover_push_forms.contains(&FragmentForm::Full));
 }

@@ -53,6 +53,16 @@ async fn a_reported_queueing_delay_prevents_hedges() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_commit_does_not_repeat_acknowledgements() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "text").await;
+    let slow_network = network.clone();
+    bob.set_event_handler(move |_| slow_network.lock().faults.queueing_delay = Duration::from_secs(1));
+    assert_eq!(bob.receive_texts(PollMode::Full).await, ["text"]);
+    assert_eq!(network.lock().nodes.storage.acknowledgement_count, 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn refused_connections_reduce_the_load_of_routine_polls_and_expose_no_new_guard() {
     let (network, alice, bob) = create_conversation();
     alice.save_text("bob", "text").await;

@@ -51,6 +51,8 @@ pub struct StorageState {
     /// Whether the relays pad pages. Without that, request counts are exact.
     pub serves_cover: bool,
     pub cover_acknowledgement_count: usize,
+    /// The form of the fetch that requested each cover push.
+    pub cover_push_forms: Vec<FragmentForm>,
     pub acknowledgement_count: usize,
 }
 
@@ -126,6 +128,7 @@ impl Nodes {
         time: Timestamp,
     ) -> Vec<Response> {
         self.storage.fetch_count += 1;
+        self.storage.cover_push_forms.extend(cover.list_pushes().map(|_| form));
         self.storage.full_fetch_count += usize::from(form == FragmentForm::Full);
         self.storage.fetched_epochs.entry(relay).or_default().insert(mailbox.epoch);
         let stored = self

@@ -81,6 +81,25 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
 }
 
 #[tokio::test]
+async fn pushes_cover_in_the_form_of_the_latest_lease() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    circuit.fetch_fragments(&mailbox.key).await;
+    let cover = CoverRequest::new(0, [std::time::Duration::from_secs(3)]);
+    for (form, cover) in [(FragmentForm::Compact, cover), (FragmentForm::Full, cover.without_pushes())] {
+        let (authorization, start) = (circuit.sign_authorization(&mailbox.key), TokenPrefix::MIN);
+        circuit.send_request(&Request::Fetch { authorization, start, limit: 8, lease_s: 60, cover, form }).await;
+    }
+    for _ in 0..2 {
+        assert!(matches!(circuit.receive_response().await, Ok(Response::FetchEnd { fragment_count: 0, .. })));
+    }
+    let (_, envelope_index) = cover.list_pushes().next().unwrap();
+    let fragment = FragmentForm::Full.build_cover(envelope_index, Coding { required_count: 3, fragment_count: 5 });
+    assert_eq!(circuit.receive_response().await, Ok(Response::Push(fragment)));
+}
+
+#[tokio::test]
 async fn refuses_a_corrupt_fragment_and_a_put_outside_the_preference_list() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     let mailbox = target.create_mailbox();
