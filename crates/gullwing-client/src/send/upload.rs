@@ -14,6 +14,10 @@ use super::{OutgoingMessage, PutError, Saved, SendError, is_accepting_puts};
 use crate::routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router};
 use crate::store::{Store, StoreError};
 
+/// A preference list with more spare relays than this keeps the last one from hedges. A late put is often stored
+/// nonetheless, and only a relay without a fragment of the envelope can repair it.
+const MIN_HEDGE_COUNT: usize = 2;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct FragmentPosition {
     envelope_index: usize,
@@ -176,9 +180,14 @@ impl<'a> Upload<'a> {
                 && !self.failures.contains(&(envelope_index, relay.index))
                 && envelope_puts().all(|put| put.relay.index != relay.index)
         });
-        let last_resort = idle_relays.clone().next().filter(|_| envelope_puts().all(|put| put.position != position));
+        let is_hedge = envelope_puts().any(|put| put.position == position);
+        let unused_count =
+            self.candidates.iter().filter(|relay| envelope.get_assignment(relay.index).is_none()).count();
+        let has_reserve = self.candidates.len() > usize::from(self.coding.fragment_count) + MIN_HEDGE_COUNT;
+        let allows_unused = unused_count > usize::from(is_hedge && has_reserve);
+        let last_resort = idle_relays.clone().next().filter(|_| !is_hedge);
         idle_relays
-            .find(|relay| envelope.get_assignment(relay.index).is_none_or(|index| index == fragment_index))
+            .find(|relay| envelope.get_assignment(relay.index).map_or(allows_unused, |index| index == fragment_index))
             .or(last_resort)
     }
 

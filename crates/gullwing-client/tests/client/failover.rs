@@ -88,6 +88,14 @@ async fn each_silent_substitute_costs_one_hedge_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_last_spare_relay_replaces_only_failed_puts() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let (_, other_spares) = route.preference_list[5..].split_last().unwrap();
+    network.lock().faults.silent_relays.extend(other_spares.iter().chain(&route.preference_list[..1]));
+    assert_eq!(Device::new(&network, 1).save_message(0).await.as_millis(), 21_870);
+}
+
+#[tokio::test(start_paused = true)]
 async fn leaves_a_guard_that_goes_silent_on_an_open_link() {
     let (route, network) = (find_route().await, TestNetwork::new());
     let device = Device::new(&network, 2);
