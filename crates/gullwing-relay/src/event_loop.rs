@@ -104,9 +104,9 @@ impl EventLoop {
             }
             self.run_iteration(&mut events, pacer.as_mut());
             let pause = pacer
-                .as_mut()
+                .as_ref()
                 .filter(|_| !self.has_backlog())
-                .and_then(|pacer| Some((pacer.get_next_iteration_time(self.context.now)?, pacer)));
+                .and_then(|pacer| Some((pacer.sleep_thread, pacer.get_next_iteration_time(self.context.now)?)));
             if pause.is_some() {
                 // The answers of a commit that ends at once share their packets with the iteration's other cells.
                 while let Some(responses) = self.mailboxes.wait_for_commit().now_or_never() {
@@ -114,10 +114,10 @@ impl EventLoop {
                 }
             }
             self.context.links.flush_cells(&self.context.directory, self.context.now);
-            if let Some((time, pacer)) = pause {
+            if let Some((sleep_thread, time)) = pause {
                 // The other tasks run before the pause, and the runtime polls the sockets after it.
                 tokio::task::yield_now().await;
-                pacer.pause_until(time);
+                sleep_thread(time - Instant::now());
                 tokio::task::yield_now().await;
             }
         }

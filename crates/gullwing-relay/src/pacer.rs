@@ -2,7 +2,7 @@
 //!
 //! Below saturation each packet would otherwise wake the thread with cold caches, and have its own write, signature
 //! equation and commit. The whole thread sleeps, because one that waits for its sockets is woken by every packet.
-//! `journal/poll-cpu.md` and `journal/wake-up-cost.md` have the gain and the cost in latency.
+//! `journal/poll-cpu.md` has the gain and the cost in latency.
 
 use std::time::Duration;
 
@@ -10,12 +10,6 @@ use tokio::time::Instant;
 
 /// The time between two paced iterations, and so the most that one hop is delayed, on a relay that carries sends.
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
-/// On a fast network, the interval for pushes is this multiple of the scheduling delay beyond
-/// [`TOLERATED_SCHEDULING_DELAY`]. Long batches are worth their latency only while the machine lacks CPU time.
-const SCHEDULING_DELAY_FACTOR: u32 = 16;
-const TOLERATED_SCHEDULING_DELAY: Duration = Duration::from_micros(300);
-/// The number of pauses over which the scheduling delay is smoothed.
-const SMOOTHING_LENGTH: u32 = 64;
 /// The longest interval of a relay that has seen no sender's request for [`SEND_IDLE_TIMEOUT`]. A poll waits up to
 /// five times, which together must not exceed the margin of a client's hedge timer.
 const MAX_RECEIVE_INTERVAL: Duration = Duration::from_millis(12);
@@ -29,7 +23,7 @@ const MIN_BATCH_LENGTH: f64 = 2.0;
 /// The interval without sends is at most the round-trip time between relays divided by this. On a fast network,
 /// pauses would otherwise throttle clients that wait for each answer, and with them the batches.
 const ROUND_TRIP_DIVISOR: u32 = 4;
-/// The received fragments per second from which a relay pauses, and defers polls, on any network. Unlike polls, pushes
+/// The received fragments per second from which [`MAX_RECEIVE_INTERVAL`] applies on any network. Unlike polls, pushes
 /// arrive at the same rate however long they wait. See `journal/cost-by-role.md`.
 const BUSY_FRAGMENT_RATE: f64 = 1000.0;
 
@@ -45,17 +39,12 @@ pub(crate) struct InputCounts {
 }
 
 pub(crate) struct Pacer {
-    sleep_thread: ThreadSleep,
+    pub(crate) sleep_thread: ThreadSleep,
     period_start: Instant,
     input: InputCounts,
     /// The events per second of the last period.
     event_rate: f64,
-    /// Whether the last period reached [`BUSY_FRAGMENT_RATE`].
-    has_many_fragments: bool,
-    /// `None` on a fast network.
-    receive_interval: Option<Duration>,
-    /// The mean time from the scheduled end of a pause until the thread runs.
-    scheduling_delay: Duration,
+    receive_interval: Duration,
     carries_sends_until: Instant,
 }
 
@@ -67,9 +56,7 @@ impl Pacer {
             period_start: now,
             input: InputCounts::default(),
             event_rate: 0.0,
-            has_many_fragments: false,
-            receive_interval: None,
-            scheduling_delay: Duration::ZERO,
+            receive_interval: Duration::ZERO,
             carries_sends_until: now,
         }
     }
@@ -88,12 +75,13 @@ impl Pacer {
             let elapsed_time = now - std::mem::replace(&mut self.period_start, now);
             let InputCounts { event_count, fragment_count } = std::mem::take(&mut self.input);
             self.event_rate = event_count as f64 / elapsed_time.as_secs_f64();
-            self.has_many_fragments = fragment_count as f64 >= BUSY_FRAGMENT_RATE * elapsed_time.as_secs_f64();
-            let interval = MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR);
-            self.receive_interval = (interval >= MIN_RECEIVE_INTERVAL).then_some(interval);
-            if !self.has_many_fragments {
-                self.scheduling_delay = Duration::ZERO;
-            }
+            let is_busy = fragment_count as f64 >= BUSY_FRAGMENT_RATE * elapsed_time.as_secs_f64();
+            let interval = if is_busy {
+                MAX_RECEIVE_INTERVAL
+            } else {
+                MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR)
+            };
+            self.receive_interval = if interval < MIN_RECEIVE_INTERVAL { Duration::ZERO } else { interval };
         }
         if has_send_request {
             self.carries_sends_until = now + SEND_IDLE_TIMEOUT;
@@ -102,37 +90,14 @@ impl Pacer {
 
     /// Returns the time for which the iteration after the one at `started_at` waits, if it does.
     pub(crate) fn get_next_iteration_time(&self, started_at: Instant) -> Option<Instant> {
-        let interval = if started_at < self.carries_sends_until {
-            SEND_INTERVAL
-        } else {
-            self.receive_interval.max(self.get_push_interval())?
-        };
+        let interval = if started_at < self.carries_sends_until { SEND_INTERVAL } else { self.receive_interval };
         self.is_batch_expected(interval).then(|| started_at + interval)
-    }
-
-    fn get_push_interval(&self) -> Option<Duration> {
-        let interval = self.scheduling_delay.saturating_sub(TOLERATED_SCHEDULING_DELAY) * SCHEDULING_DELAY_FACTOR;
-        self.has_many_fragments.then_some(interval.clamp(MIN_RECEIVE_INTERVAL, MAX_RECEIVE_INTERVAL))
-    }
-
-    /// Blocks the thread until `time`.
-    pub(crate) fn pause_until(&mut self, time: Instant) {
-        if let Some(duration) = time.checked_duration_since(Instant::now()) {
-            (self.sleep_thread)(duration);
-            self.record_scheduling_delay(time.elapsed());
-        }
-    }
-
-    fn record_scheduling_delay(&mut self, delay: Duration) {
-        // The limit keeps one stop of the process from lengthening the pauses.
-        let sum = self.scheduling_delay * (SMOOTHING_LENGTH - 1) + delay.min(MAX_RECEIVE_INTERVAL);
-        self.scheduling_delay = sum / SMOOTHING_LENGTH;
     }
 
     /// Returns the interval at which a relay that cannot pause for that long reads polls, if it defers them.
     pub(crate) fn get_deferral_interval(&self, now: Instant) -> Option<Duration> {
-        let interval = if self.has_many_fragments { Some(MAX_RECEIVE_INTERVAL) } else { self.receive_interval };
-        interval.filter(|&interval| now < self.carries_sends_until && self.is_batch_expected(interval))
+        Some(self.receive_interval)
+            .filter(|&interval| now < self.carries_sends_until && self.is_batch_expected(interval))
     }
 
     fn is_batch_expected(&self, interval: Duration) -> bool {
@@ -178,7 +143,7 @@ mod tests {
 
     #[test]
     fn pauses_on_a_fast_network_only_while_many_fragments_arrive() {
-        for (has_send_request, expected_ms) in [(false, [Some(4), None]), (true, [Some(2); 2])] {
+        for (has_send_request, expected_ms) in [(false, [Some(12), None]), (true, [Some(2); 2])] {
             let mut pacer = Pacer::new(drop);
             let intervals_ms = [200, 50].map(|fragment_count| {
                 let (now, input) =
@@ -187,23 +152,6 @@ mod tests {
                 pacer.get_next_iteration_time(now).map(|time| (time - now).as_millis())
             });
             assert_eq!(intervals_ms, expected_ms);
-        }
-    }
-
-    #[test]
-    fn lengthens_pauses_only_after_sustained_scheduling_delays() {
-        for (delay_us, pause_count, expected_ms) in [(500, 1000, 4), (30_000_000, 1, 4), (850, 1000, 8), (5000, 20, 12)]
-        {
-            let mut pacer = Pacer::new(drop);
-            (0..pause_count).for_each(|_| pacer.record_scheduling_delay(Duration::from_micros(delay_us)));
-            let intervals_ms = [500, 50, 500].map(|event_count| {
-                let now = pacer.period_start + MEASUREMENT_PERIOD;
-                pacer.record_input(InputCounts { event_count, fragment_count: event_count }, false, now, || {
-                    Duration::ZERO
-                });
-                pacer.get_next_iteration_time(now).map(|time| (time - now).as_millis())
-            });
-            assert_eq!(intervals_ms, [Some(expected_ms), None, Some(4)]);
         }
     }
 
