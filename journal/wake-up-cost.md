@@ -60,7 +60,7 @@ A controller with no timer at all failed the admission test: a relay that is sta
 
 ## Pauses
 
-Pushes waited 12 ms at the middle and at the guard even at half of capacity. On a fast network they now wait 4 ms, and
+Pushes waited 12 ms at the middle and at the guard even at half of capacity. In one variant they wait 4 ms on a fast network, and
 up to 12 as the thread returns later from its pauses. That delay was about 0.3 ms at half of capacity, and 0.5 to 1.6 ms at saturation.
 
 Alternated runs of `capacity` with three server cores and 2,000 mailboxes. Latencies are at half the rate, in ms.
@@ -68,7 +68,7 @@ Alternated runs of `capacity` with three server cores and 2,000 mailboxes. Laten
 | Pauses | Messages per core-second | Saved p99 | Delivered p50 | Delivered p99 |
 | --- | --- | --- | --- | --- |
 | Pushes 12 ms | 653, 644\*, 584 | 43, 54, 32 | 27, 32, 26 | 55, 65, 47 |
-| Pushes 4 to 12 ms (**chosen**) | 738, 692, 528\* | 44, 119, 127 | 19, 29, 38 | 45, 151, 81 |
+| Pushes 4 to 12 ms | 738, 692, 528\* | 44, 119, 127 | 19, 29, 38 | 45, 151, 81 |
 | Pushes 12 ms, files in memory | 523\*, 775, 716 | 11, 25, 26 | 6, 24, 23 | 12, 41, 40 |
 | Pushes 4 to 12 ms, files in memory | 699, 737, 674 | 24, 29, 62 | 15, 15, 16 | 28, 33, 75 |
 | Pushes 12 ms, an earlier series | 875, 895, 738, 669 | 26, 30, 35, 35 | 24, 26, 26, 25 | 40, 46, 47, 49 |
@@ -76,9 +76,10 @@ Alternated runs of `capacity` with three server cores and 2,000 mailboxes. Laten
 
 \* The servers were not saturated; the run with 523 reached only 356 messages a second. The causes were not examined.
 
-The chosen variant lowers the median delivery by about 8 ms. Its effect on p99 is **not established**: three of its six runs
+That variant lowers the median delivery by about 8 ms. Its effect on p99 is **not established**: three of its six runs
 had a long tail, also in the saves, whose pauses it does not change. It may cost 5% at saturation. With files in memory
-it had 0.8 to 0.9 commits per message, against 0.6 to 0.7.
+it had 0.8 to 0.9 commits per message, against 0.6 to 0.7. It was **withdrawn** (`experiments/adaptive-push-interval.patch`)
+when [an idle machine](profile-guided-build.md#result) showed a longer tail too.
 
 Longer pauses for sends (`experiments/adaptive-send-interval.patch`) saved 19% on the senders' guards and middles, but nothing
 measurable in all, and exceeded the saved p99 of 38 ms.
