@@ -29,6 +29,7 @@ unreachable and had not expired by the erasure deadline. *Remaining* is what all
 | Local 12 | 908e6be | 5,574 | 5,566 | 5,566 | 0.25 / 4.5 s | 962 | 0 / 2 | 259 | 26,966 / 31,885 | Passed |
 | Local 13 | 108eafd | 937 | 937 | 937 | 0.17 / 0.61 s | 162 | 0 / 0 | 296 | 4,760 / 5,360 | Passed |
 | 37 machines, client sessions | 9934c45 | 6,671 | 6,671 | 6,671 | 0.21 / 26.9 s | 501 | 0 / 0 | 406 of 409 | 34,865 / 45,685 | Passed |
+| 37 machines, compact fragments | 446b314 | 6,704 | 6,704 | 6,704 | 0.21 / 37.4 s | 510 | 0 / 0 | 419 | 35,723 / 46,155 | Passed |
 
 No completed run lost, repeated, altered or misdelivered a message, and the balances always summed to the supply. Each
 unsaved send had returned no result, as is expected when its daemon is killed.
@@ -172,6 +173,90 @@ The rehearsal of `record-gap`, on loopback with 6 s epochs and no fault, printed
 recipients that got SIGKILL, and were in their histories. During a wait of at most 3 s, `receive` holds back committed messages to
 sort them, and a later call does not print them. SIGINT prints them. The check allows this, since a commit and a write to stdout
 cannot be atomic, but the interval is seconds long and the manual's "interrupting is safe" did not exclude SIGKILL.
+
+## Noise handshakes, compact fragments and shared manifests
+
+A fourth checker, who wrote none of the product, ran the release binaries of 446b314 through the promise check, the simulator and
+the load generator. No check, limit, workload or seed was changed. The promise check passed. **Two simulator seeds failed, and so did
+`churn.toml` on a quarter of its specified cores.** Everything together took about 30 core-hours on AMD EPYC machines.
+
+| New promise since 541c15c | Coverage |
+| --- | --- |
+| Noise sessions start despite loss, repeats, reordering and restarts | The packet faults and power losses, and four seeds in five. Not forged handshakes |
+| The puts of a lost manifest are sent again | The packet faults, by their outcome only |
+| A bad or incomplete compact fragment is fetched again in full | `corrupt-reads.toml`, the simulator and `check-gap`. Not invented fragments |
+| A silent substitute is replaced without a backoff | No check bounds the time of one send that tightly |
+| An owner's invalid tombstone affects only its own envelope | Not covered: all these recipients sign valid ones |
+| Goodput under overload | Not covered. `burst.toml --relay-core-count 1` ran, but its p99 of 715 ms shows no sustained overload |
+
+### The promise check
+
+The machines, the MTU, the load and the second network are those of the previous run. It ran once, and all 15 and 5 checks passed.
+
+| Seconds into the load | Fault |
+| --- | --- |
+| 0 to 29 | Of every machine's packets, 3% lost, 5% duplicated and 10% reordered |
+| 6, 296 | Power loss on all validators, the second time with a bare quorum |
+| 14 | Power loss on the issuer |
+| 21 to 54 | Two client machines without power |
+| 47, 125, 272 | Power loss on all relays |
+| 70 to 94 | A partition into halves across two rollovers, and one of the second network, with 2 validators and 8 daemons on each side |
+| 100 to 128 | A client machine paused |
+| 101 to 116 | A relay of each phase and a validator paused |
+| 129, 134 | A relay of each phase destroyed, then a validator |
+| 141 to 199 | UDP blocked on one client machine. Of another's packets, 10% lost, 5% duplicated and 20% reordered |
+| 173 to 199 | Two relays of each phase partitioned |
+| 350 to 383 | Second network: all but two storage relays paused across a rollover |
+
+- At the relays' first two power losses, 402 and 530 saved messages were undelivered, of which 13 and 18 had been saved in the
+  last second. All arrived within 15 s. No relay reported a fragment after the last heal.
+- The p99 of 37.4 s is mostly the pause: 97 of the 109 sends above the previous p99 are of the paused machine. 436 sends first
+  returned `pending`. After the first partition healed, the last pending sends of running clients took up to 11 s more, against 18 s.
+- The slowest sends under the last faults are slower than in the previous run: 4.2 s against 0.51 s with UDP blocked (599 sends, 366
+  datagrams dropped), 2.1 s against 0.48 s at 10% loss (622), and 1.2 s against 0.38 s on the unaffected machine (626). Each is one
+  run, with other partitioned relays, so the cause is not known.
+- The second network's 920 messages were each printed once, with 12 completed and 8 interrupted waits. All 38 incomplete seals were erased.
+
+### The simulator
+
+Seeds 0 to 9,999 had 106,190 faults. All 117,412 messages were saved, 117,261 were delivered, and 151 ended as `pending`.
+Two seeds report `unrepaired`. Both use 4-of-7 on a phase of ten relays, and end with six of the seven indexes, so no message was lost.
+
+| Seed | While sending | Later |
+| --- | --- | --- |
+| 464 | Inbound UDP is blocked at the middles. Relays 29, 2 and 26 store a substitute put, but most of their acknowledgements are dropped. All three end with a copy of index 2 | The holder of index 6 is replaced by a relay that joins another phase |
+| 9063, two envelopes | Inbound UDP is blocked at 16 relays. The three spare relays get substitute puts, and end with copies of indexes 0, 1 and 3 | The holder of index 6 is wiped, and rebuilds index 5, whose holder is down and later returns with it |
+
+The second row's repair is inferred from the faults and the final holders. In both seeds no relay is left that may take index 6. That is
+the limit which `docs/replication.md` attributes to repeated outages, but here one send used up every spare relay:
+`submit_missing_fragments` had no limit on substitutes. Neither its rule nor the replication module had changed, and both seeds pass on
+the build from before these changes. Any change of timing gives a seed another history, so 2 failures against 0 do not show that the
+new hedging made this more frequent. 5660489 is meant to fix it, and is not covered by these runs.
+
+### The load generator
+
+Each run was on the loopback of one 8-core machine unless stated, and the fault workloads ran two at a time.
+
+| Workload | Schedule lag, p99 | Result |
+| --- | --- | --- |
+| All 17 of `faults/`, with `--settle` | 3 to 34 ms | Every message saved and delivered, credit in each, no violation |
+| `burst.toml --relay-core-count 1` | 2 ms | 3,858 of 3,858 delivered, no violation |
+| `steady.toml` | 247 ms | 119,777 of 119,777 delivered, no violation. The latencies are not comparable |
+| `churn.toml --settle` | 4,375 ms | **Failed:** of 40,244 messages, 126 unsaved and 1,627 `lost`; 1,104 `late_deletion` |
+| The same on four machines, for its specified 32 cores, run once after that failure | 33 ms | All saved, 40,124 delivered, 120 pending, 133,941 fragments credited, no violation |
+
+The failed run's machine was saturated at every rollover. To see whether that failure is new, four 8-core machines then each ran the
+build from before these changes and 446b314, two in each order. A first attempt did not start, because agents still had its port.
+
+| Machine | Lag, before / after | Unsaved | `lost` | `late_deletion` |
+| --- | --- | --- | --- | --- |
+| 1 | 7.8 / 4.6 s | 2,172 / 179 | 3,957 / 1,432 | 3,483 / 1,708 |
+| 2 | 6.9 / 5.3 s | 1,081 / 470 | 2,900 / 1,879 | 1,594 / 1,280 |
+| 3 | 4.2 / 1.9 s | 382 / 0 | 1,604 / 5 | 1,962 / 1 |
+| 4 | 8.3 / 7.0 s | 3,401 / 1,284 | 4,284 / 3,194 | 4,683 / 2,266 |
+
+All eight failed, the newer build by less on every machine, and none had another kind of violation. `lost` grows with the lag, which
+suggests that those messages are only late. These runs do not prove that, since they end 20 s after the load.
 
 ## What failed, and why
 
