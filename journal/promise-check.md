@@ -231,7 +231,11 @@ The second row's repair is inferred from the faults and the final holders. In bo
 the limit which `docs/replication.md` attributes to repeated outages, but here one send used up every spare relay:
 `submit_missing_fragments` had no limit on substitutes. Neither its rule nor the replication module had changed, and both seeds pass on
 the build from before these changes. Any change of timing gives a seed another history, so 2 failures against 0 do not show that the
-new hedging made this more frequent. 5660489 is meant to fix it, and is not covered by these runs.
+new hedging made this more frequent.
+
+Since 5660489 a hedge does not take the last of three or more spare relays. Both seeds then passed, as did the other 9,998 and the 17 fault
+workloads. A send with five of its ten relays silent and undetected now takes 22 s. The cause is rarer but not gone: a put that
+times out may be stored too, and one spare relay repairs only one loss.
 
 ### The load generator
 

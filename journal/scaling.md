@@ -257,3 +257,14 @@ whole machine stops. The report now has `longest_machine_stall_ms` to tell the t
 
 At 900 relays the devices' second largest symbol, at 5.8%, was a loop around the binary search for a relay's entry. I took all of it for the
 search. With a hash table it has 3.8%, and the functions that look up operators fell from 9.1 to 6.5% together, in one profile each.
+
+## One machine, with Noise handshakes
+
+Medians of relay CPU in ms, at 60 and at 3,000 relays. The two series ran on different machines.
+
+| Commit | Poll | Message | First message | Largest ratios |
+| --- | --- | --- | --- | --- |
+| 9934c45 | 2.36, 2.39 | 9.06, 12.6 | 9.45, 17.7 | 1.05, 1.51, 1.88 |
+| 5660489 | 2.05, 2.51 | 10.9, 15.8 | 13.2, 17.7 | 1.22, 1.44, 1.34 |
+
+The ratios fell below 1.5 because the figures at 60 relays rose, within their noise. That is no evidence of a gain.
