@@ -27,6 +27,15 @@ An empty poll is 16% cheaper, and the gain per message is within the noise. Poll
 kept. It needs an LLVM tool and about ten minutes, so `cargo build --release` remains the default.
 
 The plain build's longer tail in the last column is why the [adaptive pause for pushes](wake-up-cost.md#pauses) was withdrawn.
+Without it, on another idle machine:
+
+| Plain build | Messages per core-second | Empty poll, µs | Saved p99 at half the rate, ms |
+| --- | --- | --- | --- |
+| 541c15c | 661, 708, 711 | 600, 665, 655 | 42, 38, 49 |
+| 8d33a78 | 738, 801, 794 | 570, 505, 550 | 34, 43, 28 |
+
+The tail is now shorter than that of 541c15c, but the gain per message is 12% and not 27%. So the adaptive pause may have helped
+throughput, against the earlier guess. The two variants were not alternated here. Only the last row waited for the deletion of hedged copies.
 
 ## Options
 
