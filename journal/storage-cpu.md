@@ -105,3 +105,5 @@ tombstone record grew from 128 to 136 bytes.
 - That RSA set up its key for each token. The key is parsed once, and the time is the multiplications and SHA-384.
 - That IFMA would reach its 5 µs per signature. It took 14. A commit covers about 20 signatures, in one or more
   equations, and an equation has the fixed cost of five single verifications.
+- That a warm restart would take 6.5 s. `full-store` on one core of an otherwise idle machine then gave 9.2 to 9.7 s, and 9.4 to
+  10.3 s cold. Its warm start follows a start that bypassed the page cache, so it probably reads the disk too.
