@@ -8,7 +8,17 @@ import unittest
 from datetime import timedelta
 from pathlib import Path
 
-from gullwing import Client, EventListener, GullwingError, Message, PollMode, Retirement, SendReport, SendStatus
+from gullwing import (
+    Client,
+    EventListener,
+    GullwingError,
+    Message,
+    MissingMessage,
+    PollMode,
+    Retirement,
+    SendReport,
+    SendStatus,
+)
 
 PASSPHRASE = "test passphrase"
 TIMEOUT = timedelta(seconds=60)
@@ -24,6 +34,9 @@ class QueueListener(EventListener):
 
     def on_delivered(self, message: Message) -> None:
         self.loop.call_soon_threadsafe(self.messages.put_nowait, message)
+
+    def on_missing(self, message: MissingMessage) -> None:
+        pass
 
     def on_waiting(self, duration: timedelta, may_deliver_messages: bool) -> None:
         pass

@@ -8,13 +8,15 @@ use gullwing_client::{ClientOptions, ContactLink, Event, Genesis, PollMode, Reti
 use tokio::sync::Notify;
 
 use crate::error::GullwingError;
-use crate::records::{Contact, Mailbox, Message, OutboxEntry, PollReport, SendReport};
+use crate::records::{Contact, Mailbox, Message, MissingMessage, OutboxEntry, PollReport, SendReport};
 
 /// Receives events right after their commit. Its methods must return quickly and must not throw.
 #[uniffi::export(with_foreign)]
 pub trait EventListener: Send + Sync {
     /// A message was added to the history.
     fn on_delivered(&self, message: Message);
+    /// A message is known to exist and can no longer arrive.
+    fn on_missing(&self, message: MissingMessage);
     /// A poll waits for `duration` before it asks the last relay. Without `may_deliver_messages`, only receipts and
     /// deletions are left.
     fn on_waiting(&self, duration: Duration, may_deliver_messages: bool);
@@ -125,6 +127,7 @@ impl Client {
     pub fn set_event_listener(&self, listener: Arc<dyn EventListener>) {
         self.inner.set_event_handler(move |event| match event {
             Event::Delivered(delivery) => listener.on_delivered(delivery.message.into()),
+            Event::Missing(message) => listener.on_missing(message.into()),
             Event::Saved(report) => listener.on_saved(report.into()),
             Event::Waiting(wait) => listener.on_waiting(wait.duration, wait.may_deliver_messages),
             Event::Pending(_) => {}

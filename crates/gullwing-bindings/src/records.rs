@@ -95,12 +95,37 @@ pub struct PollReport {
     pending_count: u64,
     /// Whether enough relays answered in time. If not, more messages may be waiting.
     is_complete: bool,
+    /// For an incomplete poll, when the first message that it may have missed expires.
+    retry_deadline: Option<SystemTime>,
+    /// The messages that this poll found to be lost.
+    missing: Vec<MissingMessage>,
 }
 
 impl From<gullwing_client::PollReport> for PollReport {
     fn from(report: gullwing_client::PollReport) -> Self {
         let delivered = report.delivered.into_iter().map(|delivery| delivery.message.into()).collect();
-        Self { delivered, pending_count: report.pending.len() as u64, is_complete: report.is_complete }
+        Self {
+            delivered,
+            pending_count: report.pending.len() as u64,
+            is_complete: report.is_complete,
+            retry_deadline: report.retry_deadline.map(|time| SystemTime::UNIX_EPOCH + Duration::from_millis(time.0)),
+            missing: report.missing.into_iter().map(Into::into).collect(),
+        }
+    }
+}
+
+/// A message that is known to exist, and can no longer arrive unless its sender sends it again.
+#[derive(uniffi::Record)]
+pub struct MissingMessage {
+    /// Absent unless one of its envelopes has been opened.
+    id: Option<String>,
+    /// The name of the sender, if it is known.
+    contact: Option<String>,
+}
+
+impl From<gullwing_client::MissingMessage> for MissingMessage {
+    fn from(message: gullwing_client::MissingMessage) -> Self {
+        Self { id: message.id.map(|id| id.to_string()), contact: message.contact }
     }
 }
 

@@ -16,6 +16,8 @@ pub enum Event {
     Delivered(Delivery),
     /// More of a message arrived, but not enough to rebuild it.
     Pending(PendingMessage),
+    /// A message is known to exist and can no longer arrive. Each is reported once.
+    Missing(MissingMessage),
     /// A message of the outbox was saved.
     Saved(SendReport),
     /// A poll waits before it asks relays that have just met the client in another role.
@@ -51,4 +53,15 @@ pub struct PendingMessage {
     pub available_count: usize,
     /// How many are needed.
     pub required_count: usize,
+}
+
+/// A message that is known to exist, and can no longer arrive unless its sender sends it again.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct MissingMessage {
+    /// The id, if one of its envelopes has been opened.
+    pub id: Option<MessageId>,
+    /// The name of the sender, if it is known.
+    pub contact: Option<String>,
+    /// The epoch in which it was sent, if it is known.
+    pub epoch: Option<Epoch>,
 }

@@ -50,7 +50,7 @@ pub use gullwing_protocol::voucher::Voucher;
 pub use self::client::{Client, ClientOptions};
 pub use self::contacts::Contact;
 pub use self::error::ClientError;
-pub use self::event::{Delivery, Event, OverlapWait, PendingMessage};
+pub use self::event::{Delivery, Event, MissingMessage, OverlapWait, PendingMessage};
 pub use self::history::{Message, MessageDirection};
 pub use self::mailboxes::{Mailbox, Retirement};
 pub use self::outbox::{EnvelopeReport, OutboxEntry, SendReport, SendStatus};

@@ -9,6 +9,7 @@ mod acknowledgements;
 mod assembler;
 mod cover;
 mod deferral;
+mod departures;
 mod follow;
 mod inbox;
 mod key_cache;
@@ -26,7 +27,7 @@ mod superseded;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::time::{Epoch, Timestamp};
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, timeout_at};
@@ -38,7 +39,7 @@ pub(crate) use self::poll_gate::PollGate;
 use self::progress::AddressId;
 use self::session::Session;
 use crate::client::compute_deadline;
-use crate::event::{Delivery, PendingMessage};
+use crate::event::{Delivery, Event, MissingMessage, PendingMessage};
 use crate::mailboxes::erase_expired_keys;
 use crate::outbox::UNCLAIMED_REPORTS;
 use crate::store::{StoreError, Table};
@@ -69,8 +70,12 @@ pub struct PollReport {
     pub delivered: Vec<Delivery>,
     /// The messages that cannot be rebuilt yet.
     pub pending: Vec<PendingMessage>,
-    /// Whether enough relays answered in time. If not, more messages may be waiting.
+    /// The messages that this call found to be lost.
+    pub missing: Vec<MissingMessage>,
+    /// Whether enough of the possible holders answered in time. If not, more messages may be waiting.
     pub is_complete: bool,
+    /// For an incomplete poll, when the first message that it may have missed expires.
+    pub retry_deadline: Option<Timestamp>,
     /// How many relays answered at all. If none did and the poll is incomplete, the network is unreachable.
     pub answer_count: usize,
 }
@@ -106,6 +111,21 @@ impl Client {
         visit_delays.fold(draw_exponential_delay(&mut rng, mean_interval), Duration::min)
     }
 
+    /// Returns when the oldest message expires that the polls so far may have missed. Poll again before then.
+    pub fn get_retry_deadline(&self) -> Result<Timestamp, ClientError> {
+        Ok(self.compute_retry_deadline(&self.read_plans()?))
+    }
+
+    fn compute_retry_deadline(&self, plans: &[Plan]) -> Timestamp {
+        let epochs = plans.iter().filter(|plan| plan.may_have_unseen_messages()).map(|plan| plan.address.epoch);
+        self.parameters().calendar.get_expiry(epochs.fold(self.router().get_current_epoch(), Epoch::min))
+    }
+
+    fn read_plans(&self) -> Result<Vec<Plan>, StoreError> {
+        let addresses = list_addresses(self, Purpose::Poll(PollMode::Routine))?.into_iter();
+        addresses.filter_map(|address| Plan::read(self, address, false).transpose()).collect()
+    }
+
     /// Returns how many envelopes were deleted unread because they did not decrypt or authenticate.
     pub fn count_discarded_envelopes(&self) -> Result<u64, ClientError> {
         Ok(self.store().read(inbox::count_discarded_envelopes)?)
@@ -120,7 +140,12 @@ impl Client {
             PollMode::Full | PollMode::Immediate => (Duration::MAX, timeout),
         };
         self.run_deferred_visits(mode, max_delay, visit_timeout, &mut report).await?;
+        let plans = self.read_plans()?;
+        report.is_complete &= !plans.iter().any(|plan| plan.departures.may_hide_messages);
+        report.retry_deadline = (!report.is_complete).then(|| self.compute_retry_deadline(&plans));
         report.pending = self.list_pending_messages()?;
+        report.missing.extend(self.report_lost_envelopes()?);
+        self.erase_expired_state()?;
         Ok(report)
     }
 
@@ -145,7 +170,6 @@ impl Client {
         if report.is_complete {
             permit.record_completion();
         }
-        self.erase_expired_state()?;
         Ok(report)
     }
 
@@ -173,7 +197,7 @@ impl Client {
             try_join_all(sessions.iter_mut().map(|session| session.fetch_messages(deadline, Duration::ZERO))).await?;
         report.delivered.extend(deliveries.into_iter().flatten());
         report.answer_count += sessions.iter().map(Session::count_answers).sum::<usize>();
-        report.is_complete = sessions.iter().all(Session::has_enough_answers);
+        report.is_complete = sessions.iter().all(Session::is_complete);
         // A phone suspends right after its poll, which would abort every directory download.
         timeout_at(deadline, self.router().wait_for_synchronization()).await.ok();
         let has_new_directory = self.router().get_directory().version() != directory.version();
@@ -202,10 +226,26 @@ impl Client {
         })
     }
 
+    /// Reports each envelope that was still pending when its address was closed or expired.
+    fn report_lost_envelopes(&self) -> Result<Vec<MissingMessage>, StoreError> {
+        let oldest_epoch = self.get_oldest_certified_epoch();
+        if self.store().read(|transaction| superseded::list_lost_envelopes(transaction, oldest_epoch))?.is_empty() {
+            return Ok(Vec::new());
+        }
+        let messages = self.store().write(|transaction| superseded::take_lost_envelopes(transaction, oldest_epoch))?;
+        messages.iter().for_each(|message| self.emit_event(|| Event::Missing(message.clone())));
+        Ok(messages)
+    }
+
+    /// Returns the oldest epoch that is retained by the clock or by the certified time.
+    fn get_oldest_certified_epoch(&self) -> Epoch {
+        let time = self.router().now().min(self.router().get_directory().timestamp());
+        self.parameters().calendar.get_oldest_retained_epoch(time)
+    }
+
     /// Erases the keys and records of expired epochs. Erasure is irreversible, so the certified time must agree.
     fn erase_expired_state(&self) -> Result<(), StoreError> {
-        let time = self.router().now().min(self.router().get_directory().timestamp());
-        let oldest_epoch = self.parameters().calendar.get_oldest_retained_epoch(time);
+        let oldest_epoch = self.get_oldest_certified_epoch();
         if self.store().read(|transaction| OLDEST_EPOCH.get(transaction, &()))?.unwrap_or_default() >= oldest_epoch {
             // This covers spent tokens, and an erasure that a crash interrupted.
             return self.store().purge_deleted_records();

@@ -145,7 +145,7 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
         Command::Invite(arguments) => block_on(contacts::print_invitation(context, arguments))?,
         Command::Contact(command) => block_on(contacts::run_contact_command(context, command))?,
         Command::Send(arguments) => return block_on(send::send_message(context, arguments)),
-        Command::Receive(arguments) => block_on(receive::receive_messages(context, arguments))?,
+        Command::Receive(arguments) => return block_on(receive::receive_messages(context, arguments)),
         Command::History(arguments) => block_on(history::run_history_command(context, arguments))?,
         Command::Outbox => block_on(send::print_outbox(context))?,
         Command::Mailbox { command } => return block_on(mailbox::run_mailbox_command(context, command)),

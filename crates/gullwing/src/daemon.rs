@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use self::connection::serve_connection;
 use self::json_rpc::build_notification;
 pub(crate) use self::socket::PrivateListener;
-use crate::records::{build_message_record, build_pending_record, build_send_record};
+use crate::records::{build_message_record, build_missing_record, build_pending_record, build_send_record};
 
 /// Further connections wait until one closes.
 const MAX_CONNECTION_COUNT: usize = 256;
@@ -57,6 +57,7 @@ fn convert_event(event: &Event) -> Value {
     match event {
         Event::Delivered(delivery) => build_notification("receive", build_message_record(&delivery.message)),
         Event::Pending(pending) => build_notification("receive", build_pending_record(pending)),
+        Event::Missing(missing) => build_notification("receive", build_missing_record(missing)),
         Event::Saved(report) => build_notification("saved", build_send_record(report)),
         Event::Waiting(wait) => build_notification(
             "waiting",

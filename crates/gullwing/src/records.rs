@@ -2,7 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use gullwing_client::{
-    Contact, Mailbox, Message, MessageDirection, OutboxEntry, PendingMessage, SendReport, SendStatus,
+    Contact, Mailbox, Message, MessageDirection, MissingMessage, OutboxEntry, PendingMessage, SendReport, SendStatus,
 };
 use gullwing_protocol::genesis::NetworkId;
 use serde_json::{Value, json};
@@ -44,6 +44,15 @@ pub(crate) fn build_pending_record(pending: &PendingMessage) -> Value {
         "available_count": pending.available_count,
         "required_count": pending.required_count,
     })
+}
+
+/// Returns an incoming message that can no longer arrive.
+pub(crate) fn build_missing_record(missing: &MissingMessage) -> Value {
+    let mut record = json!({"status": "missing", "id": missing.id, "epoch": missing.epoch});
+    if let Some(contact) = &missing.contact {
+        record["from"] = json!(contact);
+    }
+    record
 }
 
 /// Returns an entry of the outbox.

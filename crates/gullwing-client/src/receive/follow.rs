@@ -66,6 +66,7 @@ impl Client {
 
     async fn follow_addresses(&self) -> Result<Infallible, StoreError> {
         let list_open_addresses = || {
+            self.report_lost_envelopes()?;
             self.erase_expired_state()?;
             let addresses = list_addresses(self, Purpose::Follow)?.into_iter();
             Ok(addresses.filter(|&address| self.accepts_puts(address)).map(|address| (address, address)).collect())

@@ -12,6 +12,7 @@ use rand::RngExt as _;
 use super::PollMode;
 use super::acknowledgements::{ACKNOWLEDGEMENTS, Acknowledgement};
 use super::deferral::{DEFERRALS, Deferral};
+use super::departures::{Departures, find_departures};
 use super::progress::{AddressId, PROGRESS, Progress};
 use crate::Client;
 use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxRecord, MailboxSecrets};
@@ -65,6 +66,7 @@ pub(crate) struct Plan {
     pub placement: Arc<Placement>,
     pub now: Timestamp,
     pub progress: Progress,
+    pub(super) departures: Departures,
     /// The queued acknowledgements that are due.
     pub acknowledgements: Vec<Acknowledgement>,
     pub scope: Scope,
@@ -86,12 +88,8 @@ pub(crate) struct Plan {
 impl Plan {
     /// Returns `None` if there is nothing to send for `address`.
     pub(crate) fn load(client: &Client, address: AddressId, purpose: Purpose) -> Result<Option<Self>, StoreError> {
-        let (directory, now) = (client.router().get_directory(), client.router().now());
         let is_explicit = matches!(purpose, Purpose::Poll(PollMode::Full | PollMode::Immediate));
-        let plan = client
-            .store()
-            .read(|transaction| Self::read_state(client, transaction, address, directory, now, is_explicit))?;
-        let Some(mut plan) = plan else { return Ok(None) };
+        let Some(mut plan) = Self::read(client, address, is_explicit)? else { return Ok(None) };
         plan.is_subscription = purpose == Purpose::Follow && !plan.mailbox.is_published && !plan.is_past_cutoff();
         plan.scope = plan.select_scope(client.router().fork_rng().random_range(FULL_POLL_INTERVAL));
         if plan.scope == Scope::Top(0) && plan.acknowledgements.is_empty() {
@@ -131,6 +129,12 @@ impl Plan {
         self.deferral.iter().chain(&self.ended_deferral).any(Deferral::needs_visit)
     }
 
+    /// Returns the stored state of `address`, or `None` if it is closed and owes nothing.
+    pub(super) fn read(client: &Client, address: AddressId, is_explicit: bool) -> Result<Option<Self>, StoreError> {
+        let (directory, now) = (client.router().get_directory(), client.router().now());
+        client.store().read(|transaction| Self::read_state(client, transaction, address, directory, now, is_explicit))
+    }
+
     fn read_state(
         client: &Client,
         transaction: &mut dyn Transaction,
@@ -156,8 +160,15 @@ impl Plan {
         let derive_key = || secrets.secret.derive_epoch_key(directory.network_id(), address.epoch);
         let key = client.key_cache().get_or_derive_key(address, oldest_epoch, derive_key);
         let group = compute_placement_group(address.epoch, &key.address(), directory.parameters().group_count);
+        let placement = directory.get_placement(address.epoch, group);
+        let first_use = mailbox.created_at.min(now).max(directory.parameters().calendar.get_put_opening(address.epoch));
+        let departures = match progress.is_closed {
+            true => Departures::default(),
+            false => find_departures(&directory, &placement, &progress.final_relays, first_use),
+        };
         Ok(Some(Self {
-            placement: directory.get_placement(address.epoch, group),
+            placement,
+            departures,
             is_retrying_pending: !progress.pending.is_empty() && (is_explicit || progress.pending_retry.is_due(now)),
             is_subscription: false,
             is_explicit,
@@ -223,6 +234,12 @@ impl Plan {
     /// Returns whether the address is open and has no final answer yet.
     pub(crate) fn is_unvisited(&self) -> bool {
         !self.progress.is_closed && self.progress.final_relays.is_empty()
+    }
+
+    /// Returns whether no poll since the cutoff has proved that every saved message was seen.
+    pub(super) fn may_have_unseen_messages(&self) -> bool {
+        let is_listed = self.progress.last_full_poll >= Some(self.get_put_cutoff()) && self.progress.pending.is_empty();
+        !self.progress.is_closed && (!is_listed || self.departures.may_hide_messages)
     }
 
     /// Returns whether the device may not poll again before the epoch expires.

@@ -343,8 +343,14 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Returns whether every envelope that enough relays have listed is also delivered or reported as pending.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.has_enough_answers() && !self.assembler.has_overflowed()
+    }
+
     fn count_unanswered_candidates(&self) -> usize {
-        self.count_sources(|source| source.is_candidate && !source.is_finished() && !source.is_deferred())
+        self.plan.departures.recent_count
+            + self.count_sources(|source| source.is_candidate && !source.is_finished() && !source.is_deferred())
     }
 
     pub(crate) fn count_answers(&self) -> usize {

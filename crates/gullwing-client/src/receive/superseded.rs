@@ -13,7 +13,8 @@ use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
 
 use super::assembler::EnvelopeId;
-use super::progress::{AddressId, PendingEnvelope};
+use super::progress::{AddressId, PROGRESS, PendingEnvelope};
+use crate::event::MissingMessage;
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
 
@@ -29,6 +30,8 @@ const NEXT_KEY_INDEXES: Table<MailboxId, (Epoch, u16)> = Table::new("next_tag_ke
 const OPENED_PARTS: Table<(MailboxId, SealTagKey, u16), (Epoch, BTreeSet<u16>)> = Table::new("opened_parts");
 /// The pending envelopes of each address, also after it is closed. Their number bounds the hashes for one delivery.
 const INCOMPLETE_SEALS: Table<AddressId, Vec<IncompleteSeal>> = Table::new("incomplete_seals");
+/// The incomplete seals that have been reported as missing.
+const LOST_ENVELOPES: Table<EnvelopeId, Epoch> = Table::new("lost_envelopes");
 
 /// What recognizing and deleting an unopened envelope needs.
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -110,6 +113,39 @@ pub(super) fn record_pending_envelopes(
     Ok(superseded)
 }
 
+/// Returns the unreported incomplete seals of the addresses that are closed or older than `oldest_epoch`.
+pub(super) fn list_lost_envelopes(
+    transaction: &mut dyn Transaction,
+    oldest_epoch: Epoch,
+) -> Result<Vec<(EnvelopeId, Epoch)>, StoreError> {
+    let mut envelopes = Vec::new();
+    for (address, seals) in INCOMPLETE_SEALS.list(transaction)? {
+        if address.epoch < oldest_epoch
+            || PROGRESS.get(transaction, &address)?.is_some_and(|progress| progress.is_closed)
+        {
+            for seal in seals {
+                if !LOST_ENVELOPES.contains(transaction, &seal.envelope_id)? {
+                    envelopes.push((seal.envelope_id, address.epoch));
+                }
+            }
+        }
+    }
+    Ok(envelopes)
+}
+
+/// Marks the result of [`list_lost_envelopes`] as reported, and returns the reports.
+pub(super) fn take_lost_envelopes(
+    transaction: &mut dyn Transaction,
+    oldest_epoch: Epoch,
+) -> Result<Vec<MissingMessage>, StoreError> {
+    let mut messages = Vec::new();
+    for (envelope_id, epoch) in list_lost_envelopes(transaction, oldest_epoch)? {
+        LOST_ENVELOPES.put(transaction, &envelope_id, &epoch)?;
+        messages.push(MissingMessage { id: None, contact: None, epoch: Some(epoch) });
+    }
+    Ok(messages)
+}
+
 fn save_seals(
     transaction: &mut dyn Transaction,
     address: AddressId,
@@ -123,6 +159,7 @@ fn save_seals(
 }
 
 pub(super) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+    LOST_ENVELOPES.delete_matching(transaction, |_, epoch| *epoch < oldest_epoch)?;
     TAG_KEYS.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;
     NEXT_KEY_INDEXES.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;
     OPENED_PARTS.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::store::{AccessMode, Store, StoreError, Transaction};
-use gullwing_client::{Event, PollReport};
+use gullwing_client::{Event, MissingMessage, PollReport};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::network::{DAY, HOUR, TestNetwork};
+use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::storage::StorageFault;
 use crate::user::{TIMEOUT, User, create_conversation};
 
@@ -133,6 +133,58 @@ async fn keeps_an_epoch_open_while_the_honest_holders_are_inactive() {
     sleep(DAY).await;
     network.publish_directory(&holders[..3]);
     assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_an_incomplete_poll_while_all_holders_are_inactive() {
+    for delay in [Duration::ZERO, DAY] {
+        let (network, alice, bob) = create_conversation();
+        let holders = alice.save_text("bob", "hello").await;
+        network.publish_directory(&holders);
+        sleep(delay + HOUR).await;
+        network.publish_directory(&[]);
+        for _ in 0..2 {
+            let report = bob.run_poll(Full).await;
+            assert!(!report.is_complete && report.delivered.is_empty() && report.answer_count > 0, "{report:?}");
+            assert_eq!(report.retry_deadline, Some(network.genesis.parameters.calendar.get_expiry(FIRST_EPOCH)));
+        }
+        sleep(HOUR).await;
+        network.publish_directory(&holders);
+        let report = bob.run_poll(Full).await;
+        assert_eq!((report.is_complete, report.delivered.len(), report.retry_deadline), (true, 1, None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_complete_poll_after_departures_that_left_time_for_repairs() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "hello").await;
+    assert_eq!(bob.receive_texts(Full).await, ["hello"]);
+    for holder in holders {
+        sleep(HOUR).await;
+        network.publish_directory(&[holder]);
+    }
+    assert!(bob.run_poll(Full).await.is_complete);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_pending_message_as_missing_once_when_its_epoch_closes_or_expires() {
+    for (are_holders_wiped, delay) in [(true, DAY), (false, 9 * DAY)] {
+        let (network, alice, bob) = create_conversation();
+        let lost_holders = &alice.save_text("bob", "hello").await[..3];
+        match are_holders_wiped {
+            true => network.lock().nodes.fragments.retain(|relay, _| !lost_holders.contains(relay)),
+            false => network.set_silent_relays(lost_holders),
+        }
+        let report = bob.run_poll(Full).await;
+        assert_eq!((report.pending.len(), report.missing.len()), (1, 0));
+        bob.suspend();
+        sleep(delay).await;
+        network.publish_directory(&[]);
+        let report = bob.run_poll(Full).await;
+        assert_eq!(report.missing, [MissingMessage { id: None, contact: None, epoch: Some(FIRST_EPOCH) }]);
+        assert!(report.pending.is_empty() && bob.run_poll(Full).await.missing.is_empty());
+    }
 }
 
 #[tokio::test(start_paused = true)]

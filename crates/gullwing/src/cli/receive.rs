@@ -1,20 +1,22 @@
 //! The `receive` command.
 
 use std::io;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::ensure;
-use gullwing_client::{Client, Event, OverlapWait, PendingMessage, PollMode, PollReport};
+use gullwing_client::{Client, Event, MissingMessage, OverlapWait, PendingMessage, PollMode, PollReport};
+use gullwing_protocol::time::Timestamp;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio_util::sync::CancellationToken;
 
 use super::context::{Context, parse_seconds};
 use super::history::print_message;
 use super::identity::open_client;
-use super::output::{Output, show_progress};
-use super::send::describe_report;
+use super::output::{Output, format_time, show_progress};
+use super::send::{PENDING_EXIT_CODE, describe_report};
 use crate::process::watch_termination_signals;
-use crate::records::build_pending_record;
+use crate::records::{build_missing_record, build_pending_record};
 
 /// The longest wait during which messages are held back, so that all are printed in order.
 const MAX_SORTING_DELAY: Duration = Duration::from_secs(3);
@@ -32,7 +34,7 @@ pub(super) struct ReceiveArguments {
     timeout: Duration,
 }
 
-pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArguments) -> anyhow::Result<()> {
+pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArguments) -> anyhow::Result<ExitCode> {
     let client = open_client(context).await?;
     let (sender, events) = mpsc::unbounded_channel();
     client.set_event_handler(move |event| drop(sender.send(event)));
@@ -44,7 +46,7 @@ pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArgume
         shutdown: watch_termination_signals()?,
     };
     let result = if arguments.follow {
-        printer.follow_mailboxes().await
+        printer.follow_mailboxes().await.map(|()| ExitCode::SUCCESS)
     } else {
         let mode = if arguments.no_wait { PollMode::Immediate } else { PollMode::Full };
         printer.poll_mailboxes(mode, arguments.timeout).await
@@ -64,9 +66,12 @@ struct MessagePrinter {
 
 impl MessagePrinter {
     /// Repeats a full poll while a backlog outlasts `timeout`.
-    async fn poll_mailboxes(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<()> {
+    async fn poll_mailboxes(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<ExitCode> {
         loop {
-            let Some(report) = self.run_poll(mode, timeout).await? else { return Ok(()) };
+            let Some(report) = self.run_poll(mode, timeout).await? else {
+                self.print_events()?;
+                return Ok(report_incomplete_poll("the poll was interrupted", self.client.get_retry_deadline()?));
+            };
             self.print_events()?;
             if report.is_complete || report.delivered.is_empty() {
                 return self.print_outcome(&report);
@@ -97,16 +102,16 @@ impl MessagePrinter {
         }
     }
 
-    fn print_outcome(&self, report: &PollReport) -> anyhow::Result<()> {
+    fn print_outcome(&self, report: &PollReport) -> anyhow::Result<ExitCode> {
         report.pending.iter().try_for_each(|pending| self.print_pending(pending))?;
-        if !report.is_complete {
-            ensure!(
-                report.answer_count > 0,
-                "no relay answered: try again later, check the connection, or use --socks5 or `gullwing directory import`"
-            );
-            eprintln!("warning: some relays did not answer, so more messages may be waiting");
-        }
-        Ok(())
+        let Some(deadline) = report.retry_deadline else { return Ok(ExitCode::SUCCESS) };
+        ensure!(
+            report.answer_count > 0,
+            "no relay answered: check the connection, or use --socks5 or `gullwing directory import`, and try again \
+             before {}",
+            format_time(deadline)
+        );
+        Ok(report_incomplete_poll("too few relays answered", deadline))
     }
 
     async fn follow_mailboxes(&mut self) -> anyhow::Result<()> {
@@ -131,6 +136,9 @@ impl MessagePrinter {
             match event {
                 Event::Delivered(delivery) => messages.push(delivery.message),
                 Event::Pending(pending) => pending_messages.push(pending),
+                Event::Missing(missing) => {
+                    self.output.print_record(&build_missing_record(&missing), describe_missing(&missing))?
+                }
                 Event::Saved(_) | Event::Waiting(_) => other_events.push(event),
             }
         }
@@ -147,11 +155,22 @@ impl MessagePrinter {
     }
 }
 
+fn report_incomplete_poll(cause: &str, retry_deadline: Timestamp) -> ExitCode {
+    let time = format_time(retry_deadline);
+    eprintln!("warning: {cause}, so more messages may be waiting: try again before {time}, when the oldest expires");
+    PENDING_EXIT_CODE.into()
+}
+
+fn describe_missing(missing: &MissingMessage) -> String {
+    let sender = missing.contact.as_deref().unwrap_or("an unknown sender");
+    format!("A message from {sender} is missing: it arrives only if it is sent again.")
+}
+
 fn print_diagnostic(event: &Event) {
     match event {
         Event::Saved(report) => eprintln!("{}", describe_report(report)),
         Event::Waiting(wait) => eprintln!("{}", describe_wait(*wait)),
-        Event::Delivered(_) | Event::Pending(_) => {}
+        Event::Delivered(_) | Event::Pending(_) | Event::Missing(_) => {}
     }
 }
 

@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 
 use super::json_rpc::{Parameters, RpcError};
 use crate::records::{
-    build_contact_record, build_mailbox_record, build_message_record, build_outbox_record, build_pending_record,
-    build_send_record,
+    build_contact_record, build_mailbox_record, build_message_record, build_missing_record, build_outbox_record,
+    build_pending_record, build_send_record,
 };
 
 const DEFAULT_TIMEOUT_S: f64 = 30.0;
@@ -149,7 +149,13 @@ async fn receive_messages(client: &Client, mode: PollMode, timeout: Duration) ->
     let report = client.poll(mode, timeout).await?;
     let delivered: Value = report.delivered.iter().map(|delivery| build_message_record(&delivery.message)).collect();
     let pending: Value = report.pending.iter().map(build_pending_record).collect();
-    Ok(json!({"delivered": delivered, "pending": pending, "is_complete": report.is_complete}))
+    Ok(json!({
+        "delivered": delivered,
+        "pending": pending,
+        "missing": report.missing.iter().map(build_missing_record).collect::<Value>(),
+        "is_complete": report.is_complete,
+        "retry_deadline_ms": report.retry_deadline,
+    }))
 }
 
 fn parse_body(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, RpcError> {

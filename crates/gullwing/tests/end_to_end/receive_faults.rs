@@ -8,7 +8,7 @@ use gullwing::provision::Role;
 use gullwing_client::SendStatus;
 use gullwing_protocol::signature::NodeId;
 
-use crate::harness::{TestClient, TestNetwork, wait_until};
+use crate::harness::{TestClient, TestNetwork, parse_records, wait_until};
 
 /// Sends `message_count` distinct messages to `bob`, and returns them in ascending order.
 fn send_backlog(sender: &TestClient, message_count: usize) -> Vec<String> {
@@ -44,7 +44,7 @@ fn check_coding_threshold(required_count: usize, fragment_count: usize) {
     let holders = alice.send_text("bob", "hello");
     assert_eq!(holders.len(), fragment_count);
     kill_other_holders(&mut network, &holders[fragment_count - (required_count - 1)..]);
-    let records = bob.run_command(&["receive"]);
+    let records = parse_records(&bob.get_output(&["receive"]), 3);
     assert_eq!(records.len(), 1);
     assert_eq!(records[0]["status"], "pending");
     assert_eq!(records[0]["available_count"], required_count - 1);

@@ -42,7 +42,8 @@ impl Session<'_> {
     fn ask_all_candidates(&mut self) {
         self.ask_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());
         for overlap in [Overlap::Middle, Overlap::Storage, Overlap::Guard] {
-            let unanswered_count = self.count_sources(|source| source.is_candidate && !source.is_usable());
+            let unanswered_count = self.plan.departures.recent_count
+                + self.count_sources(|source| source.is_candidate && !source.is_usable());
             let excess_count = (unanswered_count + 1).saturating_sub(self.plan.coding().required_count.into());
             self.ask_sources(excess_count, |source| source.is_candidate && source.overlap == Some(overlap));
         }
