@@ -1,6 +1,7 @@
 //! Checks a [`History`] against the promises, given the faults that occurred. No I/O.
 
 mod credit;
+mod latency;
 mod matching;
 mod qualification;
 #[cfg(test)]
@@ -13,16 +14,16 @@ use std::time::Duration;
 use gullwing_protocol::genesis::Coding;
 
 pub use self::credit::{CreditTally, HeldReceipts};
+use self::latency::LatencyRecorder;
 use self::matching::match_deliveries;
 pub use self::qualification::Forwarder;
 use self::qualification::Qualifier;
-use crate::histogram::Histogram;
 use crate::history::{Delivery, Digest, History, Save, SentMessage};
 use crate::report::{Counts, Latencies, Violations};
 use crate::schedule::ELIGIBILITY_WINDOW;
 use crate::time::Time;
 use crate::timeline::{Endpoint, Timeline};
-use crate::workload::Workload;
+use crate::workload::{EventKind, Workload};
 
 /// The number of violations of each kind that are described.
 const MAX_DESCRIPTION_COUNT: u64 = 5;
@@ -46,6 +47,8 @@ pub struct Rules {
     pub deletion_deadline: Duration,
     /// The intervals that `rollover_send_to_saved` covers.
     pub rollover_windows: Vec<Range<Time>>,
+    /// The ranges of devices whose latencies are also reported separately.
+    pub device_ranges: Vec<Range<u32>>,
 }
 
 impl Rules {
@@ -61,6 +64,7 @@ impl Rules {
             retention: Duration::from_secs_f64(7.0 * workload.day_length_s),
             deletion_deadline: workload.get_deletion_deadline(),
             rollover_windows: workload.list_rollovers().map(|time| time..time + rollover_window).collect(),
+            device_ranges: workload.list_device_ranges(),
         }
     }
 }
@@ -84,6 +88,8 @@ pub struct Verdict {
     pub counts: Counts,
     /// The latency percentiles.
     pub latencies: Latencies,
+    /// The same for each of [`Rules::device_ranges`].
+    pub range_latencies: Vec<Latencies>,
     /// The broken promises.
     pub violations: Violations,
     /// Messages excluded from the latencies because an unscheduled fault made their sender ineligible.
@@ -102,43 +108,10 @@ impl Verdict {
     }
 }
 
-#[derive(Default)]
-struct Histograms {
-    send_to_saved: Histogram,
-    rollover_send_to_saved: Histogram,
-    poll_to_delivered: Histogram,
-    send_to_delivered: Histogram,
-}
-
-impl Histograms {
-    fn record_message(&mut self, rules: &Rules, message: &SentMessage, poll: Option<Time>, delivery: Option<Time>) {
-        let save_latency = message.get_save_latency();
-        self.send_to_saved.record_latency(save_latency);
-        if rules.rollover_windows.iter().any(|window| window.contains(&message.time)) {
-            self.rollover_send_to_saved.record_latency(save_latency);
-        }
-        if let Some(poll) = poll.filter(|poll| *poll < rules.load_end && delivery.is_none_or(|time| time > *poll)) {
-            self.poll_to_delivered.record_latency(delivery.map(|time| time - poll));
-        }
-        if let Some(time) = delivery {
-            self.send_to_delivered.record_latency(Some(time - message.time));
-        }
-    }
-
-    fn to_latencies(&self) -> Latencies {
-        Latencies {
-            send_to_saved: self.send_to_saved.compute_percentiles(),
-            rollover_send_to_saved: self.rollover_send_to_saved.compute_percentiles(),
-            poll_to_delivered: self.poll_to_delivered.compute_percentiles(),
-            send_to_delivered: self.send_to_delivered.compute_percentiles(),
-        }
-    }
-}
-
 /// Counts the messages, latencies and violations of `history`.
 pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict {
     let mut verdict = Verdict::default();
-    let mut histograms = Histograms::default();
+    let mut latencies = LatencyRecorder::new(conditions.rules);
     let deliveries = match_deliveries(history, &mut verdict);
     let qualifier = Qualifier::new(conditions);
     let mut delivered_envelopes = HashMap::new();
@@ -155,12 +128,13 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
             if !conditions.timeline.is_online(message.sender, &(message.time..message.time + ELIGIBILITY_WINDOW)) {
                 verdict.ineligible_count += 1;
             } else if message.time >= conditions.rules.warmup_end {
-                histograms.record_message(conditions.rules, message, poll, delivery.map(|delivery| delivery.time));
+                latencies.record_message(message, poll, delivery.map(|delivery| delivery.time));
             }
         }
     }
     check_deletion(history, &delivered_envelopes, conditions, &mut verdict);
-    Verdict { latencies: histograms.to_latencies(), ..verdict }
+    let (latencies, range_latencies) = latencies.compute_percentiles();
+    Verdict { latencies, range_latencies, ..verdict }
 }
 
 /// Returns whether n distinct relays acknowledged each envelope of `save`.
@@ -217,7 +191,8 @@ fn check_deletion(
     let rules = conditions.rules;
     for inventory in &history.inventories {
         let events = conditions.timeline.list_events(Endpoint::Relay(inventory.relay));
-        let past_events = events.filter(|event| event.interval.start < rules.drain_end);
+        let faults = events.filter(|event| !EventKind::IMPAIRMENTS.contains(&event.kind));
+        let past_events = faults.filter(|event| event.interval.start < rules.drain_end);
         let last_fault_end = past_events.map(|event| event.interval.end).max().unwrap_or_default();
         for (token, &time) in inventory.tokens.iter().filter_map(|token| delivered_envelopes.get_key_value(token)) {
             verdict.counts.undeleted_fragments += 1;

@@ -1,11 +1,12 @@
 //! The worker process that simulates a range of devices with the production client.
 
 mod access;
+mod byte_counters;
 mod device;
 mod dishonest;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 pub(crate) use self::access::{
     NetworkAccess, TokenMint, build_environment, count_tokens, derive_mailbox, send_payload,
 };
+use self::byte_counters::ByteCounters;
 use self::device::Device;
 use crate::affinity::enter_partition;
 use crate::channel::Channel;
@@ -55,7 +57,7 @@ struct Worker {
     directory_cache: Arc<DirectoryCache>,
     records: Mutex<Records>,
     lag: Mutex<Histogram>,
-    byte_count: Arc<AtomicU64>,
+    byte_counters: ByteCounters,
     save_count: AtomicU64,
 }
 
@@ -71,11 +73,11 @@ impl Worker {
         let drain_end = self.emulator.plan.workload.get_drain_end();
         let mut records = Records {
             lag_buckets: std::mem::take(&mut *self.lag.lock()).to_buckets(),
-            byte_count: self.byte_count.swap(0, Ordering::Relaxed),
             device_usage: Usage::read(std::process::id()).map(|reading| usage.advance_to(reading)).unwrap_or_default(),
             ..std::mem::take(&mut *self.records.lock())
         };
         records.load_series.get_interval(previous_flush_time).device_cpu_s += records.device_usage.cpu_s;
+        self.byte_counters.move_counts(&mut records);
         records.saves.retain(|(_, save)| save.time <= drain_end);
         records.deliveries.retain(|delivery| delivery.time <= drain_end);
         records
@@ -88,12 +90,12 @@ pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
     enter_partition(plan.relay_core_count, false)?;
     let mint = TokenMint::new(&access)?;
     let worker = Arc::new(Worker {
+        byte_counters: ByteCounters::new(plan.workload.list_device_ranges()),
         emulator: Emulator::new(plan)?,
         directory_cache: DirectoryCache::new(Arc::clone(&access.genesis)),
         access,
         records: Mutex::default(),
         lag: Mutex::default(),
-        byte_count: Arc::default(),
         save_count: AtomicU64::new(0),
     });
     for (index, load) in (first_device..).zip(loads) {

@@ -1,9 +1,13 @@
 //! The calendar and the network of a workload, as one node or device sees them.
 
+mod access_link;
 mod datagrams;
 mod device_channel;
+mod path;
+mod slow_disk;
 mod sockets;
 mod stages;
+mod tcp_flow;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -18,7 +22,7 @@ use self::sockets::Server;
 pub(crate) use self::stages::{RunClock, Stages, get_unix_time_us};
 use crate::plan::{Layout, RunPlan};
 use crate::timeline::{Endpoint, Timeline};
-use crate::workload::EventKind;
+use crate::workload::{Event, EventKind};
 
 /// The wall-clock length of an epoch in the settle stage.
 const SETTLE_EPOCH_S: f64 = 2.0;
@@ -49,7 +53,19 @@ impl Emulator {
 
     /// Returns whether an event of `kind` applies to `endpoint` now.
     pub(crate) fn is_active(&self, endpoint: Endpoint, kind: EventKind) -> bool {
-        self.clock.get_time(Instant::now()).is_some_and(|time| self.timeline.is_active(endpoint, kind, time))
+        self.list_active_events(endpoint, kind, Instant::now()).next().is_some()
+    }
+
+    fn list_active_events(
+        &self,
+        endpoint: Endpoint,
+        kind: EventKind,
+        instant: Instant,
+    ) -> impl Iterator<Item = &Event> {
+        self.clock
+            .get_time(instant)
+            .into_iter()
+            .flat_map(move |time| self.timeline.list_active_events(endpoint, kind, time))
     }
 
     /// Returns the calendar clock of `endpoint`.
@@ -58,8 +74,9 @@ impl Emulator {
     }
 
     fn has_emulated_servers(&self) -> bool {
-        let workload = &self.plan.workload;
-        workload.relay_rtt_ms > 0.0 || workload.has_event(EventKind::Delay) || workload.has_event(EventKind::Partition)
+        use EventKind::{Bandwidth, BlockUdp, BurstLoss, Delay, Jitter, Loss, Partition};
+        let (workload, kinds) = (&self.plan.workload, [Partition, Delay, Jitter, Loss, BurstLoss, Bandwidth, BlockUdp]);
+        workload.relay_rtt_ms > 0.0 || kinds.into_iter().any(|kind| workload.has_event(kind))
     }
 
     /// Returns the clock and sockets of a server. Its sockets are the system's if there is nothing to inject.
@@ -89,5 +106,7 @@ impl Clock for EmulatedClock {
     }
 }
 
+#[cfg(test)]
+mod impairment_tests;
 #[cfg(test)]
 mod tests;

@@ -31,6 +31,8 @@ pub enum Stream {
     Mailbox,
     /// The simulator's datagram faults (index 0), and their effect on each packet (index 1).
     DatagramFaults,
+    /// A sender's outages under `burst_loss`.
+    Outages,
 }
 
 /// Returns the generator of `stream` for the device, relay or message `index`.

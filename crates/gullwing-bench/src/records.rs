@@ -1,5 +1,7 @@
 //! The observations that flow from device workers and agents to the coordinator.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::history::{Delivery, Digest, History, Inventory, Save, SentMessage};
@@ -19,8 +21,10 @@ pub(crate) struct Records {
     pub lag_buckets: Vec<(u64, u64)>,
     /// Polls issued.
     pub poll_count: u64,
-    /// TCP payload bytes that devices sent and received.
+    /// TCP and UDP payload bytes that devices sent and received.
     pub byte_count: u64,
+    /// The same for the devices of each of the workload's device ranges, by the range's index.
+    pub range_byte_counts: BTreeMap<usize, u64>,
     /// Fetch probes that a relay answered.
     pub probe_count: u64,
     /// Fetch probes that obtained a fragment.
@@ -68,6 +72,9 @@ impl Records {
         self.lag_buckets.extend(batch.lag_buckets);
         self.poll_count += batch.poll_count;
         self.byte_count += batch.byte_count;
+        for (range_index, byte_count) in batch.range_byte_counts {
+            *self.range_byte_counts.entry(range_index).or_default() += byte_count;
+        }
         self.probe_count += batch.probe_count;
         self.unauthorized_fetch_count += batch.unauthorized_fetch_count;
         self.duplicate_receipt_count += batch.duplicate_receipt_count;

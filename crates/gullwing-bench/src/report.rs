@@ -16,12 +16,20 @@ pub struct Report {
     pub schedule_lag_p99_ms: Option<f64>,
     pub counts: Counts,
     pub latency_ms: Latencies,
+    pub device_ranges: Vec<DeviceRangeReport>,
     pub relay_cpu_s: f64,
     pub service_cpu_s: f64,
     pub bytes_per_device: f64,
     pub violations: Violations,
     /// Further observations.
     pub details: Details,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DeviceRangeReport {
+    pub device_range: [u32; 2],
+    pub bytes_per_device: f64,
+    pub latency_ms: Latencies,
 }
 
 /// The fields that `workloads/FORMAT.md` does not require.

@@ -5,12 +5,13 @@ mod event;
 mod tests;
 
 use std::fmt::Debug;
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools as _;
 use serde::Deserialize;
 
 use self::event::EventTable;
@@ -181,6 +182,11 @@ impl Workload {
     /// Returns the events in file order, with their defaults applied.
     pub fn list_events(&self) -> Vec<Event> {
         self.event.iter().map(|table| table.to_event(self.get_drain_end())).collect()
+    }
+
+    /// Returns the distinct device ranges of the events, in file order.
+    pub fn list_device_ranges(&self) -> Vec<Range<u32>> {
+        self.list_events().into_iter().map(|event| event.devices).filter(|range| !range.is_empty()).unique().collect()
     }
 
     /// Returns whether any event has `kind`.

@@ -65,6 +65,27 @@ fn excludes_the_warmup_the_drain_and_earlier_deliveries_from_latency() {
 }
 
 #[test]
+fn attributes_a_save_to_the_range_of_the_sender_and_a_delivery_to_that_of_the_recipient() {
+    let events = ["[1, 5]", "[0, 1]", "[1, 5]"].map(|range| format!("{{kind = 'block_udp', device_range = {range}}}"));
+    let verdict = compute_verdict(&build_history(&[22.0]), &format!("event = [{}]", events.join(",")), 20.0);
+    let counts = verdict.range_latencies.iter().map(|range| (range.send_to_saved.count, range.poll_to_delivered.count));
+    assert_eq!(counts.collect::<Vec<_>>(), [(0, 1), (1, 0)]);
+}
+
+#[test]
+fn an_impairment_postpones_neither_a_qualifying_poll_nor_the_deletion_deadline() {
+    let with_value =
+        ["jitter", "loss", "burst_loss", "bandwidth", "slow_disk"].map(|kind| format!("'{kind}', value = 1"));
+    for kind in with_value.into_iter().chain(["'block_udp'".to_owned()]) {
+        let text = format!("day_length_s = 60\nevent = [{{relay_range = [0, 24], kind = {kind}}}]");
+        assert_eq!(compute_verdict(&build_history(&[]), &text, 20.0).violations.lost, 1, "{kind}");
+        let mut history = build_history(&[22.0]);
+        history.inventories.push(Inventory { relay: 0, tokens: vec![Digest(3)] });
+        assert_eq!(compute_verdict(&history, &text, 20.0).violations.late_deletion, 1, "{kind}");
+    }
+}
+
+#[test]
 fn distinguishes_lost_from_pending() {
     for (workload_text, poll_s, is_lost) in [
         ("", 20.0, true),

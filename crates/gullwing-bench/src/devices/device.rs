@@ -47,7 +47,8 @@ impl Device {
         tokens: Vec<SpendableToken>,
     ) -> anyhow::Result<Arc<Self>> {
         let (emulator, endpoint) = (&worker.emulator, Endpoint::Device(index));
-        let sockets = Arc::new(EmulatedSockets::new(Arc::clone(emulator), endpoint, Arc::clone(&worker.byte_count)));
+        let sockets =
+            Arc::new(EmulatedSockets::new(Arc::clone(emulator), endpoint, worker.byte_counters.get_counter(index)));
         let host = Host { clock: emulator.build_clock(endpoint), sockets: sockets.clone() };
         let environment = build_environment(host, &worker.directory_cache);
         let store = Arc::clone(&environment.store);

@@ -1,4 +1,4 @@
-//! A relay's UDP with the workload's delays and partitions. Between relays, the sender applies them.
+//! A relay's UDP with the workload's network events. Between relays, the sender applies them.
 
 use std::collections::HashMap;
 use std::io;
@@ -13,8 +13,7 @@ use gullwing_transport::socket::DatagramSocket;
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
-use super::Emulator;
-use super::sockets::Path;
+use super::path::{LocalEndpoint, Path};
 use crate::arrival_queue::ArrivalQueue;
 use crate::timeline::Endpoint;
 
@@ -24,23 +23,28 @@ pub(super) const DEVICE_TRAILER: [u8; 4] = u32::MAX.to_le_bytes();
 /// Ends each datagram with the sender's relay index, from which the receiver knows the path of its answer.
 pub(super) struct EmulatedDatagramSocket {
     socket: Box<dyn DatagramSocket>,
-    emulator: Arc<Emulator>,
+    local: Arc<LocalEndpoint>,
     relay_index: u32,
     /// The addresses of relays. Any other is a device's.
     endpoints: Arc<parking_lot::Mutex<HashMap<SocketAddr, Endpoint>>>,
     in_flight: ArrivalQueue<(Vec<u8>, SocketAddr)>,
+    downlink: Path,
+    /// The received datagrams that wait in the queue of `downlink`.
+    queued: ArrivalQueue<(Vec<u8>, SocketAddr)>,
 }
 
 impl EmulatedDatagramSocket {
-    pub(super) fn new(socket: Box<dyn DatagramSocket>, emulator: Arc<Emulator>, relay_index: u32) -> Self {
-        Self { socket, emulator, relay_index, endpoints: Arc::default(), in_flight: ArrivalQueue::default() }
+    pub(super) fn new(socket: Box<dyn DatagramSocket>, local: Arc<LocalEndpoint>, relay_index: u32) -> Self {
+        let ([_, downlink], in_flight, queued) =
+            (local.build_paths(None), ArrivalQueue::default(), ArrivalQueue::default());
+        Self { socket, local, relay_index, endpoints: Arc::default(), in_flight, downlink, queued }
     }
 }
 
 impl DatagramSocket for EmulatedDatagramSocket {
     fn resolve_address(&self, address: &str) -> BoxFuture<'static, io::Result<SocketAddr>> {
         let (emulator, endpoints, address) =
-            (Arc::clone(&self.emulator), Arc::clone(&self.endpoints), address.to_owned());
+            (Arc::clone(&self.local.emulator), Arc::clone(&self.endpoints), address.to_owned());
         Box::pin(async move {
             let server = emulator.servers_by_address.get(&address).ok_or(io::ErrorKind::HostUnreachable)?;
             let resolved = server.resolve_address(&address).await?;
@@ -50,13 +54,15 @@ impl DatagramSocket for EmulatedDatagramSocket {
     }
 
     fn send_to(&mut self, datagram: &[u8], address: SocketAddr) {
-        let Some(&destination) = self.endpoints.lock().get(&address) else {
-            return self.socket.send_to(datagram, address);
+        let (destination, now) = (self.endpoints.lock().get(&address).copied(), Instant::now());
+        let [path, _] = self.local.build_paths(destination);
+        let Some(arrival) = path.draw_datagram_arrival(now, datagram.len()) else { return };
+        let datagram = match destination {
+            None if arrival <= now => return self.socket.send_to(datagram, address),
+            None => datagram.to_vec(),
+            Some(_) => [datagram, &self.relay_index.to_le_bytes()].concat(),
         };
-        let path = Path::new(&self.emulator, Endpoint::Relay(self.relay_index), destination);
-        if let Some(arrival) = path.draw_arrival(Instant::now()) {
-            self.in_flight.insert_item(arrival, ([datagram, &self.relay_index.to_le_bytes()].concat(), address));
-        }
+        self.in_flight.insert_item(arrival, (datagram, address));
     }
 
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
@@ -64,14 +70,27 @@ impl DatagramSocket for EmulatedDatagramSocket {
             self.socket.send_to(&datagram, address);
         }
         let mut storage = [std::mem::MaybeUninit::uninit(); size_of::<u32>() + MAX_DATAGRAM_LENGTH];
-        let mut extended = ReadBuf::uninit(&mut storage);
-        let source = ready!(self.socket.poll_receive(context, &mut extended))?;
-        let (datagram, &trailer) = extended.filled().split_last_chunk().ok_or(io::ErrorKind::InvalidData)?;
-        if trailer != DEVICE_TRAILER {
-            self.endpoints.lock().insert(source, Endpoint::Relay(u32::from_le_bytes(trailer)));
+        loop {
+            if let Poll::Ready((datagram, source)) = self.queued.poll_arrival(context) {
+                buffer.put_slice(&datagram);
+                return Poll::Ready(Ok(source));
+            }
+            let mut extended = ReadBuf::uninit(&mut storage);
+            let source = ready!(self.socket.poll_receive(context, &mut extended))?;
+            let (datagram, &trailer) = extended.filled().split_last_chunk().ok_or(io::ErrorKind::InvalidData)?;
+            if trailer != DEVICE_TRAILER {
+                self.endpoints.lock().insert(source, Endpoint::Relay(u32::from_le_bytes(trailer)));
+            }
+            let now = Instant::now();
+            match self.downlink.draw_datagram_arrival(now, datagram.len()) {
+                Some(arrival) if arrival <= now => {
+                    buffer.put_slice(datagram);
+                    return Poll::Ready(Ok(source));
+                }
+                Some(arrival) => _ = self.queued.insert_item(arrival, (datagram.to_vec(), source)),
+                None => {}
+            }
         }
-        buffer.put_slice(datagram);
-        Poll::Ready(Ok(source))
     }
 
     fn set_deferral_interval(&mut self, interval: Option<Duration>) {

@@ -1,4 +1,4 @@
-//! A device's UDP with the workload's delays and partitions. The device applies them in both directions.
+//! A device's UDP with the workload's network events. The device applies them in both directions.
 
 use std::io;
 use std::mem::MaybeUninit;
@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::datagrams::DEVICE_TRAILER;
-use super::sockets::Path;
+use super::path::Path;
 use crate::arrival_queue::ArrivalQueue;
 
 /// The network between a device's channel and its socket.
@@ -73,7 +73,7 @@ impl ChannelForwarder {
 
     fn schedule_outbound(&self, sent_at: Instant, mut datagram: Vec<u8>, queue: &mut ArrivalQueue<Vec<u8>>) {
         self.byte_count.fetch_add(datagram.len() as u64, Ordering::Relaxed);
-        if let Some(arrival) = self.outbound.draw_arrival(sent_at) {
+        if let Some(arrival) = self.outbound.draw_datagram_arrival(sent_at, datagram.len()) {
             if self.has_trailer {
                 datagram.extend(DEVICE_TRAILER);
             }
@@ -97,7 +97,9 @@ impl ChannelForwarder {
         let mut storage = [MaybeUninit::uninit(); MAX_DATAGRAM_LENGTH];
         let mut buffer = ReadBuf::uninit(&mut storage);
         while let Poll::Ready(result) = self.socket.poll_recv(context, &mut buffer) {
-            if let (Ok(()), Some(arrival)) = (result, self.inbound.draw_arrival(Instant::now())) {
+            if result.is_ok()
+                && let Some(arrival) = self.inbound.draw_datagram_arrival(Instant::now(), buffer.filled().len())
+            {
                 queue.insert_item(arrival, buffer.filled().to_vec());
             }
             buffer.clear();

@@ -1,22 +1,20 @@
-//! TCP with the workload's delays and partitions. The dialing side applies them in both directions.
+//! TCP with the workload's network events. The dialing side applies them in both directions.
 
 use std::io;
 use std::mem::MaybeUninit;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{SinkExt as _, StreamExt as _, stream};
+use futures::{FutureExt as _, SinkExt as _, StreamExt as _, stream};
 use gullwing_transport::socket::{
     ByteStream, DatagramChannel, DatagramSocket, IncomingStreams, Sockets, SystemSockets, resolve_address,
 };
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWriteExt as _, ReadBuf};
-use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt as _, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio::sync::{OnceCell, mpsc};
 use tokio::time::Instant;
@@ -26,23 +24,18 @@ use tokio_util::sync::{CancellationToken, PollSender};
 use super::Emulator;
 use super::datagrams::EmulatedDatagramSocket;
 use super::device_channel::ChannelForwarder;
+use super::path::{LocalEndpoint, Path};
+use super::tcp_flow::{TcpFlow, Write, transmit_syn};
 use crate::plan::UdpAccess;
 use crate::timeline::Endpoint;
 use crate::workload::EventKind;
 
-/// The writes in flight in one direction. A sender with more is blocked, as by a full TCP window.
-const WINDOW_SEGMENT_COUNT: usize = 4096;
+/// The unsent writes in one direction. A sender with more is blocked, as by a full socket buffer.
+const BUFFERED_WRITE_COUNT: usize = 4096;
 const READ_BUFFER_LENGTH: usize = 16 << 10;
-/// Linux's initial retransmission timeouts for a SYN and for data. Each loss doubles them.
-const SYN_TIMEOUT: Duration = Duration::from_secs(1);
-const DATA_TIMEOUT: Duration = Duration::from_millis(200);
-const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
 /// The loopback address of device 0.
 const FIRST_DEVICE_IP: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
 const DEVICE_IP_COUNT: u32 = 1 << 22;
-
-/// The time of a write and its bytes. Empty bytes are the end of the stream.
-type Segment = (Instant, Bytes);
 
 /// A node that can be dialed.
 pub(super) struct Server {
@@ -84,65 +77,9 @@ async fn connect_udp(source: Endpoint, server: SocketAddr) -> io::Result<UdpSock
     Ok(socket)
 }
 
-/// One direction of a connection.
-pub(super) struct Path {
-    emulator: Arc<Emulator>,
-    source: Endpoint,
-    destination: Endpoint,
-    /// When the previous segment was last transmitted. Later segments wait for it.
-    last_transmission: Instant,
-}
-
-impl Path {
-    pub(super) fn new(emulator: &Arc<Emulator>, source: Endpoint, destination: Endpoint) -> Self {
-        Self { emulator: Arc::clone(emulator), source, destination, last_transmission: Instant::now() }
-    }
-
-    fn is_partitioned(&self, instant: Instant) -> bool {
-        let mut partitions = self.emulator.timeline.list_partitions(self.source, self.destination);
-        self.emulator.clock.get_time(instant).is_some_and(|time| partitions.any(|interval| interval.contains(&time)))
-    }
-
-    fn has_device(&self) -> bool {
-        [self.source, self.destination].iter().any(|endpoint| matches!(endpoint, Endpoint::Device(_)))
-    }
-
-    /// Returns whether a packet that is sent at `instant` is lost.
-    fn draw_loss(&self, instant: Instant) -> bool {
-        let loss_fraction = if self.has_device() { self.emulator.plan.device_network.loss_fraction } else { 0.0 };
-        self.is_partitioned(instant) || rand::random_bool(loss_fraction)
-    }
-
-    /// Returns the arrival time of a datagram, unless it is lost.
-    pub(super) fn draw_arrival(&self, sent_at: Instant) -> Option<Instant> {
-        let is_blocked = self.has_device() && self.emulator.plan.device_network.udp == UdpAccess::Blocked;
-        (!is_blocked && !self.draw_loss(sent_at)).then(|| sent_at + self.get_delay(sent_at))
-    }
-
-    fn get_delay(&self, instant: Instant) -> Duration {
-        let Emulator { plan, timeline, clock, .. } = &*self.emulator;
-        let round_trip_ms = if self.has_device() { plan.workload.device_rtt_ms } else { plan.workload.relay_rtt_ms };
-        let added_ms = clock.get_time(instant).map(|time| timeline.sum_values(self.source, EventKind::Delay, time));
-        Duration::from_secs_f64((round_trip_ms / 2.0 + added_ms.unwrap_or_default()) / 1e3)
-    }
-
-    async fn wait_for_arrival(&mut self, written_at: Instant, mut retransmission_timeout: Duration) {
-        self.last_transmission = self.last_transmission.max(written_at);
-        while self.draw_loss(self.last_transmission) {
-            self.last_transmission += retransmission_timeout;
-            retransmission_timeout = MAX_RETRANSMISSION_TIMEOUT.min(retransmission_timeout * 2);
-        }
-        let arrival = self.last_transmission + self.get_delay(self.last_transmission);
-        if arrival > Instant::now() {
-            tokio::time::sleep_until(arrival).await;
-        }
-    }
-}
-
 /// The sockets of one node or device.
 pub(crate) struct EmulatedSockets {
-    emulator: Arc<Emulator>,
-    endpoint: Endpoint,
+    local: Arc<LocalEndpoint>,
     byte_count: Arc<AtomicU64>,
     /// Cancelled while the endpoint is disconnected.
     connectivity: Mutex<CancellationToken>,
@@ -151,7 +88,7 @@ pub(crate) struct EmulatedSockets {
 impl EmulatedSockets {
     /// Returns sockets that add the payload bytes of their outgoing connections to `byte_count`.
     pub(crate) fn new(emulator: Arc<Emulator>, endpoint: Endpoint, byte_count: Arc<AtomicU64>) -> Self {
-        Self { emulator, endpoint, byte_count, connectivity: Mutex::default() }
+        Self { local: LocalEndpoint::new(emulator, endpoint), byte_count, connectivity: Mutex::default() }
     }
 
     /// Breaks every connection and refuses new ones. Bytes that were already written still arrive.
@@ -165,32 +102,12 @@ impl EmulatedSockets {
     }
 
     async fn open_stream(&self, address: &str, connectivity: CancellationToken) -> io::Result<Box<dyn ByteStream>> {
-        let server = self.emulator.servers_by_address.get(address).ok_or(io::ErrorKind::HostUnreachable)?;
-        let mut outbound = Path::new(&self.emulator, self.endpoint, server.endpoint);
-        let mut inbound = Path::new(&self.emulator, server.endpoint, self.endpoint);
-        outbound.wait_for_arrival(Instant::now(), SYN_TIMEOUT).await;
-        let mut socket = connect_tcp(self.endpoint, server.resolve_address(address).await?).await?;
-        inbound.wait_for_arrival(Instant::now(), SYN_TIMEOUT).await;
-
-        let (outgoing_sender, outgoing) = mpsc::channel(WINDOW_SEGMENT_COUNT);
-        let (incoming_sender, incoming) = mpsc::channel(WINDOW_SEGMENT_COUNT);
-        let reader = build_reader(incoming, inbound, connectivity.clone(), Arc::clone(&self.byte_count));
-        let byte_count = Arc::clone(&self.byte_count);
-        tokio::spawn(async move {
-            let (read_half, write_half) = socket.split();
-            let receive = async {
-                receive_segments(read_half, incoming_sender).await;
-                std::future::pending::<()>().await;
-            };
-            tokio::select! {
-                _ = transmit_segments(outgoing, outbound, write_half, &connectivity, &byte_count) => {}
-                () = receive => {}
-            }
-        });
-        let sink = PollSender::new(outgoing_sender)
-            .sink_map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))
-            .with(|bytes| std::future::ready(io::Result::Ok((Instant::now(), bytes))));
-        Ok(Box::new(tokio::io::join(reader, SinkWriter::new(CopyToBytes::new(sink)))))
+        let server = self.local.emulator.servers_by_address.get(address).ok_or(io::ErrorKind::HostUnreachable)?;
+        let paths = self.local.build_paths(Some(server.endpoint));
+        transmit_syn(&paths[0]).await;
+        let socket = connect_tcp(self.local.endpoint, server.resolve_address(address).await?).await?;
+        transmit_syn(&paths[1]).await;
+        Ok(emulate_stream(socket, paths, connectivity, Arc::clone(&self.byte_count)))
     }
 }
 
@@ -203,18 +120,25 @@ impl Sockets for EmulatedSockets {
     }
 
     async fn listen(&self, address: &str) -> io::Result<IncomingStreams> {
-        SystemSockets::default().listen(address).await
+        let (streams, local) = (SystemSockets::default().listen(address).await?, Arc::clone(&self.local));
+        if !local.emulator.timeline.list_events(local.endpoint).any(|event| event.kind == EventKind::Bandwidth) {
+            return Ok(streams);
+        }
+        let limit_stream = move |stream: io::Result<_>| {
+            Ok(emulate_stream(stream?, local.build_paths(None), CancellationToken::new(), Arc::default()))
+        };
+        Ok(streams.map(limit_stream).boxed())
     }
 
     async fn bind_datagrams(&self, address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
-        let Endpoint::Relay(index) = self.endpoint else { return Ok(None) };
+        let Endpoint::Relay(index) = self.local.endpoint else { return Ok(None) };
         let socket = SystemSockets::default().bind_datagrams(address).await?;
-        Ok(socket.map(|socket| Box::new(EmulatedDatagramSocket::new(socket, Arc::clone(&self.emulator), index)) as _))
+        Ok(socket.map(|socket| Box::new(EmulatedDatagramSocket::new(socket, Arc::clone(&self.local), index)) as _))
     }
 
     async fn connect_datagrams(&self, address: &str) -> io::Result<Box<dyn DatagramChannel>> {
         let (Endpoint::Device(_), UdpAccess::On | UdpAccess::Blocked) =
-            (self.endpoint, self.emulator.plan.device_network.udp)
+            (self.local.endpoint, self.local.emulator.plan.device_network.udp)
         else {
             return Err(io::ErrorKind::Unsupported.into());
         };
@@ -222,12 +146,13 @@ impl Sockets for EmulatedSockets {
         if connectivity.is_cancelled() {
             return Err(io::ErrorKind::NetworkUnreachable.into());
         }
-        let server = self.emulator.servers_by_address.get(address).ok_or(io::ErrorKind::HostUnreachable)?;
+        let server = self.local.emulator.servers_by_address.get(address).ok_or(io::ErrorKind::HostUnreachable)?;
+        let [outbound, inbound] = self.local.build_paths(Some(server.endpoint));
         let forwarder = ChannelForwarder {
-            socket: connect_udp(self.endpoint, server.resolve_address(address).await?).await?,
-            outbound: Path::new(&self.emulator, self.endpoint, server.endpoint),
-            inbound: Path::new(&self.emulator, server.endpoint, self.endpoint),
-            has_trailer: self.emulator.has_emulated_servers(),
+            socket: connect_udp(self.local.endpoint, server.resolve_address(address).await?).await?,
+            outbound,
+            inbound,
+            has_trailer: self.local.emulator.has_emulated_servers(),
             connectivity,
             byte_count: Arc::clone(&self.byte_count),
         };
@@ -235,30 +160,57 @@ impl Sockets for EmulatedSockets {
     }
 }
 
-/// Writes each segment to `socket` at its arrival time, until the stream is dropped or disconnected.
-async fn transmit_segments(
-    mut segments: mpsc::Receiver<Segment>,
-    mut path: Path,
-    mut socket: WriteHalf<'_>,
+/// Returns a stream whose bytes cross `outbound` on their way to `socket`, and `inbound` on their way from it.
+fn emulate_stream(
+    socket: impl ByteStream,
+    [outbound, inbound]: [Path; 2],
+    connectivity: CancellationToken,
+    byte_count: Arc<AtomicU64>,
+) -> Box<dyn ByteStream> {
+    let (outgoing_sender, outgoing) = mpsc::channel(BUFFERED_WRITE_COUNT);
+    let (incoming_sender, incoming) = mpsc::channel(BUFFERED_WRITE_COUNT);
+    let reader = build_reader(TcpFlow::new(inbound, incoming), connectivity.clone(), Arc::clone(&byte_count));
+    let outbound = TcpFlow::new(outbound, outgoing);
+    tokio::spawn(async move {
+        let (read_half, write_half) = tokio::io::split(socket);
+        let receive = async {
+            receive_writes(read_half, incoming_sender).await;
+            std::future::pending::<()>().await;
+        };
+        tokio::select! {
+            _ = transmit_writes(outbound, write_half, &connectivity, &byte_count) => {}
+            () = receive => {}
+        }
+    });
+    let sink = PollSender::new(outgoing_sender)
+        .sink_map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))
+        .with(|bytes| std::future::ready(io::Result::Ok((Instant::now(), bytes))));
+    Box::new(tokio::io::join(reader, SinkWriter::new(CopyToBytes::new(sink))))
+}
+
+/// Writes what arrives on `flow` to `socket`, until the stream is dropped or disconnected.
+async fn transmit_writes(
+    mut flow: TcpFlow,
+    mut socket: impl AsyncWrite + Unpin,
     connectivity: &CancellationToken,
     byte_count: &AtomicU64,
 ) -> io::Result<()> {
+    let mut disconnection = pin!(connectivity.cancelled().fuse());
     loop {
-        let segment = connectivity.run_until_cancelled(segments.recv()).await.unwrap_or_else(|| {
-            segments.close();
-            segments.try_recv().ok()
+        let arrival = std::future::poll_fn(|context| {
+            if disconnection.as_mut().poll(context).is_ready() {
+                flow.close_writes();
+            }
+            flow.poll_arrival(context)
         });
-        let Some((written_at, bytes)) = segment else { break };
+        let Some(bytes) = arrival.await else { return Ok(()) };
         byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        path.wait_for_arrival(written_at, DATA_TIMEOUT).await;
         socket.write_all(&bytes).await?;
     }
-    path.wait_for_arrival(Instant::now(), DATA_TIMEOUT).await;
-    Ok(())
 }
 
-/// Timestamps what the server writes, up to and including the end of the stream.
-async fn receive_segments(mut socket: ReadHalf<'_>, segments: mpsc::Sender<Segment>) {
+/// Timestamps what the peer writes, up to and including the end of the stream.
+async fn receive_writes(mut socket: impl AsyncRead + Unpin, writes: mpsc::Sender<Write>) {
     loop {
         // The buffer is on the stack and not in the future, because most connections are idle.
         let read = std::future::poll_fn(|context| {
@@ -268,24 +220,19 @@ async fn receive_segments(mut socket: ReadHalf<'_>, segments: mpsc::Sender<Segme
         });
         let bytes = read.await.unwrap_or_default();
         let is_end = bytes.is_empty();
-        if segments.send((Instant::now(), bytes)).await.is_err() || is_end {
+        if writes.send((Instant::now(), bytes)).await.is_err() || is_end {
             return;
         }
     }
 }
 
-/// Returns a reader that yields each of `segments` at its arrival time.
+/// Returns a reader of what arrives on `flow`.
 fn build_reader(
-    segments: mpsc::Receiver<Segment>,
-    path: Path,
+    mut flow: TcpFlow,
     connectivity: CancellationToken,
     byte_count: Arc<AtomicU64>,
 ) -> impl AsyncRead + Send + Unpin {
-    let arrivals = stream::unfold((segments, path), |(mut segments, mut path)| async move {
-        let (written_at, bytes) = segments.recv().await?;
-        path.wait_for_arrival(written_at, DATA_TIMEOUT).await;
-        (!bytes.is_empty()).then_some((bytes, (segments, path)))
-    });
+    let arrivals = stream::poll_fn(move |context| flow.poll_arrival(context)).fuse();
     let counted_arrivals = arrivals.take_until(connectivity.cancelled_owned()).map(move |bytes| {
         byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         io::Result::Ok(bytes)

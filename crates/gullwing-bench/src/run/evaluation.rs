@@ -13,7 +13,7 @@ use crate::checker::{Conditions, CreditTally, Forwarder, Rules, Verdict, check_h
 use crate::emulation::Emulator;
 use crate::histogram::Histogram;
 use crate::history::{History, SentMessage};
-use crate::report::{Counts, Details, Report, Violations, round_hundredths};
+use crate::report::{Counts, Details, DeviceRangeReport, Report, Violations, round_hundredths};
 use crate::schedule::{ScheduledMessage, draw_polls};
 use crate::time::Time;
 use crate::workload::Event;
@@ -110,6 +110,12 @@ impl Coordinator<'_> {
         ];
         records.failures.extend(results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
         records.failures.truncate(MAX_FAILURE_COUNT);
+        let ranges = workload.list_device_ranges().into_iter().zip(verdict.range_latencies).enumerate();
+        let device_ranges = ranges.map(|(range_index, (range, latency_ms))| {
+            let byte_count = records.range_byte_counts.get(&range_index).copied().unwrap_or_default();
+            let bytes_per_device = round_hundredths(byte_count as f64 / range.len() as f64);
+            DeviceRangeReport { device_range: [range.start, range.end], bytes_per_device, latency_ms }
+        });
         Report {
             workload: self.options.workload.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
             seed: workload.seed,
@@ -117,6 +123,7 @@ impl Coordinator<'_> {
             schedule_lag_p99_ms: lag.compute_percentiles().p99,
             counts: Counts { polls: records.poll_count, credited_fragments: credit.credited_count, ..verdict.counts },
             latency_ms: verdict.latencies,
+            device_ranges: device_ranges.collect(),
             relay_cpu_s: round_hundredths(records.relay_usage.cpu_s),
             service_cpu_s: round_hundredths(records.service_usage.cpu_s),
             bytes_per_device: round_hundredths(records.byte_count as f64 / f64::from(workload.device_count)),

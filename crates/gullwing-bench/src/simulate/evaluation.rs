@@ -115,6 +115,7 @@ fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<
         qualification_window: OPERATION_TIMEOUT,
         retention: calendar.epoch_duration() * calendar.retention_epochs,
         deletion_deadline: DELETION_DEADLINE,
+        device_ranges: Vec::new(),
         rollover_windows: Vec::new(),
     };
     let list_polls = |device| {

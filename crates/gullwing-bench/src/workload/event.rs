@@ -8,6 +8,8 @@ use serde::Deserialize;
 use super::{MAX_VALUE, Workload, WorkloadError, check_range};
 use crate::time::Time;
 
+const MIN_KBIT_PER_S: f64 = 0.001;
+
 /// The effect of an event.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "snake_case")]
@@ -30,6 +32,18 @@ pub enum EventKind {
     Partition,
     /// Adds milliseconds to everything that the relays and devices send.
     Delay,
+    /// Adds a uniform number of milliseconds to each packet that the relays and devices send.
+    Jitter,
+    /// Loses a fraction of the packets that the relays and devices send, each independently.
+    Loss,
+    /// Loses a fraction of the packets that the relays and devices send, in short outages.
+    BurstLoss,
+    /// Limits the link of each of the relays and devices to a number of kbit/s in each direction.
+    Bandwidth,
+    /// Drops the datagrams of the relays and devices in both directions.
+    BlockUdp,
+    /// Adds milliseconds to each sync of the relays, and runs a relay's syncs one at a time.
+    SlowDisk,
     /// Adds simulated hours to the calendar clocks of the relays and devices.
     ClockSkew,
     /// The relays acknowledge fragments without storing them.
@@ -56,13 +70,20 @@ impl EventKind {
     /// The kinds that hold a relay down, in ascending order of what they erase.
     pub const DEPARTURES: [Self; 3] = [Self::Crash, Self::Wipe, Self::Destroy];
 
+    /// The kinds that postpone neither the deletion deadline nor a qualifying poll.
+    pub const IMPAIRMENTS: [Self; 6] =
+        [Self::Jitter, Self::Loss, Self::BurstLoss, Self::Bandwidth, Self::BlockUdp, Self::SlowDisk];
+
     fn get_arguments(self) -> (Targets, Option<RangeInclusive<f64>>) {
         match self {
             Self::Rate => (Targets::None, Some(0.0..=MAX_VALUE)),
             Self::HotRecipient => (Targets::Devices, Some(0.0..=1.0)),
             Self::Offline | Self::DuplicateReceipts => (Targets::Devices, None),
-            Self::Partition => (Targets::RelaysOrDevices, None),
-            Self::Delay => (Targets::RelaysOrDevices, Some(0.0..=MAX_VALUE)),
+            Self::Partition | Self::BlockUdp => (Targets::RelaysOrDevices, None),
+            Self::Delay | Self::Jitter => (Targets::RelaysOrDevices, Some(0.0..=MAX_VALUE)),
+            Self::Loss | Self::BurstLoss => (Targets::RelaysOrDevices, Some(0.0..=1.0)),
+            Self::Bandwidth => (Targets::RelaysOrDevices, Some(MIN_KBIT_PER_S..=MAX_VALUE)),
+            Self::SlowDisk => (Targets::Relays, Some(0.0..=MAX_VALUE)),
             Self::ClockSkew => (Targets::RelaysOrDevices, Some(-MAX_VALUE..=MAX_VALUE)),
             Self::Crash
             | Self::Wipe

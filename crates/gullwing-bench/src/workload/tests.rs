@@ -51,6 +51,10 @@ fn names_the_cause_of_each_rejection() {
         ("event = [{kind = 'crash', relay_range = [0, 101]}]", "relay_range is [0, 101]"),
         ("event = [{kind = 'partition'}]", "or both"),
         ("event = [{kind = 'delay', device_range = [0, 1], value = -1}]", "value is -1"),
+        ("event = [{kind = 'loss', device_range = [0, 1], value = 1.5}]", "value is 1.5"),
+        ("event = [{kind = 'bandwidth', relay_range = [0, 1], value = 0}]", "value is 0"),
+        ("event = [{kind = 'block_udp', relay_range = [0, 1], value = 1}]", "takes no value"),
+        ("event = [{kind = 'slow_disk', device_range = [0, 1], value = 1}]", "takes relay_range"),
         ("event = [{kind = 'offline', device_range = [0, 1], start_s = 5, end_s = 5}]", "start_s is 5"),
     ] {
         let error = Workload::parse_partial(text).expect_err(text).to_string();
