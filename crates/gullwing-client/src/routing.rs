@@ -4,7 +4,6 @@
 //! The caller's task drives an exchange. The router itself runs one task per open guard link and one during a
 //! directory update, so a suspended client has no task and no timer.
 
-mod backoff;
 mod circuit;
 mod clock;
 mod directory;
@@ -25,6 +24,7 @@ use std::sync::Arc;
 use gullwing_protocol::directory::{DirectoryError, DirectoryView, GuardHalf, OperatorClass};
 use gullwing_protocol::genesis::{Genesis, NetworkId};
 use gullwing_protocol::time::{Epoch, Phase, Timestamp};
+pub use gullwing_runtime::backoff::Backoff;
 use gullwing_runtime::clock::Clock;
 use gullwing_transport::cell::ForwardFailure;
 use gullwing_transport::link::Network;
@@ -34,7 +34,6 @@ use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::sync::watch;
 
-pub use self::backoff::Backoff;
 pub use self::circuit::CircuitKey;
 use self::circuit::{CircuitId, CircuitTable};
 use self::clock::ClockOffset;

@@ -3,6 +3,7 @@
 //! Role crates reach the calendar and their data only through [`clock::Clock`] and [`disk::Disk`], so that the
 //! binary, the load generator and the simulator run the same code. Monotonic time is `tokio::time`.
 
+pub mod backoff;
 pub mod clock;
 pub mod config;
 pub mod disk;
