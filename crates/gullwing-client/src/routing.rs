@@ -14,6 +14,7 @@ mod guard_selection;
 mod guard_set;
 mod options;
 mod overlap;
+mod recovery;
 mod refusals;
 mod round_trip;
 mod sample;
@@ -44,6 +45,7 @@ use self::guard_set::{GuardSet, LATE_DELIVERY};
 pub use self::options::{Hedging, RoutingOptions};
 use self::overlap::ContactLog;
 pub use self::overlap::Overlap;
+use self::recovery::RecoveryState;
 pub use self::refusals::Priority;
 use self::refusals::Refusals;
 use self::sample::Samples;
@@ -149,6 +151,7 @@ struct State {
     /// A copy of [`LATE_DELIVERY`].
     late_delivery: Option<(Epoch, Timestamp)>,
     synchronization: SynchronizationState,
+    recovery: RecoveryState,
 }
 
 impl Core {
@@ -160,6 +163,7 @@ impl Core {
         let mut state = self.state.lock();
         state.links.close_all();
         state.synchronization.stop_task();
+        state.recovery.stop_task();
         self.link_changes.send_replace(());
     }
 }
@@ -179,6 +183,7 @@ impl Router {
             contacts: ContactLog::default(),
             late_delivery: store.read(|transaction| LATE_DELIVERY.get(transaction, &()))?,
             synchronization: SynchronizationState::default(),
+            recovery: RecoveryState::default(),
             rng,
         };
         Ok(Self(Arc::new(CoreOwner(Arc::new(Core {

@@ -10,6 +10,7 @@ use super::clock::ClockReading;
 use super::guard_link::{GuardLink, GuardLinks, LINK_TIMEOUT, LinkId, MAX_HELLO_COUNT, OVERLOAD_BACKOFF_FACTOR};
 use super::guard_set::GuardSet;
 use super::overlap::Contact;
+use super::recovery::RECOVERY_DELAY;
 use super::refusals::{Priority, RefusalRecord};
 use super::synchronization::is_clock_disputed;
 use super::{Core, Router, RoutingError, State};
@@ -97,7 +98,18 @@ impl Core {
 
     /// Returns the link to the most preferred responsive guard, or starts the connections that are due.
     pub(super) fn select_link(self: &Arc<Self>, state: &mut State, query: &LinkQuery, now: Instant) -> LinkSelection {
-        let selection = self.advance_connections(state, query, now);
+        let mut selection = self.advance_connections(state, query, now);
+        let has_failed = match selection {
+            LinkSelection::Unavailable => true,
+            LinkSelection::Pending(_) => now >= query.started_at + RECOVERY_DELAY,
+            LinkSelection::Ready(_) | LinkSelection::Refused => false,
+        };
+        if has_failed && query.excluded_guards.is_empty() && state.refusals.get_record(query.set, now).is_none() {
+            self.start_recovery(state);
+        }
+        if matches!(selection, LinkSelection::Unavailable) && state.recovery.is_running() {
+            selection = LinkSelection::Pending(query.started_at + LINK_TIMEOUT);
+        }
         for guard in state.samples.get_guards(&state.directory, query.set) {
             let is_contacted = |link: &GuardLink| {
                 !link.is_responsive(now) || matches!(selection, LinkSelection::Ready(id) if id == link.id)

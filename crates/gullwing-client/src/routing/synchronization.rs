@@ -53,7 +53,8 @@ impl Router {
     /// Waits for the end of a background synchronization, which [`Self::suspend`] would abort. Starts none.
     pub async fn wait_for_synchronization(&self) {
         let mut link_changes = self.core().link_changes.subscribe();
-        while self.core().state.lock().synchronization.task.is_some() {
+        let is_running = |state: &State| state.synchronization.task.is_some() || state.recovery.is_running();
+        while is_running(&self.core().state.lock()) {
             let _ = link_changes.changed().await;
         }
     }
@@ -72,7 +73,7 @@ impl Router {
     }
 
     async fn synchronize_in_class(&self, class: OperatorClass) -> Result<(), RoutingError> {
-        let (core, parameters) = (self.core(), &self.genesis().parameters);
+        let core = self.core();
         let status = core.query_status(class).await;
         if matches!(status, Err(RoutingError::Overloaded)) {
             return Err(RoutingError::Overloaded);
@@ -81,9 +82,8 @@ impl Router {
             && agrees_with_clock(&core.state.lock(), &status)
             && core.update_directory(status).await.is_ok()
         {
-            let age = self.now().saturating_duration_since(self.get_directory().timestamp());
-            let is_stale = age > Duration::from_millis(parameters.directory_interval_ms) * STALE_INTERVAL_COUNT;
-            if !is_stale || is_clock_confirmed(&core.state.lock(), &status) {
+            let state = core.state.lock();
+            if !core.is_directory_stale(&state) || is_clock_confirmed(&state, &status) {
                 return Ok(());
             }
         }
@@ -108,8 +108,16 @@ pub(super) fn is_clock_disputed(state: &State, status: &GuardStatus) -> bool {
 }
 
 impl Core {
+    pub(super) fn is_directory_stale(&self, state: &State) -> bool {
+        let age = self.get_time(state).saturating_duration_since(state.directory.timestamp());
+        age > Duration::from_millis(state.directory.parameters().directory_interval_ms) * STALE_INTERVAL_COUNT
+    }
+
     /// Starts a background synchronization if `status` contradicts the clock or announces a newer directory.
     pub(super) fn handle_status(self: &Arc<Self>, state: &mut State, status: GuardStatus) {
+        if !self.is_directory_stale(state) {
+            state.recovery.record_connection(status.received_at.device_time);
+        }
         let is_clock_disputed = is_clock_disputed(state, &status);
         let has_newer_directory = status.directory_version > state.directory.version();
         if state.synchronization.task.is_some() || !(is_clock_disputed || has_newer_directory) {
@@ -150,8 +158,13 @@ impl Core {
         let statuses: Vec<GuardStatus> = join_all(queries).await.into_iter().flatten().collect();
         self.correct_clock(&statuses)?;
         let mut result = Err(RoutingError::NoGuard);
-        for status in statuses {
+        for &status in &statuses {
             result = result.or(self.update_directory(status).await);
+        }
+        let state = &mut *self.state.lock();
+        if (statuses.len() < 2 || result.is_err()) && self.is_directory_stale(state) {
+            // The only guard that answers may be withholding newer versions.
+            self.start_recovery(state);
         }
         result
     }

@@ -9,12 +9,14 @@ use async_trait::async_trait;
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use futures::{FutureExt as _, SinkExt as _, StreamExt as _};
+use gullwing_ledger::api::{Frame, Request, Response};
 use gullwing_protocol::certificate::SIGNATURE_DOMAIN;
-use gullwing_protocol::directory::{CertifiedDirectory, DirectoryView, NodeDescriptor, RelayIndex};
+use gullwing_protocol::directory::{CertifiedDirectory, DirectoryView, NodeDescriptor, RelayEntry, RelayIndex};
 use gullwing_protocol::genesis::{
     FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, GroupSignature, Parameters, ValidatorEntry,
     build_genesis,
 };
+use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
@@ -75,6 +77,7 @@ pub struct Faults {
     /// Guards that answer every request with `Overloaded`.
     pub shedding_guards: BTreeSet<RelayIndex>,
     pub is_device_offline: bool,
+    pub is_validator_running: bool,
     /// A guard whose directory updates do not verify.
     pub forging_guard: Option<RelayIndex>,
     /// Added to every response that a guard forwards.
@@ -173,13 +176,18 @@ impl TestNetwork {
 
     /// Certifies the next directory version, in which the activity of `changed_relays` is inverted.
     pub fn publish_directory(&self, changed_relays: &[RelayIndex]) -> Arc<DirectoryView> {
+        self.publish_changes(|relay, time| {
+            relay.activity_changes.extend(changed_relays.contains(&relay.index).then_some(time))
+        })
+    }
+
+    /// Certifies the next directory version, after `change_relay` got each entry and the version's timestamp.
+    pub fn publish_changes(&self, change_relay: impl Fn(&mut RelayEntry, Timestamp)) -> Arc<DirectoryView> {
         let current = &mut self.lock().nodes.directory;
         let mut directory = current.directory().clone();
         directory.version += 1;
         directory.timestamp = self.get_time();
-        for relay in directory.relays.iter_mut().filter(|relay| changed_relays.contains(&relay.index)) {
-            relay.activity_changes.push(directory.timestamp);
-        }
+        directory.relays.iter_mut().for_each(|relay| change_relay(relay, directory.timestamp));
         let message = directory.compute_statement().compute_message(current.network_id());
         let signature = GroupSignature(get_group_secret().sign(&message, SIGNATURE_DOMAIN, &[]).to_bytes());
         *current = current.verify_successor(CertifiedDirectory { directory, signature }).unwrap();
@@ -227,6 +235,18 @@ impl TestNetwork {
         }
     }
 
+    /// Returns a link on which the validator answers directory requests.
+    fn serve_mirror(&self) -> Link {
+        let ((sender, requests), directory) = (mpsc::unbounded::<bytes::Bytes>(), self.lock().nodes.directory.clone());
+        let responses = requests.map(move |frame| {
+            let Frame { request_id, body: Request::GetDirectory { since } } = borsh::from_slice(&frame)? else {
+                panic!("a client sent a validator another request than GetDirectory")
+            };
+            Ok(encode_value(&Frame { request_id, body: Response::Directory(directory.encode_update(since)) }).into())
+        });
+        Link { peer: None, sink: Box::pin(sender.sink_map_err(io::Error::other)), stream: responses.boxed() }
+    }
+
     fn find_guard(&self, peer: NodeId) -> RelayIndex {
         self.lock().nodes.directory.find_relay(&peer).unwrap().index
     }
@@ -258,9 +278,17 @@ impl TestNetwork {
 
 #[async_trait]
 impl Network for TestNetwork {
-    async fn dial(&self, peer: NodeId, _: &str, _: LinkProtocol) -> io::Result<Handshake> {
+    async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
+        if protocol == LinkProtocol::Ledger {
+            let is_running = self.lock().faults.is_validator_running;
+            let link = is_running.then(|| self.serve_mirror()).ok_or(io::ErrorKind::ConnectionRefused)?;
+            return Ok(Box::pin(async { Ok(link) }));
+        }
         let guard = self.find_guard(peer);
         self.lock().connections.push(guard);
+        if self.lock().nodes.directory.get_relay(guard).unwrap().node.address != address {
+            return std::future::pending().await;
+        }
         self.wait_for_host(guard).await?;
         Ok(Box::pin(self.clone().accept_link(peer, DEVICE_ROUND_TRIP_TIME)))
     }

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use gullwing_client::PollMode;
 use gullwing_client::routing::RoutingError;
+use gullwing_protocol::directory::RelayIndex;
 use tokio::time::sleep;
 
 use crate::device::{Device, find_route};
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
+use crate::user::create_conversation;
 
 fn assert_clock_is_correct(device: &Device, network: &TestNetwork) {
     let error_ms = device.router.now().0.abs_diff(network.get_time().0);
@@ -97,4 +100,61 @@ async fn leaves_a_guard_that_serves_an_invalid_update() {
         device.router.wait_for_synchronization().await;
         assert_eq!(device.router.get_directory().version(), u64::from(expected_version));
     }
+}
+
+/// Replaces every relay except `remaining_relay`, so that older directories lead nowhere else.
+fn move_relays(network: &TestNetwork, remaining_relay: Option<RelayIndex>) {
+    let departed_relays: Vec<_> = (45..60).map(RelayIndex).filter(|&relay| Some(relay) != remaining_relay).collect();
+    network.set_silent_relays(&departed_relays);
+    network.publish_changes(|relay, time| {
+        if departed_relays.contains(&relay.index) {
+            relay.activity_changes.push(time);
+        } else if Some(relay.index) != remaining_relay {
+            (relay.node.address, relay.updated_at) = (format!("moved-{}.test:1", relay.index.0), time);
+        }
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_the_directory_from_the_last_known_relay_or_from_a_mirror() {
+    for remaining_relay in (0..60).step_by(5).map(|index| Some(RelayIndex(index))).chain([None]) {
+        let (network, alice, bob) = create_conversation();
+        bob.run_poll(PollMode::Full).await;
+        bob.suspend();
+        sleep(64 * HOUR).await;
+        move_relays(&network, remaining_relay);
+        network.lock().faults.is_validator_running = remaining_relay.is_none();
+        alice.save_text("bob", "text").await;
+        assert_eq!(bob.receive_texts(PollMode::Full).await, ["text"], "remaining_relay={remaining_relay:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_rejects_a_forged_directory_and_is_repeated() {
+    let (network, _alice, bob) = create_conversation();
+    sleep(DAY).await;
+    move_relays(&network, Some(RelayIndex(7)));
+    network.lock().faults.forging_guard = Some(RelayIndex(7));
+    let initial_directory = bob.export_directory();
+    assert!(!bob.run_poll(PollMode::Routine).await.is_complete);
+    assert!(bob.export_directory() == initial_directory);
+    network.lock().faults.is_validator_running = true;
+    sleep(HOUR / 4).await;
+    bob.run_poll(PollMode::Routine).await;
+    assert!(bob.export_directory() == network.lock().nodes.directory.encode_file());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_goes_offline_dials_few_relays_outside_its_samples() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 2);
+    device.save_message(0).await;
+    device.router.suspend();
+    network.lock().faults.is_device_offline = true;
+    for _ in 0..20 {
+        device.send_bytes(1, 10).await.unwrap_err();
+    }
+    let get_class = |relay: &RelayIndex| network.genesis.directory.get_relay(*relay).unwrap().class;
+    let connections = &network.lock().connections;
+    assert!(connections.iter().filter(|relay| get_class(relay) != get_class(&connections[0])).count() <= 8);
 }
