@@ -1,7 +1,8 @@
 //! One attempt to save a message: seal it, put its fragments and hedge the late ones.
 //!
 //! Tokens are taken in the transaction that stores the sealed fragments, and every later attempt of the epoch repeats
-//! those fragments. A token therefore signs one manifest, whatever crashes.
+//! those fragments. A token therefore signs one manifest, whatever crashes. A store that was restored from a copy has
+//! tokens that are already spent, so a message whose token the relays have seen is sealed again.
 
 mod progress;
 mod upload;
@@ -18,10 +19,14 @@ use gullwing_protocol::token::SpendableToken;
 
 use self::progress::{PROGRESS, Progress};
 pub use self::progress::{Saved, SavedEnvelope, delete_progress, read_progress};
-use self::upload::Upload;
+use self::upload::{Upload, UploadOutcome};
 use crate::routing::{Router, RoutingError};
 use crate::store::{Store, StoreError};
-use crate::tokens::{TokenError, TokenWallet};
+use crate::tokens::{MAX_PREFETCH_COUNT, TokenError, TokenWallet};
+
+/// The most times that one attempt seals a message again for a reused token. A restored store has at most one refill of
+/// spent tokens. The last seal goes to whichever relays accept it, so false refusals cannot block a message.
+const MAX_RESEAL_COUNT: u64 = MAX_PREFETCH_COUNT;
 
 /// The reason that the last put of an attempt failed.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -87,7 +92,7 @@ pub struct OutgoingMessage<'a> {
     pub envelope_count: usize,
     /// The guards through which it is sent.
     pub guard_half: GuardHalf,
-    /// Called once for each epoch in which it is sent.
+    /// Called once for each epoch in which it is sent, and again if the relays refuse a token.
     pub seal: &'a SealFunction<'a>,
 }
 
@@ -129,12 +134,21 @@ impl Sender {
     }
 
     async fn upload_message(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
-        let stored_progress = self.store.read(|transaction| PROGRESS.get(transaction, &message.id))?;
-        let progress = match stored_progress.filter(|progress| is_accepting_puts(&self.router, progress.epoch)) {
-            Some(progress) => progress,
-            None => self.seal_message(message).await?,
-        };
-        Upload::new(&self.router, &*self.store, message, progress).run().await
+        let mut reseal_count = 0;
+        loop {
+            let stored_progress = self.store.read(|transaction| PROGRESS.get(transaction, &message.id))?;
+            let progress = match stored_progress.filter(|progress| is_accepting_puts(&self.router, progress.epoch)) {
+                Some(progress) => progress,
+                None => self.seal_message(message).await?,
+            };
+            match Upload::new(&self.router, &*self.store, message, progress)
+                .run(reseal_count < MAX_RESEAL_COUNT)
+                .await?
+            {
+                UploadOutcome::Saved(saved) => return Ok(saved),
+                UploadOutcome::TokenReused => reseal_count += 1,
+            }
+        }
     }
 
     async fn seal_message(&self, message: &OutgoingMessage<'_>) -> Result<Progress, SendError> {

@@ -21,7 +21,7 @@ const VOUCHERS: Table<Voucher, Option<u64>> = Table::new("vouchers");
 pub(crate) const BACKUP_TABLES: &[&str] = &[VOUCHERS.name()];
 
 /// The number of tokens that a refill provides: about half a day of typical use.
-const MAX_PREFETCH_COUNT: u64 = 32;
+pub(crate) const MAX_PREFETCH_COUNT: u64 = 32;
 /// A refill takes at most the remaining quota divided by this, because tokens expire and a quota does not.
 const PREFETCH_QUOTA_DIVISOR: u64 = 8;
 /// The most rounds of one redemption. Another is needed if the quota or the issuer's key changes during one.

@@ -20,6 +20,17 @@ define_bytes_type!(
     redacted FragmentHash, 28
 );
 
+define_bytes_type!(
+    /// The hash of a public manifest. Unlike a token id, it differs between envelopes that reuse one token.
+    redacted EnvelopeId, 32
+);
+
+impl From<&PublicManifest> for EnvelopeId {
+    fn from(manifest: &PublicManifest) -> Self {
+        Self(compute_hash("gullwing/v1/envelope-id", manifest))
+    }
+}
+
 /// The part of a manifest that an audit publishes.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PublicManifest {

@@ -19,8 +19,7 @@ use crate::request::{ChannelBinding, MailboxAuthorization};
 use crate::secret::Secret;
 use crate::signature::{NodeId, Signature};
 use crate::time::Epoch;
-use crate::token::TokenId;
-use crate::tombstone::{Tombstone, build_tombstone_statement};
+use crate::tombstone::{Tombstone, TombstoneTarget, build_tombstone_statement};
 use crate::verification::{Prepared, VerifyError, define_verified_type};
 
 define_bytes_type!(
@@ -195,9 +194,9 @@ impl EpochKey {
         MailboxAuthorization { epoch: self.epoch, address: self.address(), signature }
     }
 
-    /// Orders the deletion of the envelope with `token_id`.
-    pub fn sign_tombstone(&self, token_id: TokenId) -> Tombstone {
-        Tombstone { token_id, signature: self.key.sign_statement(build_tombstone_statement(token_id)) }
+    /// Orders the deletion of the envelope `target`.
+    pub fn sign_tombstone(&self, target: TombstoneTarget) -> Tombstone {
+        Tombstone { target, signature: self.key.sign_statement(build_tombstone_statement(target)) }
     }
 }
 

@@ -312,7 +312,9 @@ impl MailboxService {
                     Err(refusal) => self.commit.defer_response(id, Response::Refused(refusal)),
                 }
             }
-            (Some(_), None) => self.writes.unmatched_receipts.push((id, tombstone.token_id)),
+            (Some(_), None) => {
+                self.writes.unmatched_receipts.push((id, tombstone.target.token_prefix().to_lower_bound()))
+            }
             (None, _) => self.commit.defer_response(id, Response::Saved),
         }
         Ok(())

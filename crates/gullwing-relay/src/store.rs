@@ -194,7 +194,7 @@ pub trait Store: Send + Sync + 'static {
     /// Stores a receipt that the caller has verified. Returns `false` if its token already has one.
     fn add_receipt(&self, record: &ReceiptRecord) -> Result<bool, StoreError>;
 
-    /// Returns whether an unexpired envelope has a receipt.
+    /// Returns whether an unexpired envelope has a receipt. Only the first 16 bytes of `token_id` are compared.
     fn has_receipt(&self, token_id: &TokenId) -> bool;
 
     /// Makes every earlier change durable. After an error, the next call writes those changes again.

@@ -50,7 +50,7 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
         Request::Put(fragment.clone().into()),
         Request::Fetch {
             authorization: read_value("authorization"),
-            start: tombstone.token_id.into(),
+            start: tombstone.target.token_prefix(),
             limit: 8,
             lease_s: 60,
             cover: Default::default(),

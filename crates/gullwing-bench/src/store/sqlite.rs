@@ -93,11 +93,12 @@ impl StoreDecorator for SqliteStore {
         tombstone: &Tombstone,
         source: TombstoneSource,
     ) -> Result<Option<PublicManifest>, StoreError> {
-        let token = tombstone.token_id.0;
-        let Some(fragment) = self.query_fragments("SELECT fragment FROM fragments WHERE token = ?", [token])?.pop()
-        else {
+        let sql = "SELECT fragment FROM fragments WHERE token >= ? ORDER BY token LIMIT 1";
+        let fragment = self.query_fragments(sql, [tombstone.target.token_prefix().0])?.pop();
+        let Some(fragment) = fragment.filter(|fragment| tombstone.target == (&fragment.manifest.public).into()) else {
             return Ok(None);
         };
+        let token = fragment.manifest.public.token.compute_id().0;
         if source != TombstoneSource::Owner(fragment.manifest.private.address) {
             return Err(StoreError::ForeignTombstone);
         }

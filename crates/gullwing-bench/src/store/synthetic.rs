@@ -59,7 +59,7 @@ pub(super) fn build_receipt(manifest: PublicManifest) -> ReceiptRecord {
 /// Does what a relay does on a recipient's acknowledgement of the stored `fragment`.
 pub(super) fn acknowledge_fragment(store: &dyn Store, fragment: &Fragment) -> Result<bool, StoreError> {
     let Manifest { public, private } = &fragment.manifest;
-    let tombstone = Tombstone { token_id: public.token.compute_id(), signature: public.signature };
+    let tombstone = Tombstone { target: public.into(), signature: public.signature };
     let manifest =
         store.add_tombstone(public.epoch, public.group, &tombstone, TombstoneSource::Owner(private.address))?;
     manifest.map_or(Ok(false), |manifest| store.add_receipt(&build_receipt(manifest)))

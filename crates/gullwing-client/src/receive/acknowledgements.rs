@@ -9,7 +9,7 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
-use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_transport::cell::Destination;
 use tokio::time::Instant;
 
@@ -59,9 +59,19 @@ impl Acknowledgement {
         (self.envelope_id, self.relay)
     }
 
+    pub(super) fn is_cover(&self) -> bool {
+        self.tombstone.target.token_prefix() == COVER_TOKEN_ID.into()
+    }
+
+    /// Returns the stored tombstone, or replaces one of version 1, whose target is only a token.
+    fn build_tombstone(&self, plan: &Plan) -> Tombstone {
+        let target = TombstoneTarget::new(self.tombstone.target.token_prefix(), self.envelope_id);
+        if self.tombstone.target == target { self.tombstone.clone() } else { plan.key.sign_tombstone(target) }
+    }
+
     /// Returns `None` if the relay has left the directory.
     fn submit_request(&self, exchange: &mut Exchange, plan: &Plan, form: RequestForm) -> Option<RequestId> {
-        if self.tombstone.token_id == COVER_TOKEN_ID {
+        if self.is_cover() {
             let build_request = |authorization| Request::AcknowledgeCover(authorization, Padding::default());
             return match form {
                 RequestForm::Compact => {
@@ -74,7 +84,7 @@ impl Acknowledgement {
         }
         let request_without_authorization = self.receipt.as_ref().and_then(|record| match form {
             RequestForm::Compact => {
-                Some(Request::AcknowledgeCompact(self.tombstone.clone(), record.receipt.clone().into()))
+                Some(Request::AcknowledgeCompact(self.build_tombstone(plan), record.receipt.clone().into()))
             }
             RequestForm::WithAuthorization => None,
             RequestForm::WithManifest => Some(Request::SubmitReceipt(Box::new(record.clone()))),
@@ -82,7 +92,7 @@ impl Acknowledgement {
         if let Some(request) = request_without_authorization {
             return Some(exchange.submit(Destination::Relay(self.relay), move |_| request.clone()));
         }
-        let tombstone = self.tombstone.clone();
+        let tombstone = self.build_tombstone(plan);
         let receipt = self.receipt.as_ref().map(|record| Box::new(record.receipt.clone()));
         submit_authorized_request(exchange, plan, self.relay, move |authorization| Request::Acknowledge {
             authorization,

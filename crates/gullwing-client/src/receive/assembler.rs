@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use gullwing_protocol::compact::{CompactFragment, TokenPrefix};
-use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::envelope::{OpenedEnvelope, UnverifiedEnvelope};
-use gullwing_protocol::fragment::{Fragment, Manifest, PublicManifest, VerifiedFragment, verify_put};
-use gullwing_protocol::hash::compute_hash;
+pub(crate) use gullwing_protocol::fragment::EnvelopeId;
+use gullwing_protocol::fragment::{Fragment, Manifest, VerifiedFragment, verify_put};
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::token::TokenId;
 use tokio::time::Instant;
@@ -20,19 +19,8 @@ use super::progress::{PendingEnvelope, count_distinct};
 /// fetches them again.
 const MAX_ASSEMBLY_COUNT: usize = 1024;
 
-define_bytes_type!(
-    /// The hash of a manifest. Unlike a token id, it differs between envelopes that reuse one token.
-    redacted EnvelopeId, 32
-);
-
 /// The id of an envelope whose manifest is unknown. No hash has this value.
 const UNVERIFIED_ID: EnvelopeId = EnvelopeId([0; 32]);
-
-impl From<&PublicManifest> for EnvelopeId {
-    fn from(manifest: &PublicManifest) -> Self {
-        Self(compute_hash("gullwing/v1/envelope-id", manifest))
-    }
-}
 
 /// Why a fragment was skipped.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

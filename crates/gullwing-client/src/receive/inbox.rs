@@ -11,6 +11,7 @@ use gullwing_protocol::message::{MessageId, MessageKind, MessagePart};
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, ReceiptSigner};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
+use gullwing_protocol::tombstone::TombstoneTarget;
 
 use super::acknowledgements::{ACKNOWLEDGEMENTS, Acknowledgement};
 use super::assembler::{Assembly, EnvelopeId};
@@ -97,7 +98,7 @@ pub(crate) fn commit_assembly(
     if is_new {
         cover::record_envelope(transaction, plan.address)?;
     }
-    let tombstone = plan.key.sign_tombstone(assembly.token_id);
+    let tombstone = plan.key.sign_tombstone(TombstoneTarget::new(assembly.token_id.into(), assembly.id));
     for (position, &relay) in assembly.relays.iter().enumerate().skip(assembly.committed_count) {
         let receipt = assembly.fragments.get(position).and_then(|fragment| {
             let receipt = record.issue_receipt(plan, relay, fragment.index)?;
@@ -166,7 +167,7 @@ pub(super) fn discard_seals(
         }
         ENVELOPES.put(transaction, &envelope_id, &EnvelopeRecord::new(address, None))?;
         let key = plan.secrets.secret.derive_epoch_key(plan.directory.network_id(), address.epoch);
-        let tombstone = key.sign_tombstone(token_id);
+        let tombstone = key.sign_tombstone(TombstoneTarget::new(token_id.into(), envelope_id));
         for entry in relays.iter().map(|&relay| Acknowledgement::new(envelope_id, relay, address, &tombstone)) {
             ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
         }

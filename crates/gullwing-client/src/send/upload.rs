@@ -37,6 +37,12 @@ struct Put {
     is_late: bool,
 }
 
+pub(super) enum UploadOutcome {
+    Saved(Saved),
+    /// The seal is discarded, because a token had paid for another envelope.
+    TokenReused,
+}
+
 /// One attempt's puts. Dropping it before the message is saved stores the acknowledgements so far.
 pub(super) struct Upload<'a> {
     router: &'a Router,
@@ -84,7 +90,8 @@ impl<'a> Upload<'a> {
         }
     }
 
-    pub(crate) async fn run(mut self) -> Result<Saved, SendError> {
+    /// Returns [`UploadOutcome::TokenReused`] only if `allows_reseal`.
+    pub(crate) async fn run(mut self, allows_reseal: bool) -> Result<UploadOutcome, SendError> {
         for envelope_index in 0..self.progress.envelopes.len() {
             self.submit_missing_fragments(envelope_index);
         }
@@ -93,9 +100,16 @@ impl<'a> Upload<'a> {
             && let Some(event) = self.exchange.next_event().await
         {
             self.handle_event(event);
+            if allows_reseal
+                && self.is_token_refused()
+                && matches!(self.last_error, PutError::Refused(Refusal::TokenReused))
+            {
+                self.save_progress()?;
+                return Ok(UploadOutcome::TokenReused);
+            }
         }
         if self.is_saved() {
-            return Ok(self.progress.build_summary());
+            return Ok(UploadOutcome::Saved(self.progress.build_summary()));
         }
         Err(SendError::Unacknowledged {
             acknowledged_count: self.progress.get_acknowledged_count(),
@@ -108,6 +122,11 @@ impl<'a> Upload<'a> {
     fn is_epoch_closed(&self) -> bool {
         matches!(self.last_error, PutError::Refused(Refusal::EpochClosed))
             && !is_accepting_puts(self.router, self.progress.epoch)
+    }
+
+    /// Returns whether more relays have refused a token than may be dishonest.
+    fn is_token_refused(&self) -> bool {
+        self.relays_refusing_token.len() > usize::from(self.coding.fragment_count - self.coding.required_count)
     }
 
     fn is_saved(&self) -> bool {
@@ -127,7 +146,10 @@ impl<'a> Upload<'a> {
             EventKind::Completed(_) => self.handle_failure(request_id, PutError::Refused(Refusal::Invalid)),
             EventKind::Failed(error) => self.handle_failure(request_id, PutError::Routing(error)),
         }
-        if !matches!(&self.last_error, PutError::Routing(error) if error.is_guard_failure()) {
+        // After a refusal of a token, the other answers decide whether spare relays should see this seal at all.
+        let is_token_undecided = !self.relays_refusing_token.is_empty()
+            && self.puts.values().any(|put| put.position.envelope_index == position.envelope_index && !put.is_late);
+        if !is_token_undecided && !matches!(&self.last_error, PutError::Routing(error) if error.is_guard_failure()) {
             self.submit_missing_fragments(position.envelope_index);
         }
     }
@@ -194,12 +216,9 @@ impl<'a> Upload<'a> {
     /// Stores the acknowledgements, unless the message was cancelled or sealed again. If more relays refused a token
     /// than may be dishonest, the seal is discarded instead, so that the next attempt uses new tokens.
     fn save_progress(&self) -> Result<(), StoreError> {
-        let max_dishonest_count = usize::from(self.coding.fragment_count - self.coding.required_count);
         self.store.write(|transaction| match PROGRESS.get(transaction, &self.message_id)? {
             Some(stored) if stored.get_first_manifest() != self.progress.get_first_manifest() => Ok(()),
-            Some(_) if self.relays_refusing_token.len() > max_dishonest_count => {
-                delete_progress(transaction, self.message_id)
-            }
+            Some(_) if self.is_token_refused() => delete_progress(transaction, self.message_id),
             Some(_) => PROGRESS.put(transaction, &self.message_id, &self.progress),
             None => Ok(()),
         })

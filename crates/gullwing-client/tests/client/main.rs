@@ -17,6 +17,7 @@ mod storage;
 mod store;
 mod superseded;
 mod synchronization;
+mod token_reuse;
 mod tokens;
 mod transports;
 mod user;

@@ -188,6 +188,12 @@ impl Nodes {
         if !(calendar.get_put_opening(epoch)..calendar.get_put_cutoff(epoch)).contains(&time) {
             return Response::Refused(Refusal::EpochClosed);
         }
+        let manifest = &fragment.manifest.public;
+        if *self.storage.spent_tokens.entry((relay, manifest.token.compute_id())).or_insert(manifest.into())
+            != manifest.into()
+        {
+            return Response::Refused(Refusal::TokenReused);
+        }
         let fragments = self.fragments.entry(relay).or_default();
         if !fragments.contains(&fragment) {
             fragments.push(fragment);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::fragment::{EnvelopeId, Fragment};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, verify_stored_receipt};
 use gullwing_protocol::request::{FragmentForm, MailboxAuthorization, Refusal, Request, Response};
@@ -44,6 +44,8 @@ pub struct StorageState {
     pub faults: BTreeMap<RelayIndex, StorageFault>,
     /// The verified receipts, with their fragment indexes.
     pub receipts: BTreeSet<(TokenId, u8, RelayIndex)>,
+    /// The envelope that each relay first accepted for a token.
+    pub spent_tokens: BTreeMap<(RelayIndex, TokenId), EnvelopeId>,
     pub fetch_count: usize,
     /// The fetches that asked for manifests.
     pub full_fetch_count: usize,
@@ -99,7 +101,8 @@ impl Nodes {
 
     fn delete_envelope(&mut self, relay: RelayIndex, tombstone: &Tombstone, receipt: Option<Receipt>) -> Response {
         let fragments = self.fragments.entry(relay).or_default();
-        let deleted = fragments.extract_if(.., |fragment| compute_token_id(fragment) == tombstone.token_id).last();
+        let deleted =
+            fragments.extract_if(.., |fragment| tombstone.target == (&fragment.manifest.public).into()).last();
         if let Some(fragment) = &deleted {
             verify_tombstone(tombstone.clone(), &fragment.manifest.private.address).unwrap();
         }

@@ -34,7 +34,8 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
     let authorization = epoch_key.sign_authorization(&RELAY_ID, &ChannelBinding([5; 32]));
     let pending = fixture.verifier.blind_token(&mut create_rng()).unwrap();
     let voucher = Voucher::generate(&RELAY_ID, &mut create_rng());
-    let (tombstone, receipt) = (epoch_key.sign_tombstone(token_id), Some(record.receipt.clone().into()));
+    let (tombstone, receipt) =
+        (epoch_key.sign_tombstone((&record.manifest).into()), Some(record.receipt.clone().into()));
     let (issuer_key_id, blinded_tokens) = (pending.issuer_key_id(), vec![pending.blinded_token()]);
     vec![
         build_sample(&Request::Put(fragments[0].clone().into())),

@@ -55,7 +55,10 @@ fn opens_the_specified_envelope() {
     assert_vector("issuer_key", fixture.signer.public_key());
     assert_vector("nullifier", &compute_nullifier(&token_id, 2));
     assert_vector("receipt", &opened.receipt_signer.sign_receipt(2, &RELAY_ID));
-    assert_vector("tombstone", &fixture.recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_tombstone(token_id));
+    assert_vector(
+        "tombstone",
+        &fixture.recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_tombstone((&manifest.public).into()),
+    );
 }
 
 #[test]
@@ -71,7 +74,7 @@ fn prints_the_vectors_of_a_new_envelope() {
         ("envelope", fragments[..3].iter().flat_map(|fragment| fragment.data.clone()).collect()),
         ("nullifier", encode_value(&compute_nullifier(&token_id, 2))),
         ("receipt", encode_value(&fixture.build_record().receipt)),
-        ("tombstone", encode_value(&epoch_key.sign_tombstone(token_id))),
+        ("tombstone", encode_value(&epoch_key.sign_tombstone((&fragments[0].manifest.public).into()))),
     ] {
         println!("{name}:");
         bytes.chunks(56).for_each(|line| println!("  {}", hex::encode(line)));

@@ -8,8 +8,7 @@ use gullwing_protocol::receipt::{
 };
 use gullwing_protocol::request::ChannelBinding;
 use gullwing_protocol::signature::{NodeId, SigningKey};
-use gullwing_protocol::token::TokenId;
-use gullwing_protocol::tombstone::verify_tombstone;
+use gullwing_protocol::tombstone::{TombstoneTarget, verify_tombstone};
 use gullwing_protocol::verification::{SignatureBatch, VerifyError, verify_batch, verify_portably};
 
 use crate::fixture::{EPOCH, Fixture, NETWORK_ID, RELAY_ID, create_rng};
@@ -87,7 +86,7 @@ fn rejects_each_bit_flip_of_a_sibling_fragment() {
 #[test]
 fn binds_a_tombstone_to_its_envelope_mailbox_epoch_and_network() {
     let Fixture { recipient, sender, .. } = Fixture::new();
-    let tombstone = recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_tombstone(TokenId([6; 32]));
+    let tombstone = recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_tombstone(TombstoneTarget([6; 32]));
     let address = recipient.keys().derive_address(&NETWORK_ID, EPOCH);
     assert_rejects_each_bit_flip(tombstone.clone(), |tombstone| verify_tombstone(tombstone, &address));
     for (mailbox, network_id, epoch) in

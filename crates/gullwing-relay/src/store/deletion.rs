@@ -6,11 +6,12 @@
 use std::collections::btree_map::Entry;
 use std::io;
 
+use gullwing_protocol::compact;
 use gullwing_protocol::fragment::{Manifest, PublicManifest};
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKeyId, TokenId};
-use gullwing_protocol::tombstone::{Tombstone, verify_tombstone};
+use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget, verify_tombstone};
 
 use super::record_log::{LogName, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
 use super::slot_file::{JournalRecord, Slot, SlotRecord};
@@ -59,33 +60,37 @@ impl State {
         })
     }
 
-    /// Returns the records of `token_id` in every epoch.
-    pub(crate) fn find_tombstone_records(&self, token_id: &TokenId) -> io::Result<Vec<TombstoneRecord>> {
+    /// Returns the records of a token in every epoch, of all envelopes that have used it.
+    pub(crate) fn find_tombstone_records(&self, token: compact::TokenPrefix) -> io::Result<Vec<TombstoneRecord>> {
         let mut records = Vec::new();
         for table in self.tombstones.values() {
-            records
-                .extend(table.find_records(token_id.into())?.into_iter().filter(|record| record.token_id == *token_id));
+            records.extend(table.find_records((&token.to_lower_bound()).into())?);
         }
+        records.retain(|record| record.target.token_prefix() == token);
         Ok(records)
     }
 
-    /// Returns whether the recipient has deleted the envelope of `manifest`. Fails if its token paid for another one.
-    pub(crate) fn check_deletion(&mut self, token_id: &TokenId, manifest: &Manifest) -> Result<bool, StoreError> {
-        let records = self.find_tombstone_records(token_id)?;
+    /// Fails if the token of `manifest` has paid for another envelope, which is deleted.
+    pub(crate) fn check_token_reuse(&self, manifest: &PublicManifest) -> Result<(), StoreError> {
+        let records = self.find_tombstone_records(manifest.token.compute_id().into())?;
+        let mut digests = records.iter().filter_map(|record| record.evidence.get_manifest_digest());
+        if digests.any(|digest| digest != manifest.into()) { Err(StoreError::TokenReused) } else { Ok(()) }
+    }
+
+    /// Returns whether the recipient has deleted the envelope of `manifest`.
+    pub(crate) fn check_deletion(&mut self, token_id: &TokenId, manifest: &Manifest) -> io::Result<bool> {
+        let records = self.find_tombstone_records((*token_id).into())?;
         if records.is_empty() {
             return Ok(false);
         }
-        let digest = (&manifest.public).into();
-        if records.iter().find_map(|record| record.evidence.get_manifest_digest()).is_some_and(|other| other != digest)
-        {
-            return Err(StoreError::TokenReused);
-        }
+        let (digest, target) = ((&manifest.public).into(), TombstoneTarget::from(&manifest.public));
         let evidence = Evidence::Verified(digest);
         if records.iter().any(|record| record.evidence == evidence && record.signature.is_some()) {
             return Ok(true);
         }
         let is_valid = |tombstone| verify_tombstone(tombstone, &manifest.private.address).is_ok();
-        let Some(record) = records.into_iter().find(|record| record.to_tombstone().is_some_and(is_valid)) else {
+        let mut records = records.into_iter().filter(|record| record.target == target || record.is_deletion_of(digest));
+        let Some(record) = records.find(|record| record.to_tombstone().is_some_and(is_valid)) else {
             return Ok(false);
         };
         let group = GroupId::from(&manifest.public);
@@ -99,7 +104,13 @@ impl State {
         tombstone: &Tombstone,
         source: TombstoneSource,
     ) -> Result<Option<PublicManifest>, StoreError> {
-        let mut fragments = self.find_fragments(&tombstone.token_id)?;
+        let mut fragments = self.find_fragments(tombstone.target.token_prefix())?;
+        if let TombstoneSource::Owner(address) = source
+            && fragments.iter().any(|stored| stored.fragment.manifest.private.address != address)
+        {
+            return Err(StoreError::ForeignTombstone);
+        }
+        fragments.retain(|stored| tombstone.target == (&stored.fragment.manifest.public).into());
         let Some(StoredFragment { slot_number, fragment, .. }) = fragments.pop() else {
             return match (self.add_unverified_tombstone(group, tombstone, source), source) {
                 // There is nothing to erase, and the relays that held the envelope keep its tombstone.
@@ -112,7 +123,7 @@ impl State {
         let record = build_record((&public).into(), tombstone, evidence);
         self.get_tombstone_table(public.epoch)?.write_record(&record)?;
         self.write_journal_record(slot_number, record)?;
-        self.open_journal_slots.insert(tombstone.token_id, slot_number);
+        self.open_journal_slots.insert(tombstone.target, slot_number);
         self.unindex_fragment(slot_number, &public);
         for other in fragments {
             self.unindex_fragment(other.slot_number, &other.fragment.manifest.public);
@@ -129,12 +140,10 @@ impl State {
         source: TombstoneSource,
     ) -> Result<Evidence, StoreError> {
         let digest = (&manifest.public).into();
-        if let TombstoneSource::Owner(address) = source {
-            if address != manifest.private.address {
-                return Err(StoreError::ForeignTombstone);
-            }
+        if let TombstoneSource::Owner(_) = source {
             // Only the first deletion is unchecked, so invalid signatures cause at most one repair per relay and token.
-            if !self.find_tombstone_records(&tombstone.token_id)?.iter().any(TombstoneRecord::is_verified_deletion) {
+            let records = self.find_tombstone_records(tombstone.target.token_prefix())?;
+            if !records.iter().any(TombstoneRecord::is_verified_deletion) {
                 return Ok(Evidence::Authorized(digest));
             }
         }
@@ -160,8 +169,8 @@ impl State {
         source: TombstoneSource,
     ) -> Result<(), StoreError> {
         let table = self.get_tombstone_table(group.epoch)?;
-        let records = table.find_records((&tombstone.token_id).into())?;
-        if records.iter().any(|record| record.token_id == tombstone.token_id && record.is_verified_deletion()) {
+        let records = table.find_records(tombstone.target.into())?;
+        if records.iter().any(|record| record.target == tombstone.target && record.is_verified_deletion()) {
             return Ok(());
         }
         let previous =
@@ -187,17 +196,17 @@ impl State {
 
     pub(crate) fn add_receipt(&mut self, receipt: &ReceiptRecord) -> Result<bool, StoreError> {
         let manifest = &receipt.manifest;
-        let token_id = manifest.token.compute_id();
-        let records = self.find_tombstone_records(&token_id)?;
+        let records = self.find_tombstone_records(manifest.token.compute_id().into())?;
         if records.iter().any(|record| record.has_receipt) {
             return Ok(false);
         }
-        let deletions = records.into_iter().filter(TombstoneRecord::is_verified_deletion);
+        let digest = manifest.into();
+        let deletions = records.into_iter().filter(|record| record.is_deletion_of(digest));
         let record = match deletions.max_by_key(|record| record.evidence) {
             Some(record) => TombstoneRecord { has_receipt: true, ..record },
             None => {
-                let evidence = Evidence::Verified(manifest.into());
-                TombstoneRecord { group: manifest.into(), token_id, signature: None, evidence, has_receipt: true }
+                let (target, evidence) = (manifest.into(), Evidence::Verified(digest));
+                TombstoneRecord { group: manifest.into(), target, signature: None, evidence, has_receipt: true }
             }
         };
         let max_length = get_receipt_record_length(self.parameters.coding);
@@ -205,7 +214,7 @@ impl State {
             return Err(StoreError::RecordTooLong { max_length });
         }
         let slot = encode_journal_record(record.clone(), Some(receipt.clone()))?;
-        let slot_number = match self.open_journal_slots.remove(&token_id) {
+        let slot_number = match self.open_journal_slots.remove(&record.target) {
             Some(slot_number) => slot_number,
             None => {
                 let slot_number = self.slots.allocate_reserved_slot()?;
@@ -223,7 +232,7 @@ impl State {
 fn build_record(group: GroupId, tombstone: &Tombstone, evidence: Evidence) -> TombstoneRecord {
     TombstoneRecord {
         group,
-        token_id: tombstone.token_id,
+        target: tombstone.target,
         signature: Some(tombstone.signature),
         evidence,
         has_receipt: false,

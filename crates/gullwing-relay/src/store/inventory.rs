@@ -5,6 +5,7 @@ use gullwing_protocol::directory::PlacementGroup;
 use gullwing_protocol::fragment::PublicManifest;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
+use gullwing_protocol::tombstone::TombstoneTarget;
 use hashbrown::HashTable;
 
 /// One placement group in one epoch: the unit of anti-entropy.
@@ -23,13 +24,19 @@ impl From<&PublicManifest> for GroupId {
 }
 
 /// The first 64 bits of a [`TokenId`], in the same order. A sender can make two of its own tokens collide, which
-/// only hinders their repair; the store compares whole ids.
+/// only hinders their repair; the store compares at least 128 bits.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct TokenPrefix(pub u64);
 
 impl From<&TokenId> for TokenPrefix {
     fn from(token_id: &TokenId) -> Self {
         Self(u64::from_be_bytes(truncate_hash(token_id.0)))
+    }
+}
+
+impl From<TombstoneTarget> for TokenPrefix {
+    fn from(target: TombstoneTarget) -> Self {
+        Self::from(&target.token_prefix().to_lower_bound())
     }
 }
 

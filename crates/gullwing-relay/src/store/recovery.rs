@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 
 use gullwing_protocol::genesis::Parameters;
-use gullwing_protocol::token::TokenId;
 use gullwing_runtime::disk::Disk;
 
 use super::admission::Admission;
@@ -133,7 +132,7 @@ impl State {
             );
         }
         for (slot_number, keys) in &batch.fragments {
-            if self.has_logged_deletion(keys)? {
+            if self.has_logged_deletion(*slot_number, keys)? {
                 self.slots.erase_slot(*slot_number);
             } else {
                 self.fragments.load_fragment(*slot_number, keys);
@@ -145,15 +144,15 @@ impl State {
     }
 
     /// In a backup of a running relay, the slot file can be older than the logs.
-    fn has_logged_deletion(&self, keys: &FragmentKeys) -> io::Result<bool> {
+    fn has_logged_deletion(&self, slot_number: u32, keys: &FragmentKeys) -> io::Result<bool> {
         let prefix = (&keys.token_id).into();
         let Some(table) = self.tombstones.get(&keys.group.epoch).filter(|table| table.may_contain(prefix)) else {
             return Ok(false);
         };
-        Ok(table
-            .find_records(prefix)?
-            .iter()
-            .any(|record| record.token_id == keys.token_id && record.is_verified_deletion()))
+        let Some(SlotRecord::Fragment(fragment)) = self.slots.read_slot(slot_number)?.decode() else {
+            return Ok(false);
+        };
+        Ok(table.find_records(prefix)?.iter().any(|record| record.is_deletion_of((&fragment.manifest.public).into())))
     }
 
     fn load_other_slot(&mut self, slot_number: u32, bytes: &[u8]) {
@@ -176,17 +175,16 @@ impl State {
 
     fn replay_journal_record(&mut self, slot_number: u32, record: JournalRecord) -> io::Result<()> {
         let JournalRecord { tombstone, receipt } = record;
-        let records = self.find_tombstone_records(&tombstone.token_id)?;
+        let records = self.find_tombstone_records(tombstone.target.token_prefix())?;
         if let Some(receipt) = receipt.filter(|_| !records.iter().any(|record| record.has_receipt)) {
             self.get_receipt_table(receipt.manifest.token.issuer_key_id).journal_slots.push(slot_number);
         }
-        if tombstone.is_verified_deletion() {
-            self.erase_fragments(&tombstone.token_id)?;
-        }
+        self.erase_deleted_fragments(&tombstone)?;
         // Slots are not in write order, so the most advanced version is kept. It is appended even if the log has
         // it, because the log's last append may not be durable.
-        let is_same_tombstone =
-            |record: &TombstoneRecord| (record.group, record.signature) == (tombstone.group, tombstone.signature);
+        let is_same_tombstone = |record: &TombstoneRecord| {
+            (record.group, record.target, record.signature) == (tombstone.group, tombstone.target, tombstone.signature)
+        };
         let newest = records
             .into_iter()
             .filter(is_same_tombstone)
@@ -195,10 +193,13 @@ impl State {
         self.get_tombstone_table(newest.group.epoch)?.write_record(&newest)
     }
 
-    fn erase_fragments(&mut self, token_id: &TokenId) -> io::Result<()> {
-        for stored in self.find_fragments(token_id)? {
-            self.unindex_fragment(stored.slot_number, &stored.fragment.manifest.public);
-            self.slots.erase_slot(stored.slot_number);
+    fn erase_deleted_fragments(&mut self, record: &TombstoneRecord) -> io::Result<()> {
+        for stored in self.find_fragments(record.target.token_prefix())? {
+            let manifest = &stored.fragment.manifest.public;
+            if record.is_deletion_of(manifest.into()) {
+                self.unindex_fragment(stored.slot_number, manifest);
+                self.slots.erase_slot(stored.slot_number);
+            }
         }
         Ok(())
     }

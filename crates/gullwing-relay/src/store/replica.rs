@@ -161,7 +161,7 @@ impl Replica for SlotStore {
 
     fn put_repaired_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
         let mut state = self.state.lock();
-        if !state.find_fragments(&fragment.manifest.public.token.compute_id())?.is_empty() {
+        if !state.find_fragments(fragment.manifest.public.token.compute_id().into())?.is_empty() {
             return Ok(PutOutcome::Duplicate);
         }
         state.put_fragment(fragment, State::check_capacity)

@@ -119,7 +119,7 @@ impl SlotStore {
 #[async_trait]
 impl Store for SlotStore {
     fn put_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
-        self.state.lock().put_fragment(fragment, State::check_cutoff_and_capacity)
+        self.state.lock().put_fragment(fragment, State::check_new_put)
     }
 
     fn read_page(
@@ -133,7 +133,7 @@ impl Store for SlotStore {
     }
 
     fn read_fragments(&self, token_id: &TokenId) -> Result<Vec<Fragment>, StoreError> {
-        Ok(self.state.lock().find_fragments(token_id)?.into_iter().map(|stored| stored.fragment).collect())
+        Ok(self.state.lock().find_fragments((*token_id).into())?.into_iter().map(|stored| stored.fragment).collect())
     }
 
     fn add_tombstone(
@@ -153,7 +153,7 @@ impl Store for SlotStore {
     fn has_receipt(&self, token_id: &TokenId) -> bool {
         self.state
             .lock()
-            .find_tombstone_records(token_id)
+            .find_tombstone_records((*token_id).into())
             .is_ok_and(|records| records.iter().any(|record| record.has_receipt))
     }
 

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 
+use gullwing_protocol::compact;
 use gullwing_protocol::fragment::{Fragment, Manifest};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKeyId, TokenId};
+use gullwing_protocol::tombstone::TombstoneTarget;
 
 use super::admission::Admission;
 use super::fragment_index::FragmentIndex;
@@ -46,7 +48,7 @@ pub(super) struct State {
     /// The slots with a journal record, oldest first.
     pub journal_slots: Vec<u32>,
     /// The journal slots that no commit or checkpoint has seen, to which a receipt can still be added.
-    pub open_journal_slots: HashMap<TokenId, u32>,
+    pub open_journal_slots: HashMap<TombstoneTarget, u32>,
     pub admission: Admission,
     /// Decides which puts are refused.
     pub metadata: Metadata,
@@ -83,12 +85,14 @@ impl State {
         Ok(None)
     }
 
-    pub(crate) fn find_fragments(&mut self, token_id: &TokenId) -> io::Result<Vec<StoredFragment>> {
+    /// Returns the fragments of a token, which all have one manifest.
+    pub(crate) fn find_fragments(&mut self, token: compact::TokenPrefix) -> io::Result<Vec<StoredFragment>> {
         let mut fragments = Vec::new();
-        for slot_number in self.fragments.find_token_slots(token_id.into()) {
+        for slot_number in self.fragments.find_token_slots((&token.to_lower_bound()).into()) {
             let stored = self.read_fragment(slot_number)?;
             fragments.reserve_exact(1);
-            fragments.extend(stored.filter(|stored| stored.fragment.manifest.public.token.compute_id() == *token_id));
+            fragments
+                .extend(stored.filter(|stored| token == stored.fragment.manifest.public.token.compute_id().into()));
         }
         Ok(fragments)
     }
@@ -100,7 +104,7 @@ impl State {
         check_admission: fn(&Self, &Manifest) -> Result<(), StoreError>,
     ) -> Result<PutOutcome, StoreError> {
         let token_id = fragment.manifest.public.token.compute_id();
-        for stored in self.find_fragments(&token_id)? {
+        for stored in self.find_fragments(token_id.into())? {
             if stored.fragment.manifest != fragment.manifest {
                 return Err(StoreError::TokenReused);
             }
@@ -130,7 +134,9 @@ impl State {
         })
     }
 
-    pub(crate) fn check_cutoff_and_capacity(&self, manifest: &Manifest) -> Result<(), StoreError> {
+    /// The admission check of a sender's put. A repair only needs capacity: other relays have accepted its envelope.
+    pub(crate) fn check_new_put(&self, manifest: &Manifest) -> Result<(), StoreError> {
+        self.check_token_reuse(&manifest.public)?;
         if self.metadata.is_closed(manifest.public.epoch) {
             return Err(StoreError::EpochClosed(manifest.public.epoch));
         }

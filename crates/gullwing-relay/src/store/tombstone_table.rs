@@ -12,8 +12,7 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::PublicManifest;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::signature::Signature;
-use gullwing_protocol::token::TokenId;
-use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use hashbrown::HashTable;
 
 use super::format::{decode_record, encode_record};
@@ -61,7 +60,7 @@ impl Evidence {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct TombstoneRecord {
     pub group: GroupId,
-    pub token_id: TokenId,
+    pub target: TombstoneTarget,
     /// `None` in the record of a receipt whose token has no verified tombstone.
     pub signature: Option<Signature>,
     pub evidence: Evidence,
@@ -70,12 +69,18 @@ pub(super) struct TombstoneRecord {
 
 impl TombstoneRecord {
     pub(crate) fn to_tombstone(&self) -> Option<Tombstone> {
-        Some(Tombstone { token_id: self.token_id, signature: self.signature? })
+        Some(Tombstone { target: self.target, signature: self.signature? })
     }
 
     /// Returns whether the relay has verified that the recipient ordered the deletion, by its channel or its signature.
     pub(crate) fn is_verified_deletion(&self) -> bool {
         self.signature.is_some() && self.evidence.get_manifest_digest().is_some()
+    }
+
+    /// Returns whether this is a verified deletion of the envelope with `digest`. Unlike `target`, the evidence
+    /// identifies the envelope in a record of version 1 too.
+    pub(crate) fn is_deletion_of(&self, digest: ManifestDigest) -> bool {
+        self.signature.is_some() && self.evidence.get_manifest_digest() == Some(digest)
     }
 
     /// Returns whether anti-entropy passes the tombstone on. If one peer's word were enough, its forgeries would
@@ -85,7 +90,7 @@ impl TombstoneRecord {
     }
 
     fn compute_fingerprint(&self) -> u64 {
-        let hash = compute_hash("gullwing/v1/tombstone-fingerprint", &(self.group, self.token_id, self.signature));
+        let hash = compute_hash("gullwing/v1/tombstone-fingerprint", &(self.group, self.target, self.signature));
         u64::from_be_bytes(truncate_hash(hash))
     }
 }
@@ -151,7 +156,7 @@ impl TombstoneTable {
             let end = log.record_count().min(start + LOAD_BATCH_LENGTH);
             let records = log.read_records::<LogRecord>(start..end)?;
             *damaged_record_count += end - start - records.len() as u64;
-            table.prefetch_tokens(records.iter().map(|(_, record)| (&record.tombstone.token_id).into()));
+            table.prefetch_tokens(records.iter().map(|(_, record)| record.tombstone.target.into()));
             records.iter().try_for_each(|(position, record)| table.load_record(*position, record))?;
         }
         table.replicated_sets.values_mut().for_each(|set| set.sort(&table.entries));
@@ -221,7 +226,7 @@ impl TombstoneTable {
         ids.sort_unstable();
         ids.dedup();
         let mut records = self.read_records(&ids)?;
-        records.retain(|record| TokenPrefix::from(&record.token_id) == prefix);
+        records.retain(|record| TokenPrefix::from(record.target) == prefix);
         Ok(records)
     }
 
@@ -229,7 +234,7 @@ impl TombstoneTable {
     /// and whether it must join its group's replicated set.
     fn index_record(&mut self, record: &LogRecord, position: u64) -> io::Result<(u32, bool)> {
         let LogRecord { fingerprint, tombstone: ref record } = *record;
-        let token_tag = self.hasher.hash_one(TokenPrefix::from(&record.token_id)) as u32;
+        let token_tag = self.hasher.hash_one(TokenPrefix::from(record.target)) as u32;
         let existing_id = self.find_ids(token_tag).find(|&id| self.entries[id as usize].fingerprint == fingerprint);
         let previous = existing_id.map(|id| self.read_record(id)).transpose()?.flatten();
         let id = existing_id.unwrap_or_else(|| {
@@ -248,7 +253,7 @@ impl TombstoneTable {
         Ok((id, record.is_replicated() && !previous.is_some_and(|previous| previous.is_replicated())))
     }
 
-    /// Adds `record`, replacing the one with the same group, token and signature.
+    /// Adds `record`, replacing the one with the same group, target and signature.
     pub(crate) fn write_record(&mut self, record: &TombstoneRecord) -> io::Result<()> {
         let (end_position, entry_count) = (self.count_records(), self.entries.len());
         let log_record = LogRecord { fingerprint: record.compute_fingerprint(), tombstone: record.clone() };

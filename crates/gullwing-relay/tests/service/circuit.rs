@@ -10,7 +10,7 @@ use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::receipt::Receipt;
 use gullwing_protocol::request::{FragmentForm, MailboxAuthorization, Refusal, Request, Response, ServedFragment};
-use gullwing_protocol::token::TokenId;
+use gullwing_protocol::tombstone::TombstoneTarget;
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply, SESSION_IDLE_TIMEOUT};
 use gullwing_transport::link::{Link, LinkProtocol, Network};
 use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer};
@@ -145,8 +145,13 @@ impl Circuit {
         key.sign_authorization(&self.storage.node.id, &self.storage_channel.binding())
     }
 
-    pub async fn acknowledge_envelope(&mut self, key: &EpochKey, id: TokenId, receipt: Option<Receipt>) -> Response {
-        let (authorization, tombstone) = (self.sign_authorization(key), key.sign_tombstone(id));
+    pub async fn acknowledge_envelope(
+        &mut self,
+        key: &EpochKey,
+        target: TombstoneTarget,
+        receipt: Option<Receipt>,
+    ) -> Response {
+        let (authorization, tombstone) = (self.sign_authorization(key), key.sign_tombstone(target));
         let request = Request::Acknowledge { authorization, tombstone, receipt: receipt.map(Box::new) };
         self.exchange_request(&request).await.unwrap()
     }

@@ -14,6 +14,7 @@ use gullwing_protocol::request::Response;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::{SpendableToken, TokenId};
 use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_protocol::tombstone::TombstoneTarget;
 use gullwing_transport::tls::TlsNetwork;
 
 use super::circuit::Circuit;
@@ -31,6 +32,7 @@ pub struct Target {
 
 pub struct Envelope {
     pub id: TokenId,
+    pub target: TombstoneTarget,
     pub fragments: Vec<Fragment>,
     pub receipt_signer: ReceiptSigner,
 }
@@ -87,7 +89,12 @@ impl Target {
         let verified: Vec<_> = fragments.iter().map(|item| verify_fragment(item.clone(), coding).unwrap()).collect();
         let key_chain = KeyChain::generate(self.epoch, &mut rand::rng());
         let receipt_signer = open_envelope(&verified, coding, &mailbox.secret, &key_chain).unwrap().receipt_signer;
-        Envelope { id: token.token().compute_id(), fragments, receipt_signer }
+        Envelope {
+            id: token.token().compute_id(),
+            target: (&fragments[0].manifest.public).into(),
+            fragments,
+            receipt_signer,
+        }
     }
 
     /// Stores fragment 0 of a new envelope on the mailbox's relay.

@@ -123,7 +123,7 @@ async fn acknowledges_idempotently_and_does_not_restore_a_deleted_fragment() {
     let mut sender = target.open_circuit(Direction::Send, &mailbox.storage).await;
     for _ in 0..2 {
         let receipt = envelope.receipt_signer.sign_receipt(0, &mailbox.storage.node.id);
-        assert_eq!(circuit.acknowledge_envelope(&mailbox.key, envelope.id, Some(receipt)).await, Response::Saved);
+        assert_eq!(circuit.acknowledge_envelope(&mailbox.key, envelope.target, Some(receipt)).await, Response::Saved);
         assert_eq!(sender.put_fragment(&envelope.fragments[0]).await, Ok(Response::Saved));
         assert_eq!(circuit.fetch_fragments(&mailbox.key).await, []);
     }
@@ -135,7 +135,7 @@ async fn accepts_a_compact_acknowledgement_only_on_the_owner_channel() {
     let mailbox = target.create_mailbox();
     let envelope = target.store_envelope(&mailbox).await;
     let receipt = Box::new(envelope.receipt_signer.sign_receipt(0, &mailbox.storage.node.id));
-    let request = Request::AcknowledgeCompact(mailbox.key.sign_tombstone(envelope.id), receipt);
+    let request = Request::AcknowledgeCompact(mailbox.key.sign_tombstone(envelope.target), receipt);
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
     assert_refused(&mut circuit, request.clone(), Refusal::Unauthorized).await;
     circuit.fetch_fragments(&target.create_mailbox().key).await;
@@ -154,7 +154,7 @@ async fn ignores_a_stranger_tombstone_that_precedes_the_put() {
     let mailbox = target.create_mailbox();
     let envelope = target.seal_envelope(&mailbox);
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
-    circuit.acknowledge_envelope(&target.create_mailbox().key, envelope.id, None).await;
+    circuit.acknowledge_envelope(&target.create_mailbox().key, envelope.target, None).await;
     let mut sender = target.open_circuit(Direction::Send, &mailbox.storage).await;
     assert_eq!(sender.put_fragment(&envelope.fragments[0]).await, Ok(Response::Saved));
     assert_eq!(circuit.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
@@ -166,13 +166,13 @@ async fn asks_for_the_manifest_of_a_receipt_that_follows_the_deletion() {
     let mailbox = target.create_mailbox();
     let mut envelope = target.store_envelope(&mailbox).await;
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
-    assert_eq!(circuit.acknowledge_envelope(&mailbox.key, envelope.id, None).await, Response::Saved);
+    assert_eq!(circuit.acknowledge_envelope(&mailbox.key, envelope.target, None).await, Response::Saved);
     let receipt = envelope.receipt_signer.sign_receipt(0, &mailbox.storage.node.id);
-    let response = circuit.acknowledge_envelope(&mailbox.key, envelope.id, Some(receipt.clone())).await;
+    let response = circuit.acknowledge_envelope(&mailbox.key, envelope.target, Some(receipt.clone())).await;
     assert_eq!(response, Response::Refused(Refusal::UnknownManifest));
     let record = ReceiptRecord { manifest: envelope.fragments.remove(0).manifest.public, receipt: receipt.clone() };
     assert_eq!(circuit.exchange_request(&Request::SubmitReceipt(Box::new(record))).await, Ok(Response::Saved));
-    assert_eq!(circuit.acknowledge_envelope(&mailbox.key, envelope.id, Some(receipt)).await, Response::Saved);
+    assert_eq!(circuit.acknowledge_envelope(&mailbox.key, envelope.target, Some(receipt)).await, Response::Saved);
 }
 
 #[tokio::test]
@@ -230,8 +230,8 @@ async fn stores_for_a_quiet_mailbox_and_still_serves_a_flooded_one() {
     target.store_envelope(&quiet.unwrap()).await;
     let mut owner = target.open_circuit(Direction::Receive, &flooded.storage).await;
     for _ in 0..saved_count {
-        let id = owner.fetch_fragments(&flooded.key).await[0].manifest.public.token.compute_id();
-        assert_eq!(owner.acknowledge_envelope(&flooded.key, id, None).await, Response::Saved);
+        let target = (&owner.fetch_fragments(&flooded.key).await[0].manifest.public).into();
+        assert_eq!(owner.acknowledge_envelope(&flooded.key, target, None).await, Response::Saved);
     }
     assert_eq!(owner.fetch_fragments(&flooded.key).await, []);
 }

@@ -35,16 +35,16 @@ pub async fn check_mailbox_access(target: &Target) {
         second.sign_authorization(&mailbox.key),
     ] {
         assert_refused(&mut other, build_fetch(authorization.clone()), Refusal::Unauthorized).await;
-        let tombstone = mailbox.key.sign_tombstone(envelope.id);
+        let tombstone = mailbox.key.sign_tombstone(envelope.target);
         let deletion = Request::Acknowledge { authorization, tombstone, receipt: None };
         assert_refused(&mut other, deletion, Refusal::Unauthorized).await;
     }
     for key in [&sender_key, &stranger_key] {
-        assert!(matches!(other.acknowledge_envelope(key, envelope.id, None).await, Response::Refused(_)));
+        assert!(matches!(other.acknowledge_envelope(key, envelope.target, None).await, Response::Refused(_)));
     }
     assert_eq!(owner.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
 
-    assert_eq!(owner.acknowledge_envelope(&mailbox.key, envelope.id, None).await, Response::Saved);
+    assert_eq!(owner.acknowledge_envelope(&mailbox.key, envelope.target, None).await, Response::Saved);
     assert_eq!(owner.fetch_fragments(&mailbox.key).await, []);
 }
 

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use gullwing_protocol::repair::combine_terms;
 use gullwing_protocol::signature::Signature;
-use gullwing_protocol::token::TokenId;
-use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_relay::replication::wire::{Header, Message, Request, Response, Summary, TermRequest};
 use gullwing_relay::store::{Digest, Inventory, KeyRange};
 use parking_lot::Mutex;
@@ -262,7 +261,7 @@ async fn forged_tombstones_are_neither_obeyed_nor_forwarded() {
         Response::Summary(Summary { tombstones, .. }) => *tombstones = Digest { count: 13, sum: rng.random() },
         Response::Tombstones(tombstones) => {
             *tombstones = forgeries.clone();
-            tombstones.push(Tombstone { token_id: TokenId(rng.random()), signature: Signature([0; 64]) });
+            tombstones.push(Tombstone { target: TombstoneTarget(rng.random()), signature: Signature([0; 64]) });
         }
         _ => {}
     });

@@ -16,7 +16,7 @@ use gullwing_protocol::signature::{AccountId, Signature, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token::{IssuerKeyId, SpendableToken, TokenId};
 use gullwing_protocol::token_signer::TokenSigner;
-use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_relay::store::{GroupId, Page, PutOutcome, SlotStore, Store, StoreError, StoreLimits, TombstoneSource};
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::onion::build_descriptor;
@@ -92,7 +92,8 @@ impl Envelope {
         };
         let (id, key) = (token.token().compute_id(), secret.derive_epoch_key(&NETWORK_ID, EPOCH));
         let fragments = seal_envelope(&input, &token, rng).unwrap();
-        Self { token, id, address: key.address(), fragments, tombstone: key.sign_tombstone(id) }
+        let tombstone = key.sign_tombstone((&fragments[0].manifest.public).into());
+        Self { token, id, address: key.address(), fragments, tombstone }
     }
 
     /// Returns a receipt of the right shape. The store does not verify receipts.
@@ -106,8 +107,19 @@ impl Envelope {
         ReceiptRecord { manifest: self.fragments[0].manifest.public.clone(), receipt }
     }
 
+    /// Returns another envelope with this token, for the mailbox with `mailbox_number`.
+    pub fn reuse_token(&self, mailbox_number: u8) -> Self {
+        Self::seal(mailbox_number, self.token.clone(), &mut StdRng::from_seed(self.id.0))
+    }
+
+    /// Returns the tombstone that a recipient of version 1 signs, which names only the token.
+    pub fn sign_version_1_tombstone(&self, mailbox_number: u8) -> Tombstone {
+        let key = MailboxSecret::from_bytes([mailbox_number; 32]).derive_epoch_key(&NETWORK_ID, EPOCH);
+        key.sign_tombstone(TombstoneTarget(self.id.0))
+    }
+
     pub fn forge_tombstone(&self, signature_byte: u8) -> Tombstone {
-        Tombstone { token_id: self.id, signature: Signature([signature_byte; 64]) }
+        Tombstone { target: self.tombstone.target, signature: Signature([signature_byte; 64]) }
     }
 
     /// Adds the recipient's tombstone and receipt, without a commit.

@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 
 use gullwing_protocol::time::Epoch;
-use gullwing_relay::store::{Grant, Inventory, KeyRange, Replica as _, Store as _, StoreError};
+use gullwing_relay::store::{Grant, Inventory, KeyRange, PutOutcome, Replica as _, Store as _, StoreError};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use rand::SeedableRng as _;
@@ -61,7 +61,14 @@ async fn opens_the_sample_of_format_version_1() {
     assert_eq!(held.grants, [SAMPLE_GRANT]);
     assert!(read_mailbox(&store, &held.fragment.manifest.private.address).is_final);
     let record_count = store.flush_receipts(&get_issuer_key_id()).await.unwrap();
-    assert_eq!(store.read_receipts(&get_issuer_key_id(), 0..record_count).unwrap().len(), 2);
+    let receipts = store.read_receipts(&get_issuer_key_id(), 0..record_count).unwrap();
+    assert_eq!(receipts.len(), 2);
+    // The sample's tombstones name only tokens, and still keep their own envelopes deleted.
+    for (_, receipt) in receipts {
+        let mut fragment = held.fragment.clone();
+        fragment.manifest.public = receipt.manifest;
+        assert_eq!(store.put_repaired_fragment(&fragment).unwrap(), PutOutcome::AlreadyDeleted);
+    }
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use gullwing_protocol::request::Refusal;
 use gullwing_protocol::signature::Signature;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
-use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_relay::store::{
     KeyRange, PutOutcome, Replica as _, Store as _, StoreError, TombstoneSource, list_stored_receipts,
     list_stored_tokens,
@@ -186,7 +186,7 @@ async fn forged_tombstones_delete_block_and_evict_nothing() {
         .for_each(|envelope| assert_eq!(add_tombstone(&envelope.forge_tombstone(1), 9).unwrap(), None));
     let mut rng = StdRng::seed_from_u64(0);
     let mut forgeries =
-        std::iter::repeat_with(|| Tombstone { token_id: TokenId(rng.random()), signature: Signature([0; 64]) })
+        std::iter::repeat_with(|| Tombstone { target: TombstoneTarget(rng.random()), signature: Signature([0; 64]) })
             .take(100_000);
     assert_eq!(forgeries.find_map(|forgery| get_refusal(add_tombstone(&forgery, 9))), Some(Refusal::StorageFull));
 

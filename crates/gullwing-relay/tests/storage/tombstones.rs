@@ -1,4 +1,5 @@
-use gullwing_relay::store::TombstoneSource;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_relay::store::{PutOutcome, Store as _, TombstoneSource};
 
 use crate::cluster::*;
 use crate::fixture::*;
@@ -89,4 +90,54 @@ async fn tombstones_outlive_three_generations_of_relays() {
     sleep_seconds(5).await;
     cluster.assert_holders(&envelopes, &[]);
     assert!(!contains_part_of(&disk, &envelopes[0].address.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_second_envelope_of_a_token_survives_the_first_tombstone_and_is_repaired() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let second = [envelopes[0].reuse_token(1)];
+    assert_eq!(second[0].address, envelopes[0].address);
+    for index in 0..5 {
+        cluster.put_fragments(&second, index, 5 + index).await;
+    }
+    cluster.acknowledge_envelopes(&envelopes, &[0, 1, 2, 3, 4]).await;
+    sleep_seconds(300).await;
+    cluster.assert_holders(&second, &[5, 6, 7, 8, 9]);
+    cluster.remove_relay(9).await;
+    cluster.assert_holders(&second, &[0, 5, 6, 7, 8]);
+    cluster.acknowledge_envelopes(&second, &[5]).await;
+    sleep_seconds(120).await;
+    cluster.assert_holders(&second, &[]);
+}
+
+#[tokio::test]
+async fn no_tombstone_erases_or_blocks_another_envelope_of_its_token_and_mailbox() {
+    let first = seal_envelopes(1, 1).remove(0);
+    let second = first.reuse_token(1);
+    let tombstones = [first.tombstone.clone(), first.sign_version_1_tombstone(1)];
+    let sources = [TombstoneSource::Owner(first.address), TombstoneSource::Peer(RelayIndex(1))];
+    for (tombstone, source, is_put_first) in itertools::iproduct!(tombstones, sources, [false, true]) {
+        let (disk, store) = create_store(&std::slice::from_ref(&second)[..is_put_first.into()]).await;
+        assert_eq!(store.add_tombstone(EPOCH, GROUP.group, &tombstone, source).unwrap(), None);
+        if !is_put_first {
+            assert_eq!(store.put_fragment(&second.fragments[0]).unwrap(), PutOutcome::Stored);
+        }
+        store.commit().await.unwrap();
+        assert_eq!(open_store(&disk).await.read_fragments(&second.id).unwrap(), second.fragments[..1]);
+    }
+}
+
+#[tokio::test]
+async fn a_restart_keeps_a_repaired_fragment_whose_token_has_an_earlier_deletion() {
+    for has_checkpoint in [false, true] {
+        let envelopes = seal_envelopes(1, 1);
+        let (second, (disk, store)) = (envelopes[0].reuse_token(1), create_store(&envelopes).await);
+        envelopes[0].acknowledge_at(&store).unwrap();
+        if has_checkpoint {
+            store.flush_receipts(&get_issuer_key_id()).await.unwrap();
+        }
+        store.replica().put_repaired_fragment(&second.fragments[0]).unwrap();
+        store.commit().await.unwrap();
+        assert_eq!(open_store(&disk).await.read_fragments(&second.id).unwrap(), second.fragments[..1]);
+    }
 }

@@ -3,7 +3,6 @@
 use super::Session;
 use crate::receive::acknowledgements::Acknowledgement;
 use crate::receive::assembler::Assembly;
-use crate::receive::cover::COVER_TOKEN_ID;
 use crate::receive::deferral::DEFERRALS;
 use crate::receive::plan::Scope;
 use crate::receive::retry_schedule::RetrySchedule;
@@ -45,7 +44,7 @@ impl Session<'_> {
     fn queue_acknowledgements(&mut self, mut entries: Vec<Acknowledgement>) {
         if let Some(deferral) = &self.plan.deferral {
             entries.retain(|entry| {
-                let is_withheld = deferral.withholds_acknowledgements && entry.tombstone.token_id != COVER_TOKEN_ID;
+                let is_withheld = deferral.withholds_acknowledgements && !entry.is_cover();
                 !is_withheld && !deferral.relays.contains(&entry.relay)
             });
         }

@@ -1,0 +1,79 @@
+//! Tokens that are spent twice, as after a sender's store is restored from a copy.
+
+use gullwing_client::PollMode::{Full, Routine};
+use gullwing_client::SendStatus;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::token::SpendableToken;
+
+use crate::network::{TOKEN_SIGNER, TestNetwork};
+use crate::storage::StorageFault;
+use crate::user::{TIMEOUT, User, create_conversation};
+
+fn mint_tokens(token_count: usize) -> Vec<SpendableToken> {
+    (0..token_count).map(|_| TOKEN_SIGNER.mint_token(&mut rand::rng())).collect()
+}
+
+/// Saves `text` with `token` as the only token of `sender`, and returns its holders.
+async fn save_with_token(network: &TestNetwork, sender: &User, token: &SpendableToken, text: &str) -> Vec<RelayIndex> {
+    sender.import_tokens(vec![token.clone()]).unwrap();
+    let report = sender.send("bob", text.as_bytes(), TIMEOUT).await.unwrap();
+    assert_eq!(report.status, SendStatus::Saved, "{report:?}");
+    report.relays.iter().map(|id| network.lock().nodes.directory.find_relay(id).unwrap().index).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn seals_again_until_a_token_is_unspent_and_leaves_no_other_fragment() {
+    let (network, alice, bob) = create_conversation();
+    let (tokens, mut holders) = (mint_tokens(10), Vec::new());
+    for token in &tokens {
+        holders = save_with_token(&network, &alice, token, "before").await;
+    }
+    assert_eq!(bob.receive_texts(Routine).await.len(), 10);
+    alice.import_tokens(tokens).unwrap();
+    assert_eq!(alice.save_text("bob", "after").await, holders);
+    assert_eq!(network.lock().nodes.count_fragments(), 5);
+    assert_eq!(bob.receive_texts(Routine).await, ["after"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delivers_both_envelopes_of_a_token_whose_reuse_no_relay_reported() {
+    for is_first_delivered_early in [false, true] {
+        let (network, alice, bob) = create_conversation();
+        let token = mint_tokens(1).remove(0);
+        let holders = save_with_token(&network, &alice, &token, "first").await;
+        if is_first_delivered_early {
+            assert_eq!(bob.receive_texts(Full).await, ["first"]);
+        }
+        network.set_silent_relays(&holders);
+        save_with_token(&network, &alice, &token, "second").await;
+        network.set_silent_relays(&[]);
+        bob.run_poll(Full).await;
+        let mut texts = bob.list_received_texts();
+        texts.sort();
+        assert_eq!(texts, ["first", "second"]);
+        assert_eq!(network.lock().nodes.count_fragments(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn signs_a_queued_tombstone_of_version_1_again() {
+    let (network, alice, bob) = create_conversation();
+    let token = mint_tokens(1).remove(0);
+    let holders = save_with_token(&network, &alice, &token, "hello").await;
+    network.set_storage_fault(&holders, StorageFault::RefusesAcknowledgements);
+    assert_eq!(bob.receive_texts(Full).await, ["hello"]);
+    let token_id = token.token().compute_id().0;
+    let mut transaction = bob.store.begin_transaction(gullwing_client::store::AccessMode::Write).unwrap();
+    let records = transaction.list_records("acknowledgements", usize::MAX).unwrap();
+    assert_eq!(records.len(), 5);
+    for (key, mut value) in records {
+        let offset = value.windows(16).position(|window| window == &token_id[..16]).unwrap();
+        value[offset..][..32].copy_from_slice(&token_id);
+        transaction.put_record("acknowledgements", &key, &value).unwrap();
+    }
+    transaction.commit().unwrap();
+    network.set_storage_fault(&holders, StorageFault::AnswersEmpty);
+    tokio::time::sleep(10 * TIMEOUT).await;
+    bob.run_poll(Full).await;
+    assert_eq!(network.lock().nodes.count_fragments(), 0);
+}
