@@ -1,6 +1,7 @@
 //! The certified list of relays and issuers.
 
 mod update;
+mod update_cache;
 mod view;
 
 use std::collections::BTreeSet;
@@ -9,6 +10,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::update_cache::UpdateCache;
 pub use self::view::{DirectoryError, DirectoryView, ListedIssuerKey};
 use crate::certificate::Statement;
 use crate::define_bytes_type;
