@@ -1,25 +1,21 @@
 //! Serves the certified directory to clients.
 
 use bytes::Bytes;
-use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::directory::{DirectoryView, UpdateCache};
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::cell::{Cell, MAX_CHUNK_LENGTH};
-use hashlink::LruCache;
 
 /// The most chunks in the answer to one request.
 pub(crate) const MAX_CHUNKS_PER_REQUEST: usize = 64;
-/// Encoded updates that are kept. Clients round `since`, so few distinct values are current.
-const CACHED_UPDATE_COUNT: usize = 8;
 
 /// Splits directory updates into cells.
 pub(crate) struct DirectoryServer {
-    /// The update for each directory version and `since`.
-    updates: LruCache<(u64, Timestamp), Bytes>,
+    updates: UpdateCache,
 }
 
 impl DirectoryServer {
     pub(crate) fn new() -> Self {
-        Self { updates: LruCache::new(CACHED_UPDATE_COUNT) }
+        Self { updates: UpdateCache::default() }
     }
 
     /// Returns the answer to a [`Cell::DirectoryRequest`]. It has at least one cell, so that a requester whose
@@ -31,9 +27,7 @@ impl DirectoryServer {
         first_chunk_index: u16,
     ) -> impl Iterator<Item = Cell> + use<> {
         let version = directory.version();
-        let cached_update = self.updates.remove(&(version, since));
-        let update = cached_update.unwrap_or_else(|| directory.encode_update(since).unwrap_or_default().into());
-        self.updates.insert((version, since), update.clone());
+        let update = self.updates.get_update(directory, since).map(Bytes::from_owner).unwrap_or_default();
         let chunk_count = u16::try_from(update.len().div_ceil(MAX_CHUNK_LENGTH)).unwrap_or(u16::MAX);
         let first_chunk_index = if first_chunk_index < chunk_count { first_chunk_index } else { 0 };
         (first_chunk_index..chunk_count.max(1)).take(MAX_CHUNKS_PER_REQUEST).map(move |chunk_index| {
@@ -41,5 +35,34 @@ impl DirectoryServer {
             let bytes = update.slice(start..update.len().min(start + MAX_CHUNK_LENGTH));
             Cell::DirectoryChunk { version, chunk_index, chunk_count, bytes }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use gullwing_protocol::genesis::GroupSignature;
+
+    use super::*;
+    use crate::test_fixture::build_test_genesis;
+
+    #[test]
+    fn encodes_few_updates_for_any_values_of_since_and_adds_at_most_a_quarter() {
+        let base = DirectoryView::from_genesis(&build_test_genesis());
+        let mut directory = base.directory().clone();
+        (1..60).for_each(|index| directory.relays[index % 24].activity_changes.push(Timestamp(10 * index as u64)));
+        let view = base.trust_successor(directory, Some(GroupSignature([0; 48])));
+        let (mut server, mut updates) = (DirectoryServer::new(), HashMap::new());
+        for since in (0..1000).map(Timestamp) {
+            let Some(Cell::DirectoryChunk { bytes, chunk_count: 1, .. }) = server.build_chunks(&view, since, 0).next()
+            else {
+                panic!("expected one chunk");
+            };
+            let exact_length = view.encode_update(since).unwrap().len();
+            assert!((exact_length..=exact_length * 5 / 4).contains(&bytes.len()), "since={since:?}");
+            updates.insert(bytes.as_ptr(), bytes);
+        }
+        assert!(updates.len() <= 20, "update_count={}", updates.len());
     }
 }

@@ -18,6 +18,7 @@ mod error;
 mod event_loop;
 mod greeting;
 mod guard;
+mod host_health;
 mod links;
 mod mailbox;
 pub mod membership;
@@ -30,6 +31,8 @@ pub mod replication;
 mod request_queue;
 pub mod status;
 pub mod store;
+#[cfg(test)]
+mod test_fixture;
 
 pub use self::data_directory::{
     RelayIdentity, describe_relay, init_relay, open_relay, read_config, request_retirement, run_relay,

@@ -46,6 +46,8 @@ const ACCEPT_QUEUE_LENGTH: usize = 1024;
 /// The sustained rate and the burst of cells from one client connection.
 const CLIENT_CELLS_PER_SECOND: u64 = 2_000;
 const CLIENT_BURST_CELL_COUNT: u64 = 8_000;
+/// One client connection may use the bandwidth limit divided by this.
+const CLIENT_BANDWIDTH_DIVISOR: u64 = 4;
 
 /// Names one link for the life of the process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -57,6 +59,8 @@ struct LinkEntry {
     connection: Connection,
     received_at: Instant,
     client_budget: TokenBucket,
+    /// The bytes of a client's requests and of their responses.
+    client_bandwidth: TokenBucket,
 }
 
 /// The table of links. Dropping it closes them.
@@ -81,6 +85,7 @@ pub(crate) struct Links {
     /// The cells in all send queues beyond their reserves.
     shared_cell_count: usize,
     bandwidth: TokenBucket,
+    client_bytes_per_second: u64,
     metrics: Arc<Metrics>,
     listener: AbortOnDropHandle<()>,
 }
@@ -119,6 +124,7 @@ impl Links {
             max_link_count: config.connection_limit,
             shared_cell_count: 0,
             bandwidth: TokenBucket::new(bytes_per_second, bytes_per_second),
+            client_bytes_per_second: bytes_per_second / CLIENT_BANDWIDTH_DIVISOR,
             metrics,
         }
     }
@@ -139,7 +145,9 @@ impl Links {
         self.next_id += 1;
         let connection = Connection::new(state, self.ready_links.create_waker(id));
         let client_budget = TokenBucket::new(CLIENT_CELLS_PER_SECOND, CLIENT_BURST_CELL_COUNT);
-        self.entries.insert(id, LinkEntry { peer, connection, received_at: Instant::now(), client_budget });
+        let client_bandwidth = TokenBucket::new(self.client_bytes_per_second, self.client_bytes_per_second);
+        self.entries
+            .insert(id, LinkEntry { peer, connection, received_at: Instant::now(), client_budget, client_bandwidth });
         id
     }
 
@@ -226,15 +234,26 @@ impl Links {
         self.entries.get_mut(&id).is_some_and(|entry| entry.client_budget.try_spend_tokens(cell_count, now))
     }
 
+    /// Charges a request of `length` bytes, which counts as `cell_count` cells, to the limits of the client on link
+    /// `id` and of the relay, or returns false at one of them.
+    pub(crate) fn admit_client_request(&mut self, id: LinkId, cell_count: usize, length: usize, now: Instant) -> bool {
+        self.entries.get_mut(&id).is_some_and(|entry| {
+            entry.client_budget.try_spend_tokens(cell_count, now)
+                && entry.client_bandwidth.try_spend_tokens(length, now)
+        }) && self.admit_request_bytes(length, now)
+    }
+
     /// Charges a request of `length` bytes to the bandwidth limit, or returns false at that limit. Outgoing cells are
     /// charged but never refused, since that would waste the work of an admitted request.
     pub(crate) fn admit_request_bytes(&mut self, length: usize, now: Instant) -> bool {
         self.bandwidth.try_spend_tokens(length, now)
     }
 
-    /// Charges `length` received bytes that cannot be refused to the bandwidth limit.
+    /// Charges `length` received bytes that cannot be refused to the bandwidth limit. Everyone waits for its debt to be
+    /// repaid, so that is at most one second's worth.
     pub(crate) fn charge_bytes(&mut self, length: usize) {
         self.bandwidth.spend_tokens(length);
+        self.bandwidth.limit_overdraft();
     }
 
     /// Closes idle and stalled links, and probes or replaces silent ones.

@@ -14,7 +14,7 @@ use gullwing_transport::ledger_client::LedgerClient;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-pub use self::directory_sync::load_directory;
+pub use self::directory_sync::{DIRECTORY_FILE_NAME, encode_directory_cache, load_directory};
 pub use self::registration::{MembershipStatus, Registration};
 
 /// The inputs of [`run_membership`].

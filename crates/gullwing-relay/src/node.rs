@@ -29,6 +29,7 @@ use crate::context::RelayContext;
 use crate::error::RelayError;
 use crate::event_loop::{EventLoop, EventSources};
 use crate::greeting::StatusSource;
+use crate::host_health::HostHealth;
 use crate::links::Links;
 use crate::mailbox::{MailboxService, select_verifier};
 use crate::membership::{MembershipContext, MembershipStatus, Registration, load_directory, run_membership};
@@ -111,6 +112,7 @@ struct Node {
     tasks: JoinSet<()>,
     inputs: RelayInputs,
     store: Arc<dyn Store>,
+    health: Arc<HostHealth>,
     ledger: LedgerClient,
     directory: watch::Sender<Arc<DirectoryView>>,
     membership_status: watch::Sender<MembershipStatus>,
@@ -126,11 +128,15 @@ impl Node {
         let limits = StoreLimits { capacity_bytes: inputs.config.disk_limit.as_u64() };
         let store = SlotStore::open(Arc::clone(&inputs.disk), &inputs.genesis.parameters, limits).await?;
         let wrap_store = std::mem::replace(&mut inputs.wrap_store, Box::new(|store| store));
+        let directory = watch::Sender::new(directory);
+        let health =
+            Arc::new(HostHealth::new(wrap_store(Arc::new(store)), Arc::clone(&inputs.clock), directory.subscribe()));
         Ok(Self {
             tasks: JoinSet::new(),
-            store: wrap_store(Arc::new(store)),
+            store: health.clone(),
+            health,
             ledger: LedgerClient::new(Arc::clone(&inputs.genesis), Arc::clone(&inputs.network), &mut inputs.rng),
-            directory: watch::Sender::new(directory),
+            directory,
             membership_status: watch::Sender::default(),
             claims_status: watch::Sender::default(),
             catch_up: CatchUpStatus::default(),
@@ -232,6 +238,7 @@ impl Node {
     fn spawn_ledger_workers(&mut self) {
         let claims = self.build_claims_context();
         self.tasks.spawn(run_claims(claims));
+        self.tasks.spawn(Arc::clone(&self.health).watch_directory());
         self.tasks.spawn(run_membership(MembershipContext {
             identity: self.inputs.identity.clone(),
             operator_key: self.inputs.operator_key.clone(),
@@ -252,6 +259,7 @@ impl Node {
             operator: AccountId(self.inputs.operator_key.public_key()),
             membership: self.membership_status.subscribe(),
             claims: self.claims_status.subscribe(),
+            health: Arc::clone(&self.health),
             registry: std::mem::take(&mut self.registry),
             store: Arc::clone(&self.store),
             directory: self.directory.subscribe(),

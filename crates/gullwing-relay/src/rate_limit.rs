@@ -33,6 +33,16 @@ impl TokenBucket {
     pub(crate) fn spend_tokens(&mut self, token_count: usize) {
         self.balance -= token_count as f64;
     }
+
+    /// Forgives any overdraft beyond the capacity.
+    pub(crate) fn limit_overdraft(&mut self) {
+        self.balance = self.balance.max(-self.capacity);
+    }
+
+    /// Returns the tokens that were left after the last refill and spending.
+    pub(crate) fn count_tokens(&self) -> usize {
+        self.balance as usize
+    }
 }
 
 #[cfg(test)]

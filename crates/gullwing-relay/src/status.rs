@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::claims::ClaimsStatus;
+use crate::host_health::HostHealth;
 use crate::membership::MembershipStatus;
 use crate::replication::CatchUpStatus;
 use crate::store::{Store, StoreStatistics};
@@ -55,6 +56,9 @@ pub struct RelayStatus {
     pub version: String,
     /// Whether it serves.
     pub state: RelayState,
+    /// The faults of its disk and clock. Each makes `/health` fail.
+    #[serde(default)]
+    pub faults: Vec<String>,
     /// Its operator's class, once it is registered.
     pub class: Option<OperatorClass>,
     /// The address that the directory lists.
@@ -72,6 +76,7 @@ pub struct RelayStatus {
 pub(crate) struct RelayMonitor {
     pub(crate) id: NodeId,
     pub(crate) operator: AccountId,
+    pub(crate) health: Arc<HostHealth>,
     pub(crate) registry: Registry,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) directory: watch::Receiver<Arc<DirectoryView>>,
@@ -95,7 +100,9 @@ impl RelayMonitor {
 
 impl Monitor for RelayMonitor {
     fn check_health(&self) -> Result<(), String> {
+        let faults = self.health.list_faults();
         match self.get_state() {
+            _ if !faults.is_empty() => Err(faults.join("; ")),
             RelayState::Serving => Ok(()),
             state => Err(format!("the relay is {}", state.description())),
         }
@@ -113,6 +120,7 @@ impl Monitor for RelayMonitor {
             operator: self.operator,
             version: env!("CARGO_PKG_VERSION").into(),
             state: self.get_state(),
+            faults: self.health.list_faults(),
             class: entry.map(|entry| entry.class),
             address: entry.map(|entry| entry.node.address.clone()),
             directory_version: directory.version(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use gullwing::ports::PortAllocator;
 use gullwing_ledger::executor::SerialExecutor;
 use gullwing_ledger::get_claim_opening;
-use gullwing_ledger::report::{Answer, Phase, Query};
+use gullwing_ledger::report::{Answer, ClaimState, Phase, Query};
 use gullwing_ledger::transaction::{Action, Transaction};
 use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, OnionKey, PlacementGroup};
@@ -18,7 +18,7 @@ use gullwing_protocol::genesis::{
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
-use gullwing_relay::claims::{ClaimsContext, ClaimsStatus, finish_claims};
+use gullwing_relay::claims::{ClaimsContext, ClaimsStatus, finish_claims, run_claims};
 use gullwing_relay::store::{SlotStore, Store, StoreLimits};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
@@ -161,7 +161,11 @@ impl Scenario {
     }
 
     async fn spawn_worker(&self) -> AbortOnDropHandle<()> {
-        AbortOnDropHandle::new(tokio::spawn(finish_claims(ClaimsContext {
+        AbortOnDropHandle::new(tokio::spawn(finish_claims(self.build_context().await)))
+    }
+
+    async fn build_context(&self) -> ClaimsContext {
+        ClaimsContext {
             identity: derive_key(RELAY_SEED),
             store: self.open_store().await,
             disk: Arc::new(self.disk.clone()),
@@ -169,7 +173,7 @@ impl Scenario {
             directory: watch::channel(DirectoryView::from_genesis(&self.genesis)).1,
             status: self.status.clone(),
             rng: rand::make_rng(),
-        })))
+        }
     }
 
     /// Keeps the calendar `step` ahead of the ledger until `is_expected` accepts the relay's state.
@@ -265,6 +269,23 @@ async fn reports_a_receipt_that_is_damaged_in_both_files() {
     let has_error =
         |status: &ClaimsStatus| status.last_error.iter().any(|text| text.contains("leaf_count=290, expected 300"));
     timeout(TIMEOUT, status.wait_for(has_error)).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn reports_the_failure_of_a_claim_whose_receipts_are_lost() {
+    let mut scenario = Scenario::start().await;
+    scenario.publish_claim().await;
+    (scenario.disk, scenario.status) = Default::default();
+    let (sender, directory) = watch::channel(DirectoryView::from_genesis(&scenario.genesis));
+    let context = ClaimsContext { directory, ..scenario.build_context().await };
+    let _worker = AbortOnDropHandle::new(tokio::spawn(async move {
+        let ledger = context.ledger.clone();
+        tokio::join!(ledger.follow_directory(&sender, CALENDAR_STEP, drop), run_claims(context))
+    }));
+    let mut status = scenario.status.subscribe();
+    let is_published = |status: &ClaimsStatus| status.claims.iter().any(|claim| claim.state == ClaimState::Published);
+    timeout(TIMEOUT, status.wait_for(is_published)).await.unwrap().unwrap();
+    scenario.wait_until(CALENDAR_STEP, |_| matches!(status.borrow().claims[0].state, ClaimState::Failed { .. })).await;
 }
 
 #[tokio::test]

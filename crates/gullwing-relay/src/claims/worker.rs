@@ -110,9 +110,16 @@ impl ClaimWorker {
             // The first pass loads the settled credit.
             None => self.view.version() > 0,
             Some(time) => {
-                self.retry_delay.is_some() || (time <= self.view.timestamp() && !self.list_due_keys().is_empty())
+                let has_work = || !self.list_due_keys().is_empty() || self.has_open_claim();
+                self.retry_delay.is_some() || (time <= self.view.timestamp() && has_work())
             }
         }
+    }
+
+    /// Returns whether the ledger has yet to decide a claim, whose receipts may be lost.
+    fn has_open_claim(&self) -> bool {
+        let is_open = |claim: &ClaimReport| matches!(claim.state, ClaimState::Published | ClaimState::Passed { .. });
+        self.context.status.borrow().claims.iter().any(is_open)
     }
 
     /// Returns the keys with receipts that the directory shows to be claimable, or does not list. For a listed one,
@@ -132,6 +139,11 @@ impl ClaimWorker {
         let answer = self.context.ledger.query_state(Query::Relays(KeyPrefix::from_key(self.id.0))).await?;
         if let Some(report) = answer.relays.first() {
             self.context.status.send_modify(|status| {
+                for claim in report.claims.iter().filter(|claim| !status.claims.contains(claim)) {
+                    if let ClaimState::Failed { reason } = claim.state {
+                        tracing::warn!(epoch = %claim.epoch, %reason, "a claim has failed and earns nothing");
+                    }
+                }
                 status.claims.clone_from(&report.claims);
                 status.settled_credit = report.settled_credit;
             });

@@ -59,9 +59,7 @@ impl EventLoop {
                 self.send_status(link);
             }
             (Ok(Cell::DirectoryRequest { since, first_chunk_index }), _) => {
-                if links.admit_client_cells(link, MAX_CHUNKS_PER_REQUEST, *now)
-                    && links.admit_request_bytes(length, *now)
-                {
+                if links.admit_client_request(link, MAX_CHUNKS_PER_REQUEST, length, *now) {
                     let chunks = self.directory_server.build_chunks(directory, since, first_chunk_index);
                     chunks.for_each(|cell| links.send_on_link(link, cell));
                 }
@@ -102,7 +100,7 @@ impl EventLoop {
 
     fn handle_client_request(&mut self, link: LinkId, tag: CircuitTag, middle: RelayIndex, layer: Bytes) {
         let RelayContext { links, now, .. } = &mut self.context;
-        let result = if links.admit_client_cells(link, 1, *now) && links.admit_request_bytes(layer.len(), *now) {
+        let result = if links.admit_client_request(link, 1, layer.len(), *now) {
             self.guard.forward_request(&mut self.context, link, tag, middle, layer)
         } else {
             Err(ForwardFailure::Overloaded)

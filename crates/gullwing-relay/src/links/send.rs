@@ -8,7 +8,7 @@ use std::task::Poll;
 use bytes::Bytes;
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
 use gullwing_protocol::signature::NodeId;
-use gullwing_transport::cell::{Cell, ForwardFailure};
+use gullwing_transport::cell::{Cell, ForwardFailure, MAX_CELL_LENGTH};
 use gullwing_transport::datagram::{DatagramEndpoint, WINDOW_PACKET_COUNT};
 use tokio::time::Instant;
 
@@ -52,16 +52,19 @@ impl Links {
     pub(crate) fn send_on_link(&mut self, id: LinkId, cell: Cell) {
         let frame = cell.into_frame();
         let length = frame.len();
+        self.entries.get_mut(&id).into_iter().for_each(|entry| entry.client_bandwidth.spend_tokens(length));
         match self.enqueue_frame(id, frame) {
             Ok(()) => self.record_sent_bytes(length),
             Err(_) => _ = self.metrics.dropped_cells.inc(),
         }
     }
 
-    /// Returns the number of further cells that the send queue for `node` can take.
+    /// Returns the number of further cells that the send queue for `node` and the bandwidth limit can take.
     pub(crate) fn get_queue_capacity(&self, node: &NodeId) -> usize {
         let queue_length = self.get_connection(node).map_or(0, |connection| connection.queue.len());
-        (SEND_QUEUE_LENGTH - queue_length).min(SHARED_CELL_COUNT - self.shared_cell_count)
+        (SEND_QUEUE_LENGTH - queue_length)
+            .min(SHARED_CELL_COUNT - self.shared_cell_count)
+            .min(self.bandwidth.count_tokens() / MAX_CELL_LENGTH)
     }
 
     fn get_connection(&self, node: &NodeId) -> Option<&Connection> {

@@ -13,7 +13,8 @@ use gullwing_transport::ledger_client::LedgerClient;
 use tokio::sync::watch;
 
 const CHECKSUM_LABEL: &str = "gullwing/v1/directory-cache";
-const FILE_NAME: &str = "directory";
+/// The name of the cached directory in the state directory.
+pub const DIRECTORY_FILE_NAME: &str = "directory";
 /// The file has about 500 kB at 3,000 relays, so a version without a changed entry is written only this often.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(600);
 /// The rate at which a large file is rewritten. Some entry of 3,000 changes in most versions, and writing each would
@@ -24,10 +25,10 @@ const MAX_UNTHROTTLED_FILE_LENGTH: usize = 64 << 10;
 
 /// Returns the cached directory, or the genesis directory if there is no valid one. Fails on a newer file format.
 pub fn load_directory(genesis: &Genesis, disk: &dyn Disk) -> io::Result<Arc<DirectoryView>> {
-    if !disk.list_files()?.iter().any(|name| name == FILE_NAME) {
+    if !disk.list_files()?.iter().any(|name| name == DIRECTORY_FILE_NAME) {
         return Ok(DirectoryView::from_genesis(genesis));
     }
-    let bytes = read_file(disk, FILE_NAME)?;
+    let bytes = read_file(disk, DIRECTORY_FILE_NAME)?;
     let content = verify_checksum(&bytes).map_err(DirectoryError::from);
     content.and_then(|content| DirectoryView::decode_file(genesis, content)).or_else(|error| match error {
         DirectoryError::UnsupportedFormat(_) => Err(io::Error::other(error)),
@@ -36,6 +37,11 @@ pub fn load_directory(genesis: &Genesis, disk: &dyn Disk) -> io::Result<Arc<Dire
             Ok(DirectoryView::from_genesis(genesis))
         }
     })
+}
+
+/// Returns the content of the file [`DIRECTORY_FILE_NAME`], which [`load_directory`] reads.
+pub fn encode_directory_cache(directory: &DirectoryView) -> Vec<u8> {
+    append_checksum(directory.encode_file())
 }
 
 /// The certificate does not cover the format version, so only a checksum tells damage to it from a newer format.
@@ -62,9 +68,9 @@ pub(super) async fn cache_directory(disk: &dyn Disk, mut directory: watch::Recei
     while directory.changed().await.is_ok() {
         let current = Arc::clone(&directory.borrow_and_update());
         if is_cache_outdated(&cached, &current) {
-            let content = append_checksum(current.encode_file());
+            let content = encode_directory_cache(&current);
             let pause_s = content.len().saturating_sub(MAX_UNTHROTTLED_FILE_LENGTH) / WRITE_BYTES_PER_SECOND;
-            match replace_file(disk, FILE_NAME, &content).await {
+            match replace_file(disk, DIRECTORY_FILE_NAME, &content).await {
                 Ok(_) => cached = current,
                 Err(error) => tracing::warn!(%error, version = current.version(), "cannot cache the directory"),
             }
@@ -75,43 +81,20 @@ pub(super) async fn cache_directory(disk: &dyn Disk, mut directory: watch::Recei
 }
 
 fn is_cache_outdated(cached: &DirectoryView, current: &DirectoryView) -> bool {
-    current.timestamp() >= cached.timestamp() + MAX_CACHE_AGE
+    cached.version() == 0
+        || current.timestamp() >= cached.timestamp() + MAX_CACHE_AGE
         || current.directory().relays != cached.directory().relays
         || current.directory().issuers.iter().any(|issuer| issuer.updated_at > cached.timestamp())
 }
 
 #[cfg(test)]
 mod tests {
-    use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
-    use gullwing_protocol::genesis::{FoundingRelay, GenesisPlan, GroupKey, Parameters, build_genesis};
-    use gullwing_protocol::signature::{AccountId, NodeId};
-    use gullwing_protocol::time::{Calendar, Timestamp};
     use gullwing_runtime::memory_disk::MemoryDisk;
 
     use super::*;
+    use crate::test_fixture::build_test_genesis;
 
     const VERSION_OFFSET: usize = 8;
-
-    fn build_test_genesis() -> Genesis {
-        let relays = (0..24).map(|index| FoundingRelay {
-            node: NodeDescriptor {
-                id: NodeId([index; 32]),
-                onion_key: OnionKey([index; 32]),
-                address: "relay.invalid:1".to_owned(),
-            },
-            operator: AccountId([index; 32]),
-        });
-        let plan = GenesisPlan {
-            parameters: Parameters::new(Calendar::new(Timestamp(0), 60_000)),
-            timestamp: Timestamp(0),
-            group_key: GroupKey([0; 96]),
-            validators: Vec::new(),
-            relays: relays.collect(),
-            issuers: Vec::new(),
-            treasury: 0,
-        };
-        build_genesis(plan).unwrap()
-    }
 
     #[tokio::test(start_paused = true)]
     async fn delays_the_next_write_of_a_large_directory() {
@@ -127,14 +110,14 @@ mod tests {
         for (published, wait_s, expected) in [(Some(0), 1, 0), (Some(1), 60, 0), (None, 60, 1)] {
             published.map(|index: usize| sender.send_replace(Arc::clone(&versions[index])));
             tokio::time::timeout(Duration::from_secs(wait_s), &mut task).await.unwrap_err();
-            assert!(read_file(&disk, FILE_NAME).unwrap().starts_with(&versions[expected].encode_file()));
+            assert!(read_file(&disk, DIRECTORY_FILE_NAME).unwrap().starts_with(&versions[expected].encode_file()));
         }
     }
 
     #[test]
     fn ignores_a_damaged_version_field_but_refuses_a_newer_format() {
         let (genesis, disk) = (build_test_genesis(), MemoryDisk::default());
-        let file = disk.open_file(FILE_NAME).unwrap();
+        let file = disk.open_file(DIRECTORY_FILE_NAME).unwrap();
         let mut content = DirectoryView::from_genesis(&genesis).encode_file();
         file.write_all_at(&append_checksum(content.clone()), 0).unwrap();
         file.write_all_at(&[254], VERSION_OFFSET as u64).unwrap();

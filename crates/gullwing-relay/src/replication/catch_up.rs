@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_protocol::directory::{PlacementGroup, RelayEntry};
+use gullwing_protocol::directory::{DirectoryView, PlacementGroup, RelayEntry};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use parking_lot::RwLock;
 use tokio::time::Instant;
@@ -49,6 +49,7 @@ pub(super) struct CatchUp<'a> {
     node: &'a Node,
     status: CatchUpStatus,
     process_start_time: Timestamp,
+    started_at: Instant,
     /// When the relay first found itself in its directory.
     listed_at: Option<Instant>,
     pending_groups: BTreeSet<GroupId>,
@@ -62,6 +63,7 @@ impl<'a> CatchUp<'a> {
             node,
             status,
             process_start_time: node.clock.now(),
+            started_at: Instant::now(),
             listed_at: None,
             pending_groups: BTreeSet::new(),
             has_peer_fragments: false,
@@ -87,11 +89,12 @@ impl<'a> CatchUp<'a> {
 
     /// Ends the catch-up if nothing is left to wait for. Otherwise returns the time at which the wait ends, if any.
     pub(crate) fn poll_completion(&mut self) -> Option<Instant> {
-        if self.is_complete() {
-            return None;
-        }
         let directory = self.node.get_directory();
         let entry = directory.find_relay(&self.node.id)?;
+        if self.is_complete() {
+            self.initialize_intact_epoch(entry, &directory);
+            return None;
+        }
         let timeout = if !self.pending_groups.is_empty() {
             self.node.timers.round_interval.max(MIN_CATCH_UP_TIMEOUT)
         } else if directory.version() + u64::from(DIRECTORY_LAG) < self.node.rpc.estimate_directory_version() {
@@ -103,22 +106,29 @@ impl<'a> CatchUp<'a> {
         if Instant::now() < deadline {
             return Some(deadline);
         }
-        self.node.replica().initialize_intact_epoch(self.find_first_intact_epoch(entry));
-        self.pending_groups.clear();
+        self.has_unreachable_group |= !std::mem::take(&mut self.pending_groups).is_empty();
+        self.initialize_intact_epoch(entry, &directory);
         *self.status.0.write() = Progress { is_complete: true, finished_groups: BTreeSet::new() };
         None
     }
 
-    /// Returns the first epoch in which a store that this process created cannot lack an acknowledged fragment.
-    fn find_first_intact_epoch(&self, entry: &RelayEntry) -> Epoch {
+    /// Waits for a certified directory, because a clock that is behind would date the store too early.
+    fn initialize_intact_epoch(&self, entry: &RelayEntry, directory: &DirectoryView) {
+        if directory.version() > 0 {
+            let start_time = self.process_start_time.max(directory.timestamp() - self.started_at.elapsed());
+            self.node.replica().initialize_intact_epoch(self.find_first_intact_epoch(entry, start_time));
+        }
+    }
+
+    /// Returns the first epoch in which a store created at `start_time` cannot lack an acknowledged fragment.
+    fn find_first_intact_epoch(&self, entry: &RelayEntry, start_time: Timestamp) -> Epoch {
         let parameters = &self.node.parameters;
         let first_active_at = entry.activity_changes.first().copied().unwrap_or(Timestamp(u64::MAX));
-        let previous_activity = self.process_start_time.saturating_duration_since(first_active_at);
-        let is_unconfirmed = self.has_unreachable_group || !self.pending_groups.is_empty();
+        let previous_activity = start_time.saturating_duration_since(first_active_at);
         if !previous_activity.is_zero()
-            && (self.has_peer_fragments || (is_unconfirmed && previous_activity > FOUNDING_PERIOD))
+            && (self.has_peer_fragments || (self.has_unreachable_group && previous_activity > FOUNDING_PERIOD))
         {
-            parameters.calendar.get_epoch(self.process_start_time + parameters.calendar.grace()) + 1
+            parameters.calendar.get_epoch(start_time + parameters.calendar.grace()) + 1
         } else {
             Epoch(0)
         }

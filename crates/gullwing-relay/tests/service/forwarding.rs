@@ -9,7 +9,7 @@ use gullwing_protocol::directory::{Direction, RelayEntry, RelayIndex};
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure};
-use gullwing_transport::link::Link;
+use gullwing_transport::link::{Link, LinkProtocol};
 use gullwing_transport::socket::Sockets as _;
 
 use crate::circuit::{Circuit, build_fetch, connect_relay, receive_cell, wait_until};
@@ -109,6 +109,38 @@ async fn refuses_requests_beyond_the_bandwidth_limit() {
     }
     assert!(refusal_count > 250, "refusal_count={refusal_count}");
     retry_until(&mut circuit, &put, Ok(Response::Saved)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_client_cannot_use_up_the_bandwidth_limit_of_its_guard() {
+    let mut network = TestNetwork::start().await;
+    let guard = network.target.get_forwarders(Direction::Send)[0].clone();
+    network.restart_relay(&guard, |inputs| inputs.config.bandwidth_limit_per_second = ByteSize::kib(64)).await;
+    let request = Cell::ToGuard { tag: CircuitTag(1), middle: guard.index, layer: vec![0; 1300].into() };
+    let refusal = Some(Cell::FromGuard { tag: CircuitTag(1), layer: Err(ForwardFailure::Overloaded) });
+    let mut link = connect_relay(&network.target.network, &guard).await;
+    while exchange_cell(&mut link, request.clone()).await != refusal {}
+    let mut other_link = connect_relay(&network.target.network, &guard).await;
+    assert_ne!(exchange_cell(&mut other_link, request).await, refusal);
+}
+
+#[tokio::test(start_paused = true)]
+async fn admits_requests_soon_after_a_burst_that_it_could_not_refuse() {
+    let mut network = TestNetwork::start().await;
+    let [guard, middle] = network.target.get_forwarders(Direction::Send).map(Clone::clone);
+    network.restart_relay(&guard, |inputs| inputs.config.bandwidth_limit_per_second = ByteSize::kib(64)).await;
+    let mut middle_network = None;
+    network.restart_relay(&middle, |inputs| middle_network = Some(inputs.network.clone())).await;
+    let mut link =
+        middle_network.unwrap().connect(guard.node.id, &guard.node.address, LinkProtocol::Cells).await.unwrap();
+    let tag = CircuitTag(1);
+    for _ in 0..3000 {
+        link.sink.send(Cell::FromMiddle { tag, layer: Ok(vec![0; 1300].into()) }.encode()).await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let mut link = connect_relay(&network.target.network, &guard).await;
+    let response = exchange_cell(&mut link, Cell::ToGuard { tag, middle: guard.index, layer: Bytes::new() }).await;
+    assert_eq!(response, Some(Cell::FromGuard { tag, layer: Err(ForwardFailure::Unreachable) }));
 }
 
 #[tokio::test]

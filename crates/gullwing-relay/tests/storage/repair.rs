@@ -287,6 +287,9 @@ async fn a_wiped_relay_gives_no_final_answer_for_an_epoch_that_it_may_have_lost(
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
     cluster.start_relay(0, MemoryDisk::default()).await;
     sleep_seconds(5).await;
+    // A store is dated by the first certified directory.
+    cluster.toggle_activity(9).await;
+    sleep_seconds(5).await;
     for rank in [0, 1] {
         let store = open_store(&cluster.stop_relay(rank)).await;
         let replica = gullwing_relay::store::Store::replica(&store);

@@ -127,6 +127,7 @@ fn format_status(status: &RelayStatus) -> String {
             storage.damaged_record_count
         ),
     ];
+    lines.extend(status.faults.iter().map(|fault| format!("Fault:         {fault}")));
     lines.extend(membership.error.iter().map(|error| format!("Ledger error:  {error}")));
     lines.extend(format_claims(&status.claims));
     lines.join("\n")
