@@ -46,6 +46,9 @@ pub enum StoreError {
     /// A file cannot be read or written.
     #[error(transparent)]
     File(#[from] FileError),
+    /// Another process holds a lock of the store for longer than the timeout. A later attempt may succeed.
+    #[error("another process has locked the local store: resume or end any suspended command of this identity")]
+    Busy,
     /// The storage engine failed, for example on a full disk.
     #[error("the local store failed: {0}")]
     Backend(Box<dyn std::error::Error + Send + Sync>),
