@@ -50,8 +50,8 @@ struct TestIssuer {
 impl TestIssuer {
     fn new() -> Self {
         let directory = Arc::new(tempfile::tempdir().unwrap());
-        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-        let [address, metrics] = listeners.map(|listener| listener.local_addr().unwrap().to_string());
+        let [address, metrics] =
+            [(); 2].map(|()| gullwing_runtime::ports::allocate_address([127, 0, 0, 1].into()).unwrap().to_string());
         let addresses = NodeAddresses { metrics, ..NodeAddresses::from_address(&address) };
         let node = init_issuer(directory.path(), &addresses).unwrap();
         let keys = [Epoch(0), CURRENT_EPOCH].map(|epoch| create_token_key(directory.path(), epoch).unwrap());

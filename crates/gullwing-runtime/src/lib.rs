@@ -12,4 +12,5 @@ pub mod median_filter;
 #[cfg(feature = "simulation")]
 pub mod memory_disk;
 pub mod monitoring;
+pub mod ports;
 pub mod round_trip;

@@ -20,7 +20,7 @@ fn create_node() -> (NodeId, TlsNetwork) {
 }
 
 fn allocate_address() -> String {
-    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+    gullwing_runtime::ports::allocate_address([127, 0, 0, 1].into()).unwrap().to_string()
 }
 
 async fn start_server() -> (NodeId, String, JoinHandle<Link>) {

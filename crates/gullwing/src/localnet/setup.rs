@@ -1,14 +1,16 @@
 //! The options of a local network, and its creation.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::ensure;
 use clap::value_parser;
-use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::time::{Calendar, Timestamp};
 use gullwing_runtime::clock::{Clock as _, SystemClock};
 use gullwing_runtime::files::{NETWORK_FILE_NAME, WithPath as _, create_file, read_genesis};
+use gullwing_runtime::ports::reserve_addresses;
 
 use super::{LocalNode, NODES_FILE_NAME, VOUCHER_FILE_NAME, read_nodes, write_nodes};
 use crate::ports::PortAllocator;
@@ -45,15 +47,24 @@ pub(super) async fn open_or_create_network(
     options: &LocalNetworkOptions,
 ) -> anyhow::Result<Vec<LocalNode>> {
     if directory.join(NODES_FILE_NAME).exists() {
-        check_existing_network(directory, options)?;
+        let genesis = read_genesis(&directory.join(NETWORK_FILE_NAME))?;
+        check_existing_network(directory, &genesis, options)?;
+        reserve_addresses(&list_addresses(&genesis, &read_nodes(directory)?))?;
     } else {
         create_network(directory, options).await?;
     }
     read_nodes(directory)
 }
 
-fn check_existing_network(directory: &Path, options: &LocalNetworkOptions) -> anyhow::Result<()> {
-    let genesis = read_genesis(&directory.join(NETWORK_FILE_NAME))?;
+fn list_addresses(genesis: &Genesis, nodes: &[LocalNode]) -> BTreeSet<SocketAddr> {
+    let addresses = (genesis.directory.relays.iter().map(|relay| &*relay.node.address))
+        .chain(genesis.directory.issuers.iter().map(|issuer| &*issuer.node.address))
+        .chain(genesis.validators.iter().flat_map(|validator| [&*validator.address, &validator.consensus_address]))
+        .chain(nodes.iter().filter_map(|node| node.metrics_url.split('/').nth(2)));
+    addresses.filter_map(|address| address.parse().ok()).collect()
+}
+
+fn check_existing_network(directory: &Path, genesis: &Genesis, options: &LocalNetworkOptions) -> anyhow::Result<()> {
     let Parameters { calendar, coding, .. } = genesis.parameters;
     for (option, requested, actual) in [
         ("--relays", options.relay_count.map(u64::from), genesis.directory.relays.len() as u64),
