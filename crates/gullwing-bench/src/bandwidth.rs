@@ -5,13 +5,14 @@
 //! The phone closes its connections after every poll and every send, which is the worst case.
 
 mod cells;
+mod device;
 mod directory;
 mod fleet;
+mod follower;
 mod sockets;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -21,8 +22,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use serde::Serialize;
 
-use self::cells::CellBytes;
+pub use self::device::Outage;
+use self::device::{DeviceMeter, create_client};
 use self::fleet::Fleet;
+pub use self::follower::{FollowerReport, measure_follower};
 use crate::plan::UdpAccess;
 use crate::simulate::credentials::get_signer;
 use crate::simulate::world::run_simulation;
@@ -51,6 +54,12 @@ pub struct BandwidthOptions {
     /// Whether the phone can use UDP.
     #[arg(long, default_value = "on")]
     device_udp: UdpAccess,
+    /// The percentage of the phone's datagrams that are lost, in each direction.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=20))]
+    pub loss_percent: u32,
+    /// Measures instead an idle client that follows its mailbox for this many hours, and then loses its network.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=24))]
+    pub follow_hours: Option<u32>,
     /// Seeds the keys, the churn and the schedule.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -114,13 +123,12 @@ fn build_schedule(options: &BandwidthOptions, message_count: usize) -> Vec<(Dura
 /// Returns the phone, and one client whose mailboxes are all its contacts.
 fn create_clients(
     fleet: &Arc<Fleet>,
-    udp: UdpAccess,
-    byte_count: &Arc<AtomicU64>,
-    cell_bytes: &Arc<CellBytes>,
+    options: &BandwidthOptions,
+    meter: &Arc<DeviceMeter>,
     message_count: usize,
 ) -> anyhow::Result<(Client, Client)> {
-    let phone = fleet.create_client(0, udp, Arc::clone(byte_count), Arc::clone(cell_bytes))?;
-    let peer = fleet.create_client(1, udp, Arc::default(), Arc::default())?;
+    let phone = create_client(fleet, 0, options, meter)?;
+    let peer = create_client(fleet, 1, options, &Arc::default())?;
     for name in (0..CONTACT_COUNT).map(format_contact_name) {
         phone.add_contact(&name, &peer.create_mailbox(&name)?)?;
     }
@@ -147,8 +155,8 @@ async fn send_message(fleet: &Fleet, sender: &Client, contact_name: &str, body: 
 async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyhow::Result<DailyBytes> {
     let fleet = Fleet::start(options.relay_count, options.seed).await?;
     fleet.advance_calendar(DAY / 2).await?;
-    let (byte_count, cell_bytes) = (Arc::default(), Arc::default());
-    let (phone, peer) = create_clients(&fleet, options.device_udp, &byte_count, &cell_bytes, message_count)?;
+    let meter = Arc::default();
+    let (phone, peer) = create_clients(&fleet, options, &meter, message_count)?;
     phone.import_directory(&fleet.get_directory().encode_file())?;
     let (mut result, body) = (DailyBytes::default(), vec![0; options.message_length]);
     for (time, action) in build_schedule(options, message_count) {
@@ -168,9 +176,8 @@ async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyho
         fleet.stop_other_relays(&phone.get_link(None)?.keys);
         let (operation, total) =
             if action == Action::Poll { ("poll", &mut result.poll_bytes) } else { ("send", &mut result.send_bytes) };
-        let action_bytes = byte_count.swap(0, Ordering::Relaxed);
-        *total += action_bytes;
-        for (kind, bytes) in cell_bytes.take_counts(action_bytes) {
+        for (kind, bytes) in meter.take_bytes_by_kind() {
+            *total += bytes;
             *result.bytes_by_kind.entry(format!("{operation}_{kind}")).or_default() += bytes;
         }
     }

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use gullwing::process::{init_logging, raise_file_limit};
 use gullwing_bench::agent::{DEFAULT_PORT, serve_agent};
-use gullwing_bench::bandwidth::{BandwidthOptions, measure_bandwidth};
+use gullwing_bench::bandwidth::{BandwidthOptions, measure_bandwidth, measure_follower};
 use gullwing_bench::capacity::{CapacityOptions, measure_capacity};
 use gullwing_bench::linkability::shared_guard::{SharedGuardOptions, measure_shared_guards};
 use gullwing_bench::linkability::{LinkabilityOptions, measure_linkability};
@@ -81,7 +81,10 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             print_report(&report, report.violations.values().sum())
         }
         Command::SharedGuard(options) => print_report(&measure_shared_guards(options)?, 0),
-        Command::Bandwidth(options) => print_report(&measure_bandwidth(&options)?, 0),
+        Command::Bandwidth(options) => match options.follow_hours {
+            Some(hour_count) => print_report(&measure_follower(&options, hour_count)?, 0),
+            None => print_report(&measure_bandwidth(&options)?, 0),
+        },
         Command::Durability(options) => {
             let report = measure_durability(options)?;
             print_report(&report, report.count_violations())

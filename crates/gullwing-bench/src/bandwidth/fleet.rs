@@ -1,29 +1,22 @@
 //! A network whose relays start when a client first needs them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
-use futures::stream::BoxStream;
-use futures::{SinkExt as _, StreamExt as _};
-use gullwing_client::store::MemoryStore;
-use gullwing_client::{Client, DirectoryCache, Environment, RoutingOptions};
-use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, RelayIndex};
+use futures::StreamExt as _;
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::placement::compute_placement_group;
-use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::{Calendar, Timestamp};
 use gullwing_protocol::voucher::Voucher;
 use gullwing_relay::RelayError;
 use gullwing_runtime::clock::Clock as _;
-use gullwing_transport::cell::Cell;
-use gullwing_transport::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network};
+use gullwing_transport::link::{LinkProtocol, Network};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -34,10 +27,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::DAY;
-use super::cells::CellBytes;
 use super::directory::{Population, certify_directory, serve_link};
 use super::sockets::{Listeners, MemorySockets};
-use crate::plan::UdpAccess;
 use crate::simulate::clock::{MachineClock, WorldClock};
 use crate::simulate::credentials::MemoryCredentials;
 use crate::simulate::keys::WorldKeys;
@@ -54,14 +45,14 @@ const PROPAGATION_TIME: Duration = Duration::from_millis(200);
 const CATCH_UP_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct Fleet {
-    genesis: Arc<Genesis>,
-    clock: Arc<WorldClock>,
+    pub(super) genesis: Arc<Genesis>,
+    pub(super) clock: Arc<WorldClock>,
     directory: watch::Sender<Arc<DirectoryView>>,
     population: Mutex<Population>,
     started_relays: Mutex<BTreeMap<RelayIndex, AbortOnDropHandle<Result<(), RelayError>>>>,
     credentials: Arc<MemoryCredentials>,
     listeners: Listeners,
-    datagram_network: Arc<SimulatedNetwork>,
+    pub(super) datagram_network: Arc<SimulatedNetwork>,
     rng: Mutex<StdRng>,
 }
 
@@ -129,34 +120,6 @@ impl Fleet {
         self.credentials.create_voucher(&self.genesis, 10_000, &mut self.fork_rng())
     }
 
-    /// Creates client `index`, whose traffic is added to `byte_count`, and its cells also to `cell_bytes`.
-    pub(crate) fn create_client(
-        self: &Arc<Self>,
-        index: u32,
-        udp: UdpAccess,
-        byte_count: Arc<AtomicU64>,
-        cell_bytes: Arc<CellBytes>,
-    ) -> anyhow::Result<Client> {
-        let machine = Machine::Client(index);
-        let network = TlsNetwork::for_client(self.create_sockets(machine, Arc::clone(&byte_count)));
-        self.datagram_network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
-            if let Packet::Datagram { length, .. } = packet
-                && [route.source, route.destination].contains(&machine)
-            {
-                byte_count.fetch_add(length as u64, Ordering::Relaxed);
-                transit.copy_count = (udp != UdpAccess::Blocked).into();
-            }
-        });
-        Ok(Client::new(Environment {
-            clock: self.clock.clone(),
-            network: Arc::new(DeviceNetwork { fleet: Arc::clone(self), network, cell_bytes }),
-            store: Arc::new(MemoryStore::default()),
-            rng: self.fork_rng(),
-            directory_cache: DirectoryCache::new(Arc::clone(&self.genesis)),
-            routing_options: RoutingOptions { uses_datagrams: udp != UdpAccess::Off, ..RoutingOptions::default() },
-        })?)
-    }
-
     /// Sets the calendar to `time` after its origin, unless it is later, and publishes the directory of that time.
     pub(crate) async fn advance_calendar(&self, time: Duration) -> anyhow::Result<()> {
         let time = self.genesis.parameters.calendar.origin + time;
@@ -180,7 +143,7 @@ impl Fleet {
                 compute_placement_group(epoch, &mailbox.derive_address(directory.network_id(), epoch), group_count);
             directory.get_placement(epoch, group).members.clone()
         };
-        [now - 2 * calendar.grace(), now].map(list_members).concat()
+        [now - 2 * calendar.grace(), now + calendar.grace() + CATCH_UP_TIME * 6].map(list_members).concat()
     }
 
     /// Stops every relay but the storage of `mailbox`. Following the directory is most of a run's CPU time.
@@ -201,7 +164,7 @@ impl Fleet {
     }
 
     /// Starts relay `index` unless it is running.
-    async fn start_relay(&self, index: RelayIndex) {
+    pub(super) async fn start_relay(&self, index: RelayIndex) {
         let directory = self.get_directory();
         let Some(entry) = directory.get_relay(index).filter(|_| !self.started_relays.lock().contains_key(&index))
         else {
@@ -219,7 +182,7 @@ impl Fleet {
         clock.set_skew(0);
     }
 
-    fn create_sockets(&self, machine: Machine, byte_count: Arc<AtomicU64>) -> Arc<MemorySockets> {
+    pub(super) fn create_sockets(&self, machine: Machine, byte_count: Arc<AtomicU64>) -> Arc<MemorySockets> {
         self.datagram_network.start_machine(machine, None);
         Arc::new(MemorySockets {
             listeners: Arc::clone(&self.listeners),
@@ -243,57 +206,5 @@ impl Fleet {
             disk: Default::default(),
             rng: self.fork_rng(),
         }
-    }
-}
-
-/// Starts each guard that a client dials, and each middle that its cells name.
-struct DeviceNetwork {
-    fleet: Arc<Fleet>,
-    network: TlsNetwork,
-    cell_bytes: Arc<CellBytes>,
-}
-
-async fn start_middle(fleet: Arc<Fleet>, frame: Bytes) -> io::Result<Bytes> {
-    if let Cell::ToGuard { middle, .. } = Cell::decode(&frame)? {
-        fleet.start_relay(middle).await;
-    }
-    Ok(frame)
-}
-
-fn start_middles_of_link(fleet: Arc<Fleet>, link: Link) -> Link {
-    Link { sink: Box::pin(link.sink.with(move |frame| start_middle(Arc::clone(&fleet), frame))), ..link }
-}
-
-impl DeviceNetwork {
-    async fn start_guard(&self, peer: NodeId) -> io::Result<()> {
-        let guard = self.fleet.get_directory().find_relay(&peer).ok_or(io::ErrorKind::HostUnreachable)?.index;
-        self.fleet.start_relay(guard).await;
-        Ok(())
-    }
-}
-
-#[async_trait]
-impl Network for DeviceNetwork {
-    async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
-        self.start_guard(peer).await?;
-        let (handshake, fleet) = (self.network.dial(peer, address, protocol).await?, Arc::clone(&self.fleet));
-        let cell_bytes = Arc::clone(&self.cell_bytes);
-        Ok(Box::pin(async move { Ok(start_middles_of_link(fleet, cell_bytes.observe_link(handshake.await?))) }))
-    }
-
-    async fn connect_datagrams(&self, peer: &NodeDescriptor, timeout: Duration) -> io::Result<DatagramLink> {
-        self.start_guard(peer.id).await?;
-        let session = self.network.connect_datagrams(peer, timeout).await?;
-        let link = start_middles_of_link(Arc::clone(&self.fleet), self.cell_bytes.observe_link(session.link));
-        Ok(DatagramLink { link, ..session })
-    }
-
-    async fn listen(
-        &self,
-        address: &str,
-        protocol: LinkProtocol,
-        greeting: Option<Greeting>,
-    ) -> io::Result<BoxStream<'static, Link>> {
-        self.network.listen(address, protocol, greeting).await
     }
 }
