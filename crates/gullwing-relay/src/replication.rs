@@ -6,6 +6,7 @@
 
 mod audit;
 mod catch_up;
+mod gaps;
 mod group_view;
 mod helper;
 mod index_scan;

@@ -21,7 +21,13 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
     let requests = [
         Request::SplitRange(Inventory::Tombstones, KeyRange::ALL),
         Request::FindTombstones(vec![prefix]),
-        Request::GetTerm(TermRequest { prefix, missing_index: 4, helpers: vec![(RelayIndex(1), 2)], nonce: [0; 16] }),
+        Request::GetTerm(TermRequest {
+            prefix,
+            missing_index: 4,
+            helpers: vec![(RelayIndex(1), 2)],
+            nonce: [0; 16],
+            overrides_claims: true,
+        }),
     ]
     .map(|request| Message::Request { id: 1, group: (&manifest.public).into(), request });
     let responses = [Response::Tombstones(vec![read_value("tombstone")]), Response::Manifest(manifest.into())];

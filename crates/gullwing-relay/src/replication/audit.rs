@@ -12,9 +12,9 @@ use gullwing_protocol::time::Epoch;
 use rand::seq::SliceRandom as _;
 
 use super::group_view::GroupView;
-use super::probe::{Holder, find_corroborated, probe_token};
+use super::probe::{Holder, Probe, find_corroborated};
 use super::repair::{list_helper_sets, request_shard};
-use crate::store::{GroupId, HeldFragment, TokenPrefix};
+use crate::store::{GroupId, HeldFragment};
 
 /// The consecutive failed audits after which a relay reports a member as a suspect.
 const SUSPECT_FAILURE_COUNT: u8 = 2;
@@ -79,23 +79,20 @@ pub(super) fn list_suspected_peers(group_view: &GroupView<'_>) -> BTreeSet<Relay
 }
 
 /// Audits the other holders of a token that this relay stores, `suspected_peers` first, until a set of them fails.
-pub(super) async fn audit_token(
-    group_view: &GroupView<'_>,
-    prefix: TokenPrefix,
-    suspected_peers: &BTreeSet<RelayIndex>,
-) {
+pub(super) async fn audit_token(group_view: &GroupView<'_>, mut probe: Probe, suspected_peers: &BTreeSet<RelayIndex>) {
     let GroupView { node, group, .. } = *group_view;
-    let mut probe = probe_token(node, group, prefix).await;
+    let prefix = probe.prefix;
     let Ok(Some(HeldFragment { fragment, .. })) = node.replica().read_held_fragment(group, prefix) else { return };
-    if probe.is_index_held(fragment.index, None) {
+    // The helpers would refuse, since the token is complete without this relay.
+    if (0..node.fragment_count()).all(|index| probe.is_index_held(index, None)) {
         return;
     }
     probe.holders.retain(|holder| holder.index != fragment.index);
     probe.holders.shuffle(&mut *node.rng.lock());
     probe.holders.sort_by_key(|holder| !suspected_peers.contains(&holder.relay));
     let test_helpers = async |helpers: &[&Holder]| {
-        let is_correct =
-            request_shard(node, group, prefix, fragment.index, helpers).await.is_ok_and(|shard| shard == fragment.data);
+        let result = request_shard(node, group, prefix, fragment.index, helpers, true).await;
+        let is_correct = result.is_ok_and(|shard| shard == fragment.data);
         for holder in helpers.iter().filter(|_| is_correct) {
             node.suspicions.lock().failure_counts.remove(&(group, holder.relay));
         }

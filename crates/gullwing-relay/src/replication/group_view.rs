@@ -91,6 +91,7 @@ impl<'a> GroupView<'a> {
                 summary,
             });
         }
+        node.gaps.lock().update_corroborated(&group_view);
         group_view
     }
 

@@ -80,7 +80,7 @@ async fn probe_with_tentative_grant(node: &Node, group: GroupId, prefix: TokenPr
 
 /// Returns this relay's masked term, or `None` if `requester` may not have it.
 ///
-/// The requester's word counts for nothing: this relay's own probe must show that no other relay has the index, that
+/// The requester's word counts for nothing: this relay's own probe must show that the token lacks an index, that
 /// the other helpers have theirs, and that none of their operators has had a different one.
 pub(super) async fn compute_term(
     node: &Node,
@@ -116,10 +116,14 @@ pub(super) async fn compute_term(
     let grants = probe.merge_grants(stored_grants.iter().copied().chain(is_new_grant.then_some(grant)).collect())?;
     let are_helpers_confirmed =
         helpers.iter().all(|&(relay, index)| relay.node.id == node.id || probe.get_index(relay.index) == Some(index));
+    // A member can claim whichever index is requested, but only one at a time. So it cannot hide that two are missing.
+    let is_needed = probe
+        .list_missing_indexes(Some(requester.index))
+        .any(|index| index == missing_index || request.overrides_claims);
     if !are_helpers_confirmed
+        || !is_needed
         || (is_new_grant && probe.is_in_minority)
         || node.helper.reservations.lock().get_grant(prefix, missing_index).is_some_and(|other| other != grant)
-        || probe.is_index_held(missing_index, Some(requester.index))
         || !participants().all(|(relay, index)| probe.is_allowed(&grants, &relay.operator, index))
     {
         return None;

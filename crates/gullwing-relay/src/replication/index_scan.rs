@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use gullwing_protocol::directory::RelayIndex;
+use itertools::Itertools as _;
 use parking_lot::Mutex;
 
 use super::group_view::GroupView;
@@ -26,6 +27,7 @@ const MIN_SPLIT_COUNT: u32 = 4;
 pub(super) struct Defect {
     pub prefix: TokenPrefix,
     pub missing_count: usize,
+    pub first_missing_index: u8,
     /// The number of better-ranked candidates without a fragment, if this relay is a candidate without one.
     pub candidate_position: Option<u8>,
 }
@@ -182,7 +184,16 @@ impl Search<'_> {
 
     fn classify_token(&self, prefix: TokenPrefix, holders: &[(usize, InventoryEntry)]) {
         let GroupView { node, group, ref members, .. } = *self.group_view;
-        let counted_holders = || holders.iter().filter(|(position, _)| members[*position].is_counted);
+        for (position, entry) in holders.iter().filter(|(position, _)| !members[*position].is_local) {
+            node.gaps.lock().record_claim(group, members[*position].index, prefix, entry.index);
+        }
+        // An operator counts for one index of a token, however many of its relays are members.
+        let counted_holders: Vec<_> = holders
+            .iter()
+            .filter(|(position, _)| members[*position].is_counted)
+            .unique_by(|(position, _)| members[*position].operator)
+            .collect();
+        let counted_holders = || counted_holders.iter().copied();
         let has_repair_age = |entry: &InventoryEntry| entry.age_s >= node.timers.min_repair_age_s;
         let missing_count = usize::from(node.fragment_count()) - count_indexes(counted_holders());
         let is_recoverable = count_indexes(holders.iter()) >= node.required_count();
@@ -196,7 +207,8 @@ impl Search<'_> {
                 scan.incomplete_prefixes.push(prefix);
             }
         }
-        if missing_count > 0
+        let is_missing = |index: &u8| counted_holders().all(|(_, entry)| entry.index != *index);
+        if let Some(first_missing_index) = (0..node.fragment_count()).find(is_missing)
             && count_indexes(holders.iter().filter(|(_, entry)| has_repair_age(entry))) >= node.required_count()
         {
             let is_free = |position: &usize| {
@@ -210,7 +222,7 @@ impl Search<'_> {
             let candidate_position =
                 candidates.clone().position(|position| members[position].is_local).map(|position| position as u8);
             scan.candidate_positions.extend(candidates);
-            scan.defects.push(Defect { prefix, missing_count, candidate_position });
+            scan.defects.push(Defect { prefix, missing_count, first_missing_index, candidate_position });
         }
     }
 }

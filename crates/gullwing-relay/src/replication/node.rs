@@ -16,6 +16,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::audit::Suspicions;
+use super::gaps::Gaps;
 use super::helper::HelperState;
 use super::repair::RepairLimiter;
 use super::rpc::Rpc;
@@ -70,6 +71,7 @@ pub(super) struct Node {
     pub repair_limiter: RepairLimiter,
     pub large_scan_permits: Semaphore,
     pub suspicions: Mutex<Suspicions>,
+    pub gaps: Mutex<Gaps>,
     /// The groups for which a peer has asked for a round, and whether for an exhaustive one.
     pub requested_rounds: Mutex<BTreeMap<GroupId, bool>>,
     pub round_requested: Notify,
@@ -95,6 +97,7 @@ impl Node {
             repair_limiter: RepairLimiter::new(),
             large_scan_permits: Semaphore::new(MAX_CONCURRENT_LARGE_SCANS),
             suspicions: Mutex::default(),
+            gaps: Mutex::default(),
             requested_rounds: Mutex::default(),
             round_requested: Notify::new(),
             maintenance_requested: Notify::new(),
@@ -141,10 +144,13 @@ impl Node {
     }
 
     pub(crate) fn build_summary(&self, group: GroupId) -> Summary {
+        let (mut suspects, gaps) = (self.suspicions.lock().list_suspects(group), self.gaps.lock());
+        suspects.extend(gaps.list_suspects(group));
         Summary {
             fragments: self.replica().compute_digest(group, Inventory::Fragments, KeyRange::ALL),
             tombstones: self.replica().compute_digest(group, Inventory::Tombstones, KeyRange::ALL),
-            suspects: self.suspicions.lock().list_suspects(group),
+            suspects,
+            gaps: gaps.list_reported(group),
         }
     }
 

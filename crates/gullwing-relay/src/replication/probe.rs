@@ -34,7 +34,7 @@ pub(super) struct Holder {
     pub relay: RelayIndex,
     pub operator: AccountId,
     pub index: u8,
-    /// See [`Node::is_counted`].
+    /// See [`Node::is_counted`]. Only the best-ranked such holder of an operator counts.
     pub is_counted: bool,
     index_mask: u16,
     grants: Vec<Grant>,
@@ -46,6 +46,9 @@ pub(super) struct Probe {
     pub holders: Vec<Holder>,
     /// Whether this relay may be cut off from a larger side of the group, whose grants it cannot see.
     pub is_in_minority: bool,
+    fragment_count: u8,
+    /// The index of this relay's own fragment.
+    local_index: Option<u8>,
     reserved_mask: u16,
     member_operators: Vec<AccountId>,
     /// The grants that several holders have recorded or are considering. They cause refusals, but are not stored,
@@ -67,19 +70,21 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
         join_all(peers.iter().map(|peer| node.rpc.call_peer(peer.index, group, Request::ProbeToken(prefix)))).await;
     let (mut holders, had_fragment) = (Vec::new(), node.has_fragment(group, prefix));
     let (mut reports, mut reserved_mask) = (Vec::new(), 0);
+    let mut counted_operators = BTreeSet::new();
     for (peer, response) in peers.into_iter().zip(responses) {
         match response {
             Some(Response::Holding { index, index_mask, grants, tentative_grants, reserved_mask: mask })
                 if index < node.fragment_count() =>
             {
                 reserved_mask |= mask;
+                node.gaps.lock().record_claim(group, peer.index, prefix, index);
                 reports.push((peer.operator, [grants.as_slice(), &tentative_grants].concat()));
                 holders.push(Holder {
                     relay: peer.index,
                     operator: peer.operator,
                     index,
                     index_mask,
-                    is_counted: node.is_counted(group, peer),
+                    is_counted: node.is_counted(group, peer) && counted_operators.insert(peer.operator),
                     grants,
                 });
             }
@@ -87,7 +92,8 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
             response => _ = apply_tombstones(node, group, peer.index, response.as_ref()),
         }
     }
-    if had_fragment && !node.has_fragment(group, prefix) {
+    let local_index = node.replica().list_fragments(group, prefix.into(), 1).pop().map(|entry| entry.index);
+    if had_fragment && local_index.is_none() {
         node.maintenance_requested.notify_one();
     }
     let possible_grants =
@@ -95,7 +101,17 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     let silence_starts = absent_peers.into_iter().filter(|peer| peer.is_active()).map(get_silence_start);
     let silence_starts = silence_starts.map(|start| start.unwrap_or_else(Instant::now)).collect();
     let is_in_minority = is_minority_side(node, active_peer_count, silence_starts);
-    Probe { prefix, holders, is_in_minority, reserved_mask, member_operators, possible_grants }
+    let fragment_count = node.fragment_count();
+    Probe {
+        prefix,
+        holders,
+        is_in_minority,
+        fragment_count,
+        local_index,
+        reserved_mask,
+        member_operators,
+        possible_grants,
+    }
 }
 
 /// Returns whether at least k peers fell silent together, and are as many as the members that remain besides a requester.
@@ -129,6 +145,17 @@ impl Probe {
     /// Returns whether a counted peer other than `requester` has `index`.
     pub(crate) fn is_index_held(&self, index: u8, requester: Option<RelayIndex>) -> bool {
         self.holders.iter().any(|holder| holder.is_counted && holder.index == index && Some(holder.relay) != requester)
+    }
+
+    /// Returns the indexes that neither this relay nor a counted peer other than `requester` has.
+    pub(crate) fn list_missing_indexes(&self, requester: Option<RelayIndex>) -> impl Iterator<Item = u8> {
+        (0..self.fragment_count)
+            .filter(move |&index| Some(index) != self.local_index && !self.is_index_held(index, requester))
+    }
+
+    /// Returns the number of distinct indexes at this relay and at its peers, counted or not.
+    pub(crate) fn count_indexes(&self) -> usize {
+        self.holders.iter().map(|holder| holder.index).chain(self.local_index).collect::<BTreeSet<_>>().len()
     }
 
     /// Adds to `grants` the index that each holder admits to, and the grants that several holders report. So a grant

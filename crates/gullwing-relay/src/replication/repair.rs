@@ -31,6 +31,9 @@ const MAX_CONCURRENT_REPAIRS: usize = 128;
 const MAX_ATTEMPT_COUNT: usize = 10;
 /// The round intervals for which a takeover waits for a repair whose helpers have stalled. One of them may be lying.
 const MAX_DEFERRAL_ROUNDS: u32 = 3;
+/// The retry intervals after which a candidate overrides other members' claims to its index. Until then a refusal more
+/// likely means that the helpers reach a holder which the candidate does not.
+const CLAIM_OVERRIDE_RETRIES: u32 = 2;
 /// The most subsets of a token's holders that are examined for distinct indexes and operators.
 const MAX_SUBSET_COUNT: usize = 512;
 
@@ -72,6 +75,7 @@ pub(super) async fn request_shard(
     prefix: TokenPrefix,
     missing_index: u8,
     helpers: &[&Holder],
+    overrides_claims: bool,
 ) -> Result<Vec<u8>, Vec<RelayIndex>> {
     let nonce = node.rng.lock().random();
     let request = TermRequest {
@@ -79,6 +83,7 @@ pub(super) async fn request_shard(
         missing_index,
         helpers: helpers.iter().map(|holder| (holder.relay, holder.index)).collect(),
         nonce,
+        overrides_claims,
     };
     let responses = join_all(
         helpers.iter().map(|holder| node.rpc.call_peer(holder.relay, group, Request::GetTerm(request.clone()))),
@@ -104,7 +109,7 @@ pub(super) async fn repair_defects(group_view: &GroupView<'_>, defects: &[Defect
         let first_seen_at = previous_times.get(&defect.prefix).copied().unwrap_or_else(Instant::now);
         first_seen_times.insert(defect.prefix, first_seen_at);
         if let Some(delay) = first_seen_at.elapsed().checked_sub(timers.takeover_timeout * turn) {
-            due_prefixes.push((defect.prefix, delay < timers.round_interval * MAX_DEFERRAL_ROUNDS));
+            due_prefixes.push((defect.prefix, delay));
         }
     }
     let batch = &RepairBatch {
@@ -114,10 +119,10 @@ pub(super) async fn repair_defects(group_view: &GroupView<'_>, defects: &[Defect
     };
     futures::stream::iter(due_prefixes)
         .take_while(|_| std::future::ready(Instant::now() < *batch.deadline.lock()))
-        .for_each_concurrent(MAX_CONCURRENT_REPAIRS, |(prefix, may_wait)| async move {
+        .for_each_concurrent(MAX_CONCURRENT_REPAIRS, |(prefix, delay)| async move {
             let _permit = group_view.node.repair_limiter.acquire_permit().await;
             // Boxed, so that a repair that waits for a permit takes little memory.
-            if Box::pin(batch.repair_token(prefix, may_wait)).await.is_err() {
+            if Box::pin(batch.repair_token(prefix, delay)).await.is_err() {
                 *batch.deadline.lock() = Instant::now();
             }
         })
@@ -133,8 +138,11 @@ struct RepairBatch<'a> {
 }
 
 impl RepairBatch<'_> {
-    async fn repair_token(&self, prefix: TokenPrefix, may_wait: bool) -> Result<(), StoreError> {
+    /// `delay` is the time since this relay's turn began.
+    async fn repair_token(&self, prefix: TokenPrefix, delay: Duration) -> Result<(), StoreError> {
         let GroupView { node, group, .. } = *self.group_view;
+        let may_wait = delay < node.timers.round_interval * MAX_DEFERRAL_ROUNDS;
+        let overrides_claims = delay >= node.timers.retry_interval * CLAIM_OVERRIDE_RETRIES;
         let mut probe = probe_token(node, group, prefix).await;
         let Some(grants) = probe.merge_grants(Vec::new()) else { return Ok(()) };
         let Some(index) = select_index(self.group_view, &probe, &grants) else { return Ok(()) };
@@ -148,7 +156,7 @@ impl RepairBatch<'_> {
         probe.holders.retain(|holder| local_member.is_none_or(|member| member.operator != holder.operator));
         let successful_helpers = self.successful_helpers.lock().clone();
         probe.holders.sort_by_key(|holder| (!successful_helpers.contains(&holder.relay), !holder.is_counted));
-        if let Some(fragment) = self.rebuild_fragment(&probe, index).await
+        if let Some(fragment) = self.rebuild_fragment(&probe, index, overrides_claims).await
             && node.replica().put_repaired_fragment(&fragment)? == PutOutcome::Stored
         {
             node.replica().set_grants(group, prefix, &grants)?;
@@ -158,7 +166,7 @@ impl RepairBatch<'_> {
         Ok(())
     }
 
-    async fn rebuild_fragment(&self, probe: &Probe, index: u8) -> Option<Fragment> {
+    async fn rebuild_fragment(&self, probe: &Probe, index: u8, overrides_claims: bool) -> Option<Fragment> {
         let GroupView { node, group, .. } = *self.group_view;
         let mut unavailable_helpers = BTreeSet::new();
         let mut helper_sets = list_helper_sets(&probe.holders, node.required_count());
@@ -170,7 +178,7 @@ impl RepairBatch<'_> {
             let helpers =
                 helper_sets.find(|set| set.iter().all(|holder| !unavailable_helpers.contains(&holder.relay)))?;
             let manifest_source = helpers[probe.prefix.0 as usize % helpers.len()].relay;
-            let shard = request_shard(node, group, probe.prefix, index, &helpers).await;
+            let shard = request_shard(node, group, probe.prefix, index, &helpers, overrides_claims).await;
             let manifest = match shard {
                 Ok(_) => node.rpc.call_peer(manifest_source, group, Request::GetManifest(probe.prefix)).await,
                 Err(_) => None,

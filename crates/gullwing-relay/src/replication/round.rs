@@ -9,12 +9,14 @@ use rand::seq::IndexedRandom as _;
 use tokio::time::Instant;
 
 use super::audit::{audit_token, list_suspected_peers};
+use super::gaps::report_gaps;
 use super::group_view::GroupView;
 use super::index_scan::{IndexScan, scan_indexes};
 use super::node::Node;
+use super::probe::probe_token;
 use super::repair::{DefectTimes, repair_defects};
 use super::tombstones::{FetchedDigests, fetch_tombstones, look_up_tombstones};
-use super::wire::Request;
+use super::wire::{Gap, Request};
 use crate::store::{GroupId, KeyRange, TokenPrefix};
 
 /// One in this many rounds audits a random token.
@@ -146,7 +148,7 @@ impl GroupHistory {
         self.scan_failure_times.len() - previous_count
     }
 
-    /// Returns whether a member has gained or lost a large part of the group since the last scan.
+    /// Returns whether, since the last scan, a holder has left or a member has gained or lost much of the group.
     fn update_fragment_counts(&mut self, group_view: &GroupView<'_>) -> bool {
         let counted_members = group_view.members.iter().filter(|member| member.is_counted);
         let counts: BTreeMap<_, _> =
@@ -161,7 +163,8 @@ impl GroupHistory {
         let local_change =
             group_view.members.iter().find(|member| member.is_local).map_or(0, |member| get_change(&member.index));
         let is_large = |change: i64| change.unsigned_abs().min(change.abs_diff(local_change)) > threshold.into();
-        counts.keys().chain(previous_counts.keys()).map(get_change).any(is_large)
+        previous_counts.iter().any(|(relay, &count)| count > 0 && !counts.contains_key(relay))
+            || counts.keys().chain(previous_counts.keys()).map(get_change).any(is_large)
     }
 }
 
@@ -206,22 +209,40 @@ async fn restore_redundancy(
             && may_abandon_tokens
             && (are_tombstones_replicated || is_overdue);
     }
-    run_due_audit(group_view, history, &scan, is_overdue).await;
+    let incomplete_token = run_due_audit(group_view, history, &scan, is_overdue).await;
+    let overdue_gap = is_overdue.then(|| find_first_gap(group_view, &scan)).flatten();
+    report_gaps(group_view, overdue_gap, incomplete_token.filter(|_| undecided_holder_count == 0)).await;
+    // Digests that hide a corroborated gap are forged.
+    history.is_exhaustive |= scan.defects.is_empty() && node.gaps.lock().has_corroborated_gap(group);
     history.is_exhaustive |= node.rng.lock().random_ratio(1, EXHAUSTIVE_PERIOD);
     scan.defects.is_empty() && undecided_holder_count == 0
 }
 
-async fn run_due_audit(group_view: &GroupView<'_>, history: &mut GroupHistory, scan: &IndexScan, is_overdue: bool) {
+/// Returns a missing index of the first defect of which this relay has a fragment.
+fn find_first_gap(group_view: &GroupView<'_>, scan: &IndexScan) -> Option<Gap> {
+    let defect = scan.defects.iter().find(|defect| group_view.node.has_fragment(group_view.group, defect.prefix))?;
+    Some(Gap { prefix: defect.prefix, index: defect.first_missing_index })
+}
+
+/// Returns the audited token if it lacks an index.
+async fn run_due_audit(
+    group_view: &GroupView<'_>,
+    history: &mut GroupHistory,
+    scan: &IndexScan,
+    is_overdue: bool,
+) -> Option<TokenPrefix> {
     let suspected_peers = list_suspected_peers(group_view);
     history.rounds_since_audit = history.rounds_since_audit.saturating_add(1);
     let is_audit_due = is_overdue
         || history.rounds_since_audit >= MAX_AUDIT_INTERVAL_ROUNDS
         || !suspected_peers.is_empty()
         || group_view.node.rng.lock().random_ratio(1, AUDIT_PERIOD);
-    if is_audit_due && let Some(prefix) = select_audited_token(group_view, scan) {
-        history.rounds_since_audit = 0;
-        audit_token(group_view, prefix, &suspected_peers).await;
-    }
+    let prefix = is_audit_due.then(|| select_audited_token(group_view, scan))??;
+    history.rounds_since_audit = 0;
+    let probe = probe_token(group_view.node, group_view.group, prefix).await;
+    let is_incomplete = probe.list_missing_indexes(None).next().is_some();
+    audit_token(group_view, probe, &suspected_peers).await;
+    is_incomplete.then_some(prefix)
 }
 
 /// Returns the incomplete tokens whose tombstones are worth asking for. Many defects at once mean a departure, and the

@@ -105,6 +105,7 @@ impl<'a> Scheduler<'a> {
         self.groups.retain(|group, schedule| is_live(group) || schedule.is_running || schedule.due_at.is_some());
         self.hand_over_groups.iter_mut().for_each(|groups| groups.retain(is_live));
         self.node.suspicions.lock().remove_epochs_before(Epoch(*epochs.start()));
+        self.node.gaps.lock().remove_epochs_before(Epoch(*epochs.start()));
         let directory = self.node.get_directory();
         if self.catch_up.is_complete() {
             // Finding all of a relay's groups takes 10 ms per epoch. If a group has anything for a relay that stores

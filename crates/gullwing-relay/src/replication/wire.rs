@@ -12,7 +12,7 @@ use gullwing_transport::cell::MAX_CHUNK_LENGTH;
 
 use crate::store::{Digest, Grant, GroupId, Inventory, InventoryEntry, KeyRange, TokenPrefix};
 
-const WIRE_VERSION: u8 = 1;
+const WIRE_VERSION: u8 = 2;
 /// The most entries in a [`Response::Fragments`].
 pub const MAX_LISTED_FRAGMENTS: usize = 128;
 /// The most entries in a [`Response::Tombstones`].
@@ -85,6 +85,18 @@ pub struct TermRequest {
     pub helpers: Vec<(RelayIndex, u8)>,
     /// Random for each attempt.
     pub nonce: [u8; 16],
+    /// Whether the requester needs the index even if another member claims it. That claim may be false, so a helper then
+    /// refuses only if no index at all is missing.
+    pub overrides_claims: bool,
+}
+
+/// An index that a token has lacked for several rounds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Gap {
+    /// The token.
+    pub prefix: TokenPrefix,
+    /// The fragment index.
+    pub index: u8,
 }
 
 /// What a relay stores of one group.
@@ -94,8 +106,10 @@ pub struct Summary {
     pub fragments: Digest,
     /// The digest of [`Inventory::Tombstones`].
     pub tombstones: Digest,
-    /// The members that have repeatedly failed this relay's audits.
+    /// The members that have repeatedly failed this relay's audits, or have claimed a gap.
     pub suspects: Vec<RelayIndex>,
+    /// A sample of the indexes that the relay's tokens lack.
+    pub gaps: Vec<Gap>,
 }
 
 /// The result of a [`Request`].

@@ -4,6 +4,7 @@ mod cluster;
 mod crashes;
 mod decoders;
 mod dishonest_relays;
+mod false_claims;
 mod fixture;
 mod recovery;
 mod repair;

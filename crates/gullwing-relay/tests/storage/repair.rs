@@ -90,7 +90,13 @@ async fn candidates_that_start_together_and_are_refused_can_take_other_indexes()
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
     cluster.stop_relay(0);
     let helpers = (1..4).map(|index| (get_ranked_relay(index.into()), index)).collect();
-    let request = TermRequest { prefix: (&envelopes[0].id).into(), missing_index: 0, helpers, nonce: [0; 16] };
+    let request = TermRequest {
+        prefix: (&envelopes[0].id).into(),
+        missing_index: 0,
+        helpers,
+        nonce: [0; 16],
+        overrides_claims: false,
+    };
     let messages = [Message::Request { id: 0, group: GROUP, request: Request::GetTerm(request) }];
     for candidate in 5..9 {
         for helper in 1..4 {

@@ -1,0 +1,111 @@
+//! The detection of members that claim an index towards some relays and deny it towards others.
+//!
+//! An audit cannot expose such a member, because it denies the index to the auditor. So the holders publish in their
+//! summaries a sample of the indexes that stay missing, the *gaps*. A member that claims a gap, while several operators
+//! keep reporting it, has contradicted itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::time::Epoch;
+use tokio::time::Instant;
+
+use super::group_view::GroupView;
+use super::node::Timers;
+use super::probe::{find_corroborated, probe_token};
+use super::wire::Gap;
+use crate::store::{GroupId, TokenPrefix};
+
+/// The most gaps that a relay reports from its probes, and that it checks from one member's summary.
+const MAX_GAP_COUNT: usize = 2;
+/// The round intervals for which a contradiction makes a member a suspect. The group's repairs must fit in them.
+const SUSPICION_ROUNDS: u32 = 10;
+
+#[derive(Default)]
+struct GroupGaps {
+    /// What this relay publishes.
+    reported: Vec<Gap>,
+    /// The gaps that several operators report, each with the time of every member's first claim to it.
+    claim_times: BTreeMap<Gap, BTreeMap<RelayIndex, Instant>>,
+    /// When the suspicion of each member ends.
+    suspicion_ends: BTreeMap<RelayIndex, Instant>,
+}
+
+/// The state of the groups that have a gap or a suspect.
+#[derive(Default)]
+pub(super) struct Gaps(BTreeMap<GroupId, GroupGaps>);
+
+impl Gaps {
+    pub(crate) fn list_reported(&self, group: GroupId) -> Vec<Gap> {
+        self.0.get(&group).map(|gaps| gaps.reported.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn list_suspects(&self, group: GroupId) -> impl Iterator<Item = RelayIndex> {
+        let suspicion_ends = self.0.get(&group).into_iter().flat_map(|gaps| &gaps.suspicion_ends);
+        suspicion_ends.filter(|&(_, &end)| Instant::now() < end).map(|(&relay, _)| relay)
+    }
+
+    pub(crate) fn has_corroborated_gap(&self, group: GroupId) -> bool {
+        self.0.get(&group).is_some_and(|gaps| !gaps.claim_times.is_empty())
+    }
+
+    /// Records that `relay` says, in a listing or a probe, that it has `index` of a token.
+    pub(crate) fn record_claim(&mut self, group: GroupId, relay: RelayIndex, prefix: TokenPrefix, index: u8) {
+        if let Some(times) = self.0.get_mut(&group).and_then(|gaps| gaps.claim_times.get_mut(&Gap { prefix, index })) {
+            times.entry(relay).or_insert_with(Instant::now);
+        }
+    }
+
+    /// Takes the gaps of a round's summaries, and suspects the members that claimed one of them long before.
+    pub(crate) fn update_corroborated(&mut self, group_view: &GroupView<'_>) {
+        let Timers { round_interval, retry_interval, .. } = group_view.node.timers;
+        let reports = group_view.members.iter().map(|member| (member.operator, member.summary.gaps.as_slice()));
+        let gaps = self.0.entry(group_view.group).or_default();
+        gaps.claim_times =
+            find_corroborated(reports).map(|gap| (gap, gaps.claim_times.remove(&gap).unwrap_or_default())).collect();
+        // A report is as old as its relay's last round, so it can precede an honest repair by this much.
+        let max_report_age = round_interval + retry_interval;
+        for (&relay, _) in gaps.claim_times.values().flatten().filter(|(_, time)| time.elapsed() > max_report_age) {
+            gaps.suspicion_ends.insert(relay, Instant::now() + round_interval * SUSPICION_ROUNDS);
+        }
+        gaps.suspicion_ends.retain(|_, end| Instant::now() < *end);
+        self.remove_if_empty(group_view.group);
+    }
+
+    fn set_reported(&mut self, group: GroupId, reported: Vec<Gap>) {
+        self.0.entry(group).or_default().reported = reported;
+        self.remove_if_empty(group);
+    }
+
+    fn remove_if_empty(&mut self, group: GroupId) {
+        let gaps = &self.0[&group];
+        if gaps.reported.is_empty() && gaps.claim_times.is_empty() && gaps.suspicion_ends.is_empty() {
+            self.0.remove(&group);
+        }
+    }
+
+    pub(crate) fn remove_epochs_before(&mut self, oldest_epoch: Epoch) {
+        self.0.retain(|group, _| group.epoch >= oldest_epoch);
+    }
+}
+
+/// Publishes `overdue_gap`, which this relay's scan found, and the gaps that its own probes find in `incomplete_token`
+/// and in the tokens that any member reports. Checking the others' tokens makes the holders agree on one sample.
+pub(super) async fn report_gaps(
+    group_view: &GroupView<'_>,
+    overdue_gap: Option<Gap>,
+    incomplete_token: Option<TokenPrefix>,
+) {
+    let GroupView { node, group, .. } = *group_view;
+    let reported = group_view.members.iter().flat_map(|member| member.summary.gaps.iter().take(MAX_GAP_COUNT));
+    let mut prefixes: BTreeSet<_> = reported.map(|gap| gap.prefix).chain(incomplete_token).collect();
+    prefixes.retain(|&prefix| node.has_fragment(group, prefix));
+    let probes = join_all(prefixes.into_iter().map(|prefix| probe_token(node, group, prefix))).await;
+    let gaps = probes
+        .iter()
+        .filter(|probe| probe.count_indexes() >= node.required_count())
+        .flat_map(|probe| probe.list_missing_indexes(None).map(|index| Gap { prefix: probe.prefix, index }))
+        .filter(|&gap| Some(gap) != overdue_gap);
+    node.gaps.lock().set_reported(group, overdue_gap.into_iter().chain(gaps.take(MAX_GAP_COUNT)).collect());
+}
