@@ -17,7 +17,7 @@ use crate::history::HISTORY;
 use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES};
 use crate::outbox::OUTBOX;
 use crate::store::{SqliteStore, StoreError, Transaction};
-use crate::{Client, ClientError, ClientOptions, receive, routing, tokens};
+use crate::{Client, ClientError, ClientOptions, incoming, receive, routing, tokens};
 
 const MAGIC: &[u8] = b"gullwing-backup\n";
 const FORMAT_VERSION: u32 = 1;
@@ -37,7 +37,7 @@ const IDENTITY_TABLES: &[&str] = &[
 type Snapshot = BTreeMap<String, Vec<(Vec<u8>, Vec<u8>)>>;
 
 fn list_tables() -> impl Iterator<Item = &'static str> {
-    [IDENTITY_TABLES, receive::BACKUP_TABLES, routing::BACKUP_TABLES, tokens::BACKUP_TABLES]
+    [IDENTITY_TABLES, incoming::BACKUP_TABLES, receive::BACKUP_TABLES, routing::BACKUP_TABLES, tokens::BACKUP_TABLES]
         .into_iter()
         .flatten()
         .copied()

@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::contacts::{CONTACTS, ContactId, find_contact};
 use crate::outbox::{OUTBOX, delete_outbox_entry};
 use crate::store::{StoreError, Table, Transaction};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, Delivery};
 
 /// The direction is part of the key, because a message to oneself appears twice.
 pub(crate) const HISTORY: Table<(MessageDirection, MessageId), HistoryRecord> = Table::new("history");
@@ -71,6 +71,11 @@ impl fmt::Debug for Message {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Message({:?}, {:?}, <redacted>)", self.id, self.direction)
     }
+}
+
+/// Puts `deliveries` in the order of the history.
+pub fn sort_deliveries(deliveries: &mut [Delivery]) {
+    deliveries.sort_by_key(|delivery| delivery.message.timestamp);
 }
 
 impl Client {

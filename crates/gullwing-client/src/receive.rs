@@ -43,7 +43,7 @@ use crate::event::{Delivery, Event, MissingMessage, PendingMessage};
 use crate::mailboxes::erase_expired_keys;
 use crate::outbox::UNCLAIMED_REPORTS;
 use crate::store::{StoreError, Table};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, incoming, sort_deliveries};
 
 /// The epoch before which all receive state and keys have been erased.
 const OLDEST_EPOCH: Table<(), Epoch> = Table::new("oldest_epoch");
@@ -66,7 +66,7 @@ pub enum PollMode {
 /// The result of [`Client::poll`].
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct PollReport {
-    /// The messages that this call committed, in the order of their timestamps.
+    /// The messages that this call committed, in the order of the history.
     pub delivered: Vec<Delivery>,
     /// The messages that cannot be rebuilt yet.
     pub pending: Vec<PendingMessage>,
@@ -96,7 +96,7 @@ impl Client {
             tracing::warn!(%error, "the outbox was not retried");
         }
         let mut report = report?;
-        report.delivered.sort_by_key(|delivery| delivery.message.timestamp);
+        sort_deliveries(&mut report.delivered);
         Ok(report)
     }
 
@@ -220,7 +220,7 @@ impl Client {
         let oldest_epoch = self.parameters().calendar.get_oldest_retained_epoch(self.router().now());
         self.store().read(|transaction| {
             let mut pending = progress::list_pending_envelopes(transaction, self.parameters().coding)?;
-            pending.extend(inbox::list_partial_messages(transaction)?);
+            pending.extend(incoming::list_pending_messages(transaction)?);
             pending.retain(|message| message.epoch >= oldest_epoch);
             Ok(pending)
         })
@@ -250,7 +250,7 @@ impl Client {
             // This covers spent tokens, and an erasure that a crash interrupted.
             return self.store().purge_deleted_records();
         }
-        self.store().erase(|transaction| {
+        let missing_messages = self.store().erase(|transaction| {
             erase_expired_keys(transaction, oldest_epoch)?;
             inbox::delete_expired_records(transaction, oldest_epoch)?;
             cover::COVER_PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
@@ -261,8 +261,11 @@ impl Client {
             UNCLAIMED_REPORTS.delete_matching(transaction, |_, report| {
                 report.envelopes.iter().all(|envelope| envelope.epoch < oldest_epoch)
             })?;
-            OLDEST_EPOCH.put(transaction, &(), &oldest_epoch)
-        })
+            OLDEST_EPOCH.put(transaction, &(), &oldest_epoch)?;
+            incoming::delete_expired_records(transaction, oldest_epoch)
+        })?;
+        missing_messages.into_iter().for_each(|message| self.emit_event(|| Event::Missing(message)));
+        Ok(())
     }
 }
 

@@ -5,12 +5,11 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::envelope::{OpenedEnvelope, open_envelope};
+use gullwing_protocol::envelope::open_envelope;
 use gullwing_protocol::fragment::Manifest;
-use gullwing_protocol::message::{MessageId, MessageKind, MessagePart};
+use gullwing_protocol::message::{MessageKind, MessagePart};
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, ReceiptSigner};
 use gullwing_protocol::time::Epoch;
-use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::TombstoneTarget;
 
 use super::acknowledgements::{ACKNOWLEDGEMENTS, Acknowledgement};
@@ -19,24 +18,17 @@ use super::cover;
 use super::plan::Plan;
 use super::progress::AddressId;
 use super::superseded::{self, IncompleteSeal};
-use crate::contacts::{ContactId, identify_sender};
-use crate::event::{Delivery, PendingMessage};
-use crate::history::{HISTORY, HistoryRecord, MessageDirection};
-use crate::mailboxes::{MAILBOXES, MailboxId};
+use crate::event::Event;
+use crate::incoming::{accept_envelope, is_message_delivered};
 use crate::store::{StoreError, Table, Transaction};
 
-/// Never deleted, because a sender may seal a pending message again in any later epoch. Only the two parties know
-/// an id, so nobody else can suppress a message by using its id first.
-const DELIVERED_IDS: Table<MessageId, ()> = Table::new("delivered_ids");
 const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::new("envelopes");
 /// A cache of verified manifests, without which a late or repeated compact fragment would need the full form.
 pub(super) const MANIFESTS: Table<(AddressId, TokenPrefix), Manifest> = Table::new("manifests");
-const PARTIAL_MESSAGES: Table<(ContactId, MailboxId, MessageId, u16), PartialMessage> = Table::new("partial_messages");
 const DISCARDED_COUNT: Table<(), u64> = Table::new("discarded_count");
 
-/// The tables that a backup needs in order to deliver and pay for nothing twice.
-pub(crate) const BACKUP_TABLES: &[&str] =
-    &[DELIVERED_IDS.name(), ENVELOPES.name(), PARTIAL_MESSAGES.name(), ACKNOWLEDGEMENTS.name()];
+/// The tables that a backup needs in order to pay for nothing twice.
+pub(crate) const BACKUP_TABLES: &[&str] = &[ENVELOPES.name(), ACKNOWLEDGEMENTS.name()];
 
 /// An opened envelope, remembered until it expires so that a late or stale fragment is only acknowledged.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -61,21 +53,13 @@ impl EnvelopeRecord {
     }
 }
 
-/// The parts received so far, keyed by sender, receiving mailbox, message id and part count. Combining the parts of two
-/// mailboxes would show their sender that both have one owner.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct PartialMessage {
-    newest_epoch: Epoch,
-    parts: BTreeMap<u16, (TokenId, Vec<u8>)>,
-}
-
 /// Opens the envelope of `assembly` if it is new and has k fragments, and queues the acknowledgements of an
-/// opened one. Returns the message that it completes.
+/// opened one. Returns the events to emit after the commit.
 pub(crate) fn commit_assembly(
     transaction: &mut dyn Transaction,
     plan: &Plan,
     assembly: &mut Assembly,
-) -> Result<Option<Delivery>, StoreError> {
+) -> Result<Vec<Event>, StoreError> {
     assembly.is_modified = false;
     let manifest_key = (plan.address, assembly.token_id.into());
     if let Some(fragment) = assembly.fragments.first()
@@ -85,14 +69,14 @@ pub(crate) fn commit_assembly(
     }
     let stored_record = ENVELOPES.get(transaction, &assembly.id)?;
     let is_new = stored_record.is_none();
-    let (mut record, delivery) = match stored_record {
+    let (mut record, events) = match stored_record {
         Some(record) => {
             // The session that opened the envelope has searched for its holders.
             assembly.search_start = assembly.search_start.filter(|_| assembly.is_opened());
-            (record, None)
+            (record, Vec::new())
         }
-        None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(None),
-        None if assembly.is_cover() => (EnvelopeRecord::new(plan.address, None), None),
+        None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(Vec::new()),
+        None if assembly.is_cover() => (EnvelopeRecord::new(plan.address, None), Vec::new()),
         None => open_assembly(transaction, plan, assembly)?,
     };
     if is_new {
@@ -110,32 +94,32 @@ pub(crate) fn commit_assembly(
     }
     assembly.committed_count = assembly.relays.len();
     ENVELOPES.put(transaction, &assembly.id, &record)?;
-    Ok(delivery)
+    Ok(events)
 }
 
 fn open_assembly(
     transaction: &mut dyn Transaction,
     plan: &Plan,
     assembly: &mut Assembly,
-) -> Result<(EnvelopeRecord, Option<Delivery>), StoreError> {
+) -> Result<(EnvelopeRecord, Vec<Event>), StoreError> {
     let content = match assembly.content.take() {
         Some(content) => Ok(*content),
         None => open_envelope(&assembly.fragments, plan.coding(), &plan.secrets.secret, &plan.secrets.key_chain),
     };
-    let (delivery, receipt_signer) = match content {
+    let (events, receipt_signer) = match content {
         Ok(envelope) => {
-            let delivery = accept_envelope(transaction, plan, &envelope, assembly.token_id)?;
+            let events = accept_envelope(transaction, &plan.mailbox, plan.address.epoch, &envelope, assembly.token_id)?;
             discard_other_seals(transaction, plan, assembly.id, &envelope.part)?;
-            (delivery, Some(envelope.receipt_signer))
+            (events, Some(envelope.receipt_signer))
         }
         Err(error) => {
             tracing::debug!(%error, "discarding an envelope");
             let discarded_count = count_discarded_envelopes(transaction)? + 1;
             DISCARDED_COUNT.put(transaction, &(), &discarded_count)?;
-            (None, None)
+            (Vec::new(), None)
         }
     };
-    Ok((EnvelopeRecord::new(plan.address, receipt_signer), delivery))
+    Ok((EnvelopeRecord::new(plan.address, receipt_signer), events))
 }
 
 /// Discards the incomplete seals of the message that `part`, of the envelope `opened_id`, completes.
@@ -145,8 +129,7 @@ fn discard_other_seals(
     opened_id: EnvelopeId,
     part: &MessagePart,
 ) -> Result<(), StoreError> {
-    let is_delivered =
-        part.kind == MessageKind::Control || DELIVERED_IDS.contains(transaction, &part.seed.derive_id())?;
+    let is_delivered = part.kind == MessageKind::Control || is_message_delivered(transaction, part.seed.derive_id())?;
     let mut seals = superseded::record_opened_part(transaction, plan.address, part, is_delivered)?;
     seals.retain(|seal| seal.envelope_id != opened_id);
     discard_seals(transaction, plan, &seals)
@@ -175,53 +158,6 @@ pub(super) fn discard_seals(
     Ok(())
 }
 
-fn accept_envelope(
-    transaction: &mut dyn Transaction,
-    plan: &Plan,
-    envelope: &OpenedEnvelope,
-    token_id: TokenId,
-) -> Result<Option<Delivery>, StoreError> {
-    let MessagePart { seed, kind, sent_at, part_index, part_count, ref body } = envelope.part;
-    let id = seed.derive_id();
-    if DELIVERED_IDS.contains(transaction, &id)? {
-        return Ok(None);
-    }
-    let AddressId { mailbox_id, epoch } = plan.address;
-    let Some(mut contact) = identify_sender(transaction, envelope, mailbox_id)? else { return Ok(None) };
-    if kind == MessageKind::Control {
-        contact.apply_envelope(envelope, epoch, mailbox_id, false);
-        return contact.save(transaction).map(|()| None);
-    }
-
-    let partial_key = (contact.id, mailbox_id, id, part_count);
-    let mut partial = PARTIAL_MESSAGES.get(transaction, &partial_key)?.unwrap_or_default();
-    partial.newest_epoch = partial.newest_epoch.max(epoch);
-    partial.parts.insert(part_index, (token_id, body.clone()));
-    let is_complete = partial.parts.len() == usize::from(part_count);
-    contact.apply_envelope(envelope, epoch, mailbox_id, is_complete);
-    contact.save(transaction)?;
-    if !is_complete {
-        PARTIAL_MESSAGES.put(transaction, &partial_key, &partial)?;
-        return Ok(None);
-    }
-    // A sender that learns of a move seals its pending message again, for the new mailbox.
-    for (mailbox_id, _) in MAILBOXES.list(transaction)? {
-        PARTIAL_MESSAGES.delete(transaction, &(contact.id, mailbox_id, id, part_count))?;
-    }
-
-    let (token_ids, bodies): (Vec<_>, Vec<_>) = partial.parts.into_values().unzip();
-    let record = HistoryRecord {
-        contact_id: contact.id,
-        mailbox: plan.mailbox.name.clone(),
-        timestamp: sent_at,
-        body: bodies.concat(),
-    };
-    let history_key = (MessageDirection::Incoming, id);
-    HISTORY.put(transaction, &history_key, &record)?;
-    DELIVERED_IDS.put(transaction, &id, &())?;
-    Ok(Some(Delivery { message: record.into_message(history_key, contact.name), token_ids }))
-}
-
 /// Returns whether the envelope `id` has been opened or discarded.
 pub(super) fn is_envelope_committed(transaction: &mut dyn Transaction, id: EnvelopeId) -> Result<bool, StoreError> {
     ENVELOPES.contains(transaction, &id)
@@ -231,20 +167,8 @@ pub(crate) fn count_discarded_envelopes(transaction: &mut dyn Transaction) -> Re
     Ok(DISCARDED_COUNT.get(transaction, &())?.unwrap_or(0))
 }
 
-pub(crate) fn list_partial_messages(transaction: &mut dyn Transaction) -> Result<Vec<PendingMessage>, StoreError> {
-    let reports =
-        PARTIAL_MESSAGES.list(transaction)?.into_iter().map(|((.., id, part_count), partial)| PendingMessage {
-            id: Some(id),
-            epoch: partial.newest_epoch,
-            available_count: partial.parts.len(),
-            required_count: part_count.into(),
-        });
-    Ok(reports.collect())
-}
-
 pub(crate) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
     ENVELOPES.delete_matching(transaction, |_, record| record.epoch < oldest_epoch)?;
     MANIFESTS.delete_matching(transaction, |(address, _), _| address.epoch < oldest_epoch)?;
-    PARTIAL_MESSAGES.delete_matching(transaction, |_, partial| partial.newest_epoch < oldest_epoch)?;
     superseded::delete_expired_records(transaction, oldest_epoch)
 }

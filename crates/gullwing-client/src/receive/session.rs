@@ -13,6 +13,7 @@ use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::request::ServedFragment;
 use gullwing_transport::cell::Destination;
+use itertools::Itertools as _;
 use tokio::time::{Instant, timeout_at};
 
 use super::acknowledgements::AcknowledgementQueue;
@@ -26,6 +27,7 @@ use super::sources::{PAGE_LENGTH, Source, SourceState, list_sources};
 use super::superseded::record_pending_envelopes;
 use crate::Client;
 use crate::event::{Delivery, Event};
+use crate::history::sort_deliveries;
 use crate::routing::{self, CircuitKey, EventKind, Exchange, Overlap, Priority};
 use crate::store::StoreError;
 
@@ -256,20 +258,25 @@ impl<'a> Session<'a> {
             return Ok(());
         }
         let now = self.client.router().now();
-        let mut deliveries = self.client.store().write(|transaction| {
+        let events: Vec<Event> = self.client.store().write(|transaction| {
             self.acknowledgements.save_results(transaction, now)?;
             let modified = self.assembler.iter_mut().filter(|assembly| assembly.is_modified);
-            modified
-                .filter_map(|assembly| commit_assembly(transaction, &self.plan, assembly).transpose())
-                .collect::<Result<Vec<_>, _>>()
+            modified.map(|assembly| commit_assembly(transaction, &self.plan, assembly)).flatten_ok().try_collect()
         })?;
+        let mut deliveries = Vec::new();
+        for event in events {
+            match event {
+                Event::Delivered(delivery) => deliveries.push(delivery),
+                event => self.client.emit_event(|| event),
+            }
+        }
         if !deliveries.is_empty()
             && !self.plan.avoids_reply_guards
             && let Err(error) = self.client.router().record_delivery(self.plan.address.epoch)
         {
             tracing::warn!(%error, "the time of a delivery was not saved");
         }
-        deliveries.sort_by_key(|delivery| delivery.message.timestamp);
+        sort_deliveries(&mut deliveries);
         for delivery in &deliveries {
             self.client.emit_event(|| Event::Delivered(delivery.clone()));
         }
