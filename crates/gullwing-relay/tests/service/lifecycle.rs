@@ -1,16 +1,21 @@
 //! Creation, durability, shutdown and retirement.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytesize::ByteSize;
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_relay::config::RelayConfig;
-use gullwing_relay::{init_relay, read_config};
+use gullwing_relay::{RelayInputs, init_relay, read_config};
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::{Disk, File};
+use gullwing_runtime::memory_disk::MemoryDisk;
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use crate::circuit::wait_until;
@@ -124,6 +129,56 @@ async fn refuses_puts_and_serves_fetches_while_retiring() {
     assert_eq!(sender.put_fragment(&envelope.fragments[1]).await, Ok(Response::Refused(Refusal::NotCandidate)));
     let mut owner = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
     assert_eq!(owner.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
+}
+
+#[tokio::test]
+async fn a_clock_that_is_ahead_of_the_certified_time_expires_and_closes_nothing() {
+    let mut network = TestNetwork::start().await;
+    let (mailbox, time) = (network.target.create_mailbox(), network.calendar.get_start(network.target.epoch));
+    let envelope = network.target.store_envelope(&mailbox).await;
+    network.set_time(network.calendar.get_expiry(network.target.epoch));
+    network.restart_relay(&mailbox.storage, |_| {}).await;
+    // The store's maintenance runs when the relay starts.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    network.certify_time(&mailbox.storage, time).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    network.set_time(time);
+    network.restart_relay(&mailbox.storage, |_| {}).await;
+    let mut owner = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    assert_eq!(owner.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
+    network.target.store_envelope(&mailbox).await;
+}
+
+async fn fetch_health(address: SocketAddr) -> String {
+    let (mut stream, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
+    stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").await.unwrap();
+    stream.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+#[tokio::test]
+async fn is_unhealthy_while_its_disk_or_its_store_is_full() {
+    let mut network = TestNetwork::start().await;
+    let (mailbox, disk) = (network.target.create_mailbox(), MemoryDisk::default());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let configure = |inputs: &mut RelayInputs| {
+        (inputs.disk, inputs.monitoring_listener) = (Arc::new(disk.clone()), Some(listener));
+        inputs.config.disk_limit = ByteSize::kib(5);
+    };
+    network.restart_relay(&mailbox.storage, configure).await;
+    wait_until(async || fetch_health(address).await.ends_with("ok\n").then_some(())).await;
+    disk.set_capacity(Some(disk.read_files().values().map(Vec::len).sum()));
+    let mut sender = network.target.open_circuit(Direction::Send, &mailbox.storage).await;
+    let fragment = network.target.seal_envelope(&mailbox).fragments.remove(0);
+    assert_eq!(sender.put_fragment(&fragment).await, Ok(Response::Refused(Refusal::StorageFull)));
+    let response = fetch_health(address).await;
+    assert!(response.contains(" 503 ") && response.contains("the disk refuses writes"), "{response}");
+
+    disk.set_capacity(None);
+    assert_eq!(sender.put_fragment(&fragment).await, Ok(Response::Saved));
+    let response = fetch_health(address).await;
+    assert!(response.ends_with("and disk_limit is 5120\n"), "{response}");
 }
 
 fn build_addresses(advertised: &str) -> NodeAddresses {

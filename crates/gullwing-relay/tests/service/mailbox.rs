@@ -181,7 +181,9 @@ async fn keeps_a_final_answer_after_a_restart_with_an_earlier_clock() {
     let (mailbox, epoch) = (network.target.create_mailbox(), network.target.epoch);
     let mut circuit = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
     assert!(!circuit.fetch_page(&mailbox.key, TokenPrefix::MIN, 0).await.is_final);
-    network.set_time(network.calendar.get_put_cutoff(epoch));
+    let cutoff = network.calendar.get_put_cutoff(epoch);
+    network.set_time(cutoff);
+    network.certify_time(&mailbox.storage, cutoff).await;
     wait_until(async || circuit.fetch_page(&mailbox.key, TokenPrefix::MIN, 0).await.is_final.then_some(())).await;
 
     network.set_time(network.calendar.get_start(epoch));

@@ -7,14 +7,16 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::StreamExt as _;
 use futures::channel::mpsc;
-use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, RelayEntry};
+use gullwing_protocol::certificate::SIGNATURE_DOMAIN;
+use gullwing_protocol::directory::{Directory, DirectoryView, NodeDescriptor, RelayEntry};
 use gullwing_protocol::genesis::{
-    FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, Parameters, build_genesis,
+    FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, GroupSignature, Parameters, build_genesis,
 };
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_relay::config::RelayConfig;
+use gullwing_relay::membership::{DIRECTORY_FILE_NAME, encode_directory_cache};
 use gullwing_relay::{RelayInputs, run_node};
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::config::NodeAddresses;
@@ -66,6 +68,10 @@ fn derive_identity(node_index: u32) -> SigningKey {
     SigningKey::from_seed(&[node_index as u8; 32])
 }
 
+fn derive_group_secret() -> blst::min_sig::SecretKey {
+    blst::min_sig::SecretKey::key_gen(&[7; 32], &[]).unwrap()
+}
+
 fn describe_node(node_index: u32) -> NodeDescriptor {
     build_descriptor(&derive_identity(node_index), &format!("node{node_index}.invalid:1"))
 }
@@ -89,7 +95,7 @@ impl TestNetwork {
         let plan = GenesisPlan {
             parameters: Parameters { group_count: 16, preference_list_length: 7, ..Parameters::new(calendar) },
             timestamp: calendar.get_start(EPOCH),
-            group_key: GroupKey([0; 96]),
+            group_key: GroupKey(derive_group_secret().sk_to_pk().to_bytes()),
             validators: Vec::new(),
             relays: nodes.map(|node| FoundingRelay { operator: AccountId(node.id.0), node }).collect(),
             issuers: vec![FoundingIssuer { node: describe_node(RELAY_COUNT), keys, escrow: 1 << 20, balance: 0 }],
@@ -152,6 +158,19 @@ impl TestNetwork {
         self.sockets.0.lock().remove(&relay.node.address);
         self.spawn_relay(relay, configure);
         connect_relay(&self.target.network, relay).await;
+    }
+
+    /// Restarts `relay` with a cached directory that certifies `time`.
+    pub async fn certify_time(&mut self, relay: &RelayEntry, time: Timestamp) {
+        let base = &self.target.directory;
+        let directory = Directory { version: 1, timestamp: time, ..base.directory().clone() };
+        let message = directory.compute_statement().compute_message(base.network_id());
+        let signature = GroupSignature(derive_group_secret().sign(&message, SIGNATURE_DOMAIN, &[]).to_bytes());
+        let content = encode_directory_cache(&base.trust_successor(directory, Some(signature)));
+        self.restart_relay(relay, |inputs| {
+            inputs.disk.open_file(DIRECTORY_FILE_NAME).unwrap().write_all_at(&content, 0).unwrap();
+        })
+        .await;
     }
 
     pub fn set_time(&self, time: Timestamp) {
