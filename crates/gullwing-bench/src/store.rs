@@ -3,4 +3,4 @@
 pub mod comparison;
 pub mod full_store;
 mod sqlite;
-mod synthetic;
+pub(crate) mod synthetic;

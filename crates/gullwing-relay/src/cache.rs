@@ -1,71 +1,108 @@
-//! A map that is bounded in size and in the idle time of its entries.
+//! A bounded map of state that anonymous clients create at no cost: channels and leases.
+//!
+//! A relay only knows the previous hop of such an entry, its *source*. A new entry is *protected* while its source is
+//! within its share, and no insertion evicts a protected entry that is still in use. The other entries compete in a
+//! small overflow area. So a flood can only displace entries that were created during it, through its own sources.
 
-use std::hash::{Hash, RandomState};
+use std::collections::HashMap;
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::time::Duration;
 
+use gullwing_protocol::directory::RelayIndex;
 use hashlink::LinkedHashMap;
 use hashlink::linked_hash_map::RawEntryMut;
 use tokio::time::Instant;
 
-/// A use moves an entry to the end of the eviction order only after this fraction of the capacity or of the idle timeout
-/// has passed, because the move visits three other entries.
-const REFRESH_DIVISOR: u32 = 16;
+/// The most protected entries, about 20 MB of channels.
+const PROTECTED_CAPACITY: usize = 65_536;
+const OVERFLOW_CAPACITY: usize = 16_384;
+/// A source is within its share while it has fewer than this many entries per free one. One source thus gets at most
+/// two thirds of [`PROTECTED_CAPACITY`], and any number of them leave some for the others.
+const SHARE_FACTOR: usize = 2;
+/// Longer than the poll interval of a suspended phone.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(40 * 60);
+/// The idle time after which a protected entry may be replaced. It exceeds the longest lease plus [`REFRESH_INTERVAL`].
+const PROTECTION_TIMEOUT: Duration = Duration::from_secs(17 * 60);
+/// The least time between two moves of a protected entry to the end of the eviction order, which visit other entries.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 
 struct Entry<V> {
     value: V,
+    source: RelayIndex,
     refreshed_at: Instant,
-    /// The cache's `refresh_count` at that time.
-    refresh_index: usize,
 }
 
-/// Evicts about the least recently used entry at its capacity, and any entry that was unused for about `idle_timeout`.
-/// Both can be early by one part in [`REFRESH_DIVISOR`].
-pub(crate) struct ExpiringCache<K, V> {
-    /// Peers choose the keys, so the hasher is the keyed SipHash.
-    entries: LinkedHashMap<K, Entry<V>, RandomState>,
-    capacity: usize,
-    idle_timeout: Duration,
-    /// The wrapping number of insertions and moves.
-    refresh_count: usize,
+/// `S` must be a keyed hasher if peers choose the keys.
+pub(crate) struct FairCache<K, V, S = RandomState> {
+    protected: LinkedHashMap<K, Entry<V>, S>,
+    /// Least recently used first.
+    overflow: LinkedHashMap<K, Entry<V>, S>,
+    protected_counts: HashMap<RelayIndex, usize>,
     /// The time of the last [`Self::remove_expired`], which spares each access a clock read.
     now: Instant,
 }
 
-impl<K: Hash + Eq, V> ExpiringCache<K, V> {
-    pub(crate) fn new(capacity: usize, idle_timeout: Duration) -> Self {
-        Self { entries: LinkedHashMap::default(), capacity, idle_timeout, refresh_count: 0, now: Instant::now() }
+impl<K: Hash + Eq, V, S: BuildHasher + Default> FairCache<K, V, S> {
+    pub(crate) fn new() -> Self {
+        let (protected, overflow, protected_counts) = Default::default();
+        Self { protected, overflow, protected_counts, now: Instant::now() }
     }
 
-    pub(crate) fn insert(&mut self, key: K, value: V) {
-        self.refresh_count = self.refresh_count.wrapping_add(1);
-        self.entries.insert(key, Entry { value, refreshed_at: self.now, refresh_index: self.refresh_count });
-        if self.entries.len() > self.capacity {
-            self.entries.pop_front();
+    /// Inserts `key`, which must be absent.
+    pub(crate) fn insert(&mut self, source: RelayIndex, key: K, value: V) {
+        let entry = Entry { value, source, refreshed_at: self.now };
+        while !self.is_within_share(source) {
+            if !self.evict_protected_entry(PROTECTION_TIMEOUT) {
+                self.overflow.insert(key, entry);
+                if self.overflow.len() > OVERFLOW_CAPACITY {
+                    self.overflow.pop_front();
+                }
+                return;
+            }
         }
+        *self.protected_counts.entry(source).or_default() += 1;
+        self.protected.insert(key, entry);
+    }
+
+    fn is_within_share(&self, source: RelayIndex) -> bool {
+        let entry_count = self.protected_counts.get(&source).copied().unwrap_or(0);
+        entry_count < SHARE_FACTOR * (PROTECTED_CAPACITY - self.protected.len())
+    }
+
+    /// Removes the oldest protected entry if it has been idle for `min_idle_time`, and returns whether it did.
+    fn evict_protected_entry(&mut self, min_idle_time: Duration) -> bool {
+        let is_idle = self.protected.front().is_some_and(|(_, entry)| self.now - entry.refreshed_at >= min_idle_time);
+        if is_idle && let Some((_, entry)) = self.protected.pop_front() {
+            self.protected_counts.entry(entry.source).and_modify(|count| *count -= 1);
+        }
+        is_idle
+    }
+
+    pub(crate) fn is_protected(&self, key: &K) -> bool {
+        self.protected.contains_key(key)
     }
 
     /// Returns the value of `key` and restarts its idle timeout.
     pub(crate) fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        let RawEntryMut::Occupied(mut occupied) = self.entries.raw_entry_mut().from_key(key) else { return None };
-        let entry = occupied.get_mut();
-        if self.refresh_count.wrapping_sub(entry.refresh_index) > self.capacity / REFRESH_DIVISOR as usize
-            || self.now - entry.refreshed_at > self.idle_timeout / REFRESH_DIVISOR
-        {
-            self.refresh_count = self.refresh_count.wrapping_add(1);
-            (entry.refreshed_at, entry.refresh_index) = (self.now, self.refresh_count);
+        let (mut occupied, refresh_interval) = match self.protected.raw_entry_mut().from_key(key) {
+            RawEntryMut::Occupied(occupied) => (occupied, REFRESH_INTERVAL),
+            RawEntryMut::Vacant(_) => match self.overflow.raw_entry_mut().from_key(key) {
+                RawEntryMut::Occupied(occupied) => (occupied, Duration::ZERO),
+                RawEntryMut::Vacant(_) => return None,
+            },
+        };
+        if self.now - occupied.get().refreshed_at >= refresh_interval {
+            occupied.get_mut().refreshed_at = self.now;
             occupied.to_back();
         }
         Some(&mut occupied.into_mut().value)
     }
 
-    pub(crate) fn remove(&mut self, key: &K) -> Option<V> {
-        self.entries.remove(key).map(|entry| entry.value)
-    }
-
     pub(crate) fn remove_expired(&mut self, now: Instant) {
         self.now = now;
-        while self.entries.front().is_some_and(|(_, entry)| now - entry.refreshed_at >= self.idle_timeout) {
-            self.entries.pop_front();
+        while self.evict_protected_entry(IDLE_TIMEOUT) {}
+        while self.overflow.front().is_some_and(|(_, entry)| now - entry.refreshed_at >= IDLE_TIMEOUT) {
+            self.overflow.pop_front();
         }
     }
 }
@@ -74,25 +111,34 @@ impl<K: Hash + Eq, V> ExpiringCache<K, V> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn keeps_a_used_entry_through_a_flood_of_new_ones() {
-        let mut cache = ExpiringCache::new(64, Duration::from_secs(10));
-        for key in 0..1000 {
-            cache.insert(key, ());
-            assert!(key % 3 != 0 || cache.get_mut(&0).is_some(), "key={key}");
-        }
-        assert_eq!(cache.entries.len(), 64);
+    const FLOOD_KEYS: std::ops::Range<u32> = 100..200_000;
+
+    fn flood_cache(cache: &mut FairCache<u32, ()>, source_count: u32) {
+        FLOOD_KEYS.for_each(|key| cache.insert(RelayIndex(key % source_count), key, ()));
+        assert!(cache.protected.len() <= PROTECTED_CAPACITY && cache.overflow.len() == OVERFLOW_CAPACITY);
     }
 
     #[test]
-    fn evicts_by_capacity_and_by_idle_time() {
-        let mut cache = ExpiringCache::new(2, Duration::from_secs(10));
-        let start = Instant::now();
-        (1..=3).for_each(|key| cache.insert(key, ()));
-        assert!(cache.get_mut(&1).is_none());
-        cache.remove_expired(start + Duration::from_secs(5));
-        assert!(cache.get_mut(&2).is_some());
-        cache.remove_expired(start + Duration::from_secs(12));
-        assert_eq!([2, 3].map(|key| cache.get_mut(&key).is_some()), [true, false]);
+    fn a_flood_evicts_no_earlier_entry_and_leaves_a_share_for_another_source() {
+        for source_count in [1, 300] {
+            let mut cache = FairCache::new();
+            cache.insert(RelayIndex(0), 0, ());
+            flood_cache(&mut cache, source_count);
+            cache.insert(RelayIndex(source_count), 1, ());
+            cache.insert(RelayIndex(0), 2, ());
+            assert_eq!([0, 1, 2].map(|key| cache.is_protected(&key)), [true, true, false]);
+            assert!(cache.get_mut(&2).is_some());
+        }
+    }
+
+    #[test]
+    fn replaces_and_then_removes_idle_entries() {
+        let (mut cache, start) = (FairCache::new(), Instant::now());
+        flood_cache(&mut cache, 1);
+        cache.remove_expired(start + PROTECTION_TIMEOUT);
+        assert!(cache.get_mut(&FLOOD_KEYS.start).is_some());
+        cache.insert(RelayIndex(0), 0, ());
+        cache.remove_expired(start + IDLE_TIMEOUT);
+        assert!(cache.protected.keys().eq(&[FLOOD_KEYS.start, 0]) && cache.overflow.is_empty());
     }
 }

@@ -1,7 +1,5 @@
 //! The cache of the onion channels that end at this relay.
 
-use std::time::Duration;
-
 use gullwing_protocol::request::ChannelBinding;
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::CircuitTag;
@@ -10,14 +8,9 @@ use rand::{CryptoRng, RngExt as _};
 use siphasher::sip::SipHasher24;
 use tokio::time::Instant;
 
-use crate::cache::ExpiringCache;
+use crate::cache::FairCache;
 use crate::context::RelayContext;
 use crate::request_queue::{Role, SealedRequest};
-
-/// Channels per role, about 20 MB. The next request on an evicted channel costs a key agreement.
-pub(crate) const MAX_CHANNEL_COUNT: usize = 65_536;
-/// Longer than the poll interval of a suspended phone, and than any lease.
-const CHANNEL_IDLE_TIMEOUT: Duration = Duration::from_secs(40 * 60);
 
 /// A secret function of a channel's id. No other party can compute it or cause a collision.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,12 +38,13 @@ impl<L: Layer, S> Channel<L, S> {
 pub(crate) struct Channels<L, S> {
     role: Role,
     handle_key: [u8; 16],
-    cache: ExpiringCache<ChannelHandle, Channel<L, S>>,
+    /// The next request on an evicted channel costs a key agreement.
+    cache: FairCache<ChannelHandle, Channel<L, S>, hashbrown::DefaultHashBuilder>,
 }
 
 impl<L: Layer, S: Default> Channels<L, S> {
     pub(crate) fn new(role: Role, rng: &mut impl CryptoRng) -> Self {
-        Self { role, handle_key: rng.random(), cache: ExpiringCache::new(MAX_CHANNEL_COUNT, CHANNEL_IDLE_TIMEOUT) }
+        Self { role, handle_key: rng.random(), cache: FairCache::new() }
     }
 
     /// Opens `request` from the relay `peer`, creating its channel if that is not cached.
@@ -80,12 +74,17 @@ impl<L: Layer, S: Default> Channels<L, S> {
         context.metrics.key_agreements.inc();
         let mut keys = ServerChannel::accept(&context.onion_secret, &id)?;
         let (number, content) = keys.open_request(&request.layer)?;
-        self.cache.insert(handle, Channel { keys, route, state: S::default() });
+        self.cache.insert(request.peer, handle, Channel { keys, route, state: S::default() });
         Ok((handle, number, content))
     }
 
     pub(crate) fn get_mut(&mut self, handle: ChannelHandle) -> Option<&mut Channel<L, S>> {
         self.cache.get_mut(&handle)
+    }
+
+    /// Returns whether a flood of new channels cannot evict this one.
+    pub(crate) fn is_protected(&self, handle: ChannelHandle) -> bool {
+        self.cache.is_protected(&handle)
     }
 
     /// Seals and sends `response`, or drops it if the channel was evicted or the response exceeds a cell.

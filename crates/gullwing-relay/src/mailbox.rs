@@ -195,10 +195,14 @@ impl MailboxService {
                 self.send_page(context, route, &mailbox, start, limit, cover)?;
                 if lease_s > 0 {
                     let (mailbox, duration) = ((mailbox.epoch, mailbox.address), Duration::from_secs(lease_s.into()));
-                    self.subscriptions.add_lease(mailbox, route, duration, context.now);
+                    let channel = self.channels.get_mut(id.channel).ok_or(Refusal::Overloaded)?;
+                    let middle = context.directory.find_relay(channel.previous_hop()).ok_or(Refusal::NotCandidate)?;
+                    self.subscriptions.add_lease(middle.index, mailbox, route, duration, context.now);
                     for (delay, envelope_index) in cover.list_pushes() {
-                        let push = DelayedResponse::Push { mailbox, envelope_index };
-                        self.delayed_responses.insert(context.now + delay, id, push);
+                        if self.delayed_responses.allows_push(id.channel, self.channels.is_protected(id.channel)) {
+                            let push = DelayedResponse::Push { mailbox, envelope_index };
+                            self.delayed_responses.insert(context.now + delay, id, push);
+                        }
                     }
                 }
             }

@@ -51,6 +51,15 @@ pub enum StoreError {
     /// The store has accepted another manifest with the same token.
     #[error("the token was already used with another manifest")]
     TokenReused,
+    /// The store has as many indexes of the token as it accepts.
+    #[error("the store already has {max_count} fragments of the token")]
+    TooManyFragments {
+        /// The most fragments of one token.
+        max_count: usize,
+    },
+    /// The store has never had a fragment of the receipt's envelope.
+    #[error("the receipt is for an envelope that was never stored")]
+    UnknownManifest,
     /// The stored fragment belongs to another mailbox.
     #[error("the tombstone is not from the fragment's mailbox")]
     ForeignTombstone,
@@ -95,7 +104,8 @@ impl StoreError {
             Self::EpochClosed(_) => Refusal::EpochClosed,
             Self::TokenReused => Refusal::TokenReused,
             Self::ForeignTombstone => Refusal::Unauthorized,
-            Self::RecordTooLong { .. } => Refusal::Invalid,
+            Self::UnknownManifest => Refusal::UnknownManifest,
+            Self::RecordTooLong { .. } | Self::TooManyFragments { .. } => Refusal::Invalid,
             Self::Io(error) => match error.kind() {
                 io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
                     Refusal::StorageFull
@@ -191,7 +201,8 @@ pub trait Store: Send + Sync + 'static {
         source: TombstoneSource,
     ) -> Result<Option<PublicManifest>, StoreError>;
 
-    /// Stores a receipt that the caller has verified. Returns `false` if its token already has one.
+    /// Stores a receipt that the caller has verified. Returns `false` if its token already has one. Fails unless the
+    /// store has, or has deleted, a fragment of its envelope.
     fn add_receipt(&self, record: &ReceiptRecord) -> Result<bool, StoreError>;
 
     /// Returns whether an unexpired envelope has a receipt. Only the first 16 bytes of `token_id` are compared.

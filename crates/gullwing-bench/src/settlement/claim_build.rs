@@ -77,7 +77,7 @@ async fn fill_store(
     let mut record = factory.create_delivery(1, factory.key_epoch, first_group).sign_record(0, relay.node.id);
     for (stored_count, group) in (1..=receipt_count).zip(groups.iter().cycle()) {
         (record.manifest.group, record.manifest.token.one_time_key) = (*group, rand::random());
-        store.add_receipt(&record)?;
+        crate::store::synthetic::store_receipt(store, &record)?;
         if stored_count % FLUSH_RECEIPT_COUNT == 0 || stored_count == receipt_count {
             store.flush_receipts(&factory.key_id).await?;
         }

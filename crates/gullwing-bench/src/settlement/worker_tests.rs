@@ -137,7 +137,7 @@ impl Scenario {
     async fn add_receipts(&mut self, scalars: Range<u64>, epoch: Epoch) {
         let store = self.open_store().await;
         for delivery in scalars.map(|scalar| self.factory.create_delivery(scalar, epoch, PlacementGroup(0))) {
-            store.add_receipt(&delivery.sign_record(0, derive_id(RELAY_SEED))).unwrap();
+            crate::store::synthetic::store_receipt(&*store, &delivery.sign_record(0, derive_id(RELAY_SEED))).unwrap();
         }
         store.commit().await.unwrap();
         self.cut_power();

@@ -26,7 +26,7 @@ use rand::rngs::StdRng;
 use rustix::fs::{Advice, fadvise};
 use serde::Serialize;
 
-use super::synthetic::{acknowledge_fragment, build_receipt, generate_bytes, generate_fragment};
+use super::synthetic::{acknowledge_fragment, generate_bytes, generate_fragment};
 use crate::records::Usage;
 
 /// The epochs from a token's issue to its settlement. There is one issuer key per epoch.
@@ -117,13 +117,10 @@ async fn fill_store(state_directory: &Path, genesis: &Genesis, options: &FullSto
             IssuerKeyId([(number % ISSUER_KEY_COUNT) as u8; 16]),
             &mut rng,
         );
-        if number < expired_count {
-            store.add_receipt(&build_receipt(fragment.manifest.public))?;
-        } else {
-            store.put_fragment(&fragment)?;
-            if number < expired_count + options.fragment_count {
-                acknowledge_fragment(&store, &fragment)?;
-            }
+        // Unlike a sender's put, a repair is accepted for a closed epoch.
+        store.put_repaired_fragment(&fragment)?;
+        if number < expired_count + options.fragment_count {
+            acknowledge_fragment(&store, &fragment)?;
         }
         if number.is_multiple_of(COMMIT_LENGTH) {
             store.commit().await?;

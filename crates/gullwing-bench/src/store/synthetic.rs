@@ -46,7 +46,7 @@ pub(super) fn generate_fragment(
     Fragment { manifest: Manifest { public, private }, index: 0, data }
 }
 
-pub(super) fn build_receipt(manifest: PublicManifest) -> ReceiptRecord {
+fn build_receipt(manifest: PublicManifest) -> ReceiptRecord {
     let receipt = Receipt {
         index: 0,
         preimage: ReceiptPreimage(manifest.private_hash),
@@ -58,9 +58,22 @@ pub(super) fn build_receipt(manifest: PublicManifest) -> ReceiptRecord {
 
 /// Does what a relay does on a recipient's acknowledgement of the stored `fragment`.
 pub(super) fn acknowledge_fragment(store: &dyn Store, fragment: &Fragment) -> Result<bool, StoreError> {
+    delete_fragment(store, fragment)?.map_or(Ok(false), |manifest| store.add_receipt(&build_receipt(manifest)))
+}
+
+fn delete_fragment(store: &dyn Store, fragment: &Fragment) -> Result<Option<PublicManifest>, StoreError> {
     let Manifest { public, private } = &fragment.manifest;
     let tombstone = Tombstone { target: public.into(), signature: public.signature };
-    let manifest =
-        store.add_tombstone(public.epoch, public.group, &tombstone, TombstoneSource::Owner(private.address))?;
-    manifest.map_or(Ok(false), |manifest| store.add_receipt(&build_receipt(manifest)))
+    store.add_tombstone(public.epoch, public.group, &tombstone, TombstoneSource::Owner(private.address))
+}
+
+/// Stores `record`, after the put and the deletion of an empty fragment with its public manifest.
+pub(crate) fn store_receipt(store: &dyn Store, record: &ReceiptRecord) -> Result<bool, StoreError> {
+    let private =
+        PrivateManifest { address: MailboxAddress([0; _]), fragment_hashes: Vec::new(), seal_tag: SealTag([0; _]) };
+    let fragment =
+        Fragment { manifest: Manifest { public: record.manifest.clone(), private }, index: 0, data: Vec::new() };
+    store.put_fragment(&fragment)?;
+    delete_fragment(store, &fragment)?;
+    store.add_receipt(record)
 }

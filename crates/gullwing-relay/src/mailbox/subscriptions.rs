@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::time::Epoch;
 use tokio::time::Instant;
 
 use super::FragmentRoute;
-use crate::cache::ExpiringCache;
-use crate::channels::MAX_CHANNEL_COUNT;
+use crate::cache::FairCache;
 
 const MAX_LEASE: Duration = Duration::from_secs(900);
 /// Another subscriber replaces the oldest, which is normally a circuit that the same client has abandoned.
@@ -19,26 +19,27 @@ struct Lease {
     expires_at: Instant,
 }
 
-pub(super) struct Subscriptions(ExpiringCache<(Epoch, MailboxAddress), Vec<Lease>>);
+pub(super) struct Subscriptions(FairCache<(Epoch, MailboxAddress), Vec<Lease>>);
 
 impl Subscriptions {
     pub(super) fn new() -> Self {
-        Self(ExpiringCache::new(MAX_CHANNEL_COUNT, 2 * MAX_LEASE))
+        Self(FairCache::new())
     }
 
-    /// Starts or renews the lease of the channel of `route`.
+    /// Starts or renews the lease of the channel of `route`, which comes from `middle`.
     pub(super) fn add_lease(
         &mut self,
+        middle: RelayIndex,
         mailbox: (Epoch, MailboxAddress),
         route: FragmentRoute,
         duration: Duration,
         now: Instant,
     ) {
-        let mut leases = self.0.remove(&mailbox).unwrap_or_default();
+        let lease = Lease { route, expires_at: now + duration.min(MAX_LEASE) };
+        let Some(leases) = self.0.get_mut(&mailbox) else { return self.0.insert(middle, mailbox, vec![lease]) };
         leases.retain(|lease| lease.route.request.channel != route.request.channel && lease.expires_at > now);
         leases.truncate(MAX_SUBSCRIBERS_PER_MAILBOX - 1);
-        leases.insert(0, Lease { route, expires_at: now + duration.min(MAX_LEASE) });
-        self.0.insert(mailbox, leases);
+        leases.insert(0, lease);
     }
 
     /// Returns the routes whose leases on `mailbox` are in force.
@@ -72,6 +73,7 @@ mod tests {
         for channel in [1, 2, 3, 4, 5, 5] {
             let request = RequestId { channel: ChannelHandle(channel), number: SequenceNumber(0) };
             subscriptions.add_lease(
+                RelayIndex(0),
                 mailbox,
                 FragmentRoute { request, form: FragmentForm::Compact },
                 Duration::MAX,

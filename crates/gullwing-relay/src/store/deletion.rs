@@ -13,6 +13,7 @@ use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKeyId, TokenId};
 use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget, verify_tombstone};
 
+use super::admission::IssuerTag;
 use super::record_log::{LogName, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
 use super::slot_file::{JournalRecord, Slot, SlotRecord};
 use super::state::{ReceiptTable, State, StoredFragment};
@@ -93,8 +94,8 @@ impl State {
         let Some(record) = records.find(|record| record.to_tombstone().is_some_and(is_valid)) else {
             return Ok(false);
         };
-        let group = GroupId::from(&manifest.public);
-        self.get_tombstone_table(group.epoch)?.write_record(&TombstoneRecord { group, evidence, ..record })?;
+        let (group, issuer) = (GroupId::from(&manifest.public), self.admission.get_issuer_tag(&manifest.public));
+        self.get_tombstone_table(group.epoch)?.write_record(&TombstoneRecord { group, evidence, ..record }, issuer)?;
         Ok(true)
     }
 
@@ -121,7 +122,8 @@ impl State {
         let evidence = self.authenticate_deletion(&fragment.manifest, tombstone, source)?;
         let public = fragment.manifest.public;
         let record = build_record((&public).into(), tombstone, evidence);
-        self.get_tombstone_table(public.epoch)?.write_record(&record)?;
+        let issuer = self.admission.get_issuer_tag(&public);
+        self.get_tombstone_table(public.epoch)?.write_record(&record, issuer)?;
         self.write_journal_record(slot_number, record)?;
         self.open_journal_slots.insert(tombstone.target, slot_number);
         self.unindex_fragment(slot_number, &public);
@@ -168,6 +170,9 @@ impl State {
         tombstone: &Tombstone,
         source: TombstoneSource,
     ) -> Result<(), StoreError> {
+        // No token pays for such a tombstone, so a client's may only take idle space.
+        let has_capacity =
+            self.check_total_capacity().is_ok_and(|is_busy| !is_busy || matches!(source, TombstoneSource::Peer(_)));
         let table = self.get_tombstone_table(group.epoch)?;
         let records = table.find_records(tombstone.target.into())?;
         if records.iter().any(|record| record.target == tombstone.target && record.is_verified_deletion()) {
@@ -178,14 +183,15 @@ impl State {
         let Some(evidence) = upgrade_evidence(previous.map(|record| record.evidence), source) else { return Ok(()) };
         let quota =
             if matches!(evidence, Evidence::Corroborated(_)) { CORROBORATED_QUOTA } else { UNCORROBORATED_QUOTA };
-        if table.count_unverified(evidence) >= quota
+        if !has_capacity
+            || table.count_unverified(evidence) >= quota
             || table.count_tail_records() >= MAX_TAIL_RECORD_COUNT
             || records.iter().filter(|record| record.evidence == evidence).count() >= MAX_VARIANT_COUNT
         {
             return Err(StoreError::Full);
         }
         let record = build_record(group, tombstone, evidence);
-        table.write_record(&record)?;
+        table.write_record(&record, IssuerTag::default())?;
         // A peer's tombstone needs no journal record: after a crash, anti-entropy fetches it again.
         if evidence == Evidence::Client {
             let slot_number = self.slots.allocate_slot().map_err(|_| StoreError::Full)?;
@@ -205,6 +211,10 @@ impl State {
         let record = match deletions.max_by_key(|record| record.evidence) {
             Some(record) => TombstoneRecord { has_receipt: true, ..record },
             None => {
+                let fragments = self.find_fragments(manifest.token.compute_id().into())?;
+                if fragments.iter().all(|stored| stored.fragment.manifest.public != *manifest) {
+                    return Err(StoreError::UnknownManifest);
+                }
                 let (target, evidence) = (manifest.into(), Evidence::Verified(digest));
                 TombstoneRecord { group: manifest.into(), target, signature: None, evidence, has_receipt: true }
             }
@@ -217,12 +227,15 @@ impl State {
         let slot_number = match self.open_journal_slots.remove(&record.target) {
             Some(slot_number) => slot_number,
             None => {
+                // Only a receipt that takes its fragment's slot needs no capacity.
+                self.check_issuer_capacity(manifest)?;
                 let slot_number = self.slots.allocate_reserved_slot()?;
                 self.journal_slots.push(slot_number);
                 slot_number
             }
         };
-        self.get_tombstone_table(record.group.epoch)?.write_record(&record)?;
+        let issuer = self.admission.get_issuer_tag(manifest);
+        self.get_tombstone_table(record.group.epoch)?.write_record(&record, issuer)?;
         self.slots.write_slot(slot_number, slot);
         self.get_receipt_table(manifest.token.issuer_key_id).journal_slots.push(slot_number);
         Ok(true)

@@ -6,7 +6,7 @@ use std::io;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_runtime::disk::Disk;
 
-use super::admission::Admission;
+use super::admission::{Admission, IssuerTag};
 use super::format::{RecordFile, read_header};
 use super::fragment_index::FragmentIndex;
 use super::fragment_keys::FragmentKeys;
@@ -190,7 +190,7 @@ impl State {
             .filter(is_same_tombstone)
             .find(|record| (record.evidence, record.has_receipt) > (tombstone.evidence, tombstone.has_receipt))
             .unwrap_or(tombstone);
-        self.get_tombstone_table(newest.group.epoch)?.write_record(&newest)
+        self.get_tombstone_table(newest.group.epoch)?.write_record(&newest, IssuerTag::default())
     }
 
     fn erase_deleted_fragments(&mut self, record: &TombstoneRecord) -> io::Result<()> {

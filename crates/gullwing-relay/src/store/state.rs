@@ -21,6 +21,9 @@ use super::slot_file::{SLOT_LENGTH, Slot, SlotFile, SlotRecord};
 use super::tombstone_table::TombstoneTable;
 use super::{GroupId, Page, PutOutcome, StoreError, StoreStatistics, TokenPrefix};
 
+/// A token pays each relay for one fragment. A sender that reaches too few relays gives one of them a second.
+const MAX_TOKEN_FRAGMENT_COUNT: usize = 2;
+
 /// The receipts of one issuer key.
 pub(super) struct ReceiptTable {
     pub log: RecordLog,
@@ -104,7 +107,8 @@ impl State {
         check_admission: fn(&Self, &Manifest) -> Result<(), StoreError>,
     ) -> Result<PutOutcome, StoreError> {
         let token_id = fragment.manifest.public.token.compute_id();
-        for stored in self.find_fragments(token_id.into())? {
+        let stored_fragments = self.find_fragments(token_id.into())?;
+        for stored in &stored_fragments {
             if stored.fragment.manifest != fragment.manifest {
                 return Err(StoreError::TokenReused);
             }
@@ -117,6 +121,9 @@ impl State {
         if self.check_deletion(&token_id, &fragment.manifest)? {
             return Ok(PutOutcome::AlreadyDeleted);
         }
+        if stored_fragments.len() >= MAX_TOKEN_FRAGMENT_COUNT {
+            return Err(StoreError::TooManyFragments { max_count: MAX_TOKEN_FRAGMENT_COUNT });
+        }
         check_admission(self, &fragment.manifest)?;
         let slot = Slot::encode(&SlotRecord::Fragment(fragment))?;
         let slot_number = self.slots.allocate_slot()?;
@@ -125,13 +132,6 @@ impl State {
         self.fragments.insert(slot_number, &keys);
         self.admission.add_fragment(&keys);
         Ok(PutOutcome::Stored)
-    }
-
-    pub(crate) fn check_capacity(&self, manifest: &Manifest) -> Result<(), StoreError> {
-        let Manifest { public, private } = manifest;
-        self.admission.check_put(self.get_statistics().used_bytes, &public.token.issuer_key_id, || {
-            self.fragments.find_mailbox_slots(public.into(), &private.address, TokenPrefix(0)).len()
-        })
     }
 
     /// The admission check of a sender's put. A repair only needs capacity: other relays have accepted its envelope.

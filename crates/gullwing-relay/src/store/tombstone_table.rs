@@ -15,6 +15,7 @@ use gullwing_protocol::signature::Signature;
 use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use hashbrown::HashTable;
 
+use super::admission::IssuerTag;
 use super::format::{decode_record, encode_record};
 use super::inventory::{Digest, Element, GroupId, KeyRange, OrderedSet, TokenPrefix, prefetch_buckets, truncate_hash};
 use super::record_log::{RecordLog, TOMBSTONE_RECORD_LENGTH};
@@ -101,6 +102,7 @@ struct LogRecord {
     /// Stored, because computing three million of them delays a start by almost a second.
     fingerprint: u64,
     tombstone: TombstoneRecord,
+    issuer: IssuerTag,
 }
 
 struct Entry {
@@ -136,6 +138,7 @@ pub(super) struct TombstoneTable {
     ids_by_token: HashTable<u32>,
     replicated_sets: BTreeMap<GroupId, OrderedSet>,
     unverified_counts: BTreeMap<Evidence, u32>,
+    issuer_record_counts: BTreeMap<IssuerTag, u64>,
     hasher: RandomState,
 }
 
@@ -150,6 +153,7 @@ impl TombstoneTable {
             ids_by_token: HashTable::with_capacity(log.record_count() as usize),
             replicated_sets: BTreeMap::new(),
             unverified_counts: BTreeMap::new(),
+            issuer_record_counts: BTreeMap::new(),
             hasher: RandomState::new(),
         };
         for start in (0..log.record_count()).step_by(LOAD_BATCH_LENGTH as usize) {
@@ -170,6 +174,7 @@ impl TombstoneTable {
     fn load_record(&mut self, position: u64, record: &LogRecord) -> io::Result<()> {
         let (id, is_newly_replicated) = self.index_record(record, position)?;
         self.entries[id as usize].position = position as u32;
+        *self.issuer_record_counts.entry(record.issuer).or_default() += 1;
         if is_newly_replicated {
             self.replicated_sets.entry(record.tombstone.group).or_default().push_unsorted(&self.entries, id);
         }
@@ -186,6 +191,10 @@ impl TombstoneTable {
 
     pub(crate) fn count_records(&self) -> u64 {
         self.log.record_count() + self.count_tail_records() as u64
+    }
+
+    pub(crate) fn count_issuer_records(&self, issuer: IssuerTag) -> u64 {
+        self.issuer_record_counts.get(&issuer).copied().unwrap_or(0)
     }
 
     pub(crate) fn count_unverified(&self, evidence: Evidence) -> u32 {
@@ -233,7 +242,7 @@ impl TombstoneTable {
     /// Finds the entry of `record`, or adds one at `position`, and updates the quota counts. Returns the entry's id,
     /// and whether it must join its group's replicated set.
     fn index_record(&mut self, record: &LogRecord, position: u64) -> io::Result<(u32, bool)> {
-        let LogRecord { fingerprint, tombstone: ref record } = *record;
+        let LogRecord { fingerprint, tombstone: ref record, .. } = *record;
         let token_tag = self.hasher.hash_one(TokenPrefix::from(record.target)) as u32;
         let existing_id = self.find_ids(token_tag).find(|&id| self.entries[id as usize].fingerprint == fingerprint);
         let previous = existing_id.map(|id| self.read_record(id)).transpose()?.flatten();
@@ -254,9 +263,9 @@ impl TombstoneTable {
     }
 
     /// Adds `record`, replacing the one with the same group, target and signature.
-    pub(crate) fn write_record(&mut self, record: &TombstoneRecord) -> io::Result<()> {
+    pub(crate) fn write_record(&mut self, record: &TombstoneRecord, issuer: IssuerTag) -> io::Result<()> {
         let (end_position, entry_count) = (self.count_records(), self.entries.len());
-        let log_record = LogRecord { fingerprint: record.compute_fingerprint(), tombstone: record.clone() };
+        let log_record = LogRecord { fingerprint: record.compute_fingerprint(), tombstone: record.clone(), issuer };
         let (id, is_newly_replicated) = self.index_record(&log_record, end_position)?;
         let entry = &mut self.entries[id as usize];
         if u64::from(entry.position) < self.first_mutable_position {
@@ -264,6 +273,7 @@ impl TombstoneTable {
         }
         let position = entry.position.into();
         let range = self.get_tail_range(position).expect("mutable positions are in the tail");
+        *self.issuer_record_counts.entry(issuer).or_default() += u64::from(position == end_position);
         self.tail.resize(self.tail.len().max(range.end), 0);
         self.tail[range.clone()].fill(0);
         encode_record(&log_record, &mut self.tail[range]).expect("every tombstone record fits TOMBSTONE_RECORD_LENGTH");

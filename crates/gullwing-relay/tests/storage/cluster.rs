@@ -260,7 +260,8 @@ impl Cluster {
             let (tombstone, source) =
                 (envelope.forge_tombstone(signature_byte), TombstoneSource::Owner(envelope.address));
             let result = store.add_tombstone(EPOCH, GROUP.group, &tombstone, source);
-            store.add_receipt(&envelope.build_receipt()).unwrap();
+            // A relay that has never had the fragment refuses the receipt.
+            store.add_receipt(&envelope.build_receipt()).ok();
             matches!(result, Ok(Some(_)))
         };
         let erased_count = envelopes.iter().filter(erase_fragment).count();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
-use gullwing_relay::store::{Replica as _, SlotStore, Store as _, list_stored_receipts};
+use gullwing_relay::store::{Replica as _, SlotStore, Store as _, StoreError, list_stored_receipts};
 use gullwing_runtime::memory_disk::MemoryDisk;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -16,6 +16,7 @@ use crate::fixture::*;
 struct History {
     stored: BTreeSet<usize>,
     deleted: BTreeSet<usize>,
+    paid: BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -36,7 +37,11 @@ async fn run_client(store: &SlotStore, disk: &MemoryDisk, envelopes: &[Envelope]
             }
             10..14 => {
                 model.attempted_deletions.insert(position);
-                envelopes[position].acknowledge_at(store).unwrap();
+                let is_stored = !store.read_fragments(&envelopes[position].id).unwrap().is_empty();
+                match envelopes[position].acknowledge_at(store) {
+                    Err(StoreError::UnknownManifest) if !is_stored && !requested.paid.contains(&position) => {}
+                    result => _ = requested.paid.insert(result.map(|_| position).unwrap()),
+                }
                 requested.deleted.insert(position);
             }
             14 => disk.fail_next_syncs(1),
@@ -64,7 +69,8 @@ fn check_store(store: &SlotStore, disk: &MemoryDisk, envelopes: &[Envelope], mod
         let fragments = store.read_fragments(&envelope.id).unwrap();
         assert_eq!(store.has_receipt(&envelope.id), receipts.contains(&envelope.build_receipt()), "seed={seed}");
         if model.acknowledged.deleted.contains(&position) {
-            assert!(fragments.is_empty() && store.has_receipt(&envelope.id), "seed={seed}");
+            assert!(fragments.is_empty(), "seed={seed}");
+            assert!(store.has_receipt(&envelope.id) || !model.acknowledged.paid.contains(&position), "seed={seed}");
             assert!(
                 store.find_tombstones(GROUP, (&envelope.id).into()).unwrap().contains(&envelope.tombstone),
                 "seed={seed}"

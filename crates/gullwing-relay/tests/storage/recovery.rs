@@ -144,7 +144,7 @@ async fn recovers_every_fragment_of_a_store_that_is_read_concurrently() {
 async fn counts_for_the_same_index_of_a_token_after_a_restart() {
     let envelopes = seal_envelopes(1, 3);
     let (disk, store) = create_store(&envelopes).await;
-    envelopes[1].fragments[2..4].iter().for_each(|fragment| _ = store.put_fragment(fragment).unwrap());
+    envelopes[1..].iter().for_each(|envelope| _ = store.put_fragment(&envelope.fragments[2]).unwrap());
     store.commit().await.unwrap();
     let [digest, expected] = [open_store(&disk).await, store]
         .map(|store| store.replica().compute_digest(GROUP, Inventory::Fragments, KeyRange::ALL));

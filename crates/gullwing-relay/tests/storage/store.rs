@@ -213,3 +213,50 @@ async fn a_commit_waits_for_at_most_two_syncs_however_many_callers_are_queued() 
     };
     futures::future::join_all((0..).zip(&envelopes).map(commit_fragment)).await;
 }
+
+#[tokio::test]
+async fn accepts_at_most_two_indexes_of_a_token() {
+    let (envelope, (_, store)) = (seal_envelopes(1, 1).remove(0), create_store(&[]).await);
+    let refusals = [0, 1, 2, 1].map(|index| get_refusal(store.put_fragment(&envelope.fragments[index])));
+    assert_eq!(refusals, [None, None, Some(Refusal::Invalid), None]);
+}
+
+#[tokio::test]
+async fn accepts_a_receipt_only_for_a_stored_envelope_and_within_the_capacity() {
+    let (store, envelopes) =
+        (open_limited_store(&MemoryDisk::default(), 1 << 15).await.unwrap(), seal_envelopes(1, 100));
+    for envelope in &envelopes {
+        assert_eq!(get_refusal(store.add_receipt(&envelope.build_receipt())), Some(Refusal::UnknownManifest));
+        store.put_fragment(&envelope.fragments[0]).unwrap();
+        store.add_tombstone(EPOCH, GROUP.group, &envelope.tombstone, TombstoneSource::Owner(envelope.address)).unwrap();
+    }
+    store.commit().await.unwrap();
+    let refusal = envelopes.iter().find_map(|envelope| get_refusal(store.add_receipt(&envelope.build_receipt())));
+    assert_eq!(refusal, Some(Refusal::StorageFull));
+    assert!(store.get_statistics().used_bytes <= 1 << 15);
+}
+
+#[tokio::test]
+async fn charges_receipts_and_tombstones_to_their_issuer_also_after_a_restart() {
+    let (issuer, envelopes) = (&GENESIS.directory.issuers[0], seal_envelopes(1, 200));
+    let issuers = [IssuerEntry { keys: Vec::new(), ..issuer.clone() }, issuer.clone()];
+    for receipt_count in [1, usize::MAX] {
+        let disk = MemoryDisk::default();
+        let store = open_limited_store(&disk, 20_000).await.unwrap();
+        store.set_issuers(&issuers);
+        let stored = envelopes.iter().take_while(|envelope| store.put_fragment(&envelope.fragments[0]).is_ok());
+        for (index, envelope) in stored.enumerate() {
+            store
+                .add_tombstone(EPOCH, GROUP.group, &envelope.tombstone, TombstoneSource::Owner(envelope.address))
+                .unwrap();
+            if index < receipt_count {
+                store.add_receipt(&envelope.build_receipt()).unwrap();
+            }
+        }
+        assert!((15_000..16_000).contains(&store.get_statistics().used_bytes), "receipt_count={receipt_count}");
+        store.flush_receipts(&get_issuer_key_id()).await.unwrap();
+        let store = open_limited_store(&disk, 20_000).await.unwrap();
+        store.set_issuers(&issuers);
+        assert_eq!(get_refusal(store.put_fragment(&envelopes[199].fragments[0])), Some(Refusal::StorageFull));
+    }
+}

@@ -58,7 +58,9 @@ async fn invalid_tombstones_of_a_recipient_cause_one_repair_per_holder() {
     sleep_seconds(120).await;
     cluster.assert_holders(&envelopes, &[]);
     assert_eq!(cluster.read_counter("repaired_fragments"), 20);
-    assert!(cluster.relays.values().all(|relay| relay.store.get_statistics().receipt_count == 4));
+    for (&rank, relay) in &cluster.relays {
+        assert_eq!(relay.store.get_statistics().receipt_count, if rank < 5 { 4 } else { 0 }, "rank={rank}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
