@@ -9,6 +9,8 @@ mod catch_up;
 mod gaps;
 mod group_view;
 mod helper;
+mod hint_table;
+mod hints;
 mod index_scan;
 mod index_selection;
 mod maintenance;
@@ -36,6 +38,7 @@ use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::catch_up::CatchUpStatus;
+pub use self::hint_table::{AddressTag, HintTable};
 pub use self::metrics::ReplicationMetrics;
 use crate::store::Store;
 
@@ -76,6 +79,7 @@ pub async fn run_replication(mut context: ReplicationContext) {
         () = server::serve_peers(&node, context.inbound) => {}
         () = scheduler.run_rounds(context.directory) => {}
         () = node.rpc.send_packets(context.outbound, || node.build_header()) => {}
+        () = hints::exchange_hints(&node) => {}
         () = maintenance::maintain_store(&node) => {}
     }
 }

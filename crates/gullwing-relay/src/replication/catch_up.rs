@@ -9,6 +9,7 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
+use super::hint_table::HintTable;
 use super::node::Node;
 use super::round::RoundOutcome;
 use crate::store::GroupId;
@@ -28,11 +29,16 @@ struct Progress {
     finished_groups: BTreeSet<GroupId>,
 }
 
-/// Which groups a relay has compared with its reachable peers since it started.
+/// Which groups a relay has compared with its reachable peers since it started, and their hints.
 #[derive(Clone, Default)]
-pub struct CatchUpStatus(Arc<RwLock<Progress>>);
+pub struct CatchUpStatus(Arc<RwLock<Progress>>, HintTable);
 
 impl CatchUpStatus {
+    /// Returns what peers have reported about fragments outside the first n relays.
+    pub fn hints(&self) -> &HintTable {
+        &self.1
+    }
+
     /// Returns whether the relay may answer fetches in `group` of `epoch`.
     pub fn is_caught_up(&self, epoch: Epoch, group: PlacementGroup) -> bool {
         let progress = self.0.read();

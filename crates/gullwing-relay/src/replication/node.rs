@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::audit::Suspicions;
 use super::gaps::Gaps;
 use super::helper::HelperState;
+use super::hint_table::HintTable;
 use super::repair::RepairLimiter;
 use super::rpc::Rpc;
 use super::wire::{Header, Summary};
@@ -67,6 +68,7 @@ pub(super) struct Node {
     pub rpc: Rpc,
     pub metrics: ReplicationMetrics,
     pub retirement: CancellationToken,
+    pub hints: HintTable,
     pub helper: HelperState,
     pub repair_limiter: RepairLimiter,
     pub large_scan_permits: Semaphore,
@@ -93,6 +95,7 @@ impl Node {
             rng: Mutex::new(StdRng::from_rng(&mut context.rng)),
             metrics: context.metrics.clone(),
             retirement: context.retirement.clone(),
+            hints: context.catch_up.hints().clone(),
             helper: HelperState::new(context.identity.clone()),
             repair_limiter: RepairLimiter::new(),
             large_scan_permits: Semaphore::new(MAX_CONCURRENT_LARGE_SCANS),

@@ -51,7 +51,7 @@ impl Request {
             Self::SplitRange(..) => 250,
             Self::GetTerm(_) => 500,
             Self::GetManifest(_) => 850,
-            Self::ListFragments(_) | Self::ListTombstones(_) | Self::FindTombstones(_) => 1300,
+            Self::ListFragments(_) | Self::ListTombstones(_) | Self::FindTombstones(_) | Self::AddHint(_) => 1300,
         }
     }
 }

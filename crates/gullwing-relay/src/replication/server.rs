@@ -145,6 +145,10 @@ pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Re
             }
             None => find_tombstones(node, group, &[prefix])?,
         },
+        Request::AddHint(ref mailboxes) => {
+            node.hints.add_hint(group, mailboxes.as_deref());
+            Response::Accepted
+        }
         Request::StartRound { is_exhaustive } => {
             *node.requested_rounds.lock().entry(group).or_default() |= is_exhaustive;
             node.round_requested.notify_one();

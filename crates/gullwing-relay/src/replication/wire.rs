@@ -10,6 +10,7 @@ use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_transport::cell::MAX_CHUNK_LENGTH;
 
+use super::hint_table::AddressTag;
 use crate::store::{Digest, Grant, GroupId, Inventory, InventoryEntry, KeyRange, TokenPrefix};
 
 const WIRE_VERSION: u8 = 2;
@@ -72,6 +73,9 @@ pub enum Request {
         /// Whether to list every range, whatever the digests say.
         is_exhaustive: bool,
     },
+    /// Reports that the sender, which is not among the first n relays, has new fragments of these mailboxes, or of
+    /// unspecified ones. Answered by [`Response::Accepted`].
+    AddHint(Option<Vec<AddressTag>>),
 }
 
 /// The request for one helper's masked term.

@@ -6,6 +6,7 @@ mod decoders;
 mod dishonest_relays;
 mod false_claims;
 mod fixture;
+mod hints;
 mod recovery;
 mod repair;
 mod store;
