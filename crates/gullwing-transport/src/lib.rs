@@ -7,6 +7,7 @@
 
 pub mod cell;
 pub mod datagram;
+mod dialer;
 pub mod directory_download;
 pub mod host;
 pub mod ledger_client;

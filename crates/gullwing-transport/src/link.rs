@@ -33,8 +33,8 @@ impl LinkProtocol {
     /// Returns the ALPN identifier, which carries the wire format version.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Cells => "gullwing-cells/1",
-            Self::Ledger => "gullwing-ledger/1",
+            Self::Cells => "gullwing-cells/2",
+            Self::Ledger => "gullwing-ledger/2",
         }
     }
 
@@ -53,6 +53,17 @@ impl LinkProtocol {
             Self::Cells => MAX_CELL_LENGTH,
             Self::Ledger => 8 << 20,
         }
+    }
+}
+
+/// The payload of the [`io::Error`] of a handshake whose other end does not support the protocol.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("wire protocol version mismatch: the other end does not support {}; upgrade the older of the two", .0.name())]
+pub struct VersionMismatch(pub LinkProtocol);
+
+impl From<VersionMismatch> for io::Error {
+    fn from(mismatch: VersionMismatch) -> Self {
+        Self::new(io::ErrorKind::InvalidData, mismatch)
     }
 }
 
@@ -127,6 +138,11 @@ pub type Greeting = Arc<dyn Fn() -> Result<Bytes, Congestion> + Send + Sync>;
 /// One node's or client's access to the others.
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
+    /// Resolves `address` for the dials of the next seconds, so that the caller's timeouts need not include the lookup.
+    async fn prefetch_address(&self, _address: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Waits for `address` to answer, and returns the handshake in which the node must prove the identity `peer`.
     /// Dialing costs no cryptography and no payload bytes, so a caller can dial several nodes and keep one.
     async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake>;

@@ -1,12 +1,13 @@
 //! Unauthenticated byte streams and datagrams.
 
 mod channel;
+mod nat64;
 #[cfg(any(target_os = "linux", target_os = "android"))]
 mod options;
 mod udp;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -15,12 +16,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, StreamExt as _};
+use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio_socks::tcp::Socks5Stream;
 
 /// Pending connections per listener. A guard's devices all reconnect within a minute of the rollover.
-const LISTEN_BACKLOG: u32 = 4096;
+const LISTEN_BACKLOG: i32 = 4096;
 
 /// Whether the process runs under a wrapper such as `proxychains` or `tsocks`, which diverts only TCP.
 static HAS_PRELOADED_PROXY: LazyLock<bool> = LazyLock::new(|| {
@@ -67,11 +69,16 @@ pub trait DatagramChannel: Send {
 /// A call for a kind of socket that the source lacks fails at once with [`io::ErrorKind::Unsupported`].
 #[async_trait]
 pub trait Sockets: Send + Sync + 'static {
+    /// Returns the addresses to try in place of `address`, in the system's order of preference.
+    async fn resolve_candidates(&self, address: &str) -> io::Result<Vec<String>> {
+        Ok(vec![address.to_owned()])
+    }
     /// Connects to `address`. The caller applies the timeout.
     async fn connect(&self, _address: &str) -> io::Result<Box<dyn ByteStream>> {
         Err(io::ErrorKind::Unsupported.into())
     }
     /// Listens on `address`, for a protocol in which the connecting end writes first.
+    /// Here and in [`Self::bind_datagrams`], the hosts `0.0.0.0` and `[::]` each mean both address families.
     async fn listen(&self, _address: &str) -> io::Result<IncomingStreams> {
         Err(io::ErrorKind::Unsupported.into())
     }
@@ -93,8 +100,26 @@ pub struct SystemSockets {
     pub socks5_proxy: Option<String>,
 }
 
+impl SystemSockets {
+    /// Returns whether a datagram or a name lookup would bypass a proxy.
+    fn has_proxy(&self) -> bool {
+        self.socks5_proxy.is_some() || *HAS_PRELOADED_PROXY
+    }
+}
+
 #[async_trait]
 impl Sockets for SystemSockets {
+    async fn resolve_candidates(&self, address: &str) -> io::Result<Vec<String>> {
+        if self.has_proxy() {
+            return Ok(vec![address.to_owned()]);
+        }
+        let mut candidates: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+        if let Ok(literal) = address.parse() {
+            candidates.extend(nat64::list_translations(literal).await);
+        }
+        Ok(candidates.iter().map(SocketAddr::to_string).collect())
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>> {
         configure_stream(match &self.socks5_proxy {
             None => TcpStream::connect(address).await?,
@@ -106,7 +131,7 @@ impl Sockets for SystemSockets {
     }
 
     async fn listen(&self, address: &str) -> io::Result<IncomingStreams> {
-        let listener = bind_listener(address).await?;
+        let listener = bind_tcp(address, create_dual_stack_socket).await?;
         // The option is only an optimization.
         #[cfg(target_os = "linux")]
         let _ = options::defer_accept(&listener);
@@ -122,13 +147,10 @@ impl Sockets for SystemSockets {
     }
 
     async fn connect_datagrams(&self, address: &str) -> io::Result<Box<dyn DatagramChannel>> {
-        // A datagram, or the lookup of its address, would bypass the proxy.
-        if self.socks5_proxy.is_some() || *HAS_PRELOADED_PROXY {
+        if self.has_proxy() {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        let channel =
-            tokio::net::lookup_host(address).await?.find_map(|address| channel::UdpChannel::connect(address).ok());
-        Ok(Box::new(channel.ok_or(io::ErrorKind::NetworkUnreachable)?))
+        Ok(Box::new(channel::UdpChannel::connect(resolve_address(address).await?)?))
     }
 }
 
@@ -137,14 +159,37 @@ pub async fn resolve_address(address: &str) -> io::Result<SocketAddr> {
     Ok(tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?)
 }
 
-/// Binds a TCP listener. An error names `address`.
+/// Binds a TCP listener to one address family. An error names `address`.
 pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
+    bind_tcp(address, create_socket).await
+}
+
+/// An unbound socket, and the address to bind it to.
+type UnboundSocket = (Socket, SocketAddr);
+
+fn create_socket(address: SocketAddr, kind: Type) -> io::Result<UnboundSocket> {
+    Ok((Socket::new(Domain::for_address(address), kind, None)?, address))
+}
+
+/// Extends an unspecified `address` to both families, unless the system has no IPv6.
+fn create_dual_stack_socket(address: SocketAddr, kind: Type) -> io::Result<UnboundSocket> {
+    if address.ip().is_unspecified()
+        && let Ok((socket, address)) = create_socket((Ipv6Addr::UNSPECIFIED, address.port()).into(), kind)
+    {
+        socket.set_only_v6(false)?;
+        return Ok((socket, address));
+    }
+    create_socket(address, kind)
+}
+
+async fn bind_tcp(address: &str, create: fn(SocketAddr, Type) -> io::Result<UnboundSocket>) -> io::Result<TcpListener> {
     let bind = async {
-        let resolved = resolve_address(address).await?;
-        let socket = if resolved.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        socket.set_reuseaddr(true)?;
-        socket.bind(resolved)?;
-        socket.listen(LISTEN_BACKLOG)
+        let (socket, resolved) = create(resolve_address(address).await?, Type::STREAM)?;
+        socket.set_nonblocking(true)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&resolved.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        TcpListener::from_std(socket.into())
     };
     bind.await.map_err(|error: io::Error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }

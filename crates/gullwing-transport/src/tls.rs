@@ -5,6 +5,7 @@ mod framing;
 mod handshakes;
 mod last_flight;
 mod refusal;
+mod version;
 
 use std::io::{self, Write as _};
 use std::sync::Arc;
@@ -24,10 +25,12 @@ use self::config::ServerConfigs;
 use self::framing::{build_link, encode_length};
 use self::handshakes::run_handshakes;
 use self::last_flight::LastFlightBuffer;
+use self::version::{MismatchLog, is_mismatch_alert};
 use crate::datagram::DatagramEndpoint;
 use crate::datagram::client_handshake::connect_to_guard;
 use crate::datagram::noise::RelayIdentity;
-use crate::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network};
+use crate::dialer::Dialer;
+use crate::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network, VersionMismatch};
 use crate::socket::{ByteStream, Sockets};
 
 /// Prevents a busy loop while `accept` fails, as it does at the file descriptor limit.
@@ -36,6 +39,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The production [`Network`].
 pub struct TlsNetwork {
     sockets: Arc<dyn Sockets>,
+    dialer: Dialer,
+    mismatch_log: Arc<MismatchLog>,
     /// For links, and for datagram sessions.
     identity: Option<(Arc<CertifiedKey>, RelayIdentity)>,
 }
@@ -43,12 +48,13 @@ pub struct TlsNetwork {
 impl TlsNetwork {
     /// Returns a network that presents no identity and cannot listen.
     pub fn for_client(sockets: Arc<dyn Sockets>) -> Self {
-        Self { sockets, identity: None }
+        Self { dialer: Dialer::new(Arc::clone(&sockets)), sockets, mismatch_log: Arc::default(), identity: None }
     }
 
     /// Returns a network that proves `identity` on incoming and outgoing links.
     pub fn for_node(sockets: Arc<dyn Sockets>, identity: &SigningKey) -> Self {
-        Self { sockets, identity: Some((config::build_certified_key(identity), RelayIdentity::new(identity))) }
+        let identity = Some((config::build_certified_key(identity), RelayIdentity::new(identity)));
+        Self { identity, ..Self::for_client(sockets) }
     }
 
     fn get_identity(&self) -> io::Result<(Arc<CertifiedKey>, RelayIdentity)> {
@@ -58,14 +64,27 @@ impl TlsNetwork {
 
 #[async_trait]
 impl Network for TlsNetwork {
+    async fn prefetch_address(&self, address: &str) -> io::Result<()> {
+        self.dialer.prefetch_address(address).await
+    }
+
     async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
-        let stream = self.sockets.connect(address).await?;
+        let stream = self
+            .dialer
+            .race_candidates(address, |candidate| async move { self.sockets.connect(&candidate).await })
+            .await?;
         let identity = self.identity.as_ref().map(|(key, _)| Arc::clone(key));
         let stream = LastFlightBuffer::new(stream, identity.is_none());
+        // A client reports the error to its user, and logs no guard's address.
+        let mismatch_log = identity.is_some().then(|| (Arc::clone(&self.mismatch_log), address.to_owned()));
+        let decode_error = move |error| match mismatch_log {
+            _ if !is_mismatch_alert(&error) => refusal::decode_alert(error),
+            Some((log, address)) => log.report_mismatch(&address, protocol),
+            None => VersionMismatch(protocol).into(),
+        };
         Ok(Box::pin(async move {
             let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol.name()));
-            let mut stream =
-                connector.connect(config::SERVER_NAME.into(), stream).await.map_err(refusal::decode_alert)?;
+            let mut stream = connector.connect(config::SERVER_NAME.into(), stream).await.map_err(decode_error)?;
             stream.get_mut().0.finish_handshake();
             Ok(build_link(Some(peer), stream, protocol.max_response_length(), protocol.max_request_length()))
         }))
@@ -76,7 +95,10 @@ impl Network for TlsNetwork {
         peer: &NodeDescriptor,
         retransmission_timeout: Duration,
     ) -> io::Result<DatagramLink> {
-        connect_to_guard(self.sockets.connect_datagrams(&peer.address).await?, peer, retransmission_timeout).await
+        let connect = |candidate: String| async move {
+            connect_to_guard(self.sockets.connect_datagrams(&candidate).await?, peer, retransmission_timeout).await
+        };
+        self.dialer.race_candidates(&peer.address, connect).await
     }
 
     async fn listen(
@@ -85,8 +107,8 @@ impl Network for TlsNetwork {
         protocol: LinkProtocol,
         greeting: Option<Greeting>,
     ) -> io::Result<BoxStream<'static, Link>> {
-        let acceptor =
-            LinkAcceptor { configs: ServerConfigs::new(self.get_identity()?.0, protocol.name()), protocol, greeting };
+        let configs = ServerConfigs::new(self.get_identity()?.0, protocol.name());
+        let acceptor = LinkAcceptor { configs, protocol, greeting, mismatch_log: Arc::clone(&self.mismatch_log) };
         let streams = self.sockets.listen(address).await?.filter_map(|accepted| async {
             if let Err(error) = &accepted {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -108,12 +130,22 @@ struct LinkAcceptor {
     configs: ServerConfigs,
     protocol: LinkProtocol,
     greeting: Option<Greeting>,
+    mismatch_log: Arc<MismatchLog>,
 }
 
 impl LinkAcceptor {
     async fn accept_link(self, stream: Box<dyn ByteStream>) -> io::Result<Link> {
         let mut handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let is_node = handshake.client_hello().client_cert_types().is_some();
+        if handshake
+            .client_hello()
+            .alpn()
+            .is_some_and(|mut names| names.all(|name| name != self.protocol.name().as_bytes()))
+        {
+            // The handshake fails, and sends the alert.
+            let _ = handshake.into_stream(self.configs.for_clients).await;
+            return Err(self.mismatch_log.report_mismatch(if is_node { "a node" } else { "a client" }, self.protocol));
+        }
         let mut early_bytes = Vec::new();
         if let Some(build_greeting) = self.greeting.filter(|_| !is_node) {
             let greeting = match build_greeting() {

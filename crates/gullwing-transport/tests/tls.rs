@@ -1,5 +1,6 @@
 //! TLS links on loopback.
 
+use std::future::poll_fn;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,10 +9,11 @@ use bytes::Bytes;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_transport::cell::Congestion;
-use gullwing_transport::link::{Link, LinkProtocol, Network};
+use gullwing_transport::link::{Link, LinkProtocol, Network, VersionMismatch};
 use gullwing_transport::onion::build_descriptor;
-use gullwing_transport::socket::SystemSockets;
+use gullwing_transport::socket::{Sockets as _, SystemSockets};
 use gullwing_transport::tls::TlsNetwork;
+use tokio::io::ReadBuf;
 use tokio::task::JoinHandle;
 
 fn create_node() -> (NodeId, TlsNetwork) {
@@ -49,8 +51,31 @@ async fn rejects_another_identity_or_protocol() {
     let (id, address, _accepted) = start_server().await;
     let (other_id, network) = create_node();
     assert!(network.connect(other_id, &address, LinkProtocol::Cells).await.is_err());
-    assert!(network.connect(id, &address, LinkProtocol::Ledger).await.is_err());
+    for network in [&network, &TlsNetwork::for_client(Arc::new(SystemSockets::default()))] {
+        let error = network.connect(id, &address, LinkProtocol::Ledger).await.err().unwrap();
+        assert_eq!(error.downcast::<VersionMismatch>().unwrap(), VersionMismatch(LinkProtocol::Ledger));
+    }
     assert!(network.connect(id, &address, LinkProtocol::Cells).await.is_ok());
+}
+
+#[tokio::test]
+async fn an_unspecified_address_accepts_tcp_and_udp_of_each_family_of_the_host() {
+    let ((id, server), sockets) = (create_node(), SystemSockets::default());
+    let port = gullwing_runtime::ports::allocate_address([0, 0, 0, 0].into()).unwrap().port();
+    tokio::spawn(server.listen(&format!("0.0.0.0:{port}"), LinkProtocol::Cells, None).await.unwrap().count());
+    let mut socket = sockets.bind_datagrams(&format!("0.0.0.0:{port}")).await.unwrap().unwrap();
+    for host in ["127.0.0.1", "[::1]"] {
+        let peer = match tokio::net::UdpSocket::bind(format!("{host}:0")).await {
+            Err(_) if host == "[::1]" => continue,
+            peer => peer.unwrap(),
+        };
+        create_node().1.connect(id, &format!("{host}:{port}"), LinkProtocol::Cells).await.unwrap();
+        let peer_address = socket.resolve_address(&peer.local_addr().unwrap().to_string()).await.unwrap();
+        socket.send_to(&[2], peer_address);
+        peer.send_to(&[2], peer.recv_from(&mut [0]).await.unwrap().1).await.unwrap();
+        let source = poll_fn(|context| socket.poll_receive(context, &mut ReadBuf::new(&mut [0]))).await.unwrap();
+        assert_eq!(source, peer_address);
+    }
 }
 
 #[tokio::test]

@@ -21,6 +21,8 @@ use crate::datagram::MAX_DATAGRAM_LENGTH;
 
 /// The number of datagrams that an ICMP error can quote: more than a session's first flight.
 const RECENT_DATAGRAM_COUNT: usize = 16;
+/// Holds the longest burst of a backlog on a fast link.
+const RECEIVE_BUFFER_LENGTH: usize = 1 << 20;
 const INTEREST: Interest = Interest::READABLE.add(Interest::ERROR);
 
 pub(super) type DatagramPrefix = [u8; 8];
@@ -41,6 +43,8 @@ impl UdpChannel {
     pub(super) fn connect(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_nonblocking(true)?;
+        // Some systems refuse a size above their limit instead of reducing it. The default size then applies.
+        let _ = socket.set_recv_buffer_size(RECEIVE_BUFFER_LENGTH);
         socket.connect(&address.into())?;
         #[cfg(any(target_os = "linux", target_os = "android"))]
         super::options::enable_error_queue(&socket, address)?;

@@ -4,7 +4,7 @@
 //! timer, so a put wakes it at once and a poll does not.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -12,12 +12,12 @@ use std::time::Duration;
 
 use futures::FutureExt as _;
 use futures::future::BoxFuture;
-use socket2::{Domain, Socket, Type};
+use socket2::{Socket, Type};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{Interest, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
-use super::DatagramSocket;
+use super::{DatagramSocket, create_dual_stack_socket};
 
 /// The requested kernel buffers of a socket, which must hold what arrives while a relay verifies a batch.
 const BUFFER_LENGTH: usize = 4 << 20;
@@ -91,30 +91,37 @@ fn read_datagram(socket: &SharedSocket, buffer: &mut ReadBuf<'_>) -> Poll<io::Re
 pub(super) struct UdpSocket {
     urgent: Receiver,
     deferrable: Option<Receiver>,
-    is_ipv4: bool,
+    local_address: SocketAddr,
 }
 
 impl UdpSocket {
     pub(super) fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        let (socket, address) = create_dual_stack_socket(address, Type::DGRAM)?;
         socket.bind(&address.into())?;
         // Without the second socket, the first receives everything.
         #[cfg(target_os = "linux")]
         let deferrable = super::options::bind_odd_socket(&socket).and_then(Receiver::new).ok();
         #[cfg(not(target_os = "linux"))]
         let deferrable = None;
-        Ok(Self { urgent: Receiver::new(socket)?, deferrable, is_ipv4: address.is_ipv4() })
+        Ok(Self { urgent: Receiver::new(socket)?, deferrable, local_address: address })
     }
+}
+
+/// Returns the best of `candidates` for a socket at `local_ip`. A dual-stack socket prefers IPv4, which every relay has.
+fn select_peer_address(local_ip: IpAddr, candidates: impl Iterator<Item = SocketAddr>) -> Option<SocketAddr> {
+    let prefers_ipv4 = local_ip.is_ipv4() || local_ip.is_unspecified();
+    Some(match candidates.min_by_key(|candidate| candidate.is_ipv4() != prefers_ipv4)? {
+        SocketAddr::V4(address) if local_ip.is_ipv6() => (address.ip().to_ipv6_mapped(), address.port()).into(),
+        address => address,
+    })
 }
 
 impl DatagramSocket for UdpSocket {
     fn resolve_address(&self, address: &str) -> BoxFuture<'static, io::Result<SocketAddr>> {
-        let (address, is_ipv4) = (address.to_owned(), self.is_ipv4);
+        let (address, local_ip) = (address.to_owned(), self.local_address.ip());
         Box::pin(async move {
             let candidates = tokio::net::lookup_host(address).await?;
-            Ok(candidates
-                .min_by_key(|candidate| candidate.is_ipv4() != is_ipv4)
-                .ok_or(io::ErrorKind::AddrNotAvailable)?)
+            Ok(select_peer_address(local_ip, candidates).ok_or(io::ErrorKind::AddrNotAvailable)?)
         })
     }
 

@@ -1,0 +1,36 @@
+//! The error and the log line for a peer with another version of the wire protocol.
+
+use std::io;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustls::AlertDescription;
+use tokio::time::Instant;
+
+use crate::link::{LinkProtocol, VersionMismatch};
+
+/// Anyone can cause the warning, so it is rate-limited.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct MismatchLog {
+    warned_at: Mutex<Option<Instant>>,
+}
+
+impl MismatchLog {
+    /// Warns that `peer` does not support `protocol`, and returns the error of its link.
+    pub(super) fn report_mismatch(&self, peer: &str, protocol: LinkProtocol) -> io::Error {
+        let (mismatch, mut warned_at) = (VersionMismatch(protocol), self.warned_at.lock());
+        if warned_at.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+            *warned_at = Some(Instant::now());
+            tracing::warn!(peer, "{mismatch}");
+        }
+        mismatch.into()
+    }
+}
+
+/// Returns whether the listener ended the handshake because it lacks the offered protocol.
+pub(super) fn is_mismatch_alert(error: &io::Error) -> bool {
+    let source = error.get_ref().and_then(|source| source.downcast_ref());
+    source == Some(&rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol))
+}
