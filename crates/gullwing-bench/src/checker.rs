@@ -1,5 +1,6 @@
 //! Checks a [`History`] against the promises, given the faults that occurred. No I/O.
 
+mod completeness;
 mod credit;
 mod latency;
 mod matching;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use gullwing_protocol::genesis::Coding;
 
+use self::completeness::check_complete_polls;
 pub use self::credit::{CreditTally, HeldReceipts};
 use self::latency::LatencyRecorder;
 use self::matching::match_deliveries;
@@ -112,10 +114,11 @@ impl Verdict {
 pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict {
     let mut verdict = Verdict::default();
     let mut latencies = LatencyRecorder::new(conditions.rules);
-    let deliveries = match_deliveries(history, &mut verdict);
+    let deliveries = match_deliveries(history, conditions.timeline, &mut verdict);
     let qualifier = Qualifier::new(conditions);
     let mut delivered_envelopes = HashMap::new();
     let mut messages: Vec<_> = history.messages.iter().zip(deliveries).collect();
+    messages.retain(|(message, _)| !is_pending_at_rollback(message, conditions.timeline));
     messages.sort_by_key(|(message, _)| message.recipient);
     for mailbox in messages.chunk_by(|first, second| first.0.recipient == second.0.recipient) {
         let polls = qualifier.list_online_polls(mailbox[0].0.recipient);
@@ -132,9 +135,16 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
             }
         }
     }
+    check_complete_polls(&history.complete_polls, &messages, &qualifier, &mut verdict);
     check_deletion(history, &delivered_envelopes, conditions, &mut verdict);
     let (latencies, range_latencies) = latencies.compute_percentiles();
     Verdict { latencies, range_latencies, ..verdict }
+}
+
+/// Returns whether the sender was rolled back after it began to send `message`, and never reported it as saved.
+fn is_pending_at_rollback(message: &SentMessage, timeline: &Timeline) -> bool {
+    message.save.is_none()
+        && timeline.list_rollbacks(Endpoint::Device(message.sender)).any(|rollback| message.time < rollback.end)
 }
 
 /// Returns whether n distinct relays acknowledged each envelope of `save`.

@@ -79,6 +79,7 @@ impl Worker {
         records.load_series.get_interval(previous_flush_time).device_cpu_s += records.device_usage.cpu_s;
         self.byte_counters.move_counts(&mut records);
         records.saves.retain(|(_, save)| save.time <= drain_end);
+        records.complete_polls.retain(|poll| poll.end <= drain_end);
         records.deliveries.retain(|delivery| delivery.time <= drain_end);
         records
     }

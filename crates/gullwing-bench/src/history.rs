@@ -1,10 +1,11 @@
 //! The record of what clients sent and got back.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_client::SendReport;
+use gullwing_client::{PollReport, SendReport};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
@@ -103,6 +104,27 @@ impl Delivery {
     }
 }
 
+/// An explicit poll that reported itself complete.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CompletePoll {
+    /// The polling device.
+    pub device: u32,
+    /// When it started.
+    pub start: Time,
+    /// When it returned.
+    pub end: Time,
+    /// The number of messages that it reported as pending.
+    pub pending_count: u32,
+}
+
+impl CompletePoll {
+    /// Converts the `report` of a poll that ran in `interval`, if it is complete.
+    pub fn new(device: u32, interval: Range<Time>, report: &PollReport) -> Option<Self> {
+        let (Range { start, end }, pending_count) = (interval, report.pending.len() as u32);
+        report.is_complete.then_some(Self { device, start, end, pending_count })
+    }
+}
+
 /// The fragments that a running relay holds at the end of the drain.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Inventory {
@@ -119,6 +141,8 @@ pub struct History {
     pub messages: Vec<SentMessage>,
     /// Every delivery. Those of one device are in time order.
     pub deliveries: Vec<Delivery>,
+    /// Every explicit poll that reported itself complete.
+    pub complete_polls: Vec<CompletePoll>,
     /// One per relay that runs at the end.
     pub inventories: Vec<Inventory>,
 }

@@ -1,7 +1,9 @@
 //! The process of one relay, validator or issuer: the production node on an emulated host.
 
+pub(crate) mod dishonest_replication;
 pub(crate) mod dishonest_store;
 mod relay_faults;
+pub(crate) mod replication_lies;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -56,6 +58,7 @@ async fn run_role(emulator: &Arc<Emulator>, role: NodeRole, run_directory: &Path
                 run_directory: run_directory.to_owned(),
             };
             inputs.disk = emulator.wrap_disk(role.to_endpoint(), inputs.disk);
+            faults.wrap_replication(&mut inputs);
             inputs.wrap_store = Box::new(|store| faults.wrap_store(store));
             gullwing_relay::run_node(inputs, shutdown).await?;
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::history::{Delivery, Digest, History, Inventory, Save, SentMessage};
+use crate::history::{CompletePoll, Delivery, Digest, History, Inventory, Save, SentMessage};
 use crate::load_series::LoadSeries;
 use crate::schedule::{ScheduledMessage, build_payload};
 
@@ -15,6 +15,8 @@ pub(crate) struct Records {
     pub saves: Vec<(u32, Save)>,
     /// New deliveries.
     pub deliveries: Vec<Delivery>,
+    /// New explicit polls that reported themselves complete.
+    pub complete_polls: Vec<CompletePoll>,
     /// The fragments of each relay that runs at the end of the drain.
     pub inventories: Vec<Inventory>,
     /// Histogram buckets of the actual start minus the scheduled time.
@@ -60,6 +62,7 @@ impl Records {
         History {
             messages,
             deliveries: std::mem::take(&mut self.deliveries),
+            complete_polls: std::mem::take(&mut self.complete_polls),
             inventories: std::mem::take(&mut self.inventories),
         }
     }
@@ -68,6 +71,7 @@ impl Records {
     pub(crate) fn merge(&mut self, batch: Self) {
         self.saves.extend(batch.saves);
         self.deliveries.extend(batch.deliveries);
+        self.complete_polls.extend(batch.complete_polls);
         self.inventories.extend(batch.inventories);
         self.lag_buckets.extend(batch.lag_buckets);
         self.poll_count += batch.poll_count;

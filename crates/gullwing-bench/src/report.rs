@@ -104,6 +104,7 @@ pub struct Violations {
     pub unauthorized_fetch: u64,
     pub invalid_credit: u64,
     pub late_deletion: u64,
+    pub false_complete: u64,
 }
 
 impl Violations {
@@ -116,5 +117,6 @@ impl Violations {
             + self.unauthorized_fetch
             + self.invalid_credit
             + self.late_deletion
+            + self.false_complete
     }
 }

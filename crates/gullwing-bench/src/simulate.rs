@@ -14,6 +14,7 @@ mod logging;
 pub mod network;
 mod recorder;
 mod scenario;
+mod scenario_extensions;
 pub(crate) mod server;
 mod settlement;
 mod storage_checks;

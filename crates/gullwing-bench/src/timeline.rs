@@ -125,6 +125,16 @@ impl Timeline {
             .map(|event| &event.interval)
     }
 
+    /// Returns the intervals whose writes `endpoint` loses at their end.
+    pub fn list_rollbacks(&self, endpoint: Endpoint) -> impl Iterator<Item = &Range<Time>> {
+        self.list_events(endpoint).filter(|event| event.kind == EventKind::Rollback).map(|event| &event.interval)
+    }
+
+    /// Returns whether a rollback of `endpoint`, at `time` or before, may have undone a write made in `interval`.
+    pub fn is_rolled_back(&self, endpoint: Endpoint, interval: &Range<Time>, time: Time) -> bool {
+        self.list_rollbacks(endpoint).any(|rollback| has_overlap(rollback, interval) && rollback.end <= time)
+    }
+
     /// Returns the outages of `relay` in ascending order.
     pub fn list_outages(&self, relay: u32) -> Vec<Outage> {
         let departures =

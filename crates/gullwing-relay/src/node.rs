@@ -35,7 +35,7 @@ use crate::mailbox::{MailboxService, select_verifier};
 use crate::membership::{MembershipContext, MembershipStatus, Registration, load_directory, run_membership};
 use crate::metrics::{Metrics, StoreCollector};
 use crate::pacer::{Pacer, ThreadSleep};
-use crate::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics, run_replication};
+use crate::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics};
 use crate::status::RelayMonitor;
 use crate::store::{SlotStore, Store, StoreLimits};
 
@@ -44,6 +44,9 @@ const REPLICATION_QUEUE_LENGTH: usize = 1024;
 
 /// A function that decorates the store before the relay uses it.
 pub type StoreWrapper = Box<dyn FnOnce(Arc<dyn Store>) -> Arc<dyn Store> + Send>;
+
+/// A function that runs the replication task, such as [`crate::replication::run_replication`].
+pub type ReplicationRunner = Box<dyn Fn(ReplicationContext) -> BoxFuture<'static, ()> + Send>;
 
 /// Everything that a relay takes from its environment.
 pub struct RelayInputs {
@@ -63,6 +66,8 @@ pub struct RelayInputs {
     pub disk: Arc<dyn Disk>,
     /// Applied to the store that is opened on `disk`.
     pub wrap_store: StoreWrapper,
+    /// Exchanges messages with the other storage relays.
+    pub run_replication: ReplicationRunner,
     /// The source of all randomness.
     pub rng: StdRng,
     /// Lets a busy relay pause until a batch has arrived. `None` if the relay shares its thread.
@@ -214,8 +219,9 @@ impl Node {
             retirement: self.inputs.retirement.clone(),
         };
         let mut membership = self.membership_status.subscribe();
+        let replication = (self.inputs.run_replication)(context);
         self.tasks.spawn(async move {
-            run_replication(context).await;
+            replication.await;
             // The sender lives as long as this task.
             let _ = membership.wait_for(|status| status.registration == Registration::Retired).await;
             tracing::info!("retired: every fragment is handed over");

@@ -50,6 +50,7 @@ impl<'a> Qualifier<'a> {
         polls.retain(|poll| {
             let window = self.get_window(*poll);
             window.end <= self.conditions.rules.drain_end
+                && !self.has_restart(Endpoint::Device(device), &window)
                 && !offline_intervals.iter().any(|interval| has_overlap(interval, &window))
         });
         polls
@@ -62,7 +63,7 @@ impl<'a> Qualifier<'a> {
         let later_polls = &online_polls[online_polls.partition_point(|poll| *poll <= save.time)..];
         later_polls.iter().copied().find(|poll| {
             let window = self.get_window(*poll);
-            window.end <= save.time + self.conditions.rules.retention
+            self.is_recoverable(message, &window)
                 && save.envelopes.iter().all(|envelope| {
                     self.has_enough_holders(envelope, &send_interval, message.recipient, &window)
                         && self.has_circuit(envelope, message.recipient, &window)
@@ -70,13 +71,33 @@ impl<'a> Qualifier<'a> {
         })
     }
 
+    /// Returns whether `message` was saved before `window`, and can be rebuilt throughout it if its holders answer.
+    pub(super) fn is_recoverable(&self, message: &SentMessage, window: &Range<Time>) -> bool {
+        let Conditions { rules, timeline, .. } = self.conditions;
+        let Some(save) = message.save.as_ref().filter(|save| save.time < window.start) else { return false };
+        let send_interval = message.time..save.time.to_interval().end;
+        // A recipient erases the parts of a long message one by one, and has their only copy until the last arrives.
+        let may_have_lost_part = save.envelopes.len() > 1
+            && timeline.is_rolled_back(Endpoint::Device(message.recipient), &(message.time..window.end), window.end);
+        let has_enough_fragments = |envelope| {
+            self.list_intact_holders(envelope, &send_interval, window).count() >= rules.coding.required_count.into()
+        };
+        window.end <= save.time + rules.retention
+            && !may_have_lost_part
+            && save.envelopes.iter().all(has_enough_fragments)
+    }
+
+    fn has_restart(&self, endpoint: Endpoint, window: &Range<Time>) -> bool {
+        self.conditions.timeline.list_rollbacks(endpoint).any(|rollback| window.contains(&rollback.end))
+    }
+
     fn is_available(&self, relay: u32, device: u32, window: &Range<Time>) -> bool {
         let (timeline, relay) = (self.conditions.timeline, Endpoint::Relay(relay));
         !timeline.has_event(relay, &[Crash, Wipe, Destroy, Pause], window)
+            && !self.has_restart(relay, window)
             && !timeline.list_partitions(relay, Endpoint::Device(device)).any(|interval| has_overlap(interval, window))
     }
 
-    /// A relay acknowledged at an unknown time in `send_interval`, so any loss in that interval counts.
     fn has_enough_holders(
         &self,
         envelope: &SavedEnvelope,
@@ -84,18 +105,29 @@ impl<'a> Qualifier<'a> {
         device: u32,
         window: &Range<Time>,
     ) -> bool {
+        let holders = self.list_intact_holders(envelope, send_interval, window);
+        let holders = holders.filter(|&relay| self.is_available(relay, device, window));
+        holders.count() >= self.conditions.rules.coding.required_count.into()
+    }
+
+    /// A relay acknowledged at an unknown time in `send_interval`, so any loss in that interval counts.
+    fn list_intact_holders(
+        &self,
+        envelope: &SavedEnvelope,
+        send_interval: &Range<Time>,
+        window: &Range<Time>,
+    ) -> impl Iterator<Item = u32> {
         let timeline = self.conditions.timeline;
-        let holders = envelope.relays.iter().filter(|instance| {
-            let relay = Endpoint::Relay(instance.index);
-            self.is_available(instance.index, device, window)
+        envelope.relays.iter().map(|instance| instance.index).filter(move |&index| {
+            let relay = Endpoint::Relay(index);
+            !timeline.is_rolled_back(relay, send_interval, window.end)
                 && !timeline.has_event(relay, &[CorruptReads], window)
                 && !timeline.has_event(relay, &[DiscardWrites], send_interval)
                 && !timeline.list_events(relay).any(|event| {
                     [Wipe, Destroy].contains(&event.kind)
                         && (send_interval.start..window.end).contains(&event.interval.start)
                 })
-        });
-        holders.count() >= self.conditions.rules.coding.required_count.into()
+        })
     }
 
     fn has_circuit(&self, envelope: &SavedEnvelope, device: u32, window: &Range<Time>) -> bool {

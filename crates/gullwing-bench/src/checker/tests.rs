@@ -3,7 +3,7 @@ use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Epoch;
 
 use super::*;
-use crate::history::{Inventory, SavedEnvelope};
+use crate::history::{CompletePoll, Inventory, SavedEnvelope};
 use crate::timeline::RelayInstance;
 
 /// Device 0 sends to device 1 at 10 s, and relays 0 to 4 have acknowledged at 11 s.
@@ -24,7 +24,7 @@ fn build_history(delivery_times_s: &[f64]) -> History {
             save,
         }],
         deliveries: delivery_times_s.iter().map(build_delivery).collect(),
-        inventories: Vec::new(),
+        ..History::default()
     }
 }
 
@@ -168,4 +168,35 @@ fn starts_the_deletion_deadline_at_the_first_qualifying_poll_only_for_a_seal_sav
         let verdict = compute_verdict(&history, "day_length_s = 60", poll_s);
         assert_eq!((verdict.counts.undeleted_fragments, verdict.violations.late_deletion), (1, late_count));
     }
+}
+
+#[test]
+fn a_complete_poll_must_return_or_report_each_recoverable_message() {
+    let count_violations = |delivery_s: f64, pending_count: u32, workload_text: &str| {
+        let (start, end) = (Time::from_seconds(20.0), Time::from_seconds(21.0));
+        let complete_polls = vec![CompletePoll { device: 1, start, end, pending_count }];
+        let history = History { complete_polls, ..build_history(&[delivery_s]) };
+        compute_verdict(&history, workload_text, 20.0).violations.false_complete
+    };
+    assert_eq!(
+        [count_violations(20.5, 0, ""), count_violations(50.0, 1, ""), count_violations(50.0, 0, "")],
+        [0, 0, 1]
+    );
+    let build_event = |kind| format!("[[event]]\nkind = '{kind}'\nstart_s = 15\nend_s = 40\nrelay_range = [0, 5]");
+    assert_eq!(["crash", "wipe"].map(|kind| count_violations(50.0, 0, &build_event(kind))), [1, 0]);
+}
+
+#[test]
+fn a_rollback_excuses_only_the_writes_of_its_interval() {
+    let build_event =
+        |start_s, range| format!("[[event]]\nkind = 'rollback'\nstart_s = {start_s}\nend_s = 30\n{range}");
+    let count_duplicates = |start_s| {
+        let event = build_event(start_s, "device_range = [1, 2]");
+        compute_verdict(&build_history(&[22.0, 40.0, 50.0]), &event, 20.0).violations.duplicate_delivery
+    };
+    assert_eq!([21, 23].map(count_duplicates), [1, 2]);
+    let count_losses = |start_s| {
+        compute_verdict(&build_history(&[]), &build_event(start_s, "relay_range = [0, 3]"), 40.0).violations.lost
+    };
+    assert_eq!([9, 12].map(count_losses), [0, 1]);
 }

@@ -23,6 +23,7 @@ use crate::random::{Stream, derive_rng};
 use crate::schedule::ScheduledMessage;
 use crate::time::Time;
 use crate::timeline::RelayInstance;
+use crate::workload::EventKind;
 
 /// The epochs between the issuer keys that setup uses. It leaves two epochs of a token's lifetime for retries.
 const KEY_INTERVAL_EPOCHS: u32 = 4;
@@ -42,8 +43,9 @@ pub(crate) struct NetworkAccess {
 pub(crate) fn count_tokens(plan: &RunPlan, messages: &[ScheduledMessage]) -> BTreeMap<Epoch, usize> {
     let (first_epoch, body_capacity) = (plan.get_epoch(Time::ZERO), plan.build_parameters().coding.body_capacity());
     // An envelope is sealed again, with a new token, if its epoch closes or was chosen by a wrong clock.
-    let has_skew = plan.workload.has_event(crate::workload::EventKind::ClockSkew);
-    let seal_count = 1 + plan.workload.list_rollovers().take(2).count() + usize::from(has_skew);
+    // A rolled-back device also uses its spent tokens once more.
+    let events = [EventKind::ClockSkew, EventKind::Rollback].into_iter().filter(|&kind| plan.workload.has_event(kind));
+    let seal_count = 1 + plan.workload.list_rollovers().take(2).count() + events.count();
     let mut counts = BTreeMap::new();
     for message in messages {
         let age = (plan.get_epoch(message.time) - 1).0.saturating_sub(first_epoch.0);

@@ -1,17 +1,19 @@
 //! One device's sends, polls and disconnections.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use gullwing_client::store::Store;
-use gullwing_client::{Client, Event, PollMode, SendStatus};
+use gullwing_client::store::{MemoryStore, Store};
+use gullwing_client::{Client, Environment, Event, PollMode, SendStatus};
 use gullwing_protocol::token::SpendableToken;
 use gullwing_transport::host::Host;
+use tokio_util::sync::CancellationToken;
 
 use super::{Worker, build_environment, derive_mailbox, send_payload};
 use crate::emulation::{EmulatedSockets, Emulator};
-use crate::history::{Delivery, Save};
+use crate::history::{CompletePoll, Delivery, Save};
 use crate::plan::Defect;
 use crate::schedule::{PollKind, ScheduledMessage, build_payload, draw_polls};
 use crate::time::Time;
@@ -26,6 +28,8 @@ const SAVES_PER_PROBE: u64 = 1000;
 enum Operation {
     Disconnect,
     Reconnect,
+    TakeBackup { rollback_index: usize },
+    RestoreBackup { rollback_index: usize },
     Send(ScheduledMessage),
     Poll(PollKind),
 }
@@ -33,10 +37,12 @@ enum Operation {
 pub(super) struct Device {
     pub(super) worker: Arc<Worker>,
     pub(super) index: u32,
-    pub(super) store: Arc<dyn Store>,
+    store: Arc<MemoryStore>,
     client: Client,
     sockets: Arc<EmulatedSockets>,
     undelivered_count: Arc<AtomicI64>,
+    /// Ends the running sends and polls, as the death of the app's process would.
+    termination: CancellationToken,
 }
 
 impl Device {
@@ -46,15 +52,25 @@ impl Device {
         incoming_count: u32,
         tokens: Vec<SpendableToken>,
     ) -> anyhow::Result<Arc<Self>> {
+        let device =
+            Self::start(worker, index, MemoryStore::default(), Arc::new(AtomicI64::new(incoming_count.into())))?;
+        device.client.import_tokens(tokens)?;
+        Ok(device)
+    }
+
+    fn start(
+        worker: Arc<Worker>,
+        index: u32,
+        store: MemoryStore,
+        undelivered_count: Arc<AtomicI64>,
+    ) -> anyhow::Result<Arc<Self>> {
         let (emulator, endpoint) = (&worker.emulator, Endpoint::Device(index));
         let sockets =
             Arc::new(EmulatedSockets::new(Arc::clone(emulator), endpoint, worker.byte_counters.get_counter(index)));
         let host = Host { clock: emulator.build_clock(endpoint), sockets: sockets.clone() };
-        let environment = build_environment(host, &worker.directory_cache);
-        let store = Arc::clone(&environment.store);
+        let store = Arc::new(store);
+        let environment = Environment { store: store.clone(), ..build_environment(host, &worker.directory_cache) };
         let client = Client::with_mailbox(environment, derive_mailbox(emulator.plan.workload.seed, index))?;
-        client.import_tokens(tokens)?;
-        let undelivered_count = Arc::new(AtomicI64::new(incoming_count.into()));
         let (recorder, counter) = (Arc::clone(&worker), Arc::clone(&undelivered_count));
         client.set_event_handler(move |event| {
             if let Event::Delivered(delivery) = event {
@@ -62,7 +78,26 @@ impl Device {
                 handle_delivery(&recorder, index, delivery);
             }
         });
-        Ok(Arc::new(Self { worker, index, store, client, sockets, undelivered_count }))
+        Ok(Arc::new(Self {
+            worker,
+            index,
+            store,
+            client,
+            sockets,
+            undelivered_count,
+            termination: CancellationToken::new(),
+        }))
+    }
+
+    fn restart(&self, store: MemoryStore) -> anyhow::Result<Arc<Self>> {
+        self.termination.cancel();
+        self.client.suspend();
+        self.sockets.disconnect();
+        Self::start(Arc::clone(&self.worker), self.index, store, Arc::clone(&self.undelivered_count))
+    }
+
+    pub(super) fn store(&self) -> &(dyn Store + 'static) {
+        &*self.store
     }
 
     pub(super) fn emulator(&self) -> &Arc<Emulator> {
@@ -70,24 +105,46 @@ impl Device {
     }
 
     /// Starts each operation at its scheduled time, without waiting for earlier ones.
-    pub(super) async fn run(self: Arc<Self>, sends: Vec<ScheduledMessage>) {
-        let Emulator { plan, timeline, clock, .. } = &**self.emulator();
+    pub(super) async fn run(mut self: Arc<Self>, sends: Vec<ScheduledMessage>) {
+        let emulator = Arc::clone(self.emulator());
+        let Emulator { plan, timeline, clock, .. } = &*emulator;
         let schedule = draw_polls(&plan.workload, timeline, self.index);
         let mut operations = Vec::with_capacity(schedule.polls.len() + sends.len());
         for interval in timeline.list_offline_intervals(self.index) {
             operations.extend([(interval.start, Operation::Disconnect), (interval.end, Operation::Reconnect)]);
         }
+        for (rollback_index, interval) in timeline.list_rollbacks(Endpoint::Device(self.index)).enumerate() {
+            operations.push((interval.start, Operation::TakeBackup { rollback_index }));
+            operations.push((interval.end, Operation::RestoreBackup { rollback_index }));
+        }
         operations.extend(sends.into_iter().map(|message| (message.time, Operation::Send(message))));
         operations.extend(schedule.polls.into_iter().map(|poll| (poll.time, Operation::Poll(poll.kind))));
         operations.sort_by_key(|(time, _)| *time);
 
-        let mut suspension_time = None;
+        let (mut suspension_time, mut backups) = (None, BTreeMap::new());
         for (time, operation) in operations {
             if let Some(suspension_time) = suspension_time.take_if(|suspension_time| *suspension_time <= time) {
                 clock.wait_until(suspension_time).await;
                 self.client.suspend();
             }
             clock.wait_until(time).await;
+            match operation {
+                Operation::TakeBackup { rollback_index } => {
+                    drop(backups.insert(rollback_index, MemoryStore::clone(&self.store)))
+                }
+                Operation::RestoreBackup { rollback_index } => match self.restart(backups[&rollback_index].clone()) {
+                    Ok(device) => {
+                        self = device;
+                        if !timeline.is_online(self.index, &time.to_interval()) {
+                            self.sockets.disconnect();
+                        }
+                    }
+                    Err(error) => {
+                        return self.worker.records.lock().failures.push(format!("device {}: {error:#}", self.index));
+                    }
+                },
+                _ => {}
+            }
             if self.start_operation(time, operation) && schedule.is_suspended_app {
                 suspension_time = Some(time + SUSPENSION_DELAY);
             }
@@ -99,19 +156,30 @@ impl Device {
         match operation {
             Operation::Disconnect => self.sockets.disconnect(),
             Operation::Reconnect => self.sockets.reconnect(),
-            Operation::Poll(PollKind::Drain) if self.undelivered_count.load(Ordering::Relaxed) <= 0 => {}
+            Operation::TakeBackup { .. } | Operation::RestoreBackup { .. } => {}
+            Operation::Poll(PollKind::Drain)
+                if self.undelivered_count.load(Ordering::Relaxed) <= 0 && !self.has_rollback() => {}
             Operation::Poll(kind) => return self.spawn_request(time, Arc::clone(self).poll_mailbox(kind)),
             Operation::Send(message) => return self.spawn_request(time, Arc::clone(self).send_message(message)),
         }
         false
     }
 
+    /// Returns whether the device may repeat a delivery, which makes `undelivered_count` too low.
+    fn has_rollback(&self) -> bool {
+        self.emulator().timeline.list_rollbacks(Endpoint::Device(self.index)).next().is_some()
+    }
+
     /// A client reports network faults as a pending result, so an error is a failure of the run.
     fn spawn_request(&self, time: Time, request: impl Future<Output = anyhow::Result<()>> + Send + 'static) -> bool {
-        let (worker, index, request) = (Arc::clone(&self.worker), self.index, Box::pin(request));
+        let (worker, index, request) = (
+            Arc::clone(&self.worker),
+            self.index,
+            Box::pin(self.termination.clone().run_until_cancelled_owned(request)),
+        );
         tokio::spawn(async move {
             worker.lag.lock().record_latency(Some(worker.emulator.clock.now() - time));
-            if let Err(error) = request.await {
+            if let Some(Err(error)) = request.await {
                 let failure = format!("device {index}, operation scheduled at {} s: {error:#}", time.as_seconds());
                 worker.records.lock().failures.push(failure);
             }
@@ -143,7 +211,15 @@ impl Device {
         if self.emulator().is_active(Endpoint::Device(self.index), EventKind::DuplicateReceipts) {
             tokio::spawn(Box::pin(self.prepare_duplicate_receipts()).await?);
         }
-        self.client.poll(mode, SUSPENSION_DELAY).await?;
+        let clock = &self.emulator().clock;
+        let (start, report) = (clock.now(), self.client.poll(mode, SUSPENSION_DELAY).await?);
+        if kind == PollKind::Drain {
+            self.worker.records.lock().complete_polls.extend(CompletePoll::new(
+                self.index,
+                start..clock.now(),
+                &report,
+            ));
+        }
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 //! A killed relay gets SIGSTOP at once and SIGKILL only when it restarts. It never executes again, but the
 //! kernel keeps its sockets open, so that its peers see a timeout and not a connection reset.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -112,8 +113,10 @@ impl Supervisor {
         changes.push(now);
         changes.retain(|time| (now..drain_end).contains(time));
         changes.sort();
+        changes.dedup();
         for time in changes {
             self.monitor_until(emulator.clock.wait_until(time)).await;
+            self.apply_rollbacks(time).await?;
             self.enter_state(get_node_state(&emulator.timeline, self.role, time)).await?;
         }
         let is_settling = |stages: &Option<Stages>| stages.is_some_and(|stages| stages.settle_start.is_some());
@@ -165,13 +168,44 @@ impl Supervisor {
         Ok(self.process.iter().try_for_each(|(child, _)| signal_child(child, signal))?)
     }
 
-    async fn restart_process(&mut self, is_wiped: bool) -> anyhow::Result<()> {
-        let MachineState { emulator, run_directory, .. } = &*self.machine;
-        self.meter.set_process(None);
-        if let Some((mut child, _channel)) = self.process.take() {
-            child.kill().await?;
+    fn get_state_directory(&self) -> PathBuf {
+        self.machine.run_directory.join(self.role.format_name()).join(STATE_DIRECTORY_NAME)
+    }
+
+    /// Copies the node's state for each rollback that starts at `time`, and restores it for each that ends.
+    async fn apply_rollbacks(&mut self, time: Time) -> anyhow::Result<()> {
+        let (emulator, state_directory) = (Arc::clone(&self.machine.emulator), self.get_state_directory());
+        for (index, interval) in emulator.timeline.list_rollbacks(self.role.to_endpoint()).enumerate() {
+            let backup_directory = state_directory.with_extension(format!("backup-{index}"));
+            if interval.start == time && state_directory.exists() {
+                self.process.iter().try_for_each(|(child, _)| signal_child(child, Signal::STOP))?;
+                std::fs::create_dir_all(&backup_directory)?;
+                for entry in std::fs::read_dir(&state_directory)? {
+                    let entry = entry?;
+                    tokio::fs::copy(entry.path(), backup_directory.join(entry.file_name())).await?;
+                }
+            } else if interval.end == time && backup_directory.exists() {
+                self.kill_process().await?;
+                if !matches!(self.state, NodeState::Down(_)) {
+                    self.state = NodeState::Down(EventKind::Crash);
+                }
+                tokio::fs::remove_dir_all(&state_directory).await?;
+                tokio::fs::rename(backup_directory, &state_directory).await?;
+            }
         }
-        let state_directory = run_directory.join(self.role.format_name()).join(STATE_DIRECTORY_NAME);
+        Ok(())
+    }
+
+    async fn kill_process(&mut self) -> std::io::Result<()> {
+        self.meter.set_process(None);
+        let Some((mut child, _channel)) = self.process.take() else { return Ok(()) };
+        child.kill().await
+    }
+
+    async fn restart_process(&mut self, is_wiped: bool) -> anyhow::Result<()> {
+        self.kill_process().await?;
+        let (MachineState { emulator, run_directory, .. }, state_directory) =
+            (&*self.machine, self.get_state_directory());
         if is_wiped && state_directory.exists() {
             tokio::fs::remove_dir_all(state_directory).await?;
         }

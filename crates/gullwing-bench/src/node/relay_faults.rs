@@ -4,15 +4,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_relay::RelayInputs;
 use gullwing_relay::store::{Store, StoreError, list_stored_receipts};
 
+use super::dishonest_replication::run_dishonest_replication;
 use super::dishonest_store::{DishonestStore, StoreFaults};
+use super::replication_lies::LyingStrategy;
 use crate::emulation::Emulator;
 use crate::machine::open_state_directory;
 use crate::plan::Defect;
 use crate::time::Time;
 use crate::timeline::Endpoint;
-use crate::workload::EventKind::{self, CorruptReads, DiscardWrites, DuplicateClaims, ForgeClaims};
+use crate::workload::EventKind::{self, BlockRepair, CorruptReads, DiscardWrites, DuplicateClaims, ForgeClaims};
 
 pub(super) struct RelayFaults {
     pub(super) emulator: Arc<Emulator>,
@@ -21,6 +24,16 @@ pub(super) struct RelayFaults {
 }
 
 impl RelayFaults {
+    /// Leaves `inputs` unchanged if the relay never blocks repairs.
+    pub(super) fn wrap_replication(&self, inputs: &mut RelayInputs) {
+        let (emulator, endpoint) = (Arc::clone(&self.emulator), Endpoint::Relay(self.relay));
+        if emulator.timeline.has_event(endpoint, &[BlockRepair], &(Time::ZERO..Time::MAX)) {
+            let get_strategy = move || emulator.is_active(endpoint, BlockRepair).then_some(LyingStrategy::BlockRepair);
+            inputs.run_replication =
+                Box::new(move |context| Box::pin(run_dishonest_replication(context, get_strategy.clone())));
+        }
+    }
+
     /// Returns `store` unchanged if the relay is honest throughout the run.
     pub(super) fn wrap_store(self, store: Arc<dyn Store>) -> Arc<dyn Store> {
         let kinds = [DiscardWrites, CorruptReads, ForgeClaims, DuplicateClaims];

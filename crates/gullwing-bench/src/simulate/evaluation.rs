@@ -3,21 +3,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gullwing_client::PollMode;
 use gullwing_relay::store::list_stored_tokens;
 use serde::Serialize;
 
 use super::execution::Execution;
 use super::fault::Fault;
 use super::network::Machine;
-use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, Scenario};
+use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Scenario};
 use super::settlement::settle_credit;
 use super::world::{World, run_simulation};
 use crate::checker::{Conditions, Forwarder, Rules, Verdict, check_history};
 use crate::history::{Digest, Inventory};
 use crate::plan::Defect;
 use crate::time::Time;
-use crate::timeline::{RelayInstance, Timeline};
+use crate::timeline::{Endpoint, RelayInstance, Timeline};
 
 /// Three directory intervals, each with a round of anti-entropy.
 const DELETION_DEADLINE: Duration = Duration::from_secs(60);
@@ -66,8 +65,19 @@ pub struct SeedOutcome {
 
 /// Runs the scenario of `seed`. `defect` and `alter_world` add bugs that the checks are not told about.
 pub fn run_seed(seed: u64, defect: Option<Defect>, alter_world: fn(&mut World)) -> anyhow::Result<SeedOutcome> {
+    run_scenario(seed, Scenario::add_extensions, defect, alter_world)
+}
+
+/// Runs the scenario that `extend_scenario` makes of the base scenario of `seed`.
+pub(super) fn run_scenario(
+    seed: u64,
+    extend_scenario: fn(&mut Scenario) -> anyhow::Result<()>,
+    defect: Option<Defect>,
+    alter_world: fn(&mut World),
+) -> anyhow::Result<SeedOutcome> {
     run_simulation(seed, async {
-        let scenario = Scenario::draw(seed);
+        let mut scenario = Scenario::draw(seed);
+        extend_scenario(&mut scenario)?;
         tracing::debug!("{:?}", scenario.plan);
         let mut execution = Execution::start(&scenario, defect, alter_world)?;
         execution.run_steps(&scenario).await?;
@@ -90,6 +100,12 @@ pub fn run_seed(seed: u64, defect: Option<Defect>, alter_world: fn(&mut World)) 
     })
 }
 
+fn build_timeline(faults: &[Fault]) -> Timeline {
+    let mut timeline = Timeline::default();
+    timeline.add_events(faults.iter().map(Fault::to_event).chain(faults.iter().filter_map(Fault::to_offline_event)));
+    timeline
+}
+
 fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<Verdict> {
     let (genesis, history) = (&execution.world.genesis, &mut execution.recorder.lock().history);
     for relay in 0..scenario.plan.relay_count {
@@ -97,9 +113,7 @@ fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<
         let tokens: BTreeSet<_> = tokens.iter().map(|(token_id, _)| Digest::new(token_id)).collect();
         history.inventories.push(Inventory { relay, tokens: tokens.into_iter().collect() });
     }
-    let mut timeline = Timeline::default();
-    timeline.add_events(scenario.faults.iter().map(Fault::to_event));
-    timeline.add_events(scenario.faults.iter().filter_map(Fault::to_offline_event));
+    let timeline = build_timeline(&scenario.faults);
     let forwarders = genesis.directory.relays.iter().map(|relay| Forwarder {
         relay: relay.index.0,
         operator: relay.operator,
@@ -118,11 +132,7 @@ fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<
         device_ranges: Vec::new(),
         rollover_windows: Vec::new(),
     };
-    let list_polls = |device| {
-        let is_full_poll =
-            |(_, poller, operation): &&_| *poller == device && matches!(operation, Operation::Poll(PollMode::Full));
-        scenario.operations.iter().filter(is_full_poll).map(|(time, ..)| *time).collect()
-    };
+    let list_polls = |device| scenario.list_binding_polls(device);
     let forwarders = &forwarders.collect::<Vec<_>>();
     Ok(check_history(history, &Conditions { rules: &rules, timeline: &timeline, forwarders, list_polls: &list_polls }))
 }
@@ -130,8 +140,12 @@ fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<
 /// Every fault ends with the load, so the polls of the drain must empty each outbox.
 fn list_unsaved_messages(execution: &Execution) -> Vec<String> {
     let recorder = execution.recorder.lock();
+    let timeline = build_timeline(&execution.schedule.faults);
     let unsaved = recorder.history.messages.iter().enumerate().filter(|(_, message)| message.save.is_none());
     unsaved
+        .filter(|(_, message)| {
+            !timeline.list_rollbacks(Endpoint::Device(message.sender)).any(|interval| interval.contains(&message.time))
+        })
         .map(|(index, message)| format!("unsaved: {message:?}: {:?}", recorder.pending_reasons.get(&index)))
         .collect()
 }

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash as _, Hasher as _};
 use std::sync::Arc;
 
-use gullwing_client::{Client, Event};
+use gullwing_client::{Client, Event, PollMode};
 use gullwing_protocol::signature::NodeId;
+use gullwing_relay::replication::run_replication;
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use parking_lot::Mutex;
@@ -19,8 +20,9 @@ use super::network::{Machine, Packet, Route, Tap, Transit};
 use super::recorder::Recorder;
 use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, REPAIR_DEADLINE_S, Scenario};
 use super::storage_checks::{check_acknowledgements, check_repairs};
-use super::world::{SYNC_LATENCY, World, create_disk};
-use crate::history::{Digest, SentMessage};
+use super::world::{Backup, SYNC_LATENCY, World};
+use crate::history::{CompletePoll, Digest, SentMessage};
+use crate::node::dishonest_replication::run_dishonest_replication;
 use crate::node::dishonest_store::DishonestStore;
 use crate::plan::Defect;
 use crate::random::{Stream, derive_rng};
@@ -46,7 +48,8 @@ pub(super) struct Execution {
     trace: Arc<Mutex<DefaultHasher>>,
     stopped_machines: BTreeSet<Machine>,
     /// By fault index and relay, so that a replacement is never given its predecessor's disk.
-    backups: BTreeMap<(usize, Option<NodeId>), MemoryDisk>,
+    backups: BTreeMap<(usize, Option<NodeId>), Backup>,
+    followers: Vec<u32>,
     rng: StdRng,
 }
 
@@ -66,10 +69,12 @@ impl Execution {
             trace: Arc::default(),
             stopped_machines: BTreeSet::new(),
             backups: BTreeMap::new(),
+            followers: scenario.followers.clone(),
         };
         execution.install_datagram_faults(scenario);
         execution.install_hooks(defect);
         (0..scenario.plan.relay_count).for_each(|index| execution.record_relay(index));
+        execution.world.keys.list_machines().for_each(|machine| execution.update_clock(machine, Time::ZERO));
         let (world, devices) = (&mut execution.world, 0..scenario.plan.client_count);
         alter_world(world);
         world.start_all_machines();
@@ -81,6 +86,7 @@ impl Execution {
                 client.add_contact(&Machine::Client(contact).to_string(), &world.get_link(contact))?;
             }
         }
+        devices.for_each(|device| execution.start_following(Machine::Client(device)));
         Ok(execution)
     }
 
@@ -112,6 +118,12 @@ impl Execution {
                 store
             }
         });
+        let schedule = Arc::clone(&self.schedule);
+        self.world.replication_hook =
+            Arc::new(move |relay, context| match schedule.get_lying_strategy(Machine::Relay(relay)) {
+                Some(strategy) => Box::pin(run_dishonest_replication(context, move || Some(strategy))),
+                None => Box::pin(run_replication(context)),
+            });
         let (schedule, recorder) = (Arc::clone(&self.schedule), Arc::clone(&self.recorder));
         let disks = Arc::clone(&self.world.disks);
         self.world.event_hook = Arc::new(move |device, event| {
@@ -155,7 +167,12 @@ impl Execution {
                 Step::Operate { device, operation } => self.start_operation(device, operation)?,
                 Step::CheckRepairs => {
                     let (recorder, coding) = (&mut *self.recorder.lock(), scenario.plan.parameters.coding);
-                    recorder.violations.extend(check_repairs(&recorder.history, coding, &self.world.disks)?);
+                    recorder.violations.extend(check_repairs(
+                        &recorder.history,
+                        coding,
+                        &self.schedule,
+                        &self.world.disks,
+                    )?);
                 }
                 Step::TakeBackups { fault_index } => self.take_backups(fault_index),
                 Step::StartFault { fault_index } | Step::EndFault { fault_index } => {
@@ -165,6 +182,8 @@ impl Execution {
                         self.update_machine(machine, time);
                         if matches!(step, Step::StartFault { .. }) {
                             self.alter_disk(machine, fault_index)?;
+                        } else if fault.kind == FaultKind::Rollback {
+                            self.roll_back_machine(machine, fault_index);
                         }
                     }
                 }
@@ -181,29 +200,55 @@ impl Execution {
     fn take_backups(&mut self, fault_index: usize) {
         for machine in self.schedule.faults[fault_index].targets.list_machines() {
             let key = (fault_index, self.world.keys.get_node_id(machine));
-            self.backups.insert(key, self.world.get_disk(machine).copy_after_power_loss(&mut self.rng));
+            self.backups.insert(key, self.world.take_backup(machine, &mut self.rng));
         }
+    }
+
+    /// Restarts `machine` from the backup of a rollback, unless it has been replaced since.
+    fn roll_back_machine(&mut self, machine: Machine, fault_index: usize) {
+        let Some(backup) = self.backups.remove(&(fault_index, self.world.keys.get_node_id(machine))) else { return };
+        self.stopped_machines.insert(machine);
+        self.world.crash_machine(machine);
+        self.world.restore_backup(machine, backup);
+        self.update_machine(machine, self.schedule.faults[fault_index].interval.end);
+    }
+
+    fn start_following(&mut self, machine: Machine) {
+        if let Machine::Client(device) = machine
+            && let Some(client) = self.world.get_client(device).filter(|_| self.followers.contains(&device))
+        {
+            self.world.spawn_task(machine, async move {
+                let result = client.follow().await;
+                tracing::debug!(?result, "the subscription ended");
+            });
+        }
+    }
+
+    fn update_clock(&self, machine: Machine, time: Time) {
+        let get_skew = |kind| if let FaultKind::ClockSkew { skew_ms } = kind { skew_ms } else { 0 };
+        let skews = self.schedule.list_faults(machine, time).map(|fault| get_skew(fault.kind));
+        self.world.get_clock(machine).set_skew(skews.sum());
     }
 
     /// Gives `machine` the combined effect of the faults that apply at `time`.
     fn update_machine(&mut self, machine: Machine, time: Time) {
-        let (mut is_off, mut is_full, mut total_skew_ms, mut sync_latency) = (false, false, 0, SYNC_LATENCY);
+        let (mut is_off, mut is_full, mut sync_latency) = (false, false, SYNC_LATENCY);
         for fault in self.schedule.list_faults(machine, time) {
             match fault.kind {
                 FaultKind::PowerLoss(_) => is_off = true,
                 FaultKind::FullDisk => is_full = true,
                 FaultKind::SlowDisk { latency } => sync_latency = sync_latency.max(latency),
-                FaultKind::ClockSkew { skew_ms } => total_skew_ms += skew_ms,
                 _ => {}
             }
         }
-        self.world.get_clock(machine).set_skew(total_skew_ms);
+        self.update_clock(machine, time);
         self.world.get_disk(machine).set_capacity(is_full.then_some(0));
         self.world.get_disk(machine).set_sync_latency(sync_latency);
         if is_off && self.stopped_machines.insert(machine) {
             self.world.crash_machine(machine);
         } else if !is_off && self.stopped_machines.remove(&machine) {
             self.world.start_machine(machine);
+            self.start_following(machine);
         }
     }
 
@@ -214,7 +259,7 @@ impl Execution {
             (FaultKind::PowerLoss(DiskState::Damaged), _) => damage_files(&disk, &mut self.rng)?,
             (FaultKind::PowerLoss(DiskState::Old | DiskState::Empty), _) => {
                 let backup = self.backups.remove(&(fault_index, self.world.keys.get_node_id(machine)));
-                self.world.disks.lock().insert(machine, backup.unwrap_or_else(create_disk));
+                self.world.restore_backup(machine, backup.unwrap_or_default());
             }
             (FaultKind::PowerLoss(DiskState::Replaced), Machine::Relay(index)) => {
                 self.world.replace_relay(index);
@@ -230,10 +275,7 @@ impl Execution {
         tracing::debug!(device, "{operation:?}");
         match operation {
             Operation::Send { recipient, length } => self.start_send(client, device, recipient, length)?,
-            Operation::Poll(mode) => self.world.spawn_task(machine, async move {
-                let result = client.poll(mode, OPERATION_TIMEOUT).await;
-                tracing::debug!(result = ?result.map(|report| (report.is_complete, report.pending)), "the poll ended");
-            }),
+            Operation::Poll(mode) => self.start_poll(client, device, mode),
             Operation::Follow(duration) => self.world.spawn_task(machine, async move {
                 let result = timeout(duration, client.follow()).await;
                 tracing::debug!(?result, "the subscription ended");
@@ -241,6 +283,17 @@ impl Execution {
             Operation::Suspend => client.suspend(),
         }
         Ok(())
+    }
+
+    fn start_poll(&mut self, client: Client, device: u32, mode: PollMode) {
+        let (schedule, recorder) = (Arc::clone(&self.schedule), Arc::clone(&self.recorder));
+        self.world.spawn_task(Machine::Client(device), async move {
+            let (start, result) = (schedule.now(), client.poll(mode, OPERATION_TIMEOUT).await);
+            if let (PollMode::Full, Ok(report)) = (mode, &result) {
+                recorder.lock().history.complete_polls.extend(CompletePoll::new(device, start..schedule.now(), report));
+            }
+            tracing::debug!(result = ?result.map(|report| (report.is_complete, report.pending)), "the poll ended");
+        });
     }
 
     fn start_send(&mut self, client: Client, sender: u32, recipient: u32, length: usize) -> anyhow::Result<()> {

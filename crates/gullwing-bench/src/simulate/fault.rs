@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::network::{Machine, Packet, Route, Tap, Transit};
 use super::world::Disks;
 use crate::node::dishonest_store::StoreFaults;
+use crate::node::replication_lies::LyingStrategy;
 use crate::plan::Defect;
 use crate::time::Time;
 use crate::workload::{Event, EventKind};
@@ -61,7 +62,10 @@ pub(super) enum FaultKind {
     FullDisk,
     /// The next synchronization fails and discards its writes.
     SyncFailure,
+    /// At the end, the targets restart with the storage that was durable at the start.
+    Rollback,
     Dishonesty(EventKind),
+    ReplicationLies(LyingStrategy),
 }
 
 #[derive(Debug, Clone, Default)]
@@ -72,6 +76,10 @@ pub(super) struct Targets {
 }
 
 impl Targets {
+    pub(super) fn from_relays(relays: Range<u32>) -> Self {
+        Self { relays, ..Self::default() }
+    }
+
     pub(super) fn list_machines(&self) -> impl Iterator<Item = Machine> + use<> {
         self.relays.clone().map(Machine::Relay).chain(self.devices.clone().map(Machine::Client)).chain(self.service)
     }
@@ -106,7 +114,9 @@ impl Fault {
             | FaultKind::SlowDisk { .. }
             | FaultKind::FullDisk
             | FaultKind::SyncFailure => EventKind::Delay,
+            FaultKind::Rollback => EventKind::Rollback,
             FaultKind::Dishonesty(kind) => kind,
+            FaultKind::ReplicationLies(_) => EventKind::BlockRepair,
         };
         Event {
             devices: self.targets.devices.clone(),
@@ -130,6 +140,13 @@ pub(super) struct FaultSchedule {
 impl FaultSchedule {
     pub(super) fn now(&self) -> Time {
         Time::ZERO + self.start.elapsed()
+    }
+
+    pub(super) fn get_lying_strategy(&self, machine: Machine) -> Option<LyingStrategy> {
+        self.list_faults(machine, self.now()).find_map(|fault| match fault.kind {
+            FaultKind::ReplicationLies(strategy) => Some(strategy),
+            _ => None,
+        })
     }
 
     /// Returns the faults that apply to `machine` at `time`.

@@ -52,9 +52,11 @@ pub(super) struct Scenario {
     pub(super) faults: Vec<Fault>,
     /// Further faults that apply to UDP only, and so excuse nothing. `None` in a run without UDP.
     pub(super) datagram_faults: Option<Vec<Fault>>,
+    /// The devices that follow their mailbox whenever they run.
+    pub(super) followers: Vec<u32>,
 }
 
-fn choose_item<T: Copy>(items: &[T], rng: &mut ScheduleRng) -> T {
+pub(super) fn choose_item<T: Copy>(items: &[T], rng: &mut ScheduleRng) -> T {
     *items.choose(rng).expect("items is not empty")
 }
 
@@ -66,7 +68,7 @@ fn draw_load_time(rng: &mut ScheduleRng) -> Time {
     Time::ZERO + draw_uniform(rng, LOAD_S - 5.0)
 }
 
-fn draw_range(count: u32, max_length: u32, rng: &mut ScheduleRng) -> Range<u32> {
+pub(super) fn draw_range(count: u32, max_length: u32, rng: &mut ScheduleRng) -> Range<u32> {
     let length = rng.random_range(1..=max_length);
     let start = rng.random_range(0..=count - length);
     start..start + length
@@ -85,7 +87,13 @@ impl Scenario {
             ..Parameters::new(Calendar::new(ORIGIN, EPOCH_S as u64 * 1000))
         };
         let plan = WorldPlan::new(seed, parameters, rng.random_range(24..=30), CLIENT_COUNT);
-        let mut scenario = Self { plan, operations: draw_operations(rng), faults: Vec::new(), datagram_faults: None };
+        let mut scenario = Self {
+            plan,
+            operations: draw_operations(rng),
+            faults: Vec::new(),
+            datagram_faults: None,
+            followers: Vec::new(),
+        };
         // Each seed uses a few kinds many times, which reaches deeper states than an even mixture does.
         let kinds: Vec<_> = (0..rng.random_range(1..=6)).map(|_| draw_fault_kind(rng)).collect();
         for _ in 0..rng.random_range(2..=16) {
@@ -112,11 +120,18 @@ impl Scenario {
         fault
     }
 
-    fn draw_fault(&self, kind: FaultKind, rng: &mut ScheduleRng) -> Fault {
-        let load_end = Time::from_seconds(LOAD_S);
-        // Half of the faults start while an operation is in flight.
+    /// Half of the times are while an operation is in flight.
+    pub(super) fn draw_fault_time(&self, rng: &mut ScheduleRng) -> Time {
         let concurrent_start = choose_item(&self.operations, rng).0 + draw_uniform(rng, 2.0);
-        let start = if concurrent_start < load_end && rng.random() { concurrent_start } else { draw_load_time(rng) };
+        if concurrent_start < Time::from_seconds(LOAD_S) && rng.random() {
+            concurrent_start
+        } else {
+            draw_load_time(rng)
+        }
+    }
+
+    fn draw_fault(&self, kind: FaultKind, rng: &mut ScheduleRng) -> Fault {
+        let (start, load_end) = (self.draw_fault_time(rng), Time::from_seconds(LOAD_S));
         let mean_duration_s = choose_item(&[2.0, 20.0, 90.0], rng);
         let end = match kind {
             FaultKind::Dishonesty(EventKind::ForgeClaims | EventKind::DuplicateClaims) => Time::MAX,
@@ -129,7 +144,10 @@ impl Scenario {
         let relay_count = self.plan.relay_count;
         let (max_relay_count, is_for_relays_only) = match kind {
             FaultKind::PowerLoss(DiskState::Intact) => (choose_item(&[1, 4, relay_count], rng), false),
-            FaultKind::PowerLoss(_) | FaultKind::Dishonesty(_) => (3, true),
+            FaultKind::PowerLoss(_)
+            | FaultKind::Rollback
+            | FaultKind::Dishonesty(_)
+            | FaultKind::ReplicationLies(_) => (3, true),
             FaultKind::FullDisk | FaultKind::SyncFailure | FaultKind::Pause => (8, true),
             FaultKind::ClockSkew { .. } => (3, false),
             FaultKind::SlowDisk { .. } => (relay_count, true),

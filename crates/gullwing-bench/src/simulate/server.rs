@@ -52,6 +52,7 @@ impl ServerEnvironment {
             network,
             disk: Arc::new(disk),
             wrap_store: Box::new(|store| store),
+            run_replication: Box::new(|context| Box::pin(gullwing_relay::replication::run_replication(context))),
             rng,
             retirement: CancellationToken::new(),
             sleep_thread: None,

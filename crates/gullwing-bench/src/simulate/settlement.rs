@@ -19,6 +19,7 @@ use crate::checker::{CreditTally, HeldReceipts};
 use crate::workload::EventKind;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(10);
+const QUERIES_PER_EPOCH: u32 = 6;
 const MAX_QUERY_COUNT: usize = 60;
 
 type Receipts = BTreeMap<IssuerKeyId, Vec<HeldReceipts>>;
@@ -80,6 +81,8 @@ fn collect_receipts(world: &World, machine: Machine, receipts: &mut Receipts) ->
 /// Returns whether every key of `receipts` has settled.
 async fn wait_for_settlements(world: &mut World, receipts: &mut Receipts) -> anyhow::Result<bool> {
     let mut rng = world.fork_rng();
+    let epoch_duration = world.genesis.parameters.calendar.epoch_duration();
+    let skipped_duration = (epoch_duration / QUERIES_PER_EPOCH).saturating_sub(QUERY_INTERVAL);
     for _ in 0..MAX_QUERY_COUNT {
         let relay = Machine::Relay(rng.random_range(0..world.keys.relays.len() as u32));
         let machine = if rng.random_bool(0.03) { Machine::Validator } else { relay };
@@ -87,6 +90,7 @@ async fn wait_for_settlements(world: &mut World, receipts: &mut Receipts) -> any
         // A power loss can undo transient damage.
         collect_receipts(world, machine, receipts)?;
         sleep(QUERY_INTERVAL).await;
+        world.clock.advance_calendar(skipped_duration);
         world.start_machine(machine);
         let Ok(answer) = world.ledger.query_state(Query::Summary).await else { continue };
         if answer.summary.settlements.iter().all(|key| !receipts.contains_key(&key.key_id)) {

@@ -52,12 +52,22 @@ pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule
 }
 
 /// Describes each unread envelope that could be repaired, but does not have all n indexes.
-pub(super) fn check_repairs(history: &History, coding: Coding, disks: &Disks) -> Result<Vec<String>, StoreError> {
-    let holders_by_token = list_holders(disks)?;
+///
+/// A group has at most one lying member. It can withhold one index, so the honest members must then have n − 1.
+pub(super) fn check_repairs(
+    history: &History,
+    coding: Coding,
+    schedule: &FaultSchedule,
+    disks: &Disks,
+) -> Result<Vec<String>, StoreError> {
+    let is_lying = |machine: &Machine| schedule.get_lying_strategy(*machine).is_some();
+    let expected_count = usize::from(coding.fragment_count) - usize::from(disks.lock().keys().any(is_lying));
+    let mut holders_by_token = list_holders(disks)?;
+    holders_by_token.values_mut().for_each(|holders| holders.retain(|(machine, _)| !is_lying(machine)));
     let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
         let holders = holders_by_token.get(&envelope.token)?;
         let index_count = count_indexes(holders);
-        let is_unrepaired = (coding.required_count.into()..coding.fragment_count.into()).contains(&index_count);
+        let is_unrepaired = (coding.required_count.into()..expected_count).contains(&index_count);
         is_unrepaired.then(|| format!("unrepaired: {envelope:?} is held by {holders:?}"))
     };
     Ok(list_unread_envelopes(history).filter_map(describe_envelope).collect())

@@ -29,7 +29,10 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
 fn regression_seeds_have_no_violation() {
     for seed in REGRESSION_SEEDS {
         assert_eq!(supervise_seed(seed).violations, Vec::<String>::new(), "seed {seed}");
-        let outcome = run_seed(seed, None, |world| world.network.disable_datagrams()).unwrap();
+        let outcome = evaluation::run_scenario(seed, |_| Ok(()), None, |_| {}).unwrap();
+        assert_eq!(outcome.violations, Vec::<String>::new(), "seed {seed} without extensions");
+        let outcome =
+            evaluation::run_scenario(seed, |_| Ok(()), None, |world| world.network.disable_datagrams()).unwrap();
         assert_eq!(outcome.violations, Vec::<String>::new(), "seed {seed} without datagrams");
     }
 }

@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use gullwing_client::store::MemoryStore;
 use gullwing_client::{Client, ContactLink, DirectoryCache, Environment, Event, RoutingOptions};
 use gullwing_ledger::executor::SerialExecutor;
@@ -14,6 +15,7 @@ use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::voucher::Voucher;
 use gullwing_relay::RelayError;
+use gullwing_relay::replication::{ReplicationContext, run_replication};
 use gullwing_relay::store::{Store, StoreError};
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::ledger_client::LedgerClient;
@@ -89,10 +91,24 @@ impl WorldPlan {
 
 /// Decorates the store of the relay with the given index.
 pub type StoreHook = Arc<dyn Fn(u32, Arc<dyn Store>) -> Arc<dyn Store> + Send + Sync>;
+/// Runs the replication task of the relay with the given index.
+pub type ReplicationHook = Arc<dyn Fn(u32, ReplicationContext) -> BoxFuture<'static, ()> + Send + Sync>;
 /// Receives each event of the client with the given index.
 pub type EventHook = Arc<dyn Fn(u32, Event) + Send + Sync>;
 /// Each machine's current disk. A change takes effect at the machine's next start.
 pub type Disks = Arc<Mutex<BTreeMap<Machine, MemoryDisk>>>;
+
+/// The storage of one machine.
+pub struct Backup {
+    disk: MemoryDisk,
+    client_store: MemoryStore,
+}
+
+impl Default for Backup {
+    fn default() -> Self {
+        Self { disk: create_disk(), client_store: MemoryStore::default() }
+    }
+}
 
 struct Host {
     clock: Arc<MachineClock>,
@@ -117,6 +133,8 @@ pub struct World {
     pub ledger: LedgerClient,
     /// Applied at each start of a relay.
     pub store_hook: StoreHook,
+    /// Called at each start of a relay.
+    pub replication_hook: ReplicationHook,
     /// Installed at each start of a client.
     pub event_hook: EventHook,
     routing_options: RoutingOptions,
@@ -162,6 +180,7 @@ impl World {
             disks: Arc::new(Mutex::new(keys.list_machines().map(|machine| (machine, create_disk())).collect())),
             ledger: LedgerClient::new(Arc::clone(&genesis), network.start_machine(Machine::Observer, None), &mut rng),
             store_hook: Arc::new(|_, store| store),
+            replication_hook: Arc::new(|_, context| Box::pin(run_replication(context))),
             event_hook: Arc::new(|_, _| {}),
             routing_options: plan.routing_options.clone(),
             sequencer: Sequencer::new(keys.group_key.clone()),
@@ -198,6 +217,18 @@ impl World {
     /// Returns the client of a running device. Use it only in [`Self::spawn_task`], so that a crash stops it.
     pub fn get_client(&self, index: u32) -> Option<Client> {
         self.hosts[&Machine::Client(index)].client.clone()
+    }
+
+    /// Returns a copy of what is durable on `machine`.
+    pub fn take_backup(&self, machine: Machine, rng: &mut StdRng) -> Backup {
+        let disk = self.get_disk(machine).copy_after_power_loss(rng);
+        Backup { disk, client_store: MemoryStore::clone(&self.hosts[&machine].client_store) }
+    }
+
+    /// Replaces the storage of a stopped `machine`.
+    pub fn restore_backup(&mut self, machine: Machine, backup: Backup) {
+        self.disks.lock().insert(machine, backup.disk);
+        self.get_host(machine).client_store = Arc::new(backup.client_store);
     }
 
     /// Returns the link of a device's first mailbox.
@@ -288,9 +319,12 @@ impl World {
         let (machine, store_hook) = (Machine::Relay(index), Arc::clone(&self.store_hook));
         let (keys, mut environment) =
             (self.keys.relays[index as usize].clone(), self.create_environment(machine, network));
+        let replication_hook = Arc::clone(&self.replication_hook);
         let mut run_relay = move || {
+            let replication_hook = Arc::clone(&replication_hook);
             let (mut inputs, store_hook) = (environment.build_relay_inputs(keys.clone()), Arc::clone(&store_hook));
             inputs.wrap_store = Box::new(move |store| store_hook(index, store));
+            inputs.run_replication = Box::new(move |context| replication_hook(index, context));
             gullwing_relay::run_node(inputs, CancellationToken::new())
         };
         let is_new = self.get_disk(machine).read_files().values().all(Vec::is_empty);

@@ -50,6 +50,10 @@ pub enum EventKind {
     DiscardWrites,
     /// The relays flip a bit in each fragment that they serve.
     CorruptReads,
+    /// At the end, the relays and devices restart with the storage that was durable at the start.
+    Rollback,
+    /// The relays claim to hold whichever index of a token is being repaired.
+    BlockRepair,
     /// The relays claim an invented receipt for each real one.
     ForgeClaims,
     /// Each relay also claims the receipts of the next.
@@ -79,7 +83,7 @@ impl EventKind {
             Self::Rate => (Targets::None, Some(0.0..=MAX_VALUE)),
             Self::HotRecipient => (Targets::Devices, Some(0.0..=1.0)),
             Self::Offline | Self::DuplicateReceipts => (Targets::Devices, None),
-            Self::Partition | Self::BlockUdp => (Targets::RelaysOrDevices, None),
+            Self::Partition | Self::Rollback | Self::BlockUdp => (Targets::RelaysOrDevices, None),
             Self::Delay | Self::Jitter => (Targets::RelaysOrDevices, Some(0.0..=MAX_VALUE)),
             Self::Loss | Self::BurstLoss => (Targets::RelaysOrDevices, Some(0.0..=1.0)),
             Self::Bandwidth => (Targets::RelaysOrDevices, Some(MIN_KBIT_PER_S..=MAX_VALUE)),
@@ -91,6 +95,7 @@ impl EventKind {
             | Self::Pause
             | Self::DiscardWrites
             | Self::CorruptReads
+            | Self::BlockRepair
             | Self::ForgeClaims
             | Self::DuplicateClaims => (Targets::Relays, None),
         }

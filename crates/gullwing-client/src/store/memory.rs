@@ -11,15 +11,23 @@ use super::{AccessMode, Store, StoreError, Transaction, Value};
 #[derive(Default)]
 pub struct MemoryStore(Mutex<Records>);
 
+impl Clone for MemoryStore {
+    /// Returns an independent copy of the committed records.
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.0.lock().clone()))
+    }
+}
+
 type RecordKey = (&'static str, Arc<[u8]>);
 
+#[derive(Clone)]
 struct Record {
     position: u64,
     value: Box<[u8]>,
 }
 
 /// All tables share two maps, because a map for each would dominate the memory of an idle client.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Records {
     by_key: BTreeMap<RecordKey, Record>,
     by_position: BTreeMap<(&'static str, u64), Arc<[u8]>>,

@@ -130,6 +130,7 @@ impl TestNetwork {
             network: Arc::new(TlsNetwork::for_node(self.sockets.clone(), &identity)),
             disk: Arc::new(SystemDisk::open(&self.directory.path().join(address)).unwrap()),
             wrap_store: Box::new(|store| store),
+            run_replication: Box::new(|context| Box::pin(gullwing_relay::replication::run_replication(context))),
             rng: rand::make_rng(),
             retirement: CancellationToken::new(),
             sleep_thread: None,

@@ -1,0 +1,173 @@
+//! Faults and recipients that a uniform draw would almost never produce.
+//!
+//! They have their own random stream, so a seed's other operations and faults do not depend on them.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use gullwing_client::PollMode;
+use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::placement::compute_placement_group;
+use gullwing_protocol::time::Calendar;
+use rand::RngExt as _;
+
+use super::fault::{DiskState, Fault, FaultKind, Targets};
+use super::network::Machine;
+use super::scenario::{DRAIN_S, LOAD_S, ORIGIN, Operation, Scenario, choose_item, draw_range};
+use super::world::World;
+use crate::node::replication_lies::LyingStrategy;
+use crate::random::{ScheduleRng, Stream, derive_rng, draw_uniform};
+use crate::time::Time;
+
+/// An epoch that outlasts the load and the drain, so that no rollover makes a client ask every relay.
+const LONG_EPOCH_MS: u64 = 480_000;
+/// From this long after the last fault, a routine poll or a subscription must find every saved message.
+pub(super) const RECOVERY_S: f64 = 120.0;
+
+impl Scenario {
+    /// Adds each extension with a probability of a quarter.
+    pub(super) fn add_extensions(&mut self) -> anyhow::Result<()> {
+        let rng = &mut derive_rng(self.plan.seed, Stream::Messages, 1);
+        if rng.random_ratio(1, 4) {
+            self.plan.parameters.calendar = Calendar::new(ORIGIN, LONG_EPOCH_MS);
+        }
+        let world = World::new(&self.plan)?;
+        let extensions = [
+            Self::add_rollbacks,
+            Self::add_lying_relays,
+            Self::add_wrong_clocks_at_start,
+            Self::add_outage_during_send,
+            Self::add_outage_during_poll,
+            Self::restrict_recipients,
+        ];
+        for add_extension in extensions {
+            if rng.random_ratio(1, 4) {
+                add_extension(self, &world, rng);
+            }
+        }
+        self.operations.sort_by_key(|(time, ..)| *time);
+        Ok(())
+    }
+
+    fn add_fault(&mut self, kind: FaultKind, interval: Range<Time>, targets: Targets) {
+        let interval = interval.start..interval.end.min(Time::from_seconds(LOAD_S));
+        if !interval.is_empty() {
+            self.faults.push(Fault { kind, interval, targets });
+        }
+    }
+
+    /// Returns the time and the recipient of a random send, with the founding relays at the top of its list.
+    fn draw_send(&self, world: &World, rng: &mut ScheduleRng) -> (Time, u32, Vec<Targets>) {
+        let sends = self.operations.iter().filter_map(|&(time, _, operation)| match operation {
+            Operation::Send { recipient, .. } => Some((time, recipient)),
+            _ => None,
+        });
+        let (time, recipient) = choose_item(&Vec::from_iter(sends), rng);
+        let (parameters, directory) = (&self.plan.parameters, DirectoryView::from_genesis(&world.genesis));
+        let epoch = parameters.calendar.get_epoch(ORIGIN + (time - Time::ZERO));
+        let address = world.get_link(recipient).keys.derive_address(world.ledger.network_id(), epoch);
+        let placement =
+            directory.get_placement(epoch, compute_placement_group(epoch, &address, parameters.group_count));
+        let holders = placement.preference_list.iter().take(parameters.coding.fragment_count.into());
+        (time, recipient, holders.map(|relay| Targets::from_relays(relay.0..relay.0 + 1)).collect())
+    }
+
+    fn add_rollbacks(&mut self, _: &World, rng: &mut ScheduleRng) {
+        for _ in 0..rng.random_range(1..=4) {
+            let targets = match rng.random_range(0..6) {
+                0..3 => Targets { devices: draw_range(self.plan.client_count, 2, rng), ..Targets::default() },
+                3..5 => Targets::from_relays(draw_range(self.plan.relay_count, 6, rng)),
+                _ => Targets { service: Some(Machine::Issuer), ..Targets::default() },
+            };
+            let [first, second] = [(); 2].map(|()| self.draw_fault_time(rng));
+            self.add_fault(FaultKind::Rollback, first.min(second)..first.max(second), targets);
+        }
+    }
+
+    /// Makes one relay of each phase lie for the whole run, and replaces up to n − k holders of one mailbox.
+    fn add_lying_relays(&mut self, world: &World, rng: &mut ScheduleRng) {
+        let strategy = choose_item(&[LyingStrategy::BlockRepair, LyingStrategy::Seeded(rng.random())], rng);
+        let first_relay = rng.random_range(0..=self.plan.relay_count - 3);
+        let targets = Targets::from_relays(first_relay..first_relay + 3);
+        self.faults.push(Fault {
+            kind: FaultKind::ReplicationLies(strategy),
+            interval: Time::ZERO..Time::MAX,
+            targets,
+        });
+        let (time, _, holders) = self.draw_send(world, rng);
+        for holder in holders.into_iter().skip(self.plan.parameters.coding.required_count.into()) {
+            let start = time + draw_uniform(rng, 60.0);
+            self.add_fault(FaultKind::PowerLoss(DiskState::Replaced), start..start + draw_uniform(rng, 10.0), holder);
+        }
+    }
+
+    /// Starts some machines with a wrong clock, either for the first time or just after an early send.
+    fn add_wrong_clocks_at_start(&mut self, _: &World, rng: &mut ScheduleRng) {
+        let epoch_ms = self.plan.parameters.calendar.epoch_duration().as_millis() as f64;
+        let skew_ms = (choose_item(&[-20.0, 2.0, 20.0], rng) * epoch_ms * rng.random_range(0.5..1.0)) as i64;
+        let mut targets = Targets::from_relays(draw_range(self.plan.relay_count, self.plan.relay_count, rng));
+        if rng.random() {
+            targets.devices = draw_range(self.plan.client_count, 2, rng);
+            targets.service = rng.random_bool(0.5).then_some(Machine::Issuer);
+        }
+        self.operations.push((Time::ZERO + draw_uniform(rng, 2.0), 1, Operation::Send { recipient: 0, length: 16 }));
+        let start = choose_item(&[Time::ZERO, Time::ZERO + draw_uniform(rng, 20.0)], rng);
+        if start > Time::ZERO {
+            self.add_fault(
+                FaultKind::PowerLoss(DiskState::Intact),
+                start..start + Duration::from_secs(1),
+                targets.clone(),
+            );
+        }
+        self.add_fault(FaultKind::ClockSkew { skew_ms }, start..start + draw_uniform(rng, 60.0), targets);
+    }
+
+    /// Restarts the top n relays of a mailbox while a message is sent to it.
+    fn add_outage_during_send(&mut self, world: &World, rng: &mut ScheduleRng) {
+        let (time, _, holders) = self.draw_send(world, rng);
+        let interval = Time::from_seconds((time.as_seconds() - 3.0).max(0.0))..time + draw_uniform(rng, 40.0);
+        for holder in holders {
+            self.add_fault(FaultKind::PowerLoss(DiskState::Intact), interval.clone(), holder);
+        }
+    }
+
+    /// Stops the holders of a message, often until the directory lists them as inactive, and polls before they return.
+    fn add_outage_during_poll(&mut self, world: &World, rng: &mut ScheduleRng) {
+        let (time, recipient, holders) = self.draw_send(world, rng);
+        let start = time + Duration::from_secs(5);
+        let poll_time = (start + draw_uniform(rng, 120.0)).min(Time::from_seconds(LOAD_S));
+        for holder in holders {
+            self.add_fault(FaultKind::PowerLoss(DiskState::Intact), start..poll_time + Duration::from_secs(30), holder);
+        }
+        self.operations.push((poll_time, recipient, Operation::Poll(PollMode::Full)));
+    }
+
+    /// Makes each device either only follow or only poll routinely.
+    fn restrict_recipients(&mut self, _: &World, rng: &mut ScheduleRng) {
+        for device in 0..self.plan.client_count {
+            let is_reception = |(_, actor, operation): &mut (Time, u32, Operation)| {
+                *actor == device && !matches!(operation, Operation::Send { .. })
+            };
+            let times = Vec::from_iter(self.operations.extract_if(.., is_reception).map(|(time, ..)| time));
+            if rng.random() {
+                self.followers.push(device);
+            } else {
+                self.operations
+                    .extend(times.into_iter().map(|time| (time, device, Operation::Poll(PollMode::Routine))));
+            }
+        }
+    }
+
+    /// Returns the times from which `device` must find every saved message within one operation timeout.
+    pub(super) fn list_binding_polls(&self, device: u32) -> Vec<Time> {
+        let recovery_time = Time::from_seconds(LOAD_S + RECOVERY_S);
+        let is_binding = |&&(time, actor, operation): &&(Time, u32, Operation)| match operation {
+            Operation::Poll(mode) => actor == device && (mode == PollMode::Full || time >= recovery_time),
+            _ => false,
+        };
+        match self.followers.contains(&device) {
+            true => vec![recovery_time, Time::from_seconds(LOAD_S + (RECOVERY_S + DRAIN_S) / 2.0)],
+            false => self.operations.iter().filter(is_binding).map(|(time, ..)| *time).collect(),
+        }
+    }
+}
