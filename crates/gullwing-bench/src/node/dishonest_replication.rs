@@ -124,7 +124,7 @@ impl Proxy {
             self.state.lock().surveys.remove(&(member, id));
             Some((member, response.ok()?.ok()?))
         };
-        let responses = join_all(members.into_iter().map(|member| query_member(member))).await;
+        let responses = join_all(members.into_iter().map(query_member)).await;
         let responses = responses.into_iter().flatten().collect();
         Survey { asker, request, responses, fragment_count: directory.parameters().coding.fragment_count }
     }

@@ -2,15 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_relay::replication::wire::{Message, Request, Response};
 use gullwing_relay::store::{InventoryEntry, TokenPrefix};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::cluster::*;
 use crate::fixture::*;
 
 const LYING_RANK: usize = 9;
+/// The longest time from a request for a term until the answer to the probe that it causes.
+const TERM_PROBE_DELAY: Duration = Duration::from_millis(100);
 
 /// What the lying member knows when it answers about one token.
 struct Query {
@@ -35,7 +39,7 @@ fn install_liar(cluster: &Cluster, holders: Arc<Mutex<Holders>>, strategy: Strat
         let (id, response) = match message {
             Message::Request { id, request, .. } => {
                 if let Request::GetTerm(term) = request {
-                    requested_indexes.insert((receiver, term.prefix), term.missing_index);
+                    requested_indexes.insert((receiver, term.prefix), (term.missing_index, Instant::now()));
                 }
                 if receiver == LYING_RANK {
                     requests.insert((sender, *id), request.clone());
@@ -53,12 +57,15 @@ fn install_liar(cluster: &Cluster, holders: Arc<Mutex<Holders>>, strategy: Strat
             return true;
         }
         let holders = holders.lock();
-        let mut select_claim = |prefix: TokenPrefix, is_listing: bool| {
+        let select_claim = |prefix: TokenPrefix, is_listing: bool| {
             let missing = Vec::from_iter((0..5).filter(|index| !holders[&prefix].values().any(|held| held == index)));
             strategy(&Query {
                 is_listing,
                 receiver_index: holders[&prefix].get(&receiver).copied(),
-                requested_index: if is_listing { None } else { requested_indexes.remove(&(receiver, prefix)) },
+                requested_index: requested_indexes
+                    .get(&(receiver, prefix))
+                    .filter(|(_, time)| !is_listing && time.elapsed() < TERM_PROBE_DELAY)
+                    .map(|&(index, _)| index),
                 missing_index: receiver.checked_rem(missing.len()).map(|position| missing[position]),
                 is_reported: reported_prefixes.contains(&prefix),
             })
