@@ -134,6 +134,9 @@ pub enum Response {
         next_start: Option<TokenPrefix>,
         /// Whether the relay had durably stopped accepting puts for the epoch before it read the page.
         is_final: bool,
+        /// The seconds since a relay outside the first n of the preference list last reported a fragment of the
+        /// mailbox, or since this relay started. It saturates.
+        hint_age_s: u16,
     },
     /// A fragment that arrived during a subscription's lease, or cover that the fetch scheduled.
     Push(ServedFragment),

@@ -35,7 +35,7 @@ use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
 use crate::replication::CatchUpStatus;
 use crate::request_queue::{Role, SealedRequest};
-use crate::store::{PutOutcome, Store, TombstoneSource};
+use crate::store::{GroupId, PutOutcome, Store, TombstoneSource};
 
 /// The most fragments in a page. It bounds the time for which a flooded mailbox occupies the event loop.
 const MAX_PAGE_LENGTH: usize = 64;
@@ -268,7 +268,8 @@ impl MailboxService {
         limit: u16,
         cover: CoverRequest,
     ) -> Result<(), Refusal> {
-        if !self.catch_up.is_caught_up(mailbox.epoch, compute_group(context, mailbox)) {
+        let group = GroupId { epoch: mailbox.epoch, group: compute_group(context, mailbox) };
+        if !self.catch_up.is_caught_up(group.epoch, group.group) {
             return Err(Refusal::CatchingUp);
         }
         let middle = self.channels.get_mut(id.channel).ok_or(Refusal::Overloaded)?.previous_hop();
@@ -291,7 +292,8 @@ impl MailboxService {
         let fragment_count = fragment_count + padding.len() as u16;
         padding.for_each(|index| self.send_response(context, id, Response::Fragment(form.build_cover(index, coding))));
         let next_start = page.next_start.map(TokenPrefix::from);
-        let summary = Response::FetchEnd { fragment_count, next_start, is_final: page.is_final };
+        let hint_age_s = self.catch_up.hints().get_age_s(group, &mailbox.address, context.now);
+        let summary = Response::FetchEnd { fragment_count, next_start, is_final: page.is_final, hint_age_s };
         self.send_response(context, id, summary);
         Ok(())
     }

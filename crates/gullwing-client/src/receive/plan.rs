@@ -219,6 +219,13 @@ impl Plan {
         elapsed_ms as f64 >= calendar.epoch_ms as f64 * interval_epochs
     }
 
+    /// Returns whether a fragment that a relay outside the first n had at `time` may be unseen.
+    pub(crate) fn is_hint_new(&self, time: Timestamp) -> bool {
+        let put_opening = self.directory.parameters().calendar.get_put_opening(self.address.epoch);
+        let listed_until = self.progress.last_full_poll.unwrap_or(self.mailbox.created_at.max(put_opening));
+        listed_until < time || listed_until > self.now
+    }
+
     pub(crate) fn coding(&self) -> Coding {
         self.directory.parameters().coding
     }

@@ -74,6 +74,8 @@ pub(crate) struct Source {
     pub is_likely_holder: bool,
     /// Whether it has sent a page or a refusal.
     pub has_answered: bool,
+    /// The least age in its pages of a hint that a relay outside the first n has a fragment.
+    pub hint_age: Option<Duration>,
     /// The cover that its first page asks for.
     pub cover: CoverRequest,
     /// The form in which it is asked to serve fragments.
@@ -100,6 +102,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
         is_silent: exchange.is_silent(relay),
         is_likely_holder: rank < fragment_count + HEDGE_DEPTH && !exchange.is_silent(relay),
         has_answered: false,
+        hint_age: None,
         cover: CoverRequest::default(),
         form: FragmentForm::Compact,
         cursor: TokenPrefix::MIN,
@@ -150,7 +153,8 @@ impl Source {
         self.state = match *kind {
             EventKind::Fragment(_) => self.state,
             EventKind::Late => SourceState::Late(request_id),
-            EventKind::Completed(Response::FetchEnd { next_start, is_final, .. }) => {
+            EventKind::Completed(Response::FetchEnd { next_start, is_final, hint_age_s, .. }) => {
+                self.hint_age = (hint_age_s < u16::MAX).then(|| Duration::from_secs(hint_age_s.into()));
                 self.is_final &= is_final;
                 next_start.map_or(SourceState::Finished, |next_start| self.advance_cursor(next_start))
             }

@@ -183,7 +183,8 @@ impl Nodes {
         let page = page.iter().map(|fragment| form.convert_fragment(fragment, coding));
         let page: Vec<_> =
             page.chain(padding.map(|index| form.build_cover(index, coding))).map(Response::Fragment).collect();
-        let summary = Response::FetchEnd { fragment_count: page.len() as u16, next_start, is_final };
+        let summary =
+            Response::FetchEnd { fragment_count: page.len() as u16, next_start, is_final, hint_age_s: u16::MAX };
         // The summary precedes its page, as it can after reordering.
         [summary].into_iter().chain(page).collect()
     }

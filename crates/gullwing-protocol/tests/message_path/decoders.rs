@@ -54,7 +54,12 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
         build_sample(&Response::Push(FragmentForm::Full.convert_fragment(&fragments[0], fixture.parameters.coding))),
         build_sample(&FragmentForm::Compact.convert_fragment(&fragments[4], fixture.parameters.coding)),
         build_sample(&FragmentForm::Compact.build_cover(1, fixture.parameters.coding)),
-        build_sample(&Response::FetchEnd { fragment_count: 1, next_start: Some(token_id.into()), is_final: true }),
+        build_sample(&Response::FetchEnd {
+            fragment_count: 1,
+            next_start: Some(token_id.into()),
+            is_final: true,
+            hint_age_s: 9,
+        }),
         build_sample(&Response::Tokens { signatures: vec![BlindSignature([1; 256])], remaining_count: 2 }),
         build_sample(&Response::Refused(Refusal::CatchingUp)),
         build_sample(&ContactLink { keys: *fixture.sender.keys(), voucher: Some(voucher) }),

@@ -63,13 +63,16 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
         .await;
     let mut expected_responses = vec![
         Response::Fragment(form.convert_fragment(&fragment, coding)),
-        Response::FetchEnd { fragment_count: 2, next_start: None, is_final: false },
+        Response::FetchEnd { fragment_count: 2, next_start: None, is_final: false, hint_age_s: 0 },
     ];
     expected_responses
         .extend(cover.list_page_padding(1).map(|index| Response::Fragment(form.build_cover(index, coding))));
     expected_responses.extend(cover.list_pushes().map(|(_, index)| Response::Push(form.build_cover(index, coding))));
     for _ in 0..4 {
-        let response = circuit.receive_response().await.unwrap();
+        let mut response = circuit.receive_response().await.unwrap();
+        if let Response::FetchEnd { hint_age_s, .. } = &mut response {
+            *hint_age_s = 0;
+        }
         expected_responses.retain(|expected| *expected != response);
     }
     assert_eq!(expected_responses, []);

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt as _, stream};
 use gullwing::provision::Role;
-use gullwing_client::SendStatus;
+use gullwing_client::{PollMode, SendStatus};
 use gullwing_protocol::signature::NodeId;
 
-use crate::harness::{TestClient, TestNetwork, parse_records, wait_until};
+use crate::harness::{BackgroundProcess, TestClient, TestNetwork, parse_records, wait_until};
 
 /// Sends `message_count` distinct messages to `bob`, and returns them in ascending order.
 fn send_backlog(sender: &TestClient, message_count: usize) -> Vec<String> {
@@ -29,13 +29,14 @@ fn sort_texts(mut texts: Vec<String>) -> Vec<String> {
     texts
 }
 
-/// Kills every relay that has a fragment, spare copies included, except `survivors`.
-fn kill_other_holders(network: &mut TestNetwork, survivors: &[NodeId]) {
+/// Kills every relay that has a fragment, spare copies included, except `survivors`. Returns their number.
+fn kill_other_holders(network: &mut TestNetwork, survivors: &[NodeId]) -> usize {
     // Without validators, the directory keeps listing the dead relays.
     network.kill_nodes(&network.list_ids(Role::Validator));
     let mut holders = network.list_ids(Role::Relay);
     holders.retain(|&id| !survivors.contains(&id) && network.get_relay_metric(id, "stored_fragments") > 0);
     network.kill_nodes(&holders);
+    holders.len()
 }
 
 fn check_coding_threshold(required_count: usize, fragment_count: usize) {
@@ -43,7 +44,7 @@ fn check_coding_threshold(required_count: usize, fragment_count: usize) {
     let (alice, bob) = network.create_contacts();
     let holders = alice.send_text("bob", "hello");
     assert_eq!(holders.len(), fragment_count);
-    kill_other_holders(&mut network, &holders[fragment_count - (required_count - 1)..]);
+    let killed_count = kill_other_holders(&mut network, &holders[fragment_count - (required_count - 1)..]);
     let records = parse_records(&bob.get_output(&["receive"]), 3);
     assert_eq!(records.len(), 1);
     assert_eq!(records[0]["status"], "pending");
@@ -51,7 +52,9 @@ fn check_coding_threshold(required_count: usize, fragment_count: usize) {
     assert!(bob.list_received_texts().is_empty());
 
     network.restart_nodes(&holders[..1]);
-    assert_eq!(bob.receive_texts(), ["hello"]);
+    // The poll is incomplete if the relays that are still down could hold another message.
+    let records = parse_records(&bob.get_output(&["receive"]), if killed_count > required_count { 3 } else { 0 });
+    assert_eq!(records.iter().map(|record| &record["text"]).collect::<Vec<_>>(), ["hello"]);
 }
 
 #[test]
@@ -67,6 +70,25 @@ fn needs_exactly_2_of_4_holders() {
 #[test]
 fn needs_exactly_4_of_7_holders() {
     check_coding_threshold(4, 7);
+}
+
+#[test]
+fn routine_polls_and_subscriptions_find_a_message_that_was_saved_while_the_first_five_relays_restarted() {
+    let mut network = TestNetwork::start(&["--relays", "30"]);
+    let (alice, bob) = network.create_contacts();
+    let first_choices = network.get_preference_list(&bob)[..5].to_vec();
+    let mut send_during_restart = |text| {
+        network.kill_nodes(&first_choices);
+        alice.send_text("bob", text);
+        network.restart_nodes(&first_choices);
+    };
+    send_during_restart("polled");
+    let report = bob.use_library(async |client| client.poll(PollMode::Routine, Duration::from_secs(60)).await);
+    assert_eq!(report.unwrap().delivered.len(), 1);
+
+    send_during_restart("followed");
+    let follower = BackgroundProcess::spawn(&mut bob.build_command(&["receive", "--follow"]));
+    assert_eq!(follower.read_record()["text"], "followed");
 }
 
 #[test]

@@ -20,6 +20,9 @@ impl Session<'_> {
                 source.overlap = source.overlap.max(self.exchange.get_overlap(source.relay));
             }
         }
+        if matches!(self.plan.scope, Scope::Top(1..)) && self.may_have_displaced_fragments() {
+            self.plan.scope = Scope::All;
+        }
         match self.plan.scope {
             Scope::All => self.ask_all_candidates(),
             Scope::Top(relay_count) => {
@@ -30,6 +33,15 @@ impl Session<'_> {
             }
         }
         self.search_for_holders(now);
+    }
+
+    /// Returns whether a relay has sent a new hint, or has substituted for a first choice and gets no hints.
+    fn may_have_displaced_fragments(&mut self) -> bool {
+        let hint_age = self.sources.iter_mut().filter_map(|source| source.hint_age.take()).min();
+        hint_age.is_some_and(|age| self.plan.is_hint_new(self.client.router().now() - age))
+            || self.sources.iter().any(|source| !source.is_first_choice && source.has_answered)
+                && self.count_sources(|source| source.is_first_choice && source.is_usable())
+                    <= usize::from(self.plan.coding().fragment_count - self.plan.coding().required_count)
     }
 
     /// Reduces the `relay_count` of [`Scope::Top`] to the number of first choices that are not deferred.
