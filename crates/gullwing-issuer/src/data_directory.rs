@@ -1,4 +1,4 @@
-//! The files of an issuer outside `state/`: `token-keys/<epoch>.der` and `vouchers/<id>.toml`.
+//! The files of an issuer besides its identity: `token-keys/<epoch>.der`, `vouchers/<id>.toml` and the journal.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -11,10 +11,13 @@ use gullwing_protocol::token::IssuerKey;
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_protocol::voucher::Voucher;
 use gullwing_runtime::config::{NodeAddresses, check_node_addresses};
+use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, WithPath as _};
 use gullwing_transport::onion::build_descriptor;
 use serde::{Deserialize, Serialize};
 
+use crate::accounts::Change;
+use crate::journal::{self, Journal};
 use crate::{Credentials, IssuerConfig, IssuerError, VoucherId};
 
 const KEY_DIRECTORY_NAME: &str = "token-keys";
@@ -93,6 +96,31 @@ pub fn create_voucher(data_directory: &Path, token_count: u64) -> Result<Voucher
 pub fn revoke_voucher(data_directory: &Path, voucher: &Voucher) -> Result<(), IssuerError> {
     let path = get_voucher_path(data_directory, &(&voucher.secret).into());
     ignore_error(files::remove_file(&path), ErrorKind::NotFound)?.ok_or(IssuerError::UnknownVoucher)
+}
+
+/// Opens the journal's directory. It is that of the vouchers, so that no quota outlives the record of its use. A journal
+/// in `state/`, where version 1 of the data directory has it, is moved there.
+pub(crate) fn open_journal_disk(data_directory: &Path) -> Result<Arc<SystemDisk>, FileError> {
+    let directory = data_directory.join(VOUCHER_DIRECTORY_NAME);
+    let (disk, path) = (SystemDisk::open(&directory)?, directory.join(journal::FILE_NAME));
+    let former_path = data_directory.join(files::STATE_DIRECTORY_NAME).join(journal::FILE_NAME);
+    if let Some(content) = ignore_error(std::fs::read(&former_path).with_path(&former_path), ErrorKind::NotFound)? {
+        ignore_error(files::create_file(&path, &content), ErrorKind::AlreadyExists)?;
+        files::remove_file(&former_path)?;
+    }
+    Ok(Arc::new(disk))
+}
+
+/// Lets vouchers draw again the tokens whose debits the stopped issuer in `data_directory` has lost. Returns their
+/// number.
+pub async fn write_off_lost_debits(data_directory: &Path) -> Result<u64, IssuerError> {
+    describe_issuer(data_directory)?;
+    let _lock = files::lock_directory(data_directory)?;
+    let journal = Journal::open(open_journal_disk(data_directory)?).map_err(IssuerError::Journal)?;
+    let lost_count = journal.lock_state().accounts().get_lost_count();
+    journal.lock_state().record_change(Change::WriteOff);
+    journal.commit_changes().await.map_err(IssuerError::Journal)?;
+    Ok(lost_count)
 }
 
 /// The production [`Credentials`].

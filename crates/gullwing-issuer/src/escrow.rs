@@ -1,7 +1,8 @@
-//! Publishes each epoch's key ahead of need, and keeps each key's escrow ahead of its signatures.
+//! Publishes each epoch's key ahead of need, keeps each key's escrow ahead of its signatures, and renews the checkpoint.
 
 use std::sync::Arc;
 
+use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_ledger::report::{IssuerReport, Query};
 use gullwing_ledger::transaction::{Action, Transaction};
 use gullwing_protocol::directory::NodeDescriptor;
@@ -11,12 +12,15 @@ use tokio::time::{Duration, Instant, sleep};
 
 use crate::IssuerError;
 use crate::accounts::KeyUsage;
+use crate::checkpoint::CheckpointCipher;
 use crate::service::Service;
 
 /// How often local usage is compared with the escrow.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// How often the ledger is read when nothing needs funding, and the longest delay after a failure.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+/// The heartbeat intervals between checkpoints when nothing needs funding: 30 s by default.
+const REFRESH_PERIOD: u32 = 2;
+/// If the ledger still fails this long after the start, issuance continues from the recorded reserve.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Keys are published one epoch and this long ahead, so that short epochs leave time for a directory version.
 const PUBLICATION_MARGIN: Duration = Duration::from_secs(6);
 /// A key's reserve is at most this fraction of the balance, because an unused reserve is forfeited.
@@ -39,11 +43,12 @@ pub(crate) struct EscrowWorker {
     pub(crate) ledger: LedgerClient,
     pub(crate) node: NodeDescriptor,
     pub(crate) reserve_token_count: u64,
+    pub(crate) cipher: CheckpointCipher,
 }
 
 impl EscrowWorker {
-    pub(crate) async fn run(self) {
-        let mut retry_delay = CHECK_INTERVAL;
+    pub(crate) async fn run(mut self) {
+        let (started_at, mut retry_delay) = (Instant::now(), CHECK_INTERVAL);
         loop {
             match self.fund_keys().await {
                 Ok(affordable_count) => {
@@ -53,36 +58,47 @@ impl EscrowWorker {
                 Err(error) => {
                     tracing::warn!(%error, "cannot fund the token keys");
                     self.service.metrics.ledger_failures.inc();
+                    if started_at.elapsed() >= CATCH_UP_TIMEOUT {
+                        let _ = self.service.caught_up.set(());
+                    }
                     sleep(retry_delay).await;
                     let epoch_duration = self.service.genesis.parameters.calendar.epoch_duration();
-                    retry_delay = (2 * retry_delay).min(REFRESH_INTERVAL).min(epoch_duration / 4);
+                    retry_delay = (2 * retry_delay).min(self.get_refresh_interval()).min(epoch_duration / 4);
                 }
             }
         }
     }
 
+    fn get_refresh_interval(&self) -> Duration {
+        REFRESH_PERIOD * get_heartbeat_interval(&self.service.genesis.parameters)
+    }
+
     async fn wait_for_shortfall(&self, affordable_count: u64) {
-        let deadline = Instant::now() + REFRESH_INTERVAL;
+        let deadline = Instant::now() + self.get_refresh_interval();
         sleep(CHECK_INTERVAL).await;
-        while Instant::now() < deadline && self.plan_top_ups(affordable_count).is_empty() {
+        while Instant::now() < deadline
+            && self.service.caught_up.initialized()
+            && self.plan_top_ups(affordable_count).is_empty()
+        {
             sleep(CHECK_INTERVAL).await;
         }
     }
 
     /// Submits the needed transactions, and returns how many more tokens the balance can escrow.
-    async fn fund_keys(&self) -> Result<u64, EscrowError> {
+    async fn fund_keys(&mut self) -> Result<u64, EscrowError> {
         let report = self.read_ledger().await?;
         let token_cost = self.service.get_token_cost();
-        let mut actions = Vec::new();
+        let debited_count = self.service.journal.lock_state().accounts().debited_count();
+        // The count must be durable first, or a crash would look like the return of an old copy.
+        self.service.journal.commit_changes().await.map_err(IssuerError::Journal)?;
+        let checkpoint = self.cipher.seal_count(debited_count);
+        let mut actions = vec![Action::Checkpoint { previous: report.checkpoint, checkpoint }];
         if report.node != self.node {
             actions.push(Action::UpdateNode { node: self.node.clone(), sequence: report.next_sequence });
         }
         for (epoch, token_count) in self.plan_top_ups(report.balance / token_cost) {
             let token_signer = self.service.credentials.create_signer(epoch).await?;
             actions.push(Action::build_funding(&token_signer, &self.node.id, token_count * token_cost));
-        }
-        if actions.is_empty() {
-            return Ok(report.balance / token_cost);
         }
         let results = futures::future::join_all(actions.into_iter().map(|action| self.submit_action(action))).await;
         // Tokens are signed only against certified escrow, never on the word of the validator that answered.
@@ -97,7 +113,7 @@ impl EscrowWorker {
             .await
     }
 
-    /// Durably adopts the certified escrow of each key, and erases the expired keys.
+    /// Durably adopts the certified escrow of each key and an earlier run's checkpoint, and erases the expired keys.
     async fn read_ledger(&self) -> Result<IssuerReport, EscrowError> {
         let summary = self.ledger.query_state(Query::Summary).await?.summary;
         let report = summary
@@ -109,6 +125,13 @@ impl EscrowWorker {
         for key in summary.settlements.iter().filter(|key| key.issuer == report.index) {
             self.service.record_escrow(key.key_id, key.epoch, key.escrow)?;
         }
+        // Only this run's checkpoint proves that the answer is recent, and that it replaced the one read before.
+        match report.checkpoint {
+            Some(checkpoint) if self.cipher.is_from_this_run(&checkpoint) => drop(self.service.caught_up.set(())),
+            Some(checkpoint) => self.service.record_earlier_debits(self.cipher.open_count(checkpoint).unwrap_or(0)),
+            None => {}
+        }
+        self.service.metrics.suspended.set(report.is_suspended.into());
         self.service.remove_expired_keys(summary.timestamp)?;
         self.service.journal.commit_changes().await.map_err(IssuerError::Journal)?;
         self.service.metrics.balance.set(report.balance.try_into().unwrap_or(i64::MAX));

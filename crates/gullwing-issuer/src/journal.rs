@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::accounts::{Accounts, Change};
 
-const FILE_NAME: &str = "accounts";
+pub(crate) const FILE_NAME: &str = "accounts";
 const MAGIC: [u8; 8] = *b"GWISSUER";
 const FORMAT_VERSION: u32 = 1;
 const CHECKSUM_LABEL: &str = "gullwing/v1/issuer-journal";
@@ -133,9 +133,7 @@ fn decode_frame<T: BorshDeserialize>(bytes: &mut &[u8]) -> Option<T> {
 
 fn decode_file(mut bytes: &[u8]) -> io::Result<Accounts> {
     let build_error = |reason: String| io::Error::new(io::ErrorKind::InvalidData, format!("{FILE_NAME}: {reason}"));
-    let build_damage_error = || {
-        build_error("the file is damaged: restore it from a backup, or remove it to reset every voucher's quota".into())
-    };
+    let build_damage_error = || build_error("the file is damaged: restore it from a backup, or remove it".into());
     match <([u8; 8], u32)>::deserialize(&mut bytes) {
         Ok((MAGIC, FORMAT_VERSION)) => {}
         Ok((MAGIC, version)) => {

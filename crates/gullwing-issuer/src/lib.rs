@@ -4,6 +4,7 @@
 //! enough escrow on the ledger to pay for every token that it has signed.
 
 mod accounts;
+mod checkpoint;
 mod config;
 mod credentials;
 mod data_directory;
@@ -19,6 +20,7 @@ pub use self::config::IssuerConfig;
 pub use self::credentials::{Credentials, VoucherId};
 pub use self::data_directory::{
     create_token_key, create_voucher, describe_issuer, init_issuer, load_token_signer, revoke_voucher,
+    write_off_lost_debits,
 };
 pub use self::error::IssuerError;
 pub use self::node::{IssuerInputs, run_issuer, run_node};

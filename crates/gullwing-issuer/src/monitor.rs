@@ -22,6 +22,7 @@ define_metrics! {
         escrow_shortages: Counter = "Requests refused for lack of escrow",
         ledger_failures: Counter = "Failed attempts to read or fund keys",
         balance: Gauge = "Units that can still be escrowed",
+        suspended: Gauge = "1 while the validators have suspended the issuer",
     }
 }
 
@@ -30,6 +31,13 @@ impl Metrics {
         let result = refusal.map_or_else(|| "Ok".to_owned(), |refusal| format!("{refusal:?}"));
         self.requests.get_or_create(&[("result", result)]).inc();
     }
+}
+
+pub(crate) fn describe_loss(lost_count: u64) -> String {
+    format!(
+        "vouchers/accounts lacks the debits of {lost_count} tokens, so that many are withheld from every voucher: stop \
+         the issuer, then restore the newest copy of that file or run `gullwing issuer write-off`"
+    )
 }
 
 #[derive(Serialize)]
@@ -44,16 +52,22 @@ struct Status {
     id: NodeId,
     epoch: Epoch,
     balance: i64,
+    lost_debit_count: u64,
     keys: Vec<KeyStatus>,
 }
 
 impl Service {
+    pub(crate) fn is_suspended(&self) -> bool {
+        self.metrics.suspended.get() != 0
+    }
+
     fn get_status(&self) -> Status {
         let usage = self.journal.lock_state().accounts().list_usage();
         Status {
             id: NodeId(self.identity.public_key()),
             epoch: self.genesis.parameters.calendar.get_epoch(self.clock.now()),
             balance: self.metrics.balance.get(),
+            lost_debit_count: self.journal.lock_state().accounts().get_lost_count(),
             keys: usage.into_iter().map(|(epoch, usage)| KeyStatus { epoch, usage }).collect(),
         }
     }
@@ -61,7 +75,16 @@ impl Service {
 
 impl Monitor for Service {
     fn check_health(&self) -> Result<(), String> {
-        let Status { epoch, keys, .. } = self.get_status();
+        let Status { epoch, keys, lost_debit_count, .. } = self.get_status();
+        if !self.caught_up.initialized() {
+            return Err("comparing the spent quotas with the ledger".into());
+        }
+        if self.is_suspended() {
+            return Err("the validators have suspended this issuer".into());
+        }
+        if lost_debit_count > 0 {
+            return Err(describe_loss(lost_debit_count));
+        }
         match keys.iter().rfind(|key| is_token_valid(key.epoch, epoch, &self.genesis.parameters)) {
             None => Err(format!("no escrowed token key is valid in epoch {epoch}")),
             Some(key) if key.usage.count_available_tokens() == 0 => {

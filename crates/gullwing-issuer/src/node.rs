@@ -8,7 +8,7 @@ use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_runtime::clock::Clock;
-use gullwing_runtime::disk::{Disk, SystemDisk};
+use gullwing_runtime::disk::Disk;
 use gullwing_runtime::files;
 use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_transport::host::Host;
@@ -17,13 +17,15 @@ use gullwing_transport::link::{LinkProtocol, Network};
 use gullwing_transport::onion::build_descriptor;
 use gullwing_transport::socket::bind_listener;
 use gullwing_transport::tls::TlsNetwork;
+use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::data_directory::CredentialFiles;
+use crate::checkpoint::CheckpointCipher;
+use crate::data_directory::{CredentialFiles, open_journal_disk};
 use crate::escrow::EscrowWorker;
 use crate::links::serve_links;
 use crate::service::Service;
@@ -64,7 +66,7 @@ pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: Cancellatio
         identity,
         config,
         clock: host.clock,
-        disk: Arc::new(SystemDisk::open(&data_directory.join(files::STATE_DIRECTORY_NAME))?),
+        disk: open_journal_disk(data_directory)?,
         credentials: Arc::new(CredentialFiles { data_directory: data_directory.to_owned() }),
         rng: rand::make_rng(),
         monitoring_listener: Some(listener),
@@ -87,6 +89,7 @@ pub async fn run_node(mut inputs: IssuerInputs, shutdown: CancellationToken) -> 
         ledger: ledger.clone(),
         node: build_descriptor(&inputs.identity, &inputs.config.advertised_address),
         reserve_token_count: inputs.config.reserve_token_count,
+        cipher: CheckpointCipher::new(&inputs.identity, inputs.rng.random()),
     };
     let mut tasks = JoinSet::new();
     tasks.spawn(escrow_worker.run());

@@ -13,11 +13,11 @@ use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_runtime::clock::Clock;
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 
 use crate::accounts::{Change, TokenDigest};
 use crate::journal::Journal;
-use crate::monitor::Metrics;
+use crate::monitor::{Metrics, describe_loss};
 use crate::{Credentials, IssuerError, IssuerInputs, VoucherId};
 
 /// The state that an issuer's tasks share.
@@ -29,6 +29,8 @@ pub(crate) struct Service {
     pub(crate) journal: Journal,
     pub(crate) metrics: Metrics,
     pub(crate) registry: Registry,
+    /// Set once the accounts were compared with the ledger's checkpoint, or no validator could be asked for it.
+    pub(crate) caught_up: SetOnce<()>,
     signers: RwLock<BTreeMap<IssuerKeyId, Arc<TokenSigner>>>,
     /// One permit per worker thread of the runtime. Requests wait here and not in the scheduler's queue, where
     /// they would delay the links.
@@ -47,6 +49,7 @@ impl Service {
             journal: Journal::open(Arc::clone(&inputs.disk)).map_err(IssuerError::Journal)?,
             metrics: Metrics::register(&mut registry),
             registry,
+            caught_up: SetOnce::new(),
             signers: RwLock::default(),
             signing_permits: Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers()),
         };
@@ -89,6 +92,16 @@ impl Service {
         Ok(has_signer)
     }
 
+    /// Records the debits that the journal lacks, given that earlier runs made at least `debited_count`.
+    pub(crate) fn record_earlier_debits(&self, debited_count: u64) {
+        let mut state = self.journal.lock_state();
+        let known_count = state.accounts().debited_count() - self.metrics.issued_tokens.get();
+        if debited_count > known_count {
+            state.record_change(Change::Loss { token_count: debited_count - known_count });
+            tracing::warn!("{}", describe_loss(state.accounts().get_lost_count()));
+        }
+    }
+
     /// Returns whether the tokens of the key of `epoch` can no longer be spent at `time`.
     pub(crate) fn is_key_expired(&self, epoch: Epoch, time: Timestamp) -> bool {
         let parameters = &self.genesis.parameters;
@@ -123,12 +136,16 @@ impl Service {
         key_id: IssuerKeyId,
         blinded_tokens: &[BlindedToken],
     ) -> Result<Response, Refusal> {
+        self.caught_up.wait().await;
         let quota =
             self.credentials.find_quota(&voucher_id).map_err(report_storage_failure)?.ok_or(Refusal::UnknownVoucher)?;
         if blinded_tokens.is_empty() {
             let remaining_count =
                 quota.saturating_sub(self.journal.lock_state().accounts().get_spent_count(&voucher_id));
             return Ok(Response::Tokens { signatures: Vec::new(), remaining_count });
+        }
+        if self.is_suspended() {
+            return Err(Refusal::UnknownIssuerKey);
         }
         let signer = self.signers.read().get(&key_id).cloned().ok_or(Refusal::UnknownIssuerKey)?;
         let key = signer.public_key();
@@ -164,6 +181,10 @@ impl Service {
         let debit_count = digests.len() as u64;
         let unspent_count = quota.saturating_sub(accounts.get_spent_count(&voucher_id));
         let remaining_count = unspent_count.checked_sub(debit_count).ok_or(Refusal::VoucherExhausted)?;
+        // Whether the voucher has these tokens left is unknown, so the client is told to retry.
+        if debit_count > 0 && remaining_count < accounts.get_lost_count() {
+            return Err(Refusal::Overloaded);
+        }
         if debit_count > accounts.get_usage(epoch).count_available_tokens() {
             self.metrics.escrow_shortages.inc();
             return Err(Refusal::Overloaded);

@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::fragment::PublicManifest;
 use gullwing_protocol::genesis::{GroupSignature, Parameters};
-use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::receipt::{Nullifier, ReceiptRecord, compute_nullifier, prepare_receipt};
+use gullwing_protocol::hash::{compute_hash, compute_truncated_hash};
+use gullwing_protocol::receipt::{ReceiptRecord, prepare_receipt};
 use gullwing_protocol::signature::NodeId;
-use gullwing_protocol::token::IssuerKeyId;
+use gullwing_protocol::token::{IssuerKeyId, TokenId};
 use gullwing_protocol::verification::{VerifyError, verify_batch};
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
@@ -21,6 +22,10 @@ pub const LEAVES_PER_PART: usize = 256;
 /// A bucket is opened up to this multiple of its expected size, plus [`BUCKET_LIMIT_MARGIN`] leaves.
 const BUCKET_LIMIT_FACTOR: u64 = 4;
 const BUCKET_LIMIT_MARGIN: u64 = 64;
+/// A key is audited at least as if it had the audit budget divided by this to itself. A sample above the mean is paid
+/// only up to the key's escrow, which lowers the expected pay by up to 0.4 / √(tokens in the bucket). With the default
+/// budget that is over 1,000 tokens, and under 1.3%.
+const KEY_BUDGET_DIVISOR: u64 = 200;
 
 impl TrieLeaf for ReceiptRecord {
     const LABEL: &'static str = "gullwing/v1/claim-leaf";
@@ -33,6 +38,11 @@ impl TrieLeaf for ReceiptRecord {
 /// Returns the smallest b for which a share of 2^-b of `escrowed_fragment_count` is within `audit_budget`.
 pub fn compute_bucket_bit_count(escrowed_fragment_count: u64, audit_budget: u64) -> u8 {
     u128::from(escrowed_fragment_count.div_ceil(audit_budget)).next_power_of_two().ilog2() as u8
+}
+
+/// Returns the bucket's length for a key with `key_escrow`, if all keys of its epoch have `epoch_escrow`.
+pub(crate) fn compute_key_bit_count(key_escrow: u64, epoch_escrow: u64, audit_budget: u64) -> u8 {
+    compute_bucket_bit_count(epoch_escrow.min(key_escrow.saturating_mul(KEY_BUDGET_DIVISOR)), audit_budget)
 }
 
 /// The random selection for one settlement.
@@ -187,8 +197,25 @@ impl<V> AuditPlan<V> {
 #[derive(Debug)]
 pub(crate) struct VerifiedPart {
     pub part_count: usize,
-    /// The nullifiers of the opened leaves in the bucket.
-    pub nullifiers: Vec<Nullifier>,
+    pub bucket_leaves: Vec<VerifiedLeaf>,
+}
+
+/// What the payment of a leaf depends on.
+#[derive(Debug)]
+pub(crate) struct VerifiedLeaf {
+    pub token_id: TokenId,
+    /// Covers no signature, so that only the holder of the token can make it differ.
+    pub manifest_hash: [u8; 16],
+    pub fragment_index: u8,
+}
+
+impl From<&ReceiptRecord> for VerifiedLeaf {
+    fn from(record: &ReceiptRecord) -> Self {
+        let PublicManifest { token, epoch, group, receipt_hashes, private_hash, signature: _ } = &record.manifest;
+        let content = (epoch, group, receipt_hashes, private_hash);
+        let manifest_hash = compute_truncated_hash("gullwing/v1/audited-manifest", &content);
+        Self { token_id: token.compute_id(), manifest_hash, fragment_index: record.receipt.index }
+    }
 }
 
 impl AuditResponse {
@@ -211,10 +238,7 @@ impl AuditResponse {
         if !records.clone().all(|record| is_eligible(view, &relay, record)) {
             return Err(AuditFailure::IneligibleRelay);
         }
-        let nullifiers = records
-            .map(|record| (record.manifest.token.compute_id(), record.receipt.index))
-            .filter(|(token_id, _)| bucket.contains(&token_id.0))
-            .map(|(token_id, index)| compute_nullifier(&token_id, index));
-        Ok(VerifiedPart { part_count, nullifiers: nullifiers.collect() })
+        let bucket_leaves = records.map(VerifiedLeaf::from).filter(|leaf| bucket.contains(&leaf.token_id.0));
+        Ok(VerifiedPart { part_count, bucket_leaves: bucket_leaves.collect() })
     }
 }

@@ -15,10 +15,11 @@ use gullwing_protocol::token::TokenVerifier;
 use crate::executor::{Executor, map_items};
 use crate::rejection::{Rejection, require_condition};
 use crate::report::StateReport;
-use crate::state::State;
+use crate::rules::Rules;
+use crate::state::{State, migration};
 use crate::transaction::{Action, MAX_TRANSACTION_LENGTH, Transaction};
 
-const SNAPSHOT_FORMAT_VERSION: u32 = 1;
+const SNAPSHOT_FORMAT_VERSION: u32 = 2;
 
 /// The reason that a snapshot cannot be loaded.
 #[derive(Debug, thiserror::Error)]
@@ -27,7 +28,7 @@ pub enum SnapshotError {
     #[error("malformed ledger snapshot: {0}")]
     Malformed(#[from] io::Error),
     #[error(
-        "the ledger snapshot has format version {0}, but this release reads only version {SNAPSHOT_FORMAT_VERSION}"
+        "the ledger snapshot has format version {0}, but this release reads versions 1 to {SNAPSHOT_FORMAT_VERSION}"
     )]
     UnsupportedFormat(u32),
     #[error("the ledger snapshot belongs to network {0}")]
@@ -87,14 +88,26 @@ impl Ledger {
         self.state.check_action(transaction, self.view.parameters())
     }
 
-    /// Applies a finalized block, and returns each transaction's outcome. A transaction must be valid both
-    /// before the block and at its own position in it.
+    /// Applies a finalized block under [`Rules::CURRENT`], and returns each transaction's outcome. A transaction must
+    /// be valid both before the block and at its own position in it.
     pub fn apply_block(
         &mut self,
         timestamp: Timestamp,
         transactions: &[Transaction],
         executor: &dyn Executor,
     ) -> Vec<Result<(), Rejection>> {
+        self.apply_block_with_rules(Rules::CURRENT, timestamp, transactions, executor)
+    }
+
+    /// Like [`Self::apply_block`], for a block that names `rules`.
+    pub fn apply_block_with_rules(
+        &mut self,
+        rules: Rules,
+        timestamp: Timestamp,
+        transactions: &[Transaction],
+        executor: &dyn Executor,
+    ) -> Vec<Result<(), Rejection>> {
+        self.state.upgrade_rules(rules);
         let verdicts = map_items(executor, transactions, |transaction| {
             self.check_transaction(transaction).map(|()| match &transaction.action {
                 Action::Audit(response) => Some(response.verify(NodeId(transaction.signer), &self.view)),
@@ -149,13 +162,13 @@ impl Ledger {
         encode_value(&(SNAPSHOT_FORMAT_VERSION, self.view.network_id(), &self.state, self.view.directory()))
     }
 
-    /// Loads the result of [`Self::encode_snapshot`]. The caller has authenticated `bytes`.
+    /// Loads the result of any release's [`Self::encode_snapshot`]. The caller has authenticated `bytes`.
     pub fn decode_snapshot(genesis: &Genesis, mut bytes: &[u8]) -> Result<Self, SnapshotError> {
-        let format_version = u32::deserialize(&mut bytes)?;
-        if format_version != SNAPSHOT_FORMAT_VERSION {
-            return Err(SnapshotError::UnsupportedFormat(format_version));
-        }
-        let (network_id, state, directory) = borsh::from_slice(bytes)?;
+        let (network_id, state, directory) = match u32::deserialize(&mut bytes)? {
+            1 => migration::decode_version_1(genesis, bytes)?,
+            SNAPSHOT_FORMAT_VERSION => borsh::from_slice(bytes)?,
+            format_version => return Err(SnapshotError::UnsupportedFormat(format_version)),
+        };
         let initial = DirectoryView::from_genesis(genesis);
         if *initial.network_id() != network_id {
             return Err(SnapshotError::WrongNetwork(network_id));

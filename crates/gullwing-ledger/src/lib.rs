@@ -9,10 +9,12 @@ pub mod executor;
 mod ledger;
 mod rejection;
 pub mod report;
+mod rules;
 mod state;
 pub mod transaction;
 pub mod trie;
 
 pub use self::ledger::{Ledger, SnapshotError};
 pub use self::rejection::Rejection;
+pub use self::rules::Rules;
 pub use self::state::settlement::get_claim_opening;

@@ -1,6 +1,7 @@
 //! The reasons for which a transaction has no effect.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::address_prefix::MAX_RELAYS_PER_PREFIX;
 use gullwing_protocol::time::Epoch;
 
 use crate::transaction::MAX_TRANSACTION_LENGTH;
@@ -45,6 +46,26 @@ pub enum Rejection {
     ConflictingClaim,
     #[error("the audit response is not for this settlement's challenge and the relay's published claim")]
     WrongAuditSubject,
+    #[error("the action does not exist in the ledger's current version of the rules")]
+    UnsupportedAction,
+    #[error("a node's onion key cannot change")]
+    OnionKeyChanged,
+    #[error("the node has changed its address too often: the next change is accepted in {delay_s} s")]
+    TooManyAddressChanges { delay_s: u64 },
+    #[error("the operator has reached its limit of {limit} relays: retire one, or ask the validators to raise it")]
+    OperatorLimit { limit: u32 },
+    #[error("the address prefix {0} has reached its limit of {MAX_RELAYS_PER_PREFIX} relays")]
+    PrefixLimit(String),
+    #[error("the issuer key has escrow={escrow}, expected at least {token_cost}, the cost of one token")]
+    InsufficientEscrow { escrow: u64, token_cost: u64 },
+    #[error("the issuer is not admitted")]
+    UnknownIssuer,
+    #[error("the validators have suspended the issuer")]
+    IssuerSuspended,
+    #[error("the account has no relay and has received no grant")]
+    UnknownAccount,
+    #[error("the issuer's checkpoint has changed since the issuer read it")]
+    StaleCheckpoint,
 }
 
 /// Returns `rejection` unless `condition` holds.

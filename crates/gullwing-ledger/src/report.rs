@@ -13,6 +13,7 @@ use gullwing_protocol::token::IssuerKeyId;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{AuditFailure, Challenge};
+use crate::transaction::IssuerCheckpoint;
 use crate::trie::{Commitment, Key, KeyPrefix, Proof, ProofError, Trie, TrieBuilder, TrieLeaf};
 
 /// The stage of one issuer key's settlement.
@@ -77,7 +78,7 @@ pub enum ClaimState {
     },
     /// The key has settled.
     Paid {
-        /// The number of verified leaves in the bucket that no other passing claim has.
+        /// The number of verified leaves in the bucket that are paid for.
         unique_leaf_count: u32,
         /// The units paid to the operator.
         credit: u64,
@@ -155,6 +156,11 @@ pub struct IssuerReport {
     pub balance: u64,
     /// The lowest sequence that its next update may have.
     pub next_sequence: u64,
+    /// Whether the validators have suspended it.
+    pub is_suspended: bool,
+    /// The last checkpoint that it published.
+    #[serde(skip)]
+    pub checkpoint: Option<IssuerCheckpoint>,
 }
 
 /// The kind of holder of a balance.

@@ -4,13 +4,16 @@ mod accounts;
 mod actions;
 mod beacon;
 mod committee;
+mod decisions;
+mod limits;
+pub(crate) mod migration;
 mod payout;
 mod publication;
 mod registry;
 mod reporting;
 pub(crate) mod settlement;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::{IssuerIndex, NodeDescriptor};
@@ -22,10 +25,13 @@ use gullwing_protocol::token::IssuerKeyId;
 use self::accounts::Accounts;
 use self::beacon::BeaconRounds;
 use self::committee::Committee;
+use self::limits::Limits;
 use self::registry::Registry;
 use self::settlement::Settlement;
-use crate::audit::compute_bucket_bit_count;
+use crate::audit::{compute_bucket_bit_count, compute_key_bit_count};
 use crate::report::{ClaimState, Phase};
+use crate::rules::Rules;
+use crate::transaction::IssuerCheckpoint;
 
 /// One block takes at most an epoch divided by this from an open window. A longer gap between blocks is an outage
 /// of the validators, in which no relay could claim or answer.
@@ -43,6 +49,12 @@ pub(crate) struct State {
     next_sequences: BTreeMap<NodeId, u64>,
     pub beacon: BeaconRounds,
     settlements: BTreeMap<IssuerKeyId, Settlement>,
+    rules: Rules,
+    /// The keys whose audit opened under [`Rules::V1`], which recorded only the nullifier of each leaf.
+    version_1_audits: BTreeSet<IssuerKeyId>,
+    limits: Limits,
+    suspended_issuers: BTreeSet<IssuerIndex>,
+    issuer_checkpoints: BTreeMap<IssuerIndex, IssuerCheckpoint>,
 }
 
 impl State {
@@ -66,6 +78,11 @@ impl State {
             next_sequences: BTreeMap::new(),
             beacon: BeaconRounds::default(),
             settlements,
+            rules: Rules::V1,
+            version_1_audits: BTreeSet::new(),
+            limits: Limits::default(),
+            suspended_issuers: BTreeSet::new(),
+            issuer_checkpoints: BTreeMap::new(),
         }
     }
 
@@ -97,6 +114,7 @@ impl State {
             self.pay_claims(key_id, settlement, parameters);
         }
         self.close_claim_windows(parameters);
+        self.limits.expire_address_changes(self.timestamp);
         self.beacon.finish_block();
     }
 
@@ -109,9 +127,12 @@ impl State {
             }
         }
         for settlements in closing_by_epoch.into_values() {
-            let escrow = settlements.iter().map(|settlement| settlement.escrow).sum();
-            let bucket_bit_count = compute_bucket_bit_count(escrow, parameters.audit_budget);
+            let epoch_escrow = settlements.iter().map(|settlement| settlement.escrow).sum();
             for settlement in settlements {
+                let bucket_bit_count = match self.rules {
+                    Rules::V1 => compute_bucket_bit_count(epoch_escrow, parameters.audit_budget),
+                    Rules::V2 => compute_key_bit_count(settlement.escrow, epoch_escrow, parameters.audit_budget),
+                };
                 settlement.phase = Phase::AwaitingBeacon { round: self.beacon.request_round(), bucket_bit_count };
             }
         }
@@ -119,7 +140,9 @@ impl State {
 
     /// The rest of the escrow goes to the treasury: an issuer that got it back would gain by voiding receipts.
     fn pay_claims(&mut self, key_id: IssuerKeyId, mut settlement: Settlement, parameters: &Parameters) {
-        settlement.decide_claims(parameters);
+        let get_operator = |id: &NodeId| self.registry.relays.get(id).map(|relay| relay.operator);
+        settlement.decide_claims(self.rules, get_operator, parameters);
+        self.version_1_audits.remove(&key_id);
         self.accounts.treasury += settlement.escrow;
         for (id, relay) in &mut self.registry.relays {
             let Some(claim) = settlement.report_claim(key_id, id) else { continue };

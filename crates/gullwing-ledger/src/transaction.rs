@@ -23,6 +23,11 @@ define_bytes_type!(
     public TransactionId, 32
 );
 
+define_bytes_type!(
+    /// The number of tokens that an issuer has debited, encrypted so that only that issuer can read it.
+    public IssuerCheckpoint, 36
+);
+
 /// A change that needs a quorum of validators.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Decision {
@@ -34,6 +39,19 @@ pub enum Decision {
         account: AccountId,
         /// The number of units.
         amount: u64,
+    },
+    /// Makes relays refuse new fragments with an issuer's tokens. Stored fragments and receipts stay valid.
+    SuspendIssuer(NodeId),
+    /// Ends an issuer's suspension.
+    ResumeIssuer(NodeId),
+    /// Retires a relay without its consent. It can still claim.
+    EjectRelay(NodeId),
+    /// Sets the number of unretired relays from which an operator can register no more.
+    SetRelayLimit {
+        /// The operator.
+        operator: AccountId,
+        /// The limit.
+        relay_count: u32,
     },
 }
 
@@ -56,9 +74,9 @@ pub enum Action {
         /// The relay's signature of `node` and the operator.
         node_signature: Signature,
     },
-    /// A relay or issuer changes its address or onion key.
+    /// A relay or issuer changes its address.
     UpdateNode {
-        /// The new descriptor, with the signer's id.
+        /// The new descriptor, with the signer's id and onion key.
         node: NodeDescriptor,
         /// Greater than any sequence that the signer has used.
         sequence: u64,
@@ -102,6 +120,13 @@ pub enum Action {
     },
     /// A relay opens part of its claim.
     Audit(AuditResponse),
+    /// An issuer replaces the value by which it recognizes an old copy of its own files.
+    Checkpoint {
+        /// The value that the ledger must hold.
+        previous: Option<IssuerCheckpoint>,
+        /// The new value, which the issuer has not used before.
+        checkpoint: IssuerCheckpoint,
+    },
 }
 
 impl Action {

@@ -1,15 +1,18 @@
 //! The certified list of relays and issuers.
 
+mod settings;
 mod update;
 mod update_cache;
 mod view;
 
 use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::settings::{Mirror, NetworkSettings};
 pub use self::update_cache::UpdateCache;
 pub use self::view::{DirectoryError, DirectoryView, ListedIssuerKey};
 use crate::certificate::Statement;
@@ -195,7 +198,7 @@ pub struct IssuerEntry {
 }
 
 /// One version of the list of relays and issuers.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Directory {
     /// Zero at genesis, and increasing.
@@ -209,12 +212,34 @@ pub struct Directory {
     pub relays: Vec<RelayEntry>,
     /// Sorted by index.
     pub issuers: Vec<IssuerEntry>,
+    /// Absent from `network.toml`, because version 0 has the default.
+    #[serde(skip)]
+    pub settings: NetworkSettings,
 }
 
 impl Directory {
     /// Returns what the validators sign to certify this version.
     pub fn compute_statement(&self) -> Statement {
-        Statement::Directory { hash: compute_hash("gullwing/v1/directory", self) }
+        let hash = match self.settings == NetworkSettings::default() {
+            true => compute_hash("gullwing/v1/directory", &self.as_version_1()),
+            false => compute_hash("gullwing/v2/directory", self),
+        };
+        Statement::Directory { hash }
+    }
+
+    /// Returns the fields of format version 1, which the network id and earlier certificates cover.
+    fn as_version_1(&self) -> impl BorshSerialize {
+        (self.version, self.timestamp, self.history_start, &self.relays, &self.issuers)
+    }
+
+    pub(crate) fn write_version_1(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        BorshSerialize::serialize(&self.as_version_1(), writer)
+    }
+
+    /// Decodes format version 1, which has no settings.
+    pub fn read_version_1(reader: &mut impl io::Read) -> io::Result<Self> {
+        let (version, timestamp, history_start, relays, issuers) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { version, timestamp, history_start, relays, issuers, settings: NetworkSettings::default() })
     }
 
     /// Returns the relay with `index`.

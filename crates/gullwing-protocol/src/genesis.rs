@@ -135,6 +135,7 @@ pub struct Genesis {
     /// The initial accounts.
     pub balances: Vec<GenesisBalance>,
     /// Directory version 0, whose relays are a new client's bootstrap relays.
+    #[borsh(serialize_with = "Directory::write_version_1", deserialize_with = "Directory::read_version_1")]
     pub directory: Directory,
 }
 

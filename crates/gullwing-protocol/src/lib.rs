@@ -2,6 +2,7 @@
 //!
 //! `docs/protocol.md` specifies every byte that this crate produces. Structures are encoded with Borsh.
 
+pub mod address_prefix;
 mod blinding;
 pub mod bytes_type;
 pub mod certificate;

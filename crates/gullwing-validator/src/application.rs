@@ -8,8 +8,8 @@ use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gullwing_consensus::{Application, MAX_PAYLOAD_LENGTH};
-use gullwing_ledger::Ledger;
 use gullwing_ledger::transaction::Transaction;
+use gullwing_ledger::{Ledger, Rules};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::time::Timestamp;
 use tokio::time::{Instant, sleep, timeout};
@@ -28,15 +28,23 @@ const CLOCK_READ_COUNT: u32 = 20;
 const MAX_CLOCK_LEAD: Duration = Duration::from_secs(5);
 /// Bounds the signature checks that a faulty leader can cause with one block.
 const MAX_TRANSACTION_COUNT: usize = 2048;
-/// Leaves room for the timestamp and the length prefixes.
+/// Leaves room for the timestamp, the rules and the length prefixes.
 const MAX_TRANSACTIONS_LENGTH: usize =
-    MAX_PAYLOAD_LENGTH - size_of::<u64>() - (MAX_TRANSACTION_COUNT + 1) * size_of::<u32>();
+    MAX_PAYLOAD_LENGTH - size_of::<u64>() - size_of::<Rules>() - (MAX_TRANSACTION_COUNT + 1) * size_of::<u32>();
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Payload {
     timestamp: Timestamp,
     /// One that is malformed or invalid has no effect.
     transactions: Vec<Bytes>,
+    #[borsh(deserialize_with = "read_rules")]
+    rules: Rules,
+}
+
+/// A payload of [`Rules::V1`] ends after its transactions.
+fn read_rules(reader: &mut impl io::Read) -> io::Result<Rules> {
+    let mut bytes = Vec::new();
+    if reader.read_to_end(&mut bytes)? == 0 { Ok(Rules::V1) } else { borsh::from_slice(&bytes) }
 }
 
 impl Payload {
@@ -87,11 +95,12 @@ impl Application for Service {
             length += bytes.len();
             length <= MAX_TRANSACTIONS_LENGTH
         });
-        encode_value(&Payload { timestamp: parent_timestamp.max(self.inputs.clock.now()), transactions }).into()
+        let timestamp = parent_timestamp.max(self.inputs.clock.now());
+        encode_value(&Payload { timestamp, transactions, rules: Rules::CURRENT }).into()
     }
 
     async fn verify_payload(&self, parent: &Bytes, payload: &Bytes) -> bool {
-        let Ok(Payload { timestamp, transactions }) = borsh::from_slice(payload) else { return false };
+        let Ok(Payload { timestamp, transactions, .. }) = borsh::from_slice(payload) else { return false };
         let grace = self.inputs.genesis.parameters.calendar.grace();
         let wait_for_clock = async {
             while !is_timestamp_valid(timestamp, Payload::read_timestamp(parent), self.inputs.clock.now(), grace) {
@@ -106,13 +115,13 @@ impl Application for Service {
     }
 
     async fn apply_block(&self, height: u64, payload: &Bytes) {
-        let Payload { timestamp, transactions } = Payload::decode_verified(payload);
+        let Payload { timestamp, transactions, rules } = Payload::decode_verified(payload);
         let decode_transaction = |bytes: &Bytes| Some((compute_entry_id(bytes), borsh::from_slice(bytes).ok()?));
         let (ids, transactions): (Vec<_>, Vec<Transaction>) =
             transactions.iter().filter_map(decode_transaction).unzip();
 
         let mut ledger = self.ledger.write().await;
-        let results = ledger.apply_block(timestamp, &transactions, &*self.inputs.executor);
+        let results = ledger.apply_block_with_rules(rules, timestamp, &transactions, &*self.inputs.executor);
         let ledger = ledger.downgrade();
         let mut mempool = self.mempool.lock();
         // Reversed, so that a transaction that the block repeats keeps its first result.

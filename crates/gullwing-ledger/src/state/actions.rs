@@ -12,11 +12,12 @@ use super::settlement::{Claim, Settlement};
 use crate::audit::{AuditFailure, VerifiedPart};
 use crate::rejection::{Rejection, require_condition};
 use crate::report::Phase;
-use crate::transaction::{Action, Decision, Transaction};
+use crate::rules::Rules;
+use crate::transaction::{Action, Transaction};
 
 /// How many epochs ahead an issuer may publish a key. Each key adds 260 bytes to the directory.
 const MAX_KEY_LEAD_EPOCHS: u32 = 16;
-const CHECKED: &str = "the transaction passed its check";
+pub(super) const CHECKED: &str = "the transaction passed its check";
 
 fn check_address(node: &NodeDescriptor) -> Result<(), Rejection> {
     validate_address(&node.address).map_err(|error| Rejection::InvalidAddress(error.to_string()))
@@ -26,14 +27,10 @@ impl State {
     /// Performs every check of `transaction` that needs no cryptography.
     pub(crate) fn check_action(&self, transaction: &Transaction, parameters: &Parameters) -> Result<(), Rejection> {
         let signer = NodeId(transaction.signer);
+        require_condition(self.rules.supports_action(&transaction.action), Rejection::UnsupportedAction)?;
         match &transaction.action {
             Action::RegisterRelay { node, .. } => self.check_registration(AccountId(signer.0), node, parameters),
-            Action::UpdateNode { node, sequence } => {
-                let is_registered = self.registry.relays.contains_key(&signer) || self.find_issuer(&signer).is_some();
-                require_condition(is_registered && node.id == signer, Rejection::Unauthorized)?;
-                check_address(node)?;
-                self.check_sequence(&signer, *sequence)
-            }
+            Action::UpdateNode { node, sequence } => self.check_update(&signer, node, *sequence),
             Action::RetireRelay { relay: id } => {
                 let relay = self.registry.relays.get(id).ok_or(Rejection::UnknownRelay)?;
                 require_condition(signer == *id || signer.0 == relay.operator.0, Rejection::Unauthorized)?;
@@ -45,10 +42,7 @@ impl State {
             }
             Action::Vote(proposal) => {
                 self.committee.check_vote(&signer, proposal)?;
-                match &proposal.decision {
-                    Decision::AdmitIssuer(node) => self.check_new_node(node),
-                    Decision::Grant { amount, .. } => require_balance(self.accounts.treasury, *amount),
-                }
+                self.check_decision(&proposal.decision)
             }
             Action::Beacon { round, .. } => self.beacon.check_round(*round),
             Action::FundKey { key, total_escrow, .. } => self.check_funding(&signer, key, *total_escrow, parameters),
@@ -57,10 +51,15 @@ impl State {
                 self.get_settlement(key_id)?.check_claim(&signer, root)
             }
             Action::Audit(response) => self.get_settlement(&response.key_id)?.check_response(&signer, response),
+            Action::Checkpoint { previous, checkpoint } => {
+                let current = self.issuer_checkpoints.get(&self.find_issuer(&signer).ok_or(Rejection::Unauthorized)?);
+                require_condition(current != Some(checkpoint), Rejection::AlreadyApplied)?;
+                require_condition(current == previous.as_ref(), Rejection::StaleCheckpoint)
+            }
         }
     }
 
-    fn find_issuer(&self, id: &NodeId) -> Option<IssuerIndex> {
+    pub(super) fn find_issuer(&self, id: &NodeId) -> Option<IssuerIndex> {
         self.issuers.iter().find(|(_, node)| node.id == *id).map(|(index, _)| *index)
     }
 
@@ -76,7 +75,7 @@ impl State {
         )
     }
 
-    fn check_new_node(&self, node: &NodeDescriptor) -> Result<(), Rejection> {
+    pub(super) fn check_new_node(&self, node: &NodeDescriptor) -> Result<(), Rejection> {
         let id = &node.id;
         let is_used =
             self.registry.is_id_used(id) || self.find_issuer(id).is_some() || self.committee.find_index(id).is_some();
@@ -94,7 +93,22 @@ impl State {
         let is_repeated = existing.is_some_and(|relay| relay.operator == operator && relay.retired_at.is_none());
         require_condition(!is_repeated, Rejection::AlreadyApplied)?;
         self.check_new_node(node)?;
+        if self.rules >= Rules::V2 {
+            self.limits.check_registration(&self.registry, operator, node)?;
+        }
         require_balance(self.accounts.get_balance(operator), parameters.relay_bond)
+    }
+
+    fn check_update(&self, signer: &NodeId, node: &NodeDescriptor, sequence: u64) -> Result<(), Rejection> {
+        let relay_node = self.registry.relays.get(signer).map(|relay| &relay.node);
+        let current = relay_node.or_else(|| self.issuers.values().find(|issuer| issuer.id == *signer));
+        let current = current.filter(|_| node.id == *signer).ok_or(Rejection::Unauthorized)?;
+        check_address(node)?;
+        self.check_sequence(signer, sequence)?;
+        if self.rules >= Rules::V2 {
+            self.limits.check_update(&self.registry, current, node, self.timestamp)?;
+        }
+        Ok(())
     }
 
     fn check_funding(
@@ -105,9 +119,13 @@ impl State {
         parameters: &Parameters,
     ) -> Result<(), Rejection> {
         let issuer = self.find_issuer(signer).ok_or(Rejection::Unauthorized)?;
+        require_condition(!self.suspended_issuers.contains(&issuer), Rejection::IssuerSuspended)?;
         let balance = self.accounts.get_balance(AccountId(signer.0));
         let Some(settlement) = self.settlements.get(&key.compute_id()) else {
             self.check_new_key(issuer, key, parameters)?;
+            let token_cost = parameters.coding.fragment_count.into();
+            let is_funded = total_escrow >= token_cost || self.rules == Rules::V1;
+            require_condition(is_funded, Rejection::InsufficientEscrow { escrow: total_escrow, token_cost })?;
             return require_balance(balance, total_escrow);
         };
         require_condition(settlement.issuer == issuer, Rejection::Unauthorized)?;
@@ -147,6 +165,9 @@ impl State {
                 let relay_node = self.registry.relays.get_mut(&signer).map(|relay| &mut relay.node);
                 let issuer_node = self.issuers.values_mut().find(|issuer| issuer.id == signer);
                 relay_node.or(issuer_node).expect(CHECKED).clone_from(node);
+                if self.rules >= Rules::V2 {
+                    self.limits.record_address_change(signer, self.timestamp + parameters.calendar.epoch_duration());
+                }
             }
             Action::RetireRelay { relay } => {
                 self.registry.relays.get_mut(relay).expect(CHECKED).retired_at = Some(self.timestamp);
@@ -178,20 +199,11 @@ impl State {
             }
             Action::Audit(response) => {
                 let settlement = self.settlements.get_mut(&response.key_id).expect(CHECKED);
-                settlement.record_response(&signer, response.part_index, verdict.expect(CHECKED));
+                let rules = if self.version_1_audits.contains(&response.key_id) { Rules::V1 } else { self.rules };
+                settlement.record_response(&signer, response.part_index, verdict.expect(CHECKED), rules);
             }
-        }
-    }
-
-    fn apply_decision(&mut self, decision: &Decision) {
-        match decision {
-            Decision::AdmitIssuer(node) => {
-                let index = IssuerIndex(self.issuers.keys().last().map_or(0, |index| index.0 + 1));
-                self.issuers.insert(index, node.clone());
-            }
-            Decision::Grant { account, amount } => {
-                self.accounts.treasury -= amount;
-                self.accounts.add_units(*account, *amount);
+            Action::Checkpoint { checkpoint, .. } => {
+                self.issuer_checkpoints.insert(self.find_issuer(&signer).expect(CHECKED), *checkpoint);
             }
         }
     }

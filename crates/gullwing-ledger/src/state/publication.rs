@@ -1,10 +1,12 @@
 //! The making of directory versions.
 
-use gullwing_protocol::directory::{Directory, IssuerEntry};
+use gullwing_protocol::directory::{Directory, IssuerEntry, NetworkSettings};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::placement::get_history_start;
 
 use super::State;
+use super::settlement::Settlement;
+use crate::rules::Rules;
 
 /// A change of relays, issuers or keys is published after the directory interval divided by this, so that repair
 /// starts soon after a departure.
@@ -18,8 +20,10 @@ impl State {
         if age_ms < MIN_INTERVAL_MS.max(parameters.directory_interval_ms / EARLY_PUBLICATION_DIVISOR) {
             return None;
         }
-        let issuers = self.list_issuer_entries(current);
+        let issuers = self.list_issuer_entries(current, parameters);
+        let settings = self.build_settings(&current.settings);
         let is_due = age_ms >= parameters.directory_interval_ms
+            || settings.updated_at == self.timestamp
             || issuers.iter().any(|issuer| issuer.updated_at == self.timestamp)
             || self.registry.has_unpublished_change(current, self.timestamp, parameters);
         if !is_due {
@@ -33,6 +37,7 @@ impl State {
             history_start: get_history_start(parameters, oldest_epoch).min(self.timestamp),
             relays: current.relays.clone(),
             issuers,
+            settings,
         };
         self.registry.update_directory(&mut directory, parameters);
         directory.prune_history();
@@ -42,11 +47,26 @@ impl State {
         Some(directory)
     }
 
-    fn list_issuer_entries(&self, current: &Directory) -> Vec<IssuerEntry> {
+    fn build_settings(&self, current: &NetworkSettings) -> NetworkSettings {
+        let mut settings = NetworkSettings { suspended_issuers: self.suspended_issuers.clone(), ..current.clone() };
+        if settings != *current {
+            settings.updated_at = self.timestamp;
+        }
+        settings
+    }
+
+    fn list_issuer_entries(&self, current: &Directory, parameters: &Parameters) -> Vec<IssuerEntry> {
+        // Relays accept the tokens of every listed key. A claimed key stays listed, because its audit needs it.
+        let is_listed = |settlement: &&Settlement| {
+            settlement.escrow >= parameters.coding.fragment_count.into()
+                || !settlement.claims.is_empty()
+                || self.rules == Rules::V1
+        };
         let mut entries = Vec::new();
         for (&index, node) in &self.issuers {
             let settlements = self.settlements.values().filter(|settlement| settlement.issuer == index);
-            let mut keys: Vec<_> = settlements.clone().map(|settlement| settlement.key.clone()).collect();
+            let mut keys: Vec<_> =
+                settlements.clone().filter(is_listed).map(|settlement| settlement.key.clone()).collect();
             keys.sort_by_key(|key| key.epoch);
             let unchanged = current.get_issuer(index).filter(|entry| entry.node == *node && entry.keys == keys);
             let updated_at = unchanged.map_or(self.timestamp, |entry| entry.updated_at);

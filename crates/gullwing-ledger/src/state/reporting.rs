@@ -18,6 +18,8 @@ impl State {
             node: node.clone(),
             balance: self.accounts.get_balance(AccountId(node.id.0)),
             next_sequence: self.get_next_sequence(&node.id),
+            is_suspended: self.suspended_issuers.contains(&index),
+            checkpoint: self.issuer_checkpoints.get(&index).copied(),
         });
         let summary = StateSummary {
             height: self.height,

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::IssuerIndex;
 use gullwing_protocol::genesis::{GroupSignature, Parameters};
-use gullwing_protocol::receipt::Nullifier;
-use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::{IssuerKey, IssuerKeyId};
 
-use super::payout::{Entitlement, compute_credits};
+use super::payout::{Entitlement, LeafDigest, compute_credits, count_payable_leaves};
 use crate::audit::{AuditFailure, AuditResponse, Challenge, VerifiedPart};
 use crate::rejection::{Rejection, require_condition};
 use crate::report::{ClaimReport, ClaimState, Phase};
+use crate::rules::Rules;
 use crate::trie::Commitment;
 
 /// Returns the time at which the claim window of a key with `key_epoch` opens: when the last fragment that one of
@@ -27,8 +27,8 @@ pub fn get_claim_opening(parameters: &Parameters, key_epoch: Epoch) -> Timestamp
 pub(crate) struct Claim {
     root: Commitment,
     state: ClaimState,
-    /// The bucket's nullifiers, by the index of the verified response. Shared, so that a ledger is cheap to clone.
-    parts: BTreeMap<u32, Arc<[Nullifier]>>,
+    /// The bucket's leaves, by the index of the verified response. Shared, so that a ledger is cheap to clone.
+    parts: BTreeMap<u32, Arc<[LeafDigest]>>,
 }
 
 impl Claim {
@@ -36,7 +36,7 @@ impl Claim {
         Self { root, state: ClaimState::Published, parts: BTreeMap::new() }
     }
 
-    fn list_nullifiers(&self) -> impl Iterator<Item = &Nullifier> {
+    fn list_leaves(&self) -> impl Iterator<Item = &LeafDigest> {
         self.parts.values().flat_map(|part| part.iter())
     }
 
@@ -45,12 +45,12 @@ impl Claim {
         self.parts.clear();
     }
 
-    fn record_part(&mut self, part_index: u32, verdict: Result<VerifiedPart, AuditFailure>) {
+    fn record_part(&mut self, part_index: u32, verdict: Result<VerifiedPart, AuditFailure>, rules: Rules) {
         match verdict {
-            Ok(VerifiedPart { part_count, nullifiers }) => {
-                self.parts.insert(part_index, nullifiers.into());
+            Ok(VerifiedPart { part_count, bucket_leaves }) => {
+                self.parts.insert(part_index, bucket_leaves.iter().map(|leaf| LeafDigest::new(leaf, rules)).collect());
                 if self.parts.len() == part_count {
-                    self.state = ClaimState::Passed { bucket_leaf_count: self.list_nullifiers().count() as u32 };
+                    self.state = ClaimState::Passed { bucket_leaf_count: self.list_leaves().count() as u32 };
                 }
             }
             Err(reason) => self.record_failure(reason),
@@ -97,9 +97,13 @@ impl Settlement {
         relay: &NodeId,
         part_index: u32,
         verdict: Result<VerifiedPart, AuditFailure>,
+        rules: Rules,
     ) {
         self.has_new_response = true;
-        self.claims.get_mut(relay).expect("the response's check found the claim").record_part(part_index, verdict);
+        self.claims
+            .get_mut(relay)
+            .expect("the response's check found the claim")
+            .record_part(part_index, verdict, rules);
     }
 
     /// Opens the audit window if this settlement awaits `beacon_round`.
@@ -143,24 +147,26 @@ impl Settlement {
     }
 
     /// Moves every claim to its final state, `Failed` or `Paid`.
-    pub(crate) fn decide_claims(&mut self, parameters: &Parameters) {
+    pub(crate) fn decide_claims(
+        &mut self,
+        rules: Rules,
+        get_operator: impl Fn(&NodeId) -> Option<AccountId>,
+        parameters: &Parameters,
+    ) {
         let Phase::Auditing { challenge, .. } = self.phase else { return };
         for claim in self.claims.values_mut().filter(|claim| claim.state == ClaimState::Published) {
             claim.record_failure(AuditFailure::MissingResponse);
         }
-        let mut nullifiers: Vec<_> = self.claims.values().flat_map(Claim::list_nullifiers).copied().collect();
-        nullifiers.sort_unstable();
-        let duplicates: Vec<_> = nullifiers.chunk_by(Nullifier::eq).filter_map(|copies| copies.get(1)).collect();
-        let passed_claims: Vec<_> =
-            self.claims.values_mut().filter(|claim| matches!(claim.state, ClaimState::Passed { .. })).collect();
-        let build_entitlement = |claim: &&mut Claim| Entitlement {
-            leaf_count: claim.root.leaf_count,
-            unique_leaf_count: claim
-                .list_nullifiers()
-                .filter(|nullifier| duplicates.binary_search(nullifier).is_err())
-                .count() as u32,
+        let (relays, passed_claims): (Vec<_>, Vec<_>) =
+            self.claims.iter_mut().filter(|(_, claim)| matches!(claim.state, ClaimState::Passed { .. })).unzip();
+        let leaves = passed_claims.iter().map(|claim| claim.list_leaves());
+        let operators: Vec<_> = relays.into_iter().map(get_operator).collect();
+        let build_entitlement = |(claim, unique_leaf_count): (&&mut Claim, u32)| Entitlement {
+            max_credit: (rules == Rules::V1).then_some(claim.root.leaf_count),
+            unique_leaf_count,
         };
-        let entitlements: Vec<_> = passed_claims.iter().map(build_entitlement).collect();
+        let entitlements: Vec<_> =
+            passed_claims.iter().zip(count_payable_leaves(leaves, &operators)).map(build_entitlement).collect();
         let credits = compute_credits(&entitlements, self.escrow, &challenge, parameters.payout_percent);
         for ((claim, entitlement), credit) in passed_claims.into_iter().zip(entitlements).zip(credits) {
             claim.state = ClaimState::Paid { unique_leaf_count: entitlement.unique_leaf_count, credit };

@@ -5,11 +5,12 @@ use std::sync::LazyLock;
 
 use gullwing_ledger::Rejection;
 use gullwing_ledger::audit::{AuditFailure, AuditResponse, Challenge};
-use gullwing_ledger::report::ClaimState;
-use gullwing_ledger::transaction::Action;
+use gullwing_ledger::report::{ClaimState, Phase};
+use gullwing_ledger::transaction::{Action, Decision};
 use gullwing_ledger::trie::{Commitment, Proof, ProofError, ProofNode, SubtreeHash, TrieLeaf as _, get_key_bit};
+use gullwing_protocol::token_signer::TokenSigner;
 
-use crate::network::{Party, SIGNERS};
+use crate::network::{EPOCH, MINUTE, Party, SIGNERS, TREASURY, build_plan};
 use crate::receipts::{
     Claimant, Delivery, Leaf, Settlement, create_deliveries, get_storage_operator, get_storage_relay,
 };
@@ -32,10 +33,10 @@ fn count_bucket_leaves(leaves: &[Leaf], challenge: &Challenge) -> u32 {
 
 /// Checks that `state` pays for exactly the leaves of `paid_leaves` in the bucket.
 #[track_caller]
-fn assert_paid_for(state: ClaimState, paid_leaves: &[Leaf], leaf_count: usize, challenge: &Challenge) {
+fn assert_paid_for(state: ClaimState, paid_leaves: &[Leaf], challenge: &Challenge) {
     let ClaimState::Paid { unique_leaf_count, credit } = state else { panic!("expected a payment, got {state:?}") };
     assert_eq!(unique_leaf_count, count_bucket_leaves(paid_leaves, challenge));
-    let expected_credit = (0.9 * f64::from(unique_leaf_count << challenge.bucket_bit_count)).min(leaf_count as f64);
+    let expected_credit = 0.9 * f64::from(unique_leaf_count << challenge.bucket_bit_count);
     assert!((credit as f64 - expected_credit).abs() < 0.99, "credit={credit}, expected {expected_credit}");
 }
 
@@ -60,14 +61,9 @@ fn assert_padding_earns_nothing(padding: Leaf, reason: AuditFailure) {
             assert_eq!(settlement.query_claim(RELAY), ClaimState::Failed { reason });
             assert_eq!(settlement.network.sum_balances([get_storage_operator(0)]), 0);
         } else {
-            assert_paid_for(
-                settlement.query_claim(RELAY),
-                &claimant.leaves[..HONEST_COUNT],
-                HONEST_COUNT + 1,
-                &challenge,
-            );
+            assert_paid_for(settlement.query_claim(RELAY), &claimant.leaves[..HONEST_COUNT], &challenge);
         }
-        assert_paid_for(settlement.query_claim(OTHER_RELAY), &honest_claimant.leaves, HONEST_COUNT, &challenge);
+        assert_paid_for(settlement.query_claim(OTHER_RELAY), &honest_claimant.leaves, &challenge);
         sampled_count += usize::from(is_sampled);
     }
     assert!(sampled_count > 0);
@@ -193,7 +189,7 @@ fn fails_a_missing_answer_without_voiding_the_receipts_of_others() {
         settlement.answer_audit(&claimants[1], challenge);
         settlement.close_window();
         assert_eq!(settlement.query_claim(RELAY), ClaimState::Failed { reason: AuditFailure::MissingResponse });
-        assert_paid_for(settlement.query_claim(OTHER_RELAY), &claimants[1].leaves, HONEST_COUNT, &challenge);
+        assert_paid_for(settlement.query_claim(OTHER_RELAY), &claimants[1].leaves, &challenge);
     }
 }
 
@@ -223,9 +219,62 @@ fn pays_nobody_for_a_fragment_in_two_claims_and_fails_neither() {
         let claimants = [build_honest_claimant(RELAY, 0), Claimant::new(OTHER_RELAY, &DELIVERIES[40..], 0)];
         let mut settlement = Settlement::new(ESCROW, bucket_bit_count, 0);
         let challenge = settlement.settle_claims(&claimants);
-        assert_paid_for(settlement.query_claim(RELAY), &claimants[0].leaves[..40], HONEST_COUNT, &challenge);
-        assert_paid_for(settlement.query_claim(OTHER_RELAY), &claimants[1].leaves[60..], 61, &challenge);
+        assert_paid_for(settlement.query_claim(RELAY), &claimants[0].leaves[..40], &challenge);
+        assert_paid_for(settlement.query_claim(OTHER_RELAY), &claimants[1].leaves[60..], &challenge);
     }
+}
+
+#[test]
+fn pays_nobody_for_a_token_with_two_manifests_and_fails_no_claim() {
+    for bucket_bit_count in [0, 3] {
+        let mut claimants = [build_honest_claimant(RELAY, 0), Claimant::new(OTHER_RELAY, &DELIVERIES[40..], 1)];
+        claimants[1].leaves.extend(Claimant::new(OTHER_RELAY, &create_deliveries(40, 1), 1).leaves);
+        let mut settlement = Settlement::new(ESCROW, bucket_bit_count, 0);
+        let challenge = settlement.settle_claims(&claimants);
+        assert_paid_for(settlement.query_claim(RELAY), &claimants[0].leaves[40..], &challenge);
+        assert_paid_for(settlement.query_claim(OTHER_RELAY), &claimants[1].leaves[..61], &challenge);
+    }
+}
+
+#[test]
+fn pays_an_operator_for_one_leaf_of_each_token() {
+    let mut plan = build_plan(90);
+    plan.parameters.preference_list_length = 30;
+    let operator = get_storage_operator(0);
+    plan.relays[86..].iter_mut().for_each(|relay| relay.operator = operator.derive_account());
+    let relays = [RELAY, Party::Relay(86), Party::Relay(87), Party::Relay(88), Party::Relay(89)];
+    let mut settlement = Settlement::from_plan(plan, 500);
+    // Each of the five is alone active for a minute of the epoch, which makes it a member of the group.
+    settlement.network.advance_time(2 * EPOCH);
+    for active_relay in relays {
+        settlement.network.attest_relays(0..4, &relays.map(|relay| (relay.derive_id(), relay == active_relay)));
+        settlement.network.advance_time(MINUTE);
+    }
+    let claimants: Vec<_> =
+        relays.into_iter().zip(0..).map(|(relay, index)| build_honest_claimant(relay, index)).collect();
+    settlement.settle_claims(&claimants);
+    assert!(relays.iter().all(|relay| matches!(settlement.query_claim(*relay), ClaimState::Paid { .. })));
+    assert_eq!(settlement.network.sum_balances([operator]), 90);
+}
+
+#[test]
+fn pays_a_small_key_in_full_while_a_large_key_of_its_epoch_is_sampled() {
+    let (mut settlement, large_issuer) = (Settlement::from_plan(build_plan(24), 500), Party::Issuer(1));
+    let network = &mut settlement.network;
+    network.approve_decision(Decision::AdmitIssuer(large_issuer.describe_node()));
+    network.approve_decision(Decision::Grant { account: large_issuer.derive_account(), amount: TREASURY });
+    let large_signer = TokenSigner::generate(settlement.key.epoch);
+    network.fund_key(large_issuer, &large_signer, TREASURY).unwrap();
+    let claimant = build_honest_claimant(RELAY, 0);
+    settlement.open_claim_window();
+    let claim = Action::Claim { key_id: large_signer.public_key().compute_id(), root: claimant.build_trie().root() };
+    settlement.network.apply_action(OTHER_RELAY, claim).unwrap();
+    settlement.settle_claims(&[claimant]);
+    assert_eq!(settlement.query_claim(RELAY), ClaimState::Paid { unique_leaf_count: 100, credit: 90 });
+    settlement.key_id = large_signer.public_key().compute_id();
+    assert!(
+        matches!(settlement.query_phase(), Some(Phase::Auditing { challenge, .. }) if challenge.bucket_bit_count == 9)
+    );
 }
 
 #[test]

@@ -117,8 +117,8 @@ fn opens_only_a_certified_file_of_its_own_network() {
         Err(DirectoryError::Certificate(_))
     ));
     assert!(matches!(DirectoryView::decode_file(&network.genesis, b"text"), Err(DirectoryError::NotDirectoryFile)));
-    file[8] = 2;
-    assert!(matches!(DirectoryView::decode_file(&network.genesis, &file), Err(DirectoryError::UnsupportedFormat(2))));
+    file[8] = 3;
+    assert!(matches!(DirectoryView::decode_file(&network.genesis, &file), Err(DirectoryError::UnsupportedFormat(3))));
 }
 
 #[test]

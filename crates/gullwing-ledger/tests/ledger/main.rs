@@ -4,6 +4,8 @@ mod audit;
 mod coalition;
 mod directory;
 mod formats;
+mod limits;
+mod migration;
 mod network;
 mod placement;
 mod receipts;

@@ -97,7 +97,7 @@ fn lists_the_funded_keys_of_admitted_issuers_only() {
     assert_eq!(network.fund_key(issuer, &SIGNERS[0], 1), Err(Rejection::Unauthorized));
     let mut fund_invalid_key = |epoch| {
         let (key, possession_proof) = (IssuerKey { epoch, modulus: Modulus([0; _]) }, PossessionProof([0; _]).into());
-        network.apply_action(issuer, Action::FundKey { key, possession_proof, total_escrow: 1 })
+        network.apply_action(issuer, Action::FundKey { key, possession_proof, total_escrow: 5 })
     };
     assert_eq!(fund_invalid_key(Epoch(3)), Err(Rejection::KeyEpochInUse { epoch: Epoch(3) }));
     assert_eq!(fund_invalid_key(Epoch(4)), Err(Rejection::InvalidIssuerKey));
@@ -111,7 +111,8 @@ fn lists_the_funded_keys_of_admitted_issuers_only() {
 fn refuses_a_key_that_another_issuer_copies_from_a_pending_transaction() {
     let (mut network, owner, other_issuer) = (Network::new(build_plan(24)), Party::Issuer(0), Party::Issuer(1));
     network.approve_decision(Decision::AdmitIssuer(other_issuer.describe_node()));
-    let funding = Action::build_funding(&TokenSigner::generate(Epoch(3)), &owner.derive_id(), 0);
+    network.approve_decision(Decision::Grant { account: other_issuer.derive_account(), amount: 5 });
+    let funding = Action::build_funding(&TokenSigner::generate(Epoch(3)), &owner.derive_id(), 5);
     assert_eq!(network.apply_action(other_issuer, funding.clone()), Err(Rejection::InvalidSignature));
     assert_eq!(network.apply_action(owner, funding), Ok(()));
 }

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{CertifiedDirectory, Directory, DirectoryError, IssuerEntry, IssuerIndex, RelayEntry, RelayIndex};
+use super::{
+    CertifiedDirectory, Directory, DirectoryError, IssuerEntry, IssuerIndex, NetworkSettings, RelayEntry, RelayIndex,
+};
 use crate::genesis::GroupSignature;
 use crate::time::Timestamp;
 
@@ -30,6 +32,8 @@ pub(super) struct DirectoryUpdate {
     activity_changes: BTreeMap<Timestamp, Vec<RelayIndex>>,
     /// One per listed issuer.
     issuers: Vec<IssuerUpdate>,
+    /// `None` if they are those of the base.
+    settings: Option<NetworkSettings>,
     signature: GroupSignature,
 }
 
@@ -54,8 +58,9 @@ impl DirectoryUpdate {
             false => IssuerUpdate::Escrow(issuer.index, issuer.escrow),
         };
         let issuers = directory.issuers.iter().map(describe_issuer).collect();
+        let settings = is_new(directory.settings.updated_at).then(|| directory.settings.clone());
         let Directory { version, timestamp, history_start, .. } = *directory;
-        Self { version, timestamp, history_start, since, relays, activity_changes, issuers, signature }
+        Self { version, timestamp, history_start, since, relays, activity_changes, issuers, settings, signature }
     }
 
     pub(super) fn apply_to(self, base: &Directory) -> Result<CertifiedDirectory, DirectoryError> {
@@ -82,6 +87,7 @@ impl DirectoryUpdate {
             history_start: self.history_start,
             relays: relays.into_values().collect(),
             issuers: issuers.ok_or(DirectoryError::WrongBase)?,
+            settings: self.settings.unwrap_or_else(|| base.settings.clone()),
         };
         directory.prune_history();
         Ok(CertifiedDirectory { directory, signature: self.signature })

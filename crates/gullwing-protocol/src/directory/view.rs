@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::{fmt, io};
 
+use borsh::BorshDeserialize as _;
+
 use super::update::DirectoryUpdate;
 use super::{
-    CertifiedDirectory, Directory, IssuerEntry, IssuerIndex, OperatorClass, PlacementGroup, RelayEntry, RelayIndex,
+    CertifiedDirectory, Directory, IssuerEntry, IssuerIndex, Mirror, OperatorClass, PlacementGroup, RelayEntry,
+    RelayIndex,
 };
 use crate::certificate::CertificateError;
-use crate::genesis::{Genesis, GroupKey, GroupSignature, NetworkId, Parameters};
+use crate::genesis::{Genesis, GroupKey, GroupSignature, NetworkId, Parameters, ValidatorEntry};
 use crate::hash::encode_value;
 use crate::placement::{Placement, PlacementCache};
 use crate::signature::NodeId;
@@ -17,7 +20,7 @@ use crate::time::{Epoch, Timestamp};
 use crate::token::{IssuerKey, IssuerKeyId, TokenVerifier};
 
 const FILE_MAGIC: [u8; 8] = *b"GWDIRECT";
-const FILE_FORMAT_VERSION: u32 = 1;
+const FILE_FORMAT_VERSION: u32 = 2;
 
 /// The reason that a directory update or file was not accepted.
 #[derive(Debug, thiserror::Error)]
@@ -27,7 +30,7 @@ pub enum DirectoryError {
     Malformed(#[from] io::Error),
     #[error("not a Gullwing directory file")]
     NotDirectoryFile,
-    #[error("the directory file has format version {0}, but this release reads only version {FILE_FORMAT_VERSION}")]
+    #[error("the directory file has format version {0}, but this release reads versions 1 to {FILE_FORMAT_VERSION}")]
     UnsupportedFormat(u32),
     #[error("directory version {version} is not newer than the current version {current_version}")]
     NotNewer { version: u64, current_version: u64 },
@@ -46,6 +49,8 @@ pub struct ListedIssuerKey {
     pub key: IssuerKey,
     /// The key, parsed once for all directory versions.
     pub verifier: Arc<TokenVerifier>,
+    /// Whether the validators have suspended `issuer`, so that the key's tokens pay for no new fragment.
+    pub is_suspended: bool,
 }
 
 /// The part of a genesis that every version shares.
@@ -53,6 +58,7 @@ struct TrustAnchor {
     network_id: NetworkId,
     group_key: GroupKey,
     parameters: Parameters,
+    founding_validators: Vec<ValidatorEntry>,
 }
 
 /// Tables that depend on the relay entries only, so that versions without a relay change share them.
@@ -88,7 +94,12 @@ impl DirectoryView {
     /// Returns version 0 of the network that `genesis` founds.
     pub fn from_genesis(genesis: &Genesis) -> Arc<Self> {
         let network_id = genesis.compute_network_id();
-        let anchor = TrustAnchor { network_id, group_key: genesis.group_key, parameters: genesis.parameters.clone() };
+        let anchor = TrustAnchor {
+            network_id,
+            group_key: genesis.group_key,
+            parameters: genesis.parameters.clone(),
+            founding_validators: genesis.validators.clone(),
+        };
         Arc::new(Self {
             anchor: Arc::new(anchor),
             directory: genesis.directory.clone(),
@@ -143,12 +154,13 @@ impl DirectoryView {
     /// Parses and verifies the result of [`Self::encode_file`].
     pub fn decode_file(genesis: &Genesis, bytes: &[u8]) -> Result<Arc<Self>, DirectoryError> {
         let mut body = bytes.strip_prefix(&FILE_MAGIC).ok_or(DirectoryError::NotDirectoryFile)?;
-        let format_version = borsh::BorshDeserialize::deserialize(&mut body)?;
-        if format_version != FILE_FORMAT_VERSION {
-            return Err(DirectoryError::UnsupportedFormat(format_version));
-        }
+        let directory = match u32::deserialize(&mut body)? {
+            1 => Directory::read_version_1(&mut body)?,
+            FILE_FORMAT_VERSION => Directory::deserialize(&mut body)?,
+            format_version => return Err(DirectoryError::UnsupportedFormat(format_version)),
+        };
         let initial = Self::from_genesis(genesis);
-        match borsh::from_slice(body)? {
+        match (directory, borsh::from_slice(body)?) {
             (directory, Some(signature)) => initial.verify_successor(CertifiedDirectory { directory, signature }),
             (directory, None) if directory == genesis.directory => Ok(initial),
             (_, None) => Err(CertificateError.into()),
@@ -168,6 +180,18 @@ impl DirectoryView {
     /// Returns the network's constants.
     pub fn parameters(&self) -> &Parameters {
         &self.anchor.parameters
+    }
+
+    /// Returns the committee as of this version.
+    pub fn validators(&self) -> &[ValidatorEntry] {
+        let validators = &self.directory.settings.validators;
+        if validators.is_empty() { &self.anchor.founding_validators } else { validators }
+    }
+
+    /// Returns the mirrors that the network names, followed by its validators.
+    pub fn list_mirrors(&self) -> Vec<Mirror> {
+        let validators = self.validators().iter().map(|entry| Mirror { id: entry.id, address: entry.address.clone() });
+        self.directory.settings.mirrors.iter().cloned().chain(validators).collect()
     }
 
     /// Returns the entries.
@@ -245,7 +269,8 @@ fn index_issuer_keys(
             Some(listed) => Arc::clone(&listed.verifier),
             None => Arc::new(TokenVerifier::new(key).ok()?),
         };
-        Some((id, ListedIssuerKey { issuer, key: key.clone(), verifier }))
+        let is_suspended = directory.settings.suspended_issuers.contains(&issuer);
+        Some((id, ListedIssuerKey { issuer, key: key.clone(), verifier, is_suspended }))
     })
     .collect()
 }

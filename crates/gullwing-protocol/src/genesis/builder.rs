@@ -53,8 +53,7 @@ pub struct GenesisPlan {
 /// No beacon exists yet, so the salts derive from the group key, which no relay operator chooses.
 pub fn build_genesis(plan: GenesisPlan) -> Result<Genesis, GenesisError> {
     let GenesisPlan { parameters, timestamp, group_key, validators, treasury, .. } = plan;
-    let mut directory =
-        Directory { version: 0, timestamp, history_start: Timestamp(0), relays: Vec::new(), issuers: Vec::new() };
+    let mut directory = Directory { timestamp, ..Directory::default() };
     for (index, FoundingRelay { node, operator }) in (0..).map(RelayIndex).zip(plan.relays) {
         let (class, guard_half) = match directory.relays.iter().find(|relay| relay.operator == operator) {
             Some(relay) => (relay.class, relay.guard_half),

@@ -123,8 +123,8 @@ mod tests {
         file.write_all_at(&[254], VERSION_OFFSET as u64).unwrap();
         assert_eq!(load_directory(&genesis, &disk).unwrap().version(), 0);
 
-        content[VERSION_OFFSET] = 2;
+        content[VERSION_OFFSET] = 3;
         file.write_all_at(&append_checksum(content), 0).unwrap();
-        assert!(load_directory(&genesis, &disk).unwrap_err().to_string().contains("format version 2"));
+        assert!(load_directory(&genesis, &disk).unwrap_err().to_string().contains("format version 3"));
     }
 }

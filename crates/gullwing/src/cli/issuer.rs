@@ -1,12 +1,12 @@
 //! The `issuer` commands.
 
-use gullwing_issuer::{create_voucher, init_issuer, revoke_voucher, run_issuer};
+use gullwing_issuer::{create_voucher, init_issuer, revoke_voucher, run_issuer, write_off_lost_debits};
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_transport::host::Host;
 use serde_json::json;
 use tokio::runtime::Builder;
 
-use super::context::{Context, run_server};
+use super::context::{Context, block_on, run_server};
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum IssuerCommand {
@@ -35,6 +35,8 @@ pub(super) enum IssuerCommand {
         /// The voucher's code
         code: String,
     },
+    /// After a restore from an old copy, let vouchers draw again the tokens that the copy does not record
+    WriteOff,
 }
 
 pub(super) fn run_issuer_command(context: &Context, command: IssuerCommand) -> anyhow::Result<()> {
@@ -56,6 +58,11 @@ pub(super) fn run_issuer_command(context: &Context, command: IssuerCommand) -> a
             context.output.print_record(&json!({"voucher": voucher, "token_count": token_count}), voucher)?;
         }
         IssuerCommand::Revoke { code } => revoke_voucher(data_directory, &code.parse()?)?,
+        IssuerCommand::WriteOff => {
+            let token_count = block_on(async { Ok(write_off_lost_debits(data_directory).await?) })?;
+            let text = format!("Wrote off the debits of {token_count} tokens. No voucher has tokens withheld.");
+            context.output.print_record(&json!({"token_count": token_count}), text)?;
+        }
     }
     Ok(())
 }

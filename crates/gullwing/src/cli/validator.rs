@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{anyhow, ensure};
 use gullwing_ledger::transaction::{Decision, Proposal};
-use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_transport::host::Host;
 use gullwing_validator::{ValidatorAddresses, cast_vote, init_validator, run_key_generation, run_validator};
@@ -43,6 +43,41 @@ pub(super) enum ValidatorCommand {
         #[arg(long, value_name = "N")]
         nonce: u64,
     },
+    /// Vote to make relays refuse new messages that an issuer's tokens pay for
+    SuspendIssuer {
+        /// The issuer's id
+        issuer: NodeId,
+        #[command(flatten)]
+        nonce: Nonce,
+    },
+    /// Vote to end an issuer's suspension
+    ResumeIssuer {
+        /// The issuer's id
+        issuer: NodeId,
+        #[command(flatten)]
+        nonce: Nonce,
+    },
+    /// Vote to remove a relay from the directory for good
+    EjectRelay {
+        /// The relay's id
+        relay: NodeId,
+    },
+    /// Vote to change how many relays an operator may register
+    SetRelayLimit {
+        /// The operator's account
+        operator: AccountId,
+        /// The new limit. Relays that are already registered stay
+        relay_count: u32,
+        #[command(flatten)]
+        nonce: Nonce,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub(super) struct Nonce {
+    /// A number that the voters agree on. To make the same decision again later, use another
+    #[arg(long, value_name = "N")]
+    nonce: u64,
 }
 
 #[derive(Debug, clap::Args)]
@@ -73,6 +108,7 @@ impl From<InitArguments> for ValidatorAddresses {
 
 pub(super) fn run_validator_command(context: &Context, command: ValidatorCommand) -> anyhow::Result<()> {
     let data_directory = &context.get_data_directory("validator")?;
+    let vote = |nonce, decision| block_on(submit_vote(context, data_directory, Proposal { nonce, decision }));
     match command {
         ValidatorCommand::Init(arguments) => {
             let entry = init_validator(data_directory, &arguments.into())?;
@@ -90,17 +126,19 @@ pub(super) fn run_validator_command(context: &Context, command: ValidatorCommand
             let [issuer] = issuers.try_into().map_err(|issuers: Vec<_>| {
                 anyhow!("{} describes {} issuers, expected 1", description_path.display(), issuers.len())
             })?;
-            block_on(submit_vote(
-                context,
-                data_directory,
-                Proposal { nonce: 0, decision: Decision::AdmitIssuer(issuer.node) },
-            ))
+            vote(0, Decision::AdmitIssuer(issuer.node))
         }
-        ValidatorCommand::Grant { account, amount, nonce } => block_on(submit_vote(
-            context,
-            data_directory,
-            Proposal { nonce, decision: Decision::Grant { account, amount } },
-        )),
+        ValidatorCommand::Grant { account, amount, nonce } => vote(nonce, Decision::Grant { account, amount }),
+        ValidatorCommand::SuspendIssuer { issuer, nonce: Nonce { nonce } } => {
+            vote(nonce, Decision::SuspendIssuer(issuer))
+        }
+        ValidatorCommand::ResumeIssuer { issuer, nonce: Nonce { nonce } } => {
+            vote(nonce, Decision::ResumeIssuer(issuer))
+        }
+        ValidatorCommand::EjectRelay { relay } => vote(0, Decision::EjectRelay(relay)),
+        ValidatorCommand::SetRelayLimit { operator, relay_count, nonce: Nonce { nonce } } => {
+            vote(nonce, Decision::SetRelayLimit { operator, relay_count })
+        }
     }
 }
 

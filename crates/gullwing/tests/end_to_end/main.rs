@@ -6,6 +6,7 @@ mod committee_faults;
 mod daemon;
 mod founding;
 mod harness;
+mod issuer_operation;
 mod local_network;
 mod mailboxes;
 mod messaging;

@@ -1,0 +1,42 @@
+//! The count of debited tokens that the issuer keeps on the ledger, by which it recognizes an old copy of its files.
+//!
+//! The count is encrypted and published on a fixed schedule, because the times at which a small issuer signs tokens
+//! would tell a guard which clients that issuer sponsors.
+
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use gullwing_ledger::transaction::IssuerCheckpoint;
+use gullwing_protocol::hash::{compute_hash, encode_value};
+use gullwing_protocol::signature::SigningKey;
+
+/// Seals the checkpoints of one run. A nonce is the run's random id followed by a counter.
+pub(crate) struct CheckpointCipher {
+    key: LessSafeKey,
+    run_id: [u8; 8],
+    sealed_count: u32,
+}
+
+impl CheckpointCipher {
+    pub(crate) fn new(identity: &SigningKey, run_id: [u8; 8]) -> Self {
+        let key = compute_hash("gullwing/v1/issuer-checkpoint-key", &*identity.to_seed());
+        let key = UnboundKey::new(&CHACHA20_POLY1305, &key).expect("the key has 32 bytes");
+        Self { key: LessSafeKey::new(key), run_id, sealed_count: 0 }
+    }
+
+    pub(crate) fn seal_count(&mut self, debited_count: u64) -> IssuerCheckpoint {
+        self.sealed_count += 1;
+        let (prefix, mut ciphertext) = (encode_value(&(self.run_id, self.sealed_count)), encode_value(&debited_count));
+        let nonce = Nonce::try_assume_unique_for_key(&prefix).expect("the prefix has a nonce's length");
+        self.key.seal_in_place_append_tag(nonce, Aad::empty(), &mut ciphertext).expect("the plaintext is short");
+        IssuerCheckpoint([prefix, ciphertext].concat().try_into().expect("a checkpoint is a nonce, a count and a tag"))
+    }
+
+    pub(crate) fn open_count(&self, mut checkpoint: IssuerCheckpoint) -> Option<u64> {
+        let (nonce, ciphertext) = checkpoint.0.split_first_chunk_mut::<NONCE_LEN>()?;
+        let plaintext = self.key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), ciphertext).ok()?;
+        borsh::from_slice(plaintext).ok()
+    }
+
+    pub(crate) fn is_from_this_run(&self, checkpoint: &IssuerCheckpoint) -> bool {
+        checkpoint.0.starts_with(&self.run_id)
+    }
+}

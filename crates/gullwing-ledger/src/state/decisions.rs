@@ -1,0 +1,51 @@
+//! The precondition and the effect of each decision of a quorum.
+
+use gullwing_protocol::directory::IssuerIndex;
+
+use super::State;
+use super::accounts::require_balance;
+use super::actions::CHECKED;
+use crate::rejection::Rejection;
+use crate::transaction::Decision;
+
+impl State {
+    pub(super) fn check_decision(&self, decision: &Decision) -> Result<(), Rejection> {
+        match decision {
+            Decision::AdmitIssuer(node) => self.check_new_node(node),
+            Decision::Grant { amount, .. } => require_balance(self.accounts.treasury, *amount),
+            Decision::SuspendIssuer(id) | Decision::ResumeIssuer(id) => {
+                self.find_issuer(id).map(drop).ok_or(Rejection::UnknownIssuer)
+            }
+            Decision::EjectRelay(id) => self.registry.relays.get(id).map(drop).ok_or(Rejection::UnknownRelay),
+            Decision::SetRelayLimit { operator, .. } => {
+                self.accounts.balances.get(operator).map(drop).ok_or(Rejection::UnknownAccount)
+            }
+        }
+    }
+
+    /// Applies a decision that passed [`Self::check_decision`].
+    pub(super) fn apply_decision(&mut self, decision: &Decision) {
+        match decision {
+            Decision::AdmitIssuer(node) => {
+                let index = IssuerIndex(self.issuers.keys().last().map_or(0, |index| index.0 + 1));
+                self.issuers.insert(index, node.clone());
+            }
+            Decision::Grant { account, amount } => {
+                self.accounts.treasury -= amount;
+                self.accounts.add_units(*account, *amount);
+            }
+            Decision::SuspendIssuer(id) => {
+                self.suspended_issuers.insert(self.find_issuer(id).expect(CHECKED));
+            }
+            Decision::ResumeIssuer(id) => {
+                self.suspended_issuers.remove(&self.find_issuer(id).expect(CHECKED));
+            }
+            Decision::EjectRelay(id) => {
+                self.registry.relays.get_mut(id).expect(CHECKED).retired_at.get_or_insert(self.timestamp);
+            }
+            Decision::SetRelayLimit { operator, relay_count } => {
+                self.limits.set_relay_limit(*operator, *relay_count);
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! What one operator, relay or issuer cannot do, and what a quorum can do about it.
+
+use gullwing_ledger::Rejection;
+use gullwing_ledger::report::{ClaimState, RelayState};
+use gullwing_ledger::transaction::{Action, Decision, IssuerCheckpoint};
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, OnionKey};
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token_signer::TokenSigner;
+
+use crate::network::{EPOCH, HOUR, MINUTE, Network, Party, SIGNERS, build_plan};
+use crate::receipts::{Claimant, Settlement, create_deliveries, get_storage_relay};
+
+fn describe_at(party: Party, address: &str) -> NodeDescriptor {
+    NodeDescriptor { address: address.into(), ..party.describe_node() }
+}
+
+fn update_node(network: &mut Network, party: Party, node: NodeDescriptor) -> Result<(), Rejection> {
+    let sequence = network.ledger.get_next_sequence(&node.id);
+    network.apply_action(party, Action::UpdateNode { node, sequence })
+}
+
+fn register_at(network: &mut Network, relay: Party, operator: Party, address: &str) -> Result<(), Rejection> {
+    let (account, network_id) = (operator.derive_account(), network.genesis.compute_network_id());
+    network.approve_decision(Decision::Grant { account, amount: network.genesis.parameters.relay_bond });
+    let registration =
+        Action::build_registration(describe_at(relay, address), &relay.derive_key(), account, &network_id);
+    network.apply_action(operator, registration)
+}
+
+#[test]
+fn refuses_a_new_onion_key_an_unchanged_descriptor_and_a_third_address_within_an_epoch() {
+    for party in [Party::Relay(0), Party::Issuer(0)] {
+        let network = &mut Network::new(build_plan(24));
+        let rekeyed = NodeDescriptor { onion_key: OnionKey([1; 32]), ..describe_at(party, "a.example:1") };
+        assert_eq!(update_node(network, party, rekeyed), Err(Rejection::OnionKeyChanged));
+        assert_eq!(update_node(network, party, party.describe_node()), Err(Rejection::AlreadyApplied));
+        for address in ["a.example:1", "a.example:2"] {
+            update_node(network, party, describe_at(party, address)).unwrap();
+            network.advance_time(HOUR);
+        }
+        let expected = Err(Rejection::TooManyAddressChanges { delay_s: 22 * 3_600 + 1 });
+        assert_eq!(update_node(network, party, party.describe_node()), expected);
+        network.advance_time(22 * HOUR);
+        update_node(network, party, party.describe_node()).unwrap();
+    }
+}
+
+#[test]
+fn refuses_an_update_of_a_retired_relay() {
+    let (network, relay) = (&mut Network::new(build_plan(24)), Party::Relay(0));
+    network.apply_action(relay, Action::RetireRelay { relay: relay.derive_id() }).unwrap();
+    assert_eq!(update_node(network, relay, describe_at(relay, "a.example:1")), Err(Rejection::Unauthorized));
+}
+
+#[test]
+fn limits_the_relays_of_an_operator_until_one_retires_or_a_quorum_raises_the_limit() {
+    let (network, operator) = (&mut Network::new(build_plan(24)), Party::Operator(0));
+    let register = |network: &mut Network, index| register_at(network, Party::Relay(index), operator, "10.0.0.1:1");
+    (101..116).for_each(|index| register(network, index).unwrap());
+    assert_eq!(register(network, 116), Err(Rejection::OperatorLimit { limit: 16 }));
+    network.apply_action(operator, Action::RetireRelay { relay: Party::Relay(0).derive_id() }).unwrap();
+    register(network, 116).unwrap();
+    network.approve_decision(Decision::SetRelayLimit { operator: operator.derive_account(), relay_count: 17 });
+    register(network, 117).unwrap();
+    assert_eq!(register(network, 118), Err(Rejection::OperatorLimit { limit: 17 }));
+}
+
+#[test]
+fn limits_the_relays_of_a_public_prefix_across_operators() {
+    let network = &mut Network::new(build_plan(24));
+    let mut register = |index| {
+        register_at(network, Party::Relay(index), Party::Operator(index), &format!("[2001:db8:0:{index}::1]:1"))
+    };
+    (100..108).for_each(|index| register(index).unwrap());
+    let expected = Err(Rejection::PrefixLimit("2001:db8::/48".into()));
+    assert_eq!(register(108), expected);
+    let mut move_relay = |relay| update_node(network, relay, describe_at(relay, "[2001:db8::2]:2"));
+    assert_eq!(move_relay(Party::Relay(0)), expected);
+    assert_eq!(move_relay(Party::Relay(100)), Ok(()));
+}
+
+#[test]
+fn lists_no_key_without_escrow() {
+    let (mut network, issuer) = (Network::new(build_plan(24)), Party::Issuer(0));
+    let expected = Err(Rejection::InsufficientEscrow { escrow: 4, token_cost: 5 });
+    assert_eq!(network.fund_key(issuer, &TokenSigner::generate(Epoch(3)), 4), expected);
+    network.fund_key(issuer, &SIGNERS[1], 5).unwrap();
+    network.advance_time(MINUTE);
+    assert_eq!(network.ledger.directory().directory().issuers[0].keys, [SIGNERS[1].public_key().clone()]);
+}
+
+#[test]
+fn publishes_a_suspension_and_its_end_in_updates_and_files() {
+    let Settlement { mut network, key_id, .. } = Settlement::new(500, 0, 0);
+    let (issuer, mut view) = (Party::Issuer(0), DirectoryView::from_genesis(&network.genesis));
+    for (decision, expected_funding) in [
+        (Decision::SuspendIssuer(issuer.derive_id()), Err(Rejection::IssuerSuspended)),
+        (Decision::ResumeIssuer(issuer.derive_id()), Ok(())),
+    ] {
+        network.approve_decision(decision);
+        // The second update has no settings.
+        for delay in [MINUTE / 4, MINUTE] {
+            network.advance_time(delay);
+            view = view.apply_update(&network.certify_directory().encode_update(view.timestamp()).unwrap()).unwrap();
+            view = DirectoryView::decode_file(&network.genesis, &view.encode_file()).unwrap();
+            assert_eq!(view.get_issuer_key(&key_id).unwrap().is_suspended, expected_funding.is_err());
+        }
+        assert_eq!(network.fund_key(issuer, &SIGNERS[0], 600), expected_funding);
+    }
+}
+
+#[test]
+fn pays_for_earlier_receipts_of_an_ejected_relay_and_a_suspended_issuer() {
+    let (mut settlement, relay) = (Settlement::new(500, 0, 0), get_storage_relay(0));
+    let network = &mut settlement.network;
+    network.advance_time(3 * EPOCH);
+    network.approve_decision(Decision::SuspendIssuer(Party::Issuer(0).derive_id()));
+    network.approve_decision(Decision::EjectRelay(relay.derive_id()));
+    network.attest_relays(0..4, &[(relay.derive_id(), true)]);
+    network.advance_time(MINUTE / 4);
+    assert_eq!(network.query_relay(relay).state, RelayState::Retired);
+    assert!(!network.ledger.directory().find_relay(&relay.derive_id()).unwrap().is_active());
+    settlement.settle_claims(&[Claimant::new(relay, &create_deliveries(10, 0), 0)]);
+    assert_eq!(settlement.query_claim(relay), ClaimState::Paid { unique_leaf_count: 10, credit: 9 });
+}
+
+#[test]
+fn replaces_an_issuers_checkpoint_only_from_the_current_one() {
+    let mut network = Network::new(build_plan(24));
+    let [first, second] = [1, 2].map(|byte| IssuerCheckpoint([byte; _]));
+    let mut publish =
+        |party, previous, checkpoint| network.apply_action(party, Action::Checkpoint { previous, checkpoint });
+    assert_eq!(publish(Party::Relay(0), None, first), Err(Rejection::Unauthorized));
+    publish(Party::Issuer(0), None, first).unwrap();
+    publish(Party::Issuer(0), Some(first), second).unwrap();
+    assert_eq!(publish(Party::Issuer(0), None, first), Err(Rejection::StaleCheckpoint));
+}

@@ -1,0 +1,34 @@
+//! The part of a directory that the validators' votes change.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::IssuerIndex;
+use crate::genesis::ValidatorEntry;
+use crate::signature::NodeId;
+use crate::time::Timestamp;
+
+/// A server of the ledger API from which a client that reaches no relay downloads the directory.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Mirror {
+    /// The identity key.
+    pub id: NodeId,
+    /// The `host:port`.
+    pub address: String,
+}
+
+/// What has changed since genesis besides relays, issuers and keys. The default is the state at genesis. An update
+/// contains the settings only if they have changed.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NetworkSettings {
+    /// The timestamp of the version that last changed another field, or zero.
+    pub updated_at: Timestamp,
+    /// The committee, or empty while it is that of the genesis.
+    pub validators: Vec<ValidatorEntry>,
+    /// The mirrors besides the validators.
+    pub mirrors: Vec<Mirror>,
+    /// The issuers whose tokens pay for no new fragment.
+    pub suspended_issuers: BTreeSet<IssuerIndex>,
+}

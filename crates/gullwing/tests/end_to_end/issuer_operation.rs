@@ -1,0 +1,70 @@
+//! An issuer that returns with old or missing files.
+
+use std::fs;
+use std::process::Command;
+
+use gullwing::monitoring_client::fetch_text;
+use gullwing::provision::Role;
+use gullwing_client::ClientError;
+use gullwing_ledger::report::Query;
+use gullwing_transport::host::Host;
+use gullwing_transport::ledger_client::LedgerClient;
+
+use crate::harness::{TestClient, TestNetwork, build_command, parse_records, wait_until};
+
+/// Returns the number of tokens that `client` has after an attempt to redeem `voucher`.
+fn redeem_voucher(client: &TestClient, voucher: &str) -> u64 {
+    client.use_library(async |client| {
+        let _: Result<_, ClientError> = client.redeem_voucher(&voucher.parse().unwrap()).await;
+        client.count_tokens().unwrap() as u64
+    })
+}
+
+/// Waits until the ledger has a checkpoint that the issuer sealed after this call.
+fn wait_for_checkpoint(network: &TestNetwork) {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let ledger = LedgerClient::without_identity(network.genesis.clone().into(), Host::default());
+    let mut checkpoints = Vec::new();
+    wait_until("the checkpoint has changed twice", || {
+        let answer = runtime.block_on(ledger.query_state(Query::Summary));
+        checkpoints.extend(answer.map(|answer| answer.summary.issuers[0].checkpoint));
+        checkpoints.dedup();
+        checkpoints.len() > 2
+    });
+}
+
+#[test]
+fn grants_no_spent_quota_again_after_losing_its_state_or_returning_with_an_old_disk() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let issuer = network.list_ids(Role::Issuer);
+    let (directory, copy) = (network.get_node(issuer[0]).node.data_directory.clone(), network.path().join("copy"));
+    let [small_voucher, large_voucher] = [8, 1_000].map(|token_count| network.create_voucher(token_count));
+    assert!(Command::new("cp").arg("-a").args([&directory, &copy]).status().unwrap().success());
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| network.create_client_with_options(name, &[]));
+    let spent_count = redeem_voucher(&alice, &small_voucher);
+    assert!(spent_count > 0);
+    alice.add_contact(&bob);
+    (0..8).for_each(|_| drop(alice.send_text("bob", "text")));
+
+    network.kill_nodes(&issuer);
+    fs::remove_dir_all(directory.join("state")).ok();
+    network.restart_nodes(&issuer);
+    assert_eq!(redeem_voucher(&bob, &small_voucher), 0);
+
+    wait_for_checkpoint(&network);
+    network.kill_nodes(&issuer);
+    fs::remove_dir_all(&directory).and_then(|()| fs::rename(&copy, &directory)).unwrap();
+    network.spawn_nodes(&issuer);
+    let status_url = network.get_node(issuer[0]).metrics_url.replace("/metrics", "/status");
+    wait_until("the issuer has started", || fetch_text(&status_url).is_ok());
+    assert_eq!(redeem_voucher(&carol, &small_voucher), 0);
+    wait_until("the issuer reports the loss", || fetch_text(&status_url).unwrap().contains(r#""lost_debit_count":8,"#));
+    assert!(network.get_node(issuer[0]).check_health().is_err());
+    assert!(redeem_voucher(&bob, &large_voucher) > 0);
+
+    network.kill_nodes(&issuer);
+    let output = build_command().arg("--data-dir").arg(&directory).args(["--json", "issuer", "write-off"]).output();
+    assert_eq!(parse_records(&output.unwrap(), 0)[0]["token_count"], 8);
+    network.restart_nodes(&issuer);
+    assert!(redeem_voucher(&carol, &small_voucher) > 0);
+}
