@@ -55,6 +55,8 @@ pub enum Request {
         /// A height that the validator waits for, if it is only a few blocks behind.
         min_height: u64,
     },
+    /// Reads the validator's clock. It needs no quorum.
+    GetTime,
 }
 
 /// A validator's answer.
@@ -77,4 +79,6 @@ pub enum Response {
     CatchingUp,
     /// The validator's mempool is full.
     Overloaded,
+    /// The result of [`Request::GetTime`]. It is not certified.
+    Time(Timestamp),
 }

@@ -12,6 +12,7 @@ mod channels;
 pub mod claims;
 pub mod config;
 mod context;
+mod corrected_clock;
 mod data_directory;
 mod directory_server;
 mod error;

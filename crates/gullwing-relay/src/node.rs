@@ -26,6 +26,7 @@ use crate::admission::AdmissionControl;
 use crate::claims::{ClaimsContext, ClaimsStatus, finish_claims, run_claims};
 use crate::config::RelayConfig;
 use crate::context::RelayContext;
+use crate::corrected_clock::CorrectedClock;
 use crate::error::RelayError;
 use crate::event_loop::{EventLoop, EventSources};
 use crate::greeting::StatusSource;
@@ -134,13 +135,18 @@ impl Node {
         let store = SlotStore::open(Arc::clone(&inputs.disk), &inputs.genesis.parameters, limits).await?;
         let wrap_store = std::mem::replace(&mut inputs.wrap_store, Box::new(|store| store));
         let directory = watch::Sender::new(directory);
-        let health =
-            Arc::new(HostHealth::new(wrap_store(Arc::new(store)), Arc::clone(&inputs.clock), directory.subscribe()));
+        let ledger = LedgerClient::new(Arc::clone(&inputs.genesis), Arc::clone(&inputs.network), &mut inputs.rng);
+        let clock = CorrectedClock::start(inputs.clock, &inputs.genesis.parameters, &ledger).await;
+        inputs.clock = clock.clone();
+        let health = Arc::new(HostHealth::new(wrap_store(Arc::new(store)), Arc::clone(&clock)));
+        let mut tasks = JoinSet::new();
+        tasks.spawn(clock.run_checks(ledger.clone()));
+        tasks.spawn(Arc::clone(&health).run_checks());
         Ok(Self {
-            tasks: JoinSet::new(),
+            tasks,
             store: health.clone(),
             health,
-            ledger: LedgerClient::new(Arc::clone(&inputs.genesis), Arc::clone(&inputs.network), &mut inputs.rng),
+            ledger,
             directory,
             membership_status: watch::Sender::default(),
             claims_status: watch::Sender::default(),
@@ -244,7 +250,6 @@ impl Node {
     fn spawn_ledger_workers(&mut self) {
         let claims = self.build_claims_context();
         self.tasks.spawn(run_claims(claims));
-        self.tasks.spawn(Arc::clone(&self.health).watch_directory());
         self.tasks.spawn(run_membership(MembershipContext {
             identity: self.inputs.identity.clone(),
             operator_key: self.inputs.operator_key.clone(),

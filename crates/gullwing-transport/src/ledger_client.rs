@@ -13,6 +13,7 @@ use gullwing_ledger::report::{Answer, Query};
 use gullwing_ledger::transaction::Transaction;
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::{Genesis, NetworkId};
+use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
@@ -182,6 +183,17 @@ impl LedgerClient {
         });
         futures::future::join_all(loops).await;
         std::future::pending().await
+    }
+
+    /// Returns one future per validator, which reads its clock.
+    pub fn fetch_times(&self) -> Vec<impl Future<Output = Option<Timestamp>>> {
+        let requests = self.0.validators.iter().map(|validator| async {
+            match validator.send_request(&Request::GetTime, REQUEST_TIMEOUT).await {
+                Ok(Response::Time(time)) => Some(time),
+                _ => None,
+            }
+        });
+        requests.collect()
     }
 
     /// Returns the number of validators to which a link is open.

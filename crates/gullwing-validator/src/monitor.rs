@@ -41,6 +41,7 @@ impl Metrics {
         let kind = match request {
             Request::Submit(_) => "submit",
             Request::Heartbeat => "heartbeat",
+            Request::GetTime => "get_time",
             Request::Ping => "ping",
             Request::GetDirectory { .. } => "get_directory",
             Request::Query { .. } => "query",

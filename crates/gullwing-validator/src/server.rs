@@ -103,6 +103,7 @@ impl Service {
                 Reply::Ready(Response::Acknowledged)
             }
             (Request::Heartbeat | Request::Ping, _) => Reply::Ready(Response::Acknowledged),
+            (Request::GetTime, _) => Reply::Ready(Response::Time(self.inputs.clock.now())),
             _ if self.get_current_state().is_none() => Reply::Ready(Response::CatchingUp),
             (Request::Submit(transaction), _) => Reply::Ready(self.order_transaction(*transaction).await),
             (Request::GetDirectory { since }, _) => self.wait_for_directory(since).await,
