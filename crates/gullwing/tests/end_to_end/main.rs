@@ -15,3 +15,4 @@ mod relay_operation;
 mod relay_refusals;
 mod send_faults;
 mod storage_faults;
+mod upgrade;

@@ -41,11 +41,15 @@ fn start_supervisor(directory: &Path, options: &[&str]) -> BackgroundProcess {
 impl TestNetwork {
     /// Runs `localnet start` with `options`.
     pub fn start(options: &[&str]) -> Self {
-        let directory = tempfile::tempdir().unwrap();
         // With its own loopback address, a network cannot take the port of another's stopped node.
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random()).to_string();
         let size: &[_] = if options.contains(&"--relays") { &[] } else { &["--relays", "24"] };
-        let supervisor = start_supervisor(directory.path(), &[options, size, &["--host", &host]].concat());
+        Self::start_in(tempfile::tempdir().unwrap(), &[options, size, &["--host", &host]].concat())
+    }
+
+    /// Creates or resumes the network in `directory`.
+    pub fn start_in(directory: TempDir, options: &[&str]) -> Self {
+        let supervisor = start_supervisor(directory.path(), options);
         let genesis = read_genesis(&directory.path().join(NETWORK_FILE_NAME)).unwrap();
         let nodes = read_nodes(directory.path()).unwrap();
         Self { supervisor, directory, genesis, nodes, restarted: BTreeMap::new(), killed: BTreeSet::new() }
