@@ -12,7 +12,7 @@ use gullwing_transport::link_tasks::LinkTasks;
 use gullwing_transport::onion::{DestinationLayer, OnionError, OnionSecret, ServerChannel};
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Duration, timeout};
 
@@ -23,13 +23,27 @@ use crate::service::Service;
 const MAX_UNREGISTERED_LINK_COUNT: usize = 4096;
 /// A link without a frame for this long is closed. Relays reopen links on demand.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// The requests in progress: 2 MB, or 1.5 core-seconds of signing. Further requests are refused unopened.
+/// The requests of listed relays in progress: 2 MB, or 1.5 core-seconds of signing. Further requests are refused unopened.
 const MAX_REQUEST_COUNT: usize = 1024;
+/// The requests in progress of one listed relay's link, and of all other identities together.
+const MAX_SOURCE_REQUEST_COUNT: usize = 128;
 
 struct Endpoint {
     service: Arc<Service>,
     onion_secret: OnionSecret,
-    request_permits: Arc<Semaphore>,
+}
+
+/// The limits that apply to the requests of one link.
+struct RequestLimits {
+    own: Arc<Semaphore>,
+    shared: Arc<Semaphore>,
+}
+
+impl RequestLimits {
+    fn try_acquire(&self) -> Option<[OwnedSemaphorePermit; 2]> {
+        let [own, shared] = [&self.own, &self.shared].map(|limit| Arc::clone(limit).try_acquire_owned().ok());
+        Some([own?, shared?])
+    }
 }
 
 /// Serves each of `links` until the future is dropped. Each request is a task, so a multi-thread runtime signs
@@ -41,8 +55,9 @@ pub(crate) async fn serve_links(
     mut rng: StdRng,
 ) {
     let onion_secret = OnionSecret::derive(&service.identity);
-    let endpoint =
-        Arc::new(Endpoint { service, onion_secret, request_permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)) });
+    let endpoint = Arc::new(Endpoint { service, onion_secret });
+    let create_limit = |request_count| Arc::new(Semaphore::new(request_count));
+    let [listed_limit, unlisted_limit] = [MAX_REQUEST_COUNT, MAX_SOURCE_REQUEST_COUNT].map(create_limit);
     let mut tasks = LinkTasks::new(MAX_UNREGISTERED_LINK_COUNT);
     loop {
         let link = tokio::select! {
@@ -54,22 +69,30 @@ pub(crate) async fn serve_links(
         // A link without an identity is a client's, and clients reach an issuer only through a circuit.
         if let Some(peer) = link.peer {
             let relay = directory.borrow().find_relay(&peer).map(|relay| relay.node.id);
-            tasks.spawn_task(relay, Arc::clone(&endpoint).serve_link(link, StdRng::from_rng(&mut rng)));
+            let shared = Arc::clone(if relay.is_some() { &listed_limit } else { &unlisted_limit });
+            let limits = RequestLimits { own: create_limit(MAX_SOURCE_REQUEST_COUNT), shared };
+            tasks.spawn_task(relay, Arc::clone(&endpoint).serve_link(link, limits, StdRng::from_rng(&mut rng)));
         }
     }
 }
 
 impl Endpoint {
-    async fn serve_link(self: Arc<Self>, link: Link, rng: StdRng) {
+    async fn serve_link(self: Arc<Self>, link: Link, limits: RequestLimits, rng: StdRng) {
         let (replies, queue) = mpsc::channel(MAX_REQUEST_COUNT);
         tokio::select! {
             biased;
             _ = write_frames(queue, link.sink) => {}
-            () = self.read_cells(link.stream, replies, rng) => {}
+            () = self.read_cells(link.stream, replies, limits, rng) => {}
         }
     }
 
-    async fn read_cells(self: Arc<Self>, mut stream: FrameStream, replies: mpsc::Sender<Bytes>, mut rng: StdRng) {
+    async fn read_cells(
+        self: Arc<Self>,
+        mut stream: FrameStream,
+        replies: mpsc::Sender<Bytes>,
+        limits: RequestLimits,
+        mut rng: StdRng,
+    ) {
         let mut requests = JoinSet::new();
         while let Ok(Some(Ok(frame))) = timeout(IDLE_TIMEOUT, stream.next()).await {
             while requests.try_join_next().is_some() {}
@@ -84,7 +107,7 @@ impl Endpoint {
                     },
                 ),
                 Ok(Cell::ToDestination { tag, layer }) => {
-                    let Ok(permit) = Arc::clone(&self.request_permits).try_acquire_owned() else {
+                    let Some(permits) = limits.try_acquire() else {
                         queue_cell(&replies, &Cell::FromDestination { tag, layer: Err(ForwardFailure::Overloaded) });
                         continue;
                     };
@@ -93,7 +116,7 @@ impl Endpoint {
                         if let Ok(reply) = endpoint.answer_layer(tag, &layer, rng).await {
                             queue_cell(&replies, &reply);
                         }
-                        drop(permit);
+                        drop(permits);
                     });
                 }
                 Ok(_) => {}

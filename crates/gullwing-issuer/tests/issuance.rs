@@ -248,9 +248,9 @@ async fn is_link_served(link: &mut Link) -> bool {
     link.sink.send(Cell::StatusRequest.encode()).await.is_ok() && link.stream.next().await.is_some()
 }
 
-#[tokio::test]
-async fn serves_relays_while_unregistered_identities_exceed_the_link_limit() {
-    let issuer = TestIssuer::new();
+fn start_on_queued_links(
+    issuer: &TestIssuer,
+) -> (mpsc::UnboundedSender<Link>, AbortOnDropHandle<Result<(), IssuerError>>) {
     let (path, (listener, links)) = (issuer.directory.path(), mpsc::unbounded());
     let inputs = IssuerInputs {
         genesis: Arc::new(read_genesis(&path.join(NETWORK_FILE_NAME)).unwrap()),
@@ -263,7 +263,33 @@ async fn serves_relays_while_unregistered_identities_exceed_the_link_limit() {
         rng: rand::make_rng(),
         monitoring_listener: None,
     };
-    let _node = AbortOnDropHandle::new(tokio::spawn(run_node(inputs, CancellationToken::new())));
+    (listener, AbortOnDropHandle::new(tokio::spawn(run_node(inputs, CancellationToken::new()))))
+}
+
+/// The requests stay in progress while the issuer waits for the ledger.
+#[tokio::test(start_paused = true)]
+async fn serves_a_relay_while_unlisted_identities_and_another_relay_flood_it_with_requests() {
+    let issuer = TestIssuer::new();
+    let (listener, _node) = start_on_queued_links(&issuer);
+    let (voucher, issuer_key_id) = (issuer.create_voucher(1).secret, issuer.verifier.id());
+    let request = Request::IssueTokens { voucher, issuer_key_id, blinded_tokens: Vec::new() };
+    let mut channel = ClientChannel::<DestinationLayer>::new(&issuer.node.onion_key, &mut rand::rng()).unwrap();
+    let frame = Cell::ToDestination { tag: CircuitTag(1), layer: channel.seal_request(&request).unwrap().1 }.encode();
+    let read_cell = async |link: &mut Link| Cell::decode(&link.stream.next().await.unwrap().unwrap()).unwrap();
+    let mut flooding_links: Vec<_> =
+        (100..116).chain([1]).map(|byte| open_link(&listener, NodeId([byte; 32]))).collect();
+    for link in &mut flooding_links {
+        link.sink.send_all(&mut futures::stream::repeat(frame.clone()).take(1_100).map(Ok)).await.unwrap();
+        assert!(matches!(read_cell(link).await, Cell::FromDestination { layer: Err(_), .. }));
+    }
+    let mut link = open_link(&listener, NodeId([2; 32]));
+    link.sink.send(frame).await.unwrap();
+    assert!(matches!(read_cell(&mut link).await, Cell::FromDestination { layer: Ok(_), .. }));
+}
+
+#[tokio::test]
+async fn serves_relays_while_unregistered_identities_exceed_the_link_limit() {
+    let (listener, _node) = start_on_queued_links(&TestIssuer::new());
     let mut earlier_relay_link = open_link(&listener, NodeId([1; 32]));
     let mut unregistered_links: Vec<_> = (0..10_000).map(|_| open_link(&listener, NodeId(rand::random()))).collect();
     assert!(is_link_served(&mut open_link(&listener, NodeId([2; 32]))).await);

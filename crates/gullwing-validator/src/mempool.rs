@@ -5,22 +5,55 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gullwing_ledger::Rejection;
-use gullwing_ledger::transaction::Transaction;
+use gullwing_ledger::transaction::{Action, Transaction};
 use gullwing_protocol::hash::{compute_hash, encode_value};
 use tokio::sync::SetOnce;
 
-/// Transactions up to this length are forwarded, proposed first, and may use `SMALL_RESERVE`. Only audit responses
-/// and attestations of many relays are longer.
+/// Transactions up to this length are forwarded. Only audit responses and some of the validators' own are longer.
 pub(crate) const MAX_SMALL_LENGTH: usize = 16 << 10;
-/// The limits are in cost units: the encoded length plus `ENTRY_OVERHEAD`. Memory is about twice the cost.
-const MAX_TOTAL_COST: usize = 64 << 20;
-const SMALL_RESERVE: usize = 16 << 20;
-const MAX_SIGNER_COST: usize = 8 << 20;
+/// An entry's cost is its encoded length plus this, which is a block's length divided by its most transactions. Memory
+/// is about twice the cost.
 const ENTRY_OVERHEAD: usize = 2 << 10;
+/// One signer's entries cost at most a class's capacity divided by this.
+const SIGNER_DIVISOR: usize = 8;
+/// A signer without an entry in a class is admitted up to this multiple of the class's capacity.
+const FIRST_ENTRY_FACTOR: usize = 3;
 
-/// The most small transactions of one signer that are proposed first. Without a limit, one relay or validator could
-/// fill every block until the audit window closes, and so fail the honest claims.
-const MAX_SIGNER_PRIORITY_COUNT: usize = 8;
+/// Transactions that share a capacity and an equal part of each block. A flood delays only its own class.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    Beacon,
+    Committee,
+    Audit,
+    Claim,
+    /// What relays, operators and issuers can repeat without limit.
+    Registry,
+}
+
+impl Class {
+    fn from_action(action: &Action) -> Self {
+        match action {
+            Action::Beacon { .. } => Self::Beacon,
+            Action::Attest { .. } | Action::Vote(_) => Self::Committee,
+            Action::Audit(_) => Self::Audit,
+            Action::Claim { .. } => Self::Claim,
+            Action::RegisterRelay { .. }
+            | Action::UpdateNode { .. }
+            | Action::RetireRelay { .. }
+            | Action::FundKey { .. }
+            | Action::Checkpoint { .. } => Self::Registry,
+        }
+    }
+
+    /// Every entry is checked again after each block, which for a registration visits every relay.
+    fn get_capacity(self) -> usize {
+        match self {
+            Self::Audit => 64 << 20,
+            Self::Committee | Self::Claim => 16 << 20,
+            Self::Beacon | Self::Registry => 1 << 20,
+        }
+    }
+}
 
 /// The hash of an encoded transaction.
 pub(crate) type EntryId = [u8; 32];
@@ -55,6 +88,10 @@ impl Candidate {
         self.bytes.len() <= MAX_SMALL_LENGTH
     }
 
+    fn get_source(&self) -> (Class, [u8; 32]) {
+        (Class::from_action(&self.transaction.action), self.transaction.signer)
+    }
+
     fn get_cost(&self) -> usize {
         self.bytes.len() + ENTRY_OVERHEAD
     }
@@ -69,8 +106,8 @@ struct Entry {
 #[derive(Default)]
 pub(crate) struct Mempool {
     entries: BTreeMap<EntryId, Entry>,
-    signer_costs: BTreeMap<[u8; 32], usize>,
-    total_cost: usize,
+    signer_costs: BTreeMap<(Class, [u8; 32]), usize>,
+    class_costs: BTreeMap<Class, usize>,
     arrival_count: u64,
 }
 
@@ -89,17 +126,18 @@ impl Mempool {
 
     /// Returns the eventual outcome of `candidate`, or `None` if it is new and exceeds a limit.
     pub(crate) fn insert_candidate(&mut self, candidate: Candidate) -> Option<PendingOutcome> {
-        if let Some(entry) = self.entries.get(&candidate.id) {
+        if let Some(entry) = self.find_equivalent(&candidate) {
             return Some(Arc::clone(&entry.outcome));
         }
-        let (signer, cost) = (candidate.transaction.signer, candidate.get_cost());
-        let signer_cost = self.signer_costs.get(&signer).unwrap_or(&0) + cost;
-        let max_total_cost = MAX_TOTAL_COST + if candidate.is_small() { SMALL_RESERVE } else { 0 };
-        if signer_cost > MAX_SIGNER_COST || self.total_cost + cost > max_total_cost {
+        let (source @ (class, _), cost) = (candidate.get_source(), candidate.get_cost());
+        let signer_cost = self.signer_costs.get(&source).unwrap_or(&0) + cost;
+        let class_cost = self.class_costs.get(&class).unwrap_or(&0) + cost;
+        let max_class_cost = class.get_capacity() * if signer_cost == cost { FIRST_ENTRY_FACTOR } else { 1 };
+        if signer_cost > class.get_capacity() / SIGNER_DIVISOR || class_cost > max_class_cost {
             return None;
         }
-        self.signer_costs.insert(signer, signer_cost);
-        self.total_cost += cost;
+        self.signer_costs.insert(source, signer_cost);
+        self.class_costs.insert(class, class_cost);
         self.arrival_count += 1;
         let outcome = PendingOutcome::default();
         self.entries.insert(
@@ -109,19 +147,25 @@ impl Mempool {
         Some(outcome)
     }
 
-    /// Returns the encoded transactions that are not `excluded`: each signer's oldest small ones, then the rest, both
-    /// oldest first.
+    /// Anyone can sign a round's beacon with any number of keys, so a round has one entry.
+    fn find_equivalent(&self, candidate: &Candidate) -> Option<&Entry> {
+        match &candidate.transaction.action {
+            beacon @ Action::Beacon { .. } => {
+                self.entries.values().find(|entry| entry.candidate.transaction.action == *beacon)
+            }
+            _ => self.entries.get(&candidate.id),
+        }
+    }
+
+    /// Returns the encoded transactions that are not `excluded`. The classes alternate by cost, and within a class the
+    /// signers alternate, oldest entry first.
     pub(crate) fn list_by_priority(&self, excluded: &BTreeSet<EntryId>) -> Vec<Bytes> {
         let mut entries: Vec<_> =
             self.entries.values().filter(|entry| !excluded.contains(&entry.candidate.id)).collect();
         entries.sort_unstable_by_key(|entry| entry.arrival_index);
-        let mut small_counts = BTreeMap::<_, usize>::new();
-        let (priority_entries, other_entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| {
-            let small_count = small_counts.entry(entry.candidate.transaction.signer).or_default();
-            *small_count += usize::from(entry.candidate.is_small());
-            entry.candidate.is_small() && *small_count <= MAX_SIGNER_PRIORITY_COUNT
-        });
-        priority_entries.into_iter().chain(other_entries).map(|entry| entry.candidate.bytes.clone()).collect()
+        let candidates = interleave_queues(entries.iter().map(|entry| &entry.candidate), Candidate::get_source, |_| 1);
+        let candidates = interleave_queues(candidates, |candidate| candidate.get_source().0, Candidate::get_cost);
+        candidates.map(|candidate| candidate.bytes.clone()).collect()
     }
 
     /// Removes the entries that the block at `height` decided with `results`, and those that now fail `recheck`.
@@ -135,57 +179,107 @@ impl Mempool {
             let result = results.remove(id).or_else(|| recheck(&candidate.transaction).err().map(Err));
             let Some(result) = result else { return true };
             outcome.set(Outcome { height, result }).expect("an entry is removed when its outcome is set");
-            self.total_cost -= candidate.get_cost();
-            self.signer_costs.entry(candidate.transaction.signer).and_modify(|cost| *cost -= candidate.get_cost());
+            let source @ (class, _) = candidate.get_source();
+            self.class_costs.entry(class).and_modify(|cost| *cost -= candidate.get_cost());
+            self.signer_costs.entry(source).and_modify(|cost| *cost -= candidate.get_cost());
             false
         });
         self.signer_costs.retain(|_, cost| *cost > 0);
     }
 }
 
+/// Stably sorts `candidates` by the total weight of the earlier ones of the same queue.
+fn interleave_queues<'a, Q: Ord>(
+    candidates: impl Iterator<Item = &'a Candidate>,
+    get_queue: impl Fn(&Candidate) -> Q,
+    get_weight: impl Fn(&Candidate) -> usize,
+) -> impl Iterator<Item = &'a Candidate> {
+    let mut totals = BTreeMap::<_, usize>::new();
+    let assign_start = |candidate| {
+        let total = totals.entry(get_queue(candidate)).or_default();
+        (std::mem::replace(total, *total + get_weight(candidate)), candidate)
+    };
+    let mut candidates: Vec<_> = candidates.map(assign_start).collect();
+    candidates.sort_by_key(|(start, _)| *start);
+    candidates.into_iter().map(|(_, candidate)| candidate)
+}
+
 #[cfg(test)]
 mod tests {
-    use gullwing_ledger::transaction::Action;
+    use gullwing_consensus::MAX_PAYLOAD_LENGTH;
+    use gullwing_protocol::genesis::GroupSignature;
     use gullwing_protocol::signature::{NodeId, Signature};
 
     use super::*;
 
-    /// Makes a transaction of slightly under 1 MiB.
-    const LARGE_CHANGE_COUNT: usize = 31_700;
+    const AUDIT_TRANSACTION: &[u8] = include_bytes!("../../gullwing-ledger/tests/fixtures/audit-transaction-v1.bin");
 
-    fn build_candidate(signer: u8, sequence: u64, change_count: usize) -> Candidate {
-        let action = Action::Attest { sequence, changes: vec![(NodeId([0; 32]), true); change_count] };
-        Candidate::new(Transaction { signer: [signer; 32], action, signature: Signature([0; 64]) })
+    fn wrap_action(signer: u32, action: Action) -> Candidate {
+        Candidate::new(Transaction {
+            signer: compute_hash("test/signer", &signer),
+            action,
+            signature: Signature([0; 64]),
+        })
     }
 
-    fn fill_mempool(mempool: &mut Mempool, signer: u8) -> usize {
-        let candidates = (0..).map(|sequence| build_candidate(signer, sequence, LARGE_CHANGE_COUNT));
-        candidates.map_while(|candidate| mempool.insert_candidate(candidate)).count()
+    fn build_candidate(signer: u32, sequence: u64, change_count: usize) -> Candidate {
+        wrap_action(signer, Action::Attest { sequence, changes: vec![(NodeId([0; 32]), true); change_count] })
     }
 
-    #[test]
-    fn limits_each_signer_and_the_total_but_admits_and_prefers_small_transactions() {
-        let mut mempool = Mempool::default();
-        let admitted_counts: Vec<_> = (0..9).map(|signer| fill_mempool(&mut mempool, signer)).collect();
-        assert_eq!(admitted_counts, [8, 8, 8, 8, 8, 8, 8, 8, 0]);
-        mempool.insert_candidate(build_candidate(9, 0, 1)).unwrap();
-        assert_eq!(mempool.list_by_priority(&BTreeSet::new())[0], build_candidate(9, 0, 1).bytes);
-
-        mempool.resolve_entries(1, BTreeMap::new(), |_| Err(Rejection::WrongPhase));
-        assert_eq!(fill_mempool(&mut mempool, 0), 8);
+    fn build_audit(part_index: u32) -> Action {
+        let mut action = borsh::from_slice::<Transaction>(AUDIT_TRANSACTION).unwrap().action;
+        let Action::Audit(response) = &mut action else { panic!("the fixture is an audit response") };
+        response.part_index = part_index;
+        action
     }
 
-    #[test]
-    fn small_transactions_of_one_signer_cannot_keep_a_large_one_out_of_a_block() {
-        let mut mempool = Mempool::default();
-        let large_candidate = build_candidate(0, 0, LARGE_CHANGE_COUNT);
-        let large_bytes = large_candidate.bytes.clone();
-        mempool.insert_candidate(large_candidate).unwrap();
-        for sequence in 0..3000 {
-            mempool.insert_candidate(build_candidate(1, sequence, 1)).unwrap();
+    fn build_beacon(round: u64) -> Action {
+        Action::Beacon { round, signature: GroupSignature([0; 48]) }
+    }
+
+    /// Inserts the actions of each of `signers` until one is refused, and returns the number of entries.
+    fn flood_mempool(
+        mempool: &mut Mempool,
+        signers: std::ops::Range<u32>,
+        build_action: impl Fn(u32) -> Action,
+    ) -> usize {
+        for signer in signers {
+            (0..).map_while(|index| mempool.insert_candidate(wrap_action(signer, build_action(index)))).count();
         }
-        let index = mempool.list_by_priority(&BTreeSet::new()).iter().position(|bytes| *bytes == large_bytes).unwrap();
-        assert!(index * MAX_SMALL_LENGTH < gullwing_consensus::MAX_PAYLOAD_LENGTH / 16, "index={index}");
+        mempool.len()
+    }
+
+    #[test]
+    fn puts_an_audit_response_an_attestation_and_a_beacon_in_the_next_block_during_a_flood_of_every_class() {
+        let mut mempool = Mempool::default();
+        let build_retirement = |index| Action::RetireRelay { relay: NodeId(compute_hash("test/relay", &index)) };
+        flood_mempool(&mut mempool, 1..2_000, build_retirement);
+        flood_mempool(&mut mempool, 1..17, build_audit);
+        flood_mempool(&mut mempool, 1..2, |index| build_candidate(0, index.into(), 31_000).transaction.action);
+        (1..5_000).for_each(|signer| drop(mempool.insert_candidate(wrap_action(signer, build_beacon(0)))));
+
+        let candidates =
+            [wrap_action(0, build_audit(0)), build_candidate(0, 0, 3_000), wrap_action(0, build_beacon(1))];
+        let expected = candidates.each_ref().map(|candidate| candidate.bytes.clone());
+        assert!(candidates.into_iter().all(|candidate| mempool.insert_candidate(candidate).is_some()));
+        let (mut block, mut cost) = (mempool.list_by_priority(&BTreeSet::new()), 0);
+        block.retain(|bytes| {
+            cost += bytes.len() + ENTRY_OVERHEAD;
+            cost <= MAX_PAYLOAD_LENGTH
+        });
+        assert_eq!(expected.map(|bytes| block.contains(&bytes)), [true; 3]);
+    }
+
+    #[test]
+    fn limits_each_signer_and_each_class_and_frees_the_cost_of_resolved_entries() {
+        let mut mempool = Mempool::default();
+        // Each is slightly under 1 MiB.
+        let build_action = |index: u32| build_candidate(0, index.into(), 31_700).transaction.action;
+        for _ in 0..2 {
+            assert_eq!(flood_mempool(&mut mempool, 0..1, build_action), 2);
+            assert_eq!(flood_mempool(&mut mempool, 1..50, build_action), 48);
+            mempool.resolve_entries(1, BTreeMap::new(), |_| Err(Rejection::WrongPhase));
+        }
     }
 
     #[test]
