@@ -4,6 +4,7 @@
 //! record, each `attempt` guesses from one record at a time, and a `tally` compares its success with chance.
 
 mod attempt;
+mod key_rotation;
 mod observer;
 mod population;
 pub mod shared_guard;
@@ -16,6 +17,7 @@ use rayon::iter::{ParallelBridge as _, ParallelIterator as _};
 use serde::Serialize;
 
 use self::attempt::{Goal, Method, Tallies, run_attempts};
+use self::key_rotation::add_key_dates;
 use self::observer::{Record, add_client_identifiers, merge_records};
 use self::population::{Population, record_population};
 use self::tally::Outcome;
@@ -64,6 +66,8 @@ pub enum Rule {
     NothingSharedBetweenCircuits,
     /// Removed by the clients' routing options: a poll then visits all epochs, each through the guards of its own day.
     AvoidOverlaps,
+    /// Removed by adding to each address the time, within 15 s, of its owner's last directory update before it.
+    ImmutableOnionKey,
 }
 
 impl Rule {
@@ -77,12 +81,14 @@ impl Rule {
                 !matches!(goal, Goal::MailboxToMailbox | Goal::CircuitToCircuit)
                     && matches!(method, Method::EqualBytes | Method::Coincidence)
             }
+            Self::ImmutableOnionKey => (goal, method) == (Goal::AddressToRecipient, Method::KeyDate),
             Self::NothingSharedBetweenCircuits => (goal, method) == (Goal::AddressToAddress, Method::EqualBytes),
             Self::AvoidOverlaps if !population.has_absence() => {
                 goal == Goal::AddressToRecipient && matches!(method, Method::Coincidence | Method::FirstAndLast)
             }
             Self::AvoidOverlaps => {
-                matches!(goal, Goal::AddressToAddress | Goal::AddressToRecipient) && method != Method::EqualBytes
+                matches!(goal, Goal::AddressToAddress | Goal::AddressToRecipient)
+                    && !matches!(method, Method::EqualBytes | Method::KeyDate)
             }
         }
     }
@@ -95,14 +101,16 @@ pub struct Experiment {
     pub removed_rule: Option<Rule>,
     /// The clients' habits.
     pub population: Population,
-    /// Whether the operators delay and drop cells.
+    /// Whether the operators delay and drop cells, and one tries to rotate its onion key.
     pub is_active: bool,
 }
 
 impl Experiment {
     /// Returns the experiment whose simulation gives this one's records.
     fn get_simulation(&self) -> Self {
-        Self { removed_rule: self.removed_rule.filter(|rule| *rule != Rule::NothingSharedBetweenCircuits), ..*self }
+        let affects_simulation =
+            |rule: &Rule| !matches!(rule, Rule::NothingSharedBetweenCircuits | Rule::ImmutableOnionKey);
+        Self { removed_rule: self.removed_rule.filter(affects_simulation), ..*self }
     }
 }
 
@@ -165,6 +173,7 @@ fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {
         (Some(Rule::OneClassPerOperator), Population::Polling, false),
         (Some(Rule::OneClassPerOperator), Population::Polling, true),
         (Some(Rule::NothingSharedBetweenCircuits), Population::Polling, false),
+        (Some(Rule::ImmutableOnionKey), Population::Polling, false),
         (Some(Rule::AvoidOverlaps), Population::Polling, false),
         (Some(Rule::AvoidOverlaps), Population::Polling, true),
         (Some(Rule::AvoidOverlaps), Population::Absent, false),
@@ -213,6 +222,7 @@ fn analyze_simulation(
                 records.chunks(records.len().div_ceil(UNRESTRICTED_OPERATOR_COUNT)).map(merge_records).collect()
             }
             Some(Rule::NothingSharedBetweenCircuits) => records.iter().cloned().map(add_client_identifiers).collect(),
+            Some(Rule::ImmutableOnionKey) => records.iter().cloned().map(add_key_dates).collect(),
             Some(Rule::AvoidOverlaps) | None => return run_attempts(&records, seed),
         };
         run_attempts(&modified_records, seed)

@@ -51,6 +51,8 @@ pub(super) enum Method {
     FirstAndLast,
     /// By the ends of long silences, which show a return to the network even if its requests are minutes apart.
     Reappearance,
+    /// By how near the start of a long silence is to the date of the onion key. It guesses only if keys have dates.
+    KeyDate,
 }
 
 pub(super) type Tallies = BTreeMap<(Goal, Method), Tally>;
@@ -107,7 +109,9 @@ pub(super) fn run_attempts(records: &[Record], seed: u64) -> Tallies {
     for record in records {
         let analysis = Analysis::new(record);
         for goal in Goal::ALL {
-            for method in [Method::EqualBytes, Method::Coincidence, Method::FirstAndLast, Method::Reappearance] {
+            for method in
+                [Method::EqualBytes, Method::Coincidence, Method::FirstAndLast, Method::Reappearance, Method::KeyDate]
+            {
                 let tally = tallies.entry((goal, method)).or_default();
                 (0..record.len()).for_each(|query| analysis.make_guess(goal, method, query, tally, &mut rng));
             }
@@ -175,6 +179,14 @@ impl<'a> Analysis<'a> {
             Method::EqualBytes => self.components.equiv(query, candidate).into(),
             Method::Coincidence => query_times.iter().map(score_event).sum(),
             Method::FirstAndLast => query_times.first().into_iter().chain(query_times.last()).map(score_event).sum(),
+            Method::KeyDate => self.traces[query].key_date_ms.map_or(0.0, |time| {
+                let silences = candidate_times.chunk_by(|earlier, later| later - earlier < MIN_SILENCE_MS);
+                compute_proximity(
+                    time,
+                    &Vec::from_iter(silences.filter_map(|times| times.last().copied())),
+                    time_factor,
+                )
+            }),
             Method::Reappearance => {
                 let candidate_times: Vec<_> = list_reappearances(candidate_times).collect();
                 list_reappearances(query_times).map(|time| compute_proximity(time, &candidate_times, time_factor)).sum()

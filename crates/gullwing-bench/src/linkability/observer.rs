@@ -56,6 +56,10 @@ pub(super) struct Trace {
     pub times_ms: Vec<u64>,
     /// When a fragment passed to or from a client, or was put at an address.
     pub message_times_ms: Vec<u64>,
+    /// When the owner last updated its directory before it first asked about this address. Used only by a control.
+    pub directory_update_ms: Option<u64>,
+    /// When the onion key that opened that request was the newest one, if the operator has had several.
+    pub key_date_ms: Option<u64>,
     /// The 8-byte strings in its cells and decrypted layers.
     pub fingerprints: HashSet<[u8; 8]>,
 }
@@ -122,6 +126,10 @@ pub(super) fn add_client_identifiers(mut record: Record) -> Record {
 struct Owners {
     channels: HashMap<ChannelId, u32>,
     addresses: HashMap<MailboxAddress, u32>,
+    /// When each client last received a directory update.
+    directory_updates_ms: HashMap<u32, u64>,
+    /// That time at the first use of each middle's channel.
+    channel_updates_ms: HashMap<ChannelId, Option<u64>>,
     /// The middle's channel that carries each channel of a storage relay.
     middle_channels: HashMap<ChannelId, ChannelId>,
     /// The address that each middle's channel fetches.
@@ -161,8 +169,14 @@ impl Operator {
             trace.add_layer(*tag, layer);
             trace.message_times_ms.extend((layer.len() > FRAGMENT_CELL_LENGTH).then_some(time_ms));
         }
-        if let Some(Cell::ToGuard { layer, .. }) = cell {
-            owners.channels.extend(ServerChannel::<MiddleLayer>::read_channel_id(layer).map(|id| (id, client)));
+        if let Some(Cell::ToGuard { layer, .. }) = cell
+            && let Ok(id) = ServerChannel::<MiddleLayer>::read_channel_id(layer)
+        {
+            owners.channels.insert(id, client);
+            owners.channel_updates_ms.entry(id).or_insert(owners.directory_updates_ms.get(&client).copied());
+        }
+        if let Some(Cell::DirectoryChunk { .. }) = cell {
+            owners.directory_updates_ms.insert(client, time_ms);
         }
     }
 
@@ -206,6 +220,10 @@ impl Operator {
         trace.add_layer(tag, layer);
         trace.add_bytes(&encode_value(&request));
         if token_id.is_some() { &mut trace.message_times_ms } else { &mut trace.times_ms }.push(time_ms);
+        if token_id.is_none() && !trace.has_owner_request {
+            trace.directory_update_ms =
+                owners.middle_channels.get(&channel_id).and_then(|id| owners.channel_updates_ms[id]);
+        }
         trace.has_owner_request |= token_id.is_none();
         Some(())
     }

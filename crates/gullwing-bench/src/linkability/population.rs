@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
+use futures::future::OptionFuture;
 use gullwing_client::{Client, Event, PollMode, RoutingOptions};
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::genesis::Parameters;
@@ -16,6 +17,7 @@ use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::key_rotation::rotate_onion_keys;
 use super::observer::{Observer, Record};
 use super::{Experiment, LinkabilityOptions, Rule};
 use crate::random::draw_exponential;
@@ -140,7 +142,12 @@ pub(super) async fn record_population(
     for index in 0..plan.client_count {
         observer.lock().add_mailboxes(index, &get_client(&world, index)?, Epoch(options.epoch_count))?;
     }
-    run_users(&mut world, experiment.population, plan.client_count, options.epoch_count).await?;
+    let key_rotation = experiment.is_active.then(|| rotate_onion_keys(&mut world));
+    tokio::select! {
+        biased;
+        Some(error) = OptionFuture::from(key_rotation) => return Err(error),
+        result = run_users(&mut world, experiment.population, plan.client_count, options.epoch_count) => result?,
+    };
     Ok(observer.lock().take_records())
 }
 

@@ -1,7 +1,7 @@
 use super::*;
 
-fn run_small_experiments(population: Population, relay_count: u32, removed_rules: &[Option<Rule>]) -> Vec<Finding> {
-    let options = LinkabilityOptions {
+fn build_small_options(population: Population, relay_count: u32) -> LinkabilityOptions {
+    LinkabilityOptions {
         seed: 1,
         seed_count: 1,
         relay_count,
@@ -10,7 +10,11 @@ fn run_small_experiments(population: Population, relay_count: u32, removed_rules
         populations: Vec::new(),
         skip_controls: false,
         max_deferral_seconds: None,
-    };
+    }
+}
+
+fn run_small_experiments(population: Population, relay_count: u32, removed_rules: &[Option<Rule>]) -> Vec<Finding> {
+    let options = build_small_options(population, relay_count);
     let experiments =
         removed_rules.iter().map(|&removed_rule| Experiment { removed_rule, population, is_active: false });
     run_experiments(&options, &experiments.collect::<Vec<_>>()).unwrap()
@@ -41,4 +45,20 @@ fn timing_links_a_catch_up_only_if_clients_do_not_avoid_overlaps() {
     let findings = run_small_experiments(Population::Absent, 24, &[None, Some(Rule::AvoidOverlaps)]);
     let violations: Vec<_> = findings.iter().filter(|finding| finding.is_violation).collect();
     assert!(violations.is_empty(), "{violations:?}");
+}
+
+#[test]
+fn an_onion_key_dates_a_request_only_if_it_can_change() {
+    let options = LinkabilityOptions { pair_count: 16, ..build_small_options(Population::Polling, 24) };
+    let rules @ [_, immutable_key] = [None, Some(Rule::ImmutableOnionKey)];
+    let experiments = rules.map(|removed_rule| Experiment {
+        removed_rule,
+        population: Population::Polling,
+        is_active: removed_rule.is_none(),
+    });
+    let findings = run_experiments(&options, &experiments).unwrap();
+    assert_eq!(find_outcome(&findings, None, Goal::AddressToRecipient, Method::KeyDate).trial_count, 0);
+    let control = find_outcome(&findings, immutable_key, Goal::AddressToRecipient, Method::KeyDate);
+    println!("{control:?}");
+    assert!(control.is_above_chance, "{control:?}");
 }
