@@ -130,6 +130,7 @@ impl MachineState {
         clock.wait_until(Time::ZERO).await;
         let [mut relay_usage, mut service_usage] = self.read_usage();
         let mut core_usage = CoreUsage::read();
+        let initial_cpu_s: Vec<_> = self.nodes.iter().map(|(_, meter)| meter.read_usage().cpu_s).collect();
         for interval in split_interval(clock.now()..drain_end, load_series::INTERVAL_DURATION) {
             let stall = measure_longest_stall(interval.end - clock.now()).await;
             let [relays, services] = self.read_usage();
@@ -142,6 +143,12 @@ impl MachineState {
             (load.relay_cpu_s, load.service_cpu_s, load.relay_file_count) = (relays.cpu_s, services.cpu_s, file_count);
             load.machine_utilization.push(utilization);
             load.longest_stall_ms = stall.as_millis() as u64;
+        }
+        for ((node, meter), initial_cpu_s) in self.nodes.iter().zip(initial_cpu_s) {
+            if let Some(relay) = node.role.to_relay() {
+                let cpu_s = meter.read_usage().cpu_s - initial_cpu_s;
+                *self.records.lock().cpu_s_by_relay.entry(relay.index).or_default() += cpu_s;
+            }
         }
         let state = Arc::clone(&self);
         let inventories = spawn_blocking(move || state.list_inventories()).await??;
