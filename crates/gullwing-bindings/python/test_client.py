@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 import subprocess
 import tempfile
 import unittest
@@ -10,14 +11,18 @@ from pathlib import Path
 
 from gullwing import (
     Client,
+    DeliveryState,
+    Event,
+    EventHandler,
     EventListener,
     GullwingError,
     Message,
-    MissingMessage,
     PollMode,
     Retirement,
     SendReport,
     SendStatus,
+    change_passphrase,
+    export_store_key,
 )
 
 PASSPHRASE = "test passphrase"
@@ -35,14 +40,22 @@ class QueueListener(EventListener):
     def on_delivered(self, message: Message) -> None:
         self.loop.call_soon_threadsafe(self.messages.put_nowait, message)
 
-    def on_missing(self, message: MissingMessage) -> None:
-        pass
-
     def on_waiting(self, duration: timedelta, may_deliver_messages: bool) -> None:
         pass
 
     def on_saved(self, report: SendReport) -> None:
         self.saved_ids.append(report.id)
+
+
+class FailingHandler(EventHandler):
+    """Raises an exception for every event."""
+
+    def __init__(self) -> None:
+        self.event_count = 0
+
+    def on_event(self, event: Event) -> None:
+        self.event_count += 1
+        raise RuntimeError("a bug in the application")
 
 
 class ClientTest(unittest.IsolatedAsyncioTestCase):
@@ -112,6 +125,49 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([mailbox.is_retired for mailbox in restored.list_mailboxes()], [True, False])
         [message] = (await restored.poll(PollMode.FULL, TIMEOUT)).delivered
         self.assertEqual(message.body, b"hello")
+
+    async def test_survives_an_exception_in_a_callback(self) -> None:
+        handler, listener = FailingHandler(), QueueListener()
+        del listener.saved_ids
+        self.alice.set_event_listener(listener)
+        self.bob.set_event_handler(handler)
+        await self.save_message(self.alice, "bob", b"hello")
+        self.assertEqual(len((await self.bob.poll(PollMode.FULL, TIMEOUT)).delivered), 1)
+        self.assertGreater(handler.event_count, 0)
+
+    async def test_uses_the_stored_proxy_and_ends_running_calls_on_suspend(self) -> None:
+        proxy = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        proxy.setblocking(False)
+        directory, network = str(self.directory / "carol"), (self.network_directory / "network.toml").read_text()
+        await Client.create(directory, PASSPHRASE, network, f"127.0.0.1:{proxy.getsockname()[1]}")
+        carol = await Client.open(directory, PASSPHRASE)
+        carol.add_voucher((self.network_directory / "voucher").read_text())
+        carol.add_contact("bob", self.bob.get_link())
+        poll = asyncio.create_task(carol.poll(PollMode.FULL, timedelta(days=1)))
+        send = asyncio.create_task(carol.send("bob", b"hello", timedelta(days=1)))
+        async with asyncio.timeout(TIMEOUT.total_seconds()):
+            connection, _ = await asyncio.get_running_loop().sock_accept(proxy)
+            self.addCleanup(connection.close)
+            carol.suspend()
+            self.assertFalse((await poll).is_complete)
+            self.assertEqual((await send).status, SendStatus.PENDING)
+
+    async def test_confirms_a_list_message_to_a_client_that_is_opened_with_its_key(self) -> None:
+        directory = str(self.directory / "alice")
+        key = await export_store_key(directory, PASSPHRASE)
+        await change_passphrase(directory, PASSPHRASE, "new passphrase")
+        alice = Client.open_with_key(directory, key)
+        self.addCleanup(alice.suspend)
+        cursor = alice.open_event_log()
+        self.bob.add_contact("alice", alice.get_link())
+        self.assertEqual(alice.get_safety_number("bob"), self.bob.get_safety_number("alice"))
+        alice.create_broadcast_list("staff", ["bob"])
+        [report] = await alice.send_message("staff", b"alert", TIMEOUT, requests_confirmation=True)
+        await self.bob.poll(PollMode.FULL, TIMEOUT)
+        await alice.poll(PollMode.FULL, TIMEOUT)
+        [message] = alice.list_history(limit=1)
+        self.assertEqual((message.id, message.delivery), (report.id, DeliveryState.CONFIRMED))
+        self.assertEqual([entry.cursor for entry in alice.read_event_log(cursor, 10).events], [1, 2])
 
     async def test_raises_typed_errors(self) -> None:
         # UniFFI attaches the subclasses at run time, where mypy cannot see them.

@@ -1,83 +1,46 @@
 //! The client object.
 
-use std::path::Path;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_client::{ClientOptions, ContactLink, Event, Genesis, PollMode, Retirement};
+use gullwing_client::{BroadcastList, ContactLink, HistoryQuery, PollMode, Retirement, SendOptions};
 use tokio::sync::Notify;
 
 use crate::error::GullwingError;
-use crate::records::{Contact, Mailbox, Message, MissingMessage, OutboxEntry, PollReport, SendReport};
-
-/// Receives events right after their commit. Its methods must return quickly and must not throw.
-#[uniffi::export(with_foreign)]
-pub trait EventListener: Send + Sync {
-    /// A message was added to the history.
-    fn on_delivered(&self, message: Message);
-    /// A message is known to exist and can no longer arrive.
-    fn on_missing(&self, message: MissingMessage);
-    /// A poll waits for `duration` before it asks the last relay. Without `may_deliver_messages`, only receipts and
-    /// deletions are left.
-    fn on_waiting(&self, duration: Duration, may_deliver_messages: bool);
-    /// A message of the outbox was saved.
-    fn on_saved(&self, report: SendReport);
-}
+use crate::events::{Dispatcher, EventHandler, EventListener, EventPage, ListenerAdapter, convert_page};
+use crate::records::{Contact, Mailbox, Message, OutboxEntry, PollReport, RecipientReport, SendReport, Status};
 
 /// One identity on one network.
 #[derive(uniffi::Object)]
 pub struct Client {
     inner: gullwing_client::Client,
+    dispatcher: Arc<Dispatcher>,
     suspension: Notify,
 }
 
 impl From<gullwing_client::Client> for Client {
     fn from(inner: gullwing_client::Client) -> Self {
-        Self { inner, suspension: Notify::new() }
+        let client = Self { inner, dispatcher: Arc::default(), suspension: Notify::new() };
+        let (dispatcher, network_id) = (client.dispatcher.clone(), client.inner.network_id());
+        client.inner.set_event_handler(move |event| dispatcher.dispatch_event(event, &network_id));
+        client
+    }
+}
+
+impl Client {
+    /// Returns the output of `future`, or `None` if `suspend` is called first.
+    async fn run_until_suspended<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.suspension.notified() => None,
+            output = future => Some(output),
+        }
     }
 }
 
 #[uniffi::export(async_runtime = "tokio")]
 impl Client {
-    /// Creates an identity on the network whose `network.toml` has the content `network`. Never overwrites one.
-    #[uniffi::constructor(default(socks5_proxy = None, is_tcp_only = false))]
-    pub async fn create(
-        data_directory: String,
-        passphrase: String,
-        network: String,
-        socks5_proxy: Option<String>,
-        is_tcp_only: bool,
-    ) -> Result<Self, GullwingError> {
-        let genesis = Genesis::from_toml(&network).map_err(GullwingError::from_parse_error)?;
-        let options = ClientOptions { socks5_proxy, is_tcp_only };
-        Ok(gullwing_client::Client::create(Path::new(&data_directory), &passphrase, genesis, options).await?.into())
-    }
-
-    /// Opens the identity in `data_directory`.
-    #[uniffi::constructor(default(socks5_proxy = None, is_tcp_only = false))]
-    pub async fn open(
-        data_directory: String,
-        passphrase: String,
-        socks5_proxy: Option<String>,
-        is_tcp_only: bool,
-    ) -> Result<Self, GullwingError> {
-        let options = ClientOptions { socks5_proxy, is_tcp_only };
-        Ok(gullwing_client::Client::open(Path::new(&data_directory), &passphrase, options).await?.into())
-    }
-
-    /// Creates the identity of `backup` in `data_directory`, under the backup's passphrase.
-    #[uniffi::constructor(default(socks5_proxy = None, is_tcp_only = false))]
-    pub async fn restore_backup(
-        data_directory: String,
-        passphrase: String,
-        backup: Vec<u8>,
-        socks5_proxy: Option<String>,
-        is_tcp_only: bool,
-    ) -> Result<Self, GullwingError> {
-        let (directory, options) = (Path::new(&data_directory), ClientOptions { socks5_proxy, is_tcp_only });
-        Ok(gullwing_client::Client::restore_backup(directory, &passphrase, backup, options).await?.into())
-    }
-
     /// Returns the identity, contacts and history, encrypted under `passphrase`.
     pub async fn create_backup(&self, passphrase: String) -> Result<Vec<u8>, GullwingError> {
         Ok(self.inner.create_backup(&passphrase).await?)
@@ -88,28 +51,54 @@ impl Client {
         Ok(self.inner.send(&contact, &body, timeout).await?.into())
     }
 
-    /// Fetches the waiting messages and tries the outbox once. `timeout` does not count the wait of a full poll.
-    pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, GullwingError> {
-        Ok(self.inner.poll(mode, timeout).await?.into())
+    /// Sends to the contact `name`, or to each member of the list `name`, within one `timeout`. A message that fails
+    /// stays in the history for `resend_message`. A later call with the same `idempotency_key` continues this one.
+    #[uniffi::method(default(requests_confirmation = false, idempotency_key = None))]
+    pub async fn send_message(
+        &self,
+        name: String,
+        body: Vec<u8>,
+        timeout: Duration,
+        requests_confirmation: bool,
+        idempotency_key: Option<String>,
+    ) -> Result<Vec<RecipientReport>, GullwingError> {
+        let options = SendOptions { requests_confirmation, idempotency_key };
+        Ok(self.inner.send_message(&name, &body, &options, timeout).await?.into_iter().map(Into::into).collect())
     }
 
-    /// Passes messages to the event listener as they arrive, and retries the outbox, until `suspend` is called.
+    /// Sends a failed or unconfirmed message again. Its recipient gets it at most once.
+    pub async fn resend_message(&self, id: String, timeout: Duration) -> Result<SendReport, GullwingError> {
+        Ok(self.inner.resend_message(id.parse().map_err(GullwingError::from_parse_error)?, timeout).await?.into())
+    }
+
+    /// Fetches the waiting messages and tries the outbox once. `timeout` does not count the wait of a full poll.
+    pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, GullwingError> {
+        let deliveries = self.dispatcher.collect_deliveries();
+        let Some(report) = self.run_until_suspended(self.inner.poll(mode, timeout)).await.transpose()? else {
+            let (delivered, retry_deadline) =
+                (std::mem::take(&mut *deliveries.lock()), self.inner.get_retry_deadline().ok());
+            return Ok(gullwing_client::PollReport { delivered, retry_deadline, ..Default::default() }.into());
+        };
+        let reported_ids: BTreeSet<_> = report.delivered.iter().map(|delivery| delivery.message.id).collect();
+        deliveries.lock().retain(|delivery| !reported_ids.contains(&delivery.message.id));
+        Ok(report.into())
+    }
+
+    /// Passes messages to the event handler as they arrive, and retries the outbox, until `suspend` is called.
     pub async fn follow(&self) -> Result<(), GullwingError> {
-        tokio::select! {
-            biased;
-            () = self.suspension.notified() => Ok(()),
-            result = self.inner.follow() => Ok(result?),
-        }
+        Ok(self.run_until_suspended(self.inner.follow()).await.unwrap_or(Ok(()))?)
     }
 
     /// Checks `voucher` with its issuer, stores it unless it is unknown or exhausted, and fetches tokens.
     pub async fn redeem_voucher(&self, voucher: String) -> Result<(), GullwingError> {
-        Ok(self.inner.redeem_voucher(&voucher.parse().map_err(GullwingError::from_parse_error)?).await?)
+        let voucher = voucher.parse().map_err(GullwingError::from_parse_error)?;
+        let result = self.run_until_suspended(self.inner.redeem_voucher(&voucher)).await;
+        Ok(result.ok_or_else(|| GullwingError::Network("the client was suspended".into()))??)
     }
 
     /// Fetches a batch of tokens if few are left, so that sends do not depend on an issuer.
     pub async fn refill_tokens(&self) -> Result<(), GullwingError> {
-        Ok(self.inner.refill_tokens().await?)
+        Ok(self.run_until_suspended(self.inner.refill_tokens()).await.unwrap_or(Ok(()))?)
     }
 
     /// Returns a random time until the next background poll. A fixed period would identify the client across days.
@@ -117,21 +106,37 @@ impl Client {
         self.inner.draw_poll_delay(mean_interval)
     }
 
-    /// Ends `follow` and closes all connections. The next async call reconnects.
+    /// Ends all running calls and closes all connections. A poll then reports that it is incomplete, and a send that it
+    /// is pending. The next async call reconnects.
     pub fn suspend(&self) {
         self.suspension.notify_waiters();
+        self.inner.interrupt_sends();
         self.inner.suspend();
     }
 
-    /// Replaces the event listener.
+    /// Replaces the event handler or listener.
+    pub fn set_event_handler(&self, handler: Arc<dyn EventHandler>) {
+        *self.dispatcher.handler.lock() = Some(handler);
+    }
+
+    /// Replaces the event handler or listener.
     pub fn set_event_listener(&self, listener: Arc<dyn EventListener>) {
-        self.inner.set_event_handler(move |event| match event {
-            Event::Delivered(delivery) => listener.on_delivered(delivery.message.into()),
-            Event::Missing(message) => listener.on_missing(message.into()),
-            Event::Saved(report) => listener.on_saved(report.into()),
-            Event::Waiting(wait) => listener.on_waiting(wait.duration, wait.may_deliver_messages),
-            Event::Pending(_) => {}
-        });
+        self.set_event_handler(Arc::new(ListenerAdapter(listener)));
+    }
+
+    /// Makes every process of this identity log its events from now on, and returns the cursor of the newest.
+    pub fn open_event_log(&self) -> Result<u64, GullwingError> {
+        Ok(self.inner.open_event_log()?)
+    }
+
+    /// Returns at most `limit` of the logged events after `cursor`.
+    pub fn read_event_log(&self, cursor: u64, limit: u32) -> Result<EventPage, GullwingError> {
+        Ok(convert_page(self.inner.read_event_log(Some(cursor), limit)?, &self.inner.network_id()))
+    }
+
+    /// Returns the tokens, the vouchers' quotas, the outbox and the time of the last complete poll.
+    pub fn get_status(&self) -> Result<Status, GullwingError> {
+        Ok(Status::new(self.inner.get_status()?, self.list_outbox()?))
     }
 
     /// Stores a voucher, from which tokens are fetched as needed.
@@ -167,20 +172,61 @@ impl Client {
         Ok(self.inner.remove_contact(name)?)
     }
 
+    /// Discards the later messages of a contact, who is not told.
+    pub fn block_contact(&self, name: &str) -> Result<(), GullwingError> {
+        Ok(self.inner.block_contact(name)?)
+    }
+
+    /// Receives the later messages of a blocked contact again.
+    pub fn unblock_contact(&self, name: &str) -> Result<(), GullwingError> {
+        Ok(self.inner.unblock_contact(name)?)
+    }
+
+    /// Returns 60 digits that are equal at both ends if each has the other's mailbox.
+    pub fn get_safety_number(&self, name: &str) -> Result<String, GullwingError> {
+        Ok(self.inner.get_safety_number(name)?)
+    }
+
     /// Returns the contacts in the order in which they were added.
     pub fn list_contacts(&self) -> Result<Vec<Contact>, GullwingError> {
-        let convert_contact = |gullwing_client::Contact { name, link, mailbox }| Contact {
+        let convert_contact = |gullwing_client::Contact { name, link, mailbox, is_blocked, has_conflict }| Contact {
             name,
             link: link.encode(&self.inner.network_id()),
             mailbox,
+            is_blocked,
+            has_conflict,
         };
         Ok(self.inner.list_contacts()?.into_iter().map(convert_contact).collect())
     }
 
-    /// Returns the messages exchanged with `contact`, or with everyone, oldest first.
-    #[uniffi::method(default(contact = None))]
-    pub fn list_history(&self, contact: Option<String>) -> Result<Vec<Message>, GullwingError> {
-        Ok(self.inner.list_history(contact.as_deref())?.into_iter().map(Into::into).collect())
+    /// Creates a list to which `send_message` can write. Its members do not learn of each other.
+    pub fn create_broadcast_list(&self, name: &str, members: Vec<String>) -> Result<(), GullwingError> {
+        Ok(self.inner.create_broadcast_list(name, &members)?)
+    }
+
+    /// Removes a list. Its members and their messages stay.
+    pub fn remove_broadcast_list(&self, name: &str) -> Result<(), GullwingError> {
+        Ok(self.inner.remove_broadcast_list(name)?)
+    }
+
+    /// Returns the list `name`, or all lists.
+    #[uniffi::method(default(name = None))]
+    pub fn list_broadcast_lists(&self, name: Option<String>) -> Result<Vec<BroadcastList>, GullwingError> {
+        Ok(self.inner.list_broadcast_lists(name.as_deref())?)
+    }
+
+    /// Returns the messages exchanged with `contact`, or with everyone, oldest first. `limit` selects the newest of
+    /// those before the message `before`.
+    #[uniffi::method(default(contact = None, limit = None, before = None))]
+    pub fn list_history(
+        &self,
+        contact: Option<String>,
+        limit: Option<u32>,
+        before: Option<String>,
+    ) -> Result<Vec<Message>, GullwingError> {
+        let before = before.map(|id| id.parse()).transpose().map_err(GullwingError::from_parse_error)?;
+        let query = HistoryQuery { contact, before, limit: limit.map(|limit| limit as usize) };
+        Ok(self.inner.query_history(&query)?.into_iter().map(Into::into).collect())
     }
 
     /// Returns the messages that are not saved yet, oldest first.

@@ -1,17 +1,13 @@
 //! Errors, grouped by what an application does about them.
 
-use gullwing_client::ClientError;
-use gullwing_client::routing::RoutingError;
-use gullwing_client::send::SendError;
-use gullwing_client::store::StoreError;
-use gullwing_client::tokens::TokenError;
+use gullwing_client::{ClientError, ErrorKind};
 
 /// A failed operation. Its message names the cause.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 #[uniffi(flat_error)]
 #[error("{0}")]
 pub enum GullwingError {
-    /// An argument is malformed, too long, or names a retired mailbox.
+    /// An argument is malformed, too long, or names a retired mailbox, a blocked contact or a confirmed message.
     InvalidArgument(String),
     /// The identity, contact, mailbox or message does not exist.
     NotFound(String),
@@ -35,34 +31,14 @@ impl GullwingError {
 
 impl From<ClientError> for GullwingError {
     fn from(error: ClientError) -> Self {
-        let build_error = match &error {
-            ClientError::InvalidName(_)
-            | ClientError::RetiredMailbox(_)
-            | ClientError::LastMailbox(_)
-            | ClientError::ContactWithoutMailbox(_)
-            | ClientError::MessageTooLong(_)
-            | ClientError::Genesis(_)
-            | ClientError::Send(SendError::Seal(_))
-            | ClientError::Routing(RoutingError::Directory(_))
-            | ClientError::Store(StoreError::EmptyPassphrase) => Self::InvalidArgument,
-            ClientError::UnknownContact(_)
-            | ClientError::UnknownMailbox(_)
-            | ClientError::UnknownMessage(_)
-            | ClientError::Store(StoreError::NotFound(_)) => Self::NotFound,
-            ClientError::DuplicateContact(_)
-            | ClientError::DuplicateLink(_)
-            | ClientError::DuplicateMailbox(_)
-            | ClientError::Store(StoreError::AlreadyExists(_)) => Self::AlreadyExists,
-            ClientError::Store(StoreError::IncorrectPassphrase) => Self::IncorrectPassphrase,
-            ClientError::Token(error) | ClientError::Send(SendError::Token(error)) => match error {
-                TokenError::Store(_) => Self::Storage,
-                _ if error.is_retriable() => Self::Network,
-                _ => Self::VoucherRequired,
-            },
-            ClientError::Store(_)
-            | ClientError::Send(SendError::Store(_))
-            | ClientError::Routing(RoutingError::Store(_)) => Self::Storage,
-            ClientError::Send(_) | ClientError::Routing(_) => Self::Network,
+        let build_error = match error.kind() {
+            ErrorKind::InvalidArgument | ErrorKind::InvalidState => Self::InvalidArgument,
+            ErrorKind::NotFound => Self::NotFound,
+            ErrorKind::AlreadyExists => Self::AlreadyExists,
+            ErrorKind::IncorrectPassphrase => Self::IncorrectPassphrase,
+            ErrorKind::VoucherRequired => Self::VoucherRequired,
+            ErrorKind::Network => Self::Network,
+            ErrorKind::Storage => Self::Storage,
         };
         build_error(error.to_string())
     }

@@ -3,7 +3,9 @@
 //! This crate only converts types: links, vouchers and ids cross the boundary as strings.
 
 mod client;
+mod data_directory;
 mod error;
+mod events;
 mod records;
 
 uniffi::setup_scaffolding!("gullwing");

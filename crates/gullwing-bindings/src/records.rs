@@ -2,10 +2,14 @@
 
 use std::time::{Duration, SystemTime};
 
-use gullwing_client::{MessageDirection, PollMode, Retirement, SendStatus};
+use gullwing_client::{BroadcastList, DeliveryState, ErrorKind, MessageDirection, PollMode, Retirement, SendStatus};
 
 /// 9999-12-31 00:00 UTC. A sender chooses its timestamp, and a later one would overflow Python's `datetime`.
 const MAX_TIMESTAMP_MS: u64 = 253_402_214_400_000;
+
+fn convert_time(time_ms: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_TIMESTAMP_MS))
+}
 
 /// Whether a message was received or sent.
 #[uniffi::remote(Enum)]
@@ -44,6 +48,35 @@ pub enum SendStatus {
     Pending,
 }
 
+/// Whether the recipient of a sent message is known to have it.
+#[uniffi::remote(Enum)]
+pub enum DeliveryState {
+    Unconfirmed,
+    Confirmed,
+    /// Its retention ended without a confirmation.
+    Expired,
+}
+
+/// The class of the error with which a message failed.
+#[uniffi::remote(Enum)]
+pub enum ErrorKind {
+    InvalidArgument,
+    InvalidState,
+    NotFound,
+    AlreadyExists,
+    IncorrectPassphrase,
+    VoucherRequired,
+    Network,
+    Storage,
+}
+
+/// Contacts that one send addresses together.
+#[uniffi::remote(Record)]
+pub struct BroadcastList {
+    name: String,
+    members: Vec<String>,
+}
+
 /// An entry of the history.
 #[derive(uniffi::Record)]
 pub struct Message {
@@ -58,14 +91,30 @@ pub struct Message {
     body: Vec<u8>,
     /// Whether it is outgoing and not saved yet.
     is_pending: bool,
+    /// Whether it is outgoing, not saved, and not retried until `resend_message`.
+    is_failed: bool,
+    /// Present if it is outgoing.
+    delivery: Option<DeliveryState>,
+    /// The broadcast list to which it was sent.
+    list: Option<String>,
 }
 
 impl From<gullwing_client::Message> for Message {
-    fn from(
-        gullwing_client::Message { id, direction, contact, mailbox, timestamp, body, is_pending }: gullwing_client::Message,
-    ) -> Self {
-        let timestamp = SystemTime::UNIX_EPOCH + Duration::from_millis(timestamp.0.min(MAX_TIMESTAMP_MS));
-        Self { id: id.to_string(), direction, contact, mailbox, timestamp, body, is_pending }
+    fn from(message: gullwing_client::Message) -> Self {
+        let gullwing_client::Message {
+            id,
+            direction,
+            contact,
+            mailbox,
+            timestamp,
+            body,
+            is_pending,
+            is_failed,
+            delivery,
+            list,
+        } = message;
+        let timestamp = convert_time(timestamp.0);
+        Self { id: id.to_string(), direction, contact, mailbox, timestamp, body, is_pending, is_failed, delivery, list }
     }
 }
 
@@ -84,6 +133,51 @@ impl From<gullwing_client::SendReport> for SendReport {
     fn from(report: gullwing_client::SendReport) -> Self {
         let relays = report.relays.iter().map(ToString::to_string).collect();
         Self { id: report.id.to_string(), status: report.status, relays, pending_reason: report.pending_reason }
+    }
+}
+
+/// The result of a send for one recipient.
+#[derive(uniffi::Record)]
+pub struct RecipientReport {
+    contact: String,
+    id: String,
+    /// Absent if the message failed.
+    report: Option<SendReport>,
+    error_kind: Option<ErrorKind>,
+    error_message: Option<String>,
+}
+
+impl From<gullwing_client::RecipientReport> for RecipientReport {
+    fn from(gullwing_client::RecipientReport { contact, id, result, .. }: gullwing_client::RecipientReport) -> Self {
+        let (error_kind, error_message) = result.as_ref().err().map(|error| (error.kind(), error.to_string())).unzip();
+        Self { contact, id: id.to_string(), report: result.ok().map(Into::into), error_kind, error_message }
+    }
+}
+
+/// Whether an identity can send and is up to date.
+#[derive(uniffi::Record)]
+pub struct Status {
+    token_count: u64,
+    /// The sum of `token_count` and the known quotas.
+    available_count: u64,
+    /// Whether the user should be told to get a new voucher.
+    is_low_on_tokens: bool,
+    /// Each voucher's quota at its issuer's last answer.
+    voucher_quotas: Vec<Option<u64>>,
+    outbox: Vec<OutboxEntry>,
+    last_complete_poll: Option<SystemTime>,
+}
+
+impl Status {
+    pub fn new(status: gullwing_client::Status, outbox: Vec<OutboxEntry>) -> Self {
+        Self {
+            token_count: status.token_count as u64,
+            available_count: status.count_available_tokens(),
+            is_low_on_tokens: status.is_low_on_tokens(),
+            voucher_quotas: status.vouchers.iter().map(|voucher| voucher.remaining_count).collect(),
+            outbox,
+            last_complete_poll: status.last_complete_poll.map(|time| convert_time(time.0)),
+        }
     }
 }
 
@@ -108,7 +202,7 @@ impl From<gullwing_client::PollReport> for PollReport {
             delivered,
             pending_count: report.pending.len() as u64,
             is_complete: report.is_complete,
-            retry_deadline: report.retry_deadline.map(|time| SystemTime::UNIX_EPOCH + Duration::from_millis(time.0)),
+            retry_deadline: report.retry_deadline.map(|time| convert_time(time.0)),
             missing: report.missing.into_iter().map(Into::into).collect(),
         }
     }
@@ -149,6 +243,9 @@ pub struct Contact {
     pub link: String,
     /// The local mailbox that messages to the contact come from.
     pub mailbox: String,
+    pub is_blocked: bool,
+    /// Whether a second party has claimed to be this contact. `add_contact` resolves the conflict.
+    pub has_conflict: bool,
 }
 
 /// One of the identity's unrelated mailboxes.
@@ -161,7 +258,9 @@ pub struct Mailbox {
 }
 
 impl From<gullwing_client::Mailbox> for Mailbox {
-    fn from(gullwing_client::Mailbox { name, is_default, is_published, last_epoch }: gullwing_client::Mailbox) -> Self {
+    fn from(
+        gullwing_client::Mailbox { name, is_default, is_published, last_epoch, .. }: gullwing_client::Mailbox,
+    ) -> Self {
         Self { name, is_default, is_published, is_retired: last_epoch.is_some() }
     }
 }

@@ -11,25 +11,29 @@ use borsh::BorshDeserialize as _;
 use gullwing_protocol::hash::encode_value;
 
 use crate::cipher::{Cipher, KeyHeader, run_key_derivation};
-use crate::client::GENESIS;
-use crate::contacts::{CONTACTS, CONTACTS_BY_MAILBOX, CONTACTS_BY_NAME};
-use crate::history::HISTORY;
-use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES};
-use crate::outbox::OUTBOX;
+use crate::data_directory::GENESIS;
+use crate::delivery_reports::AWAITED_CONFIRMATIONS;
+use crate::lists::LISTS;
+use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, PENDING_RETIREMENTS};
+use crate::options::OPTIONS;
+use crate::outbox::{IDEMPOTENCY_KEYS, OUTBOX};
 use crate::store::{SqliteStore, StoreError, Transaction};
-use crate::{Client, ClientError, ClientOptions, incoming, receive, routing, tokens};
+use crate::{
+    Client, ClientError, ClientOptions, contacts, conversation, history, incoming, migration, receive, routing, tokens,
+};
 
 const MAGIC: &[u8] = b"gullwing-backup\n";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 const IDENTITY_TABLES: &[&str] = &[
     GENESIS.name(),
     MAILBOXES.name(),
     MAILBOX_SECRETS.name(),
-    CONTACTS.name(),
-    CONTACTS_BY_NAME.name(),
-    CONTACTS_BY_MAILBOX.name(),
-    HISTORY.name(),
+    PENDING_RETIREMENTS.name(),
+    OPTIONS.name(),
+    LISTS.name(),
+    AWAITED_CONFIRMATIONS.name(),
+    IDEMPOTENCY_KEYS.name(),
     OUTBOX.name(),
 ];
 
@@ -37,10 +41,20 @@ const IDENTITY_TABLES: &[&str] = &[
 type Snapshot = BTreeMap<String, Vec<(Vec<u8>, Vec<u8>)>>;
 
 fn list_tables() -> impl Iterator<Item = &'static str> {
-    [IDENTITY_TABLES, incoming::BACKUP_TABLES, receive::BACKUP_TABLES, routing::BACKUP_TABLES, tokens::BACKUP_TABLES]
-        .into_iter()
-        .flatten()
-        .copied()
+    [
+        IDENTITY_TABLES,
+        contacts::BACKUP_TABLES,
+        conversation::BACKUP_TABLES,
+        history::BACKUP_TABLES,
+        migration::BACKUP_TABLES,
+        incoming::BACKUP_TABLES,
+        receive::BACKUP_TABLES,
+        routing::BACKUP_TABLES,
+        tokens::BACKUP_TABLES,
+    ]
+    .into_iter()
+    .flatten()
+    .copied()
 }
 
 fn read_snapshot(transaction: &mut dyn Transaction) -> Result<Snapshot, StoreError> {
@@ -79,7 +93,7 @@ fn decrypt_snapshot(backup: &[u8], passphrase: &str) -> Result<Snapshot, StoreEr
 }
 
 impl Client {
-    /// Returns the mailboxes, contacts, history, outbox, vouchers and guards, encrypted under `passphrase`.
+    /// Returns the mailboxes, contacts, history, outbox, vouchers, guards and proxy, encrypted under `passphrase`.
     ///
     /// Tokens are left out. By the time of a restore they may be spent, and offering one again would show relays
     /// that two envelopes have the same sender.
@@ -100,10 +114,15 @@ impl Client {
         backup: Vec<u8>,
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
-        let create_store = move |directory: &Path, passphrase: &str| {
+        options.validate()?;
+        let directory = data_directory.to_owned();
+        let create_store = move |passphrase: &str| {
             let snapshot = decrypt_snapshot(&backup, passphrase)?;
-            SqliteStore::create(directory, passphrase, |transaction| write_snapshot(transaction, &snapshot))
+            SqliteStore::create(&directory, passphrase, |transaction| {
+                write_snapshot(transaction, &snapshot)?;
+                options.initialize(transaction, &directory)
+            })
         };
-        Self::load_data_directory(data_directory, passphrase, options, create_store).await
+        Self::load_store(run_key_derivation(passphrase, create_store).await?, data_directory, ClientOptions::default())
     }
 }

@@ -5,6 +5,8 @@ use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, Unbou
 use aws_lc_rs::hmac;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::{compute_hash, encode_value};
+use itertools::Itertools as _;
+use unicode_normalization::UnicodeNormalization as _;
 use zeroize::Zeroizing;
 
 use crate::store::StoreError;
@@ -17,6 +19,45 @@ const LANE_COUNT: u32 = 4;
 /// Plaintexts are padded to a multiple of this many bytes, which hides the length of names and short messages.
 const PADDING_LENGTH: usize = 256;
 
+/// The secret from which the keys of a store or backup are derived.
+#[derive(Clone)]
+pub struct StoreKey(Zeroizing<[u8; 32]>);
+
+impl StoreKey {
+    /// Returns the key that [`StoreKey::as_bytes`] exported.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(Zeroizing::new(bytes))
+    }
+
+    /// Returns the secret, for a platform keystore.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+
+    fn from_passphrase(passphrase: &str, salt: &[u8; 16]) -> Result<Self, StoreError> {
+        let parameters = Params::new(MEMORY_KIB, PASS_COUNT, LANE_COUNT, None).expect("the constants are in range");
+        let mut key = Self::from_bytes([0; 32]);
+        Argon2::new(Algorithm::Argon2id, Version::V0x13, parameters)
+            .hash_password_into(passphrase.as_bytes(), salt, key.0.as_mut())
+            .map_err(|error| StoreError::Backend(format!("Argon2id: {error}").into()))?;
+        Ok(key)
+    }
+
+    fn derive_key(&self, label: &'static str) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(compute_hash(label, self.as_bytes()))
+    }
+
+    fn compute_verifier(&self) -> [u8; 32] {
+        *self.derive_key("gullwing/v1/store-verifier")
+    }
+}
+
+impl std::fmt::Debug for StoreKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("StoreKey(<redacted>)")
+    }
+}
+
 /// The values that are stored in the clear, from which a passphrase yields a [`Cipher`].
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct KeyHeader {
@@ -25,41 +66,83 @@ pub(crate) struct KeyHeader {
     verifier: [u8; 32],
 }
 
-/// Authenticated encryption and keyed hashing under keys derived from a passphrase.
+/// A store's key under a later passphrase than the one from which it was derived.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct WrappedKey {
+    verifier: [u8; 32],
+    ciphertext: Vec<u8>,
+}
+
+/// The [`KeyHeader`] of a store's current passphrase, followed by a [`WrappedKey`] if it is not the first.
+pub(crate) struct KeyRecord(KeyHeader, Option<WrappedKey>);
+
+impl KeyRecord {
+    /// Returns the encoding of a record with which `passphrase` unlocks `key`.
+    pub(crate) fn wrap_key(key: &StoreKey, passphrase: &str) -> Result<Vec<u8>, StoreError> {
+        let (cipher, header) = Cipher::create(passphrase)?;
+        let wrapped_key =
+            WrappedKey { verifier: key.compute_verifier(), ciphertext: cipher.seal_value(&[], key.as_bytes()) };
+        Ok(encode_value(&(header, wrapped_key)))
+    }
+
+    pub(crate) fn decode(mut bytes: &[u8]) -> std::io::Result<Self> {
+        let header = KeyHeader::deserialize(&mut bytes)?;
+        Ok(Self(header, (!bytes.is_empty()).then(|| borsh::from_slice(bytes)).transpose()?))
+    }
+
+    pub(crate) fn unlock(&self, passphrase: &str) -> Result<Cipher, StoreError> {
+        let cipher = Cipher::unlock(passphrase, &self.0)?;
+        let Some(wrapped_key) = &self.1 else { return Ok(cipher) };
+        Ok(Cipher::new(StoreKey::from_bytes(cipher.open_value(&[], &wrapped_key.ciphertext)?)))
+    }
+
+    pub(crate) fn verify_key(&self, key: StoreKey) -> Result<Cipher, StoreError> {
+        let verifier = self.1.as_ref().map_or(self.0.verifier, |wrapped_key| wrapped_key.verifier);
+        if key.compute_verifier() == verifier { Ok(Cipher::new(key)) } else { Err(StoreError::IncorrectPassphrase) }
+    }
+}
+
+/// Authenticated encryption and keyed hashing under a [`StoreKey`].
 pub(crate) struct Cipher {
+    key: StoreKey,
     encryption_key: LessSafeKey,
     tag_key: hmac::Key,
 }
 
 impl Cipher {
-    /// Derives keys under a new salt.
+    /// Derives keys from the NFC form of `passphrase`, under a new salt.
     pub(crate) fn create(passphrase: &str) -> Result<(Self, KeyHeader), StoreError> {
         if passphrase.is_empty() {
             return Err(StoreError::EmptyPassphrase);
         }
-        Self::derive_keys(passphrase, rand::random())
+        let salt = rand::random();
+        let key = StoreKey::from_passphrase(&Zeroizing::new(passphrase.nfc().collect::<String>()), &salt)?;
+        let header = KeyHeader { salt, verifier: key.compute_verifier() };
+        Ok((Self::new(key), header))
     }
 
-    /// Derives the keys for which [`Cipher::create`] returned `header`.
+    /// Derives the keys for which [`Cipher::create`] returned `header`. Version 1 hashed a passphrase as it was typed,
+    /// so each form is tried.
     pub(crate) fn unlock(passphrase: &str, header: &KeyHeader) -> Result<Self, StoreError> {
-        let (cipher, derived_header) = Self::derive_keys(passphrase, header.salt)?;
-        if derived_header.verifier == header.verifier { Ok(cipher) } else { Err(StoreError::IncorrectPassphrase) }
+        let forms = [passphrase.nfc().collect(), passphrase.nfd().collect(), passphrase.to_owned()].map(Zeroizing::new);
+        for form in forms.iter().map(|form| form.as_str()).unique() {
+            let key = StoreKey::from_passphrase(form, &header.salt)?;
+            if key.compute_verifier() == header.verifier {
+                return Ok(Self::new(key));
+            }
+        }
+        Err(StoreError::IncorrectPassphrase)
     }
 
-    fn derive_keys(passphrase: &str, salt: [u8; 16]) -> Result<(Self, KeyHeader), StoreError> {
-        let parameters = Params::new(MEMORY_KIB, PASS_COUNT, LANE_COUNT, None).expect("the constants are in range");
-        let mut master_key = Zeroizing::new([0; 32]);
-        Argon2::new(Algorithm::Argon2id, Version::V0x13, parameters)
-            .hash_password_into(passphrase.as_bytes(), &salt, master_key.as_mut())
-            .map_err(|error| StoreError::Backend(format!("Argon2id: {error}").into()))?;
-        let derive_key = |label| Zeroizing::new(compute_hash(label, &*master_key));
-        let encryption_key = UnboundKey::new(&AES_256_GCM_SIV, derive_key("gullwing/v1/store-encryption").as_ref())
+    fn new(key: StoreKey) -> Self {
+        let encryption_key = UnboundKey::new(&AES_256_GCM_SIV, key.derive_key("gullwing/v1/store-encryption").as_ref())
             .expect("an AES-256 key has 32 bytes");
-        let cipher = Self {
-            encryption_key: LessSafeKey::new(encryption_key),
-            tag_key: hmac::Key::new(hmac::HMAC_SHA256, derive_key("gullwing/v1/store-tag").as_ref()),
-        };
-        Ok((cipher, KeyHeader { salt, verifier: *derive_key("gullwing/v1/store-verifier") }))
+        let tag_key = hmac::Key::new(hmac::HMAC_SHA256, key.derive_key("gullwing/v1/store-tag").as_ref());
+        Self { key, encryption_key: LessSafeKey::new(encryption_key), tag_key }
+    }
+
+    pub(crate) fn key(&self) -> &StoreKey {
+        &self.key
     }
 
     /// Returns a keyed hash by which `value` can be looked up without being revealed.

@@ -1,45 +1,31 @@
 //! The construction of a [`Client`], and its tokens, directory and connections.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_protocol::genesis::{Genesis, NetworkId, Parameters};
+use gullwing_protocol::genesis::{NetworkId, Parameters};
 use gullwing_protocol::mailbox::MailboxSecret;
+use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::SpendableToken;
 use gullwing_protocol::voucher::Voucher;
-use gullwing_runtime::clock::SystemClock;
-use gullwing_transport::socket::SystemSockets;
-use gullwing_transport::tls::TlsNetwork;
+use gullwing_runtime::clock::Clock;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::cipher::run_key_derivation;
 use crate::mailboxes::{FIRST_MAILBOX_NAME, MAILBOXES, get_first_open_epoch, insert_mailbox};
+use crate::migration::{is_migrated, migrate_records};
 use crate::outbox::ActiveSends;
 use crate::receive::{KeyCache, PollGate};
-use crate::routing::{DirectoryCache, Environment, Router, RoutingOptions};
+use crate::routing::{Environment, Router};
 use crate::send::Sender;
-use crate::store::{SqliteStore, Store, StoreError, Table};
+use crate::store::Store;
 use crate::tokens::TokenWallet;
 use crate::{ClientError, Event};
 
-/// The network of a data directory.
-pub(crate) const GENESIS: Table<(), Genesis> = Table::new("genesis");
-
 /// Longer timeouts are reduced to this one, which cannot overflow an [`Instant`].
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
-
-/// The settings of an application's client.
-#[derive(Debug, Clone, Default)]
-pub struct ClientOptions {
-    /// The `host:port` of a SOCKS5 proxy that carries every connection.
-    pub socks5_proxy: Option<String>,
-    /// Whether UDP is never tried, as with a proxy. Each new connection then takes one more round trip.
-    pub is_tcp_only: bool,
-}
 
 type EventHandler = Arc<dyn Fn(Event) + Send + Sync>;
 
@@ -49,63 +35,19 @@ pub struct Client(Arc<ClientState>);
 
 struct ClientState {
     store: Arc<dyn Store>,
+    clock: Arc<dyn Clock>,
     router: Router,
     wallet: TokenWallet,
     sender: Sender,
     active_sends: ActiveSends,
     poll_gate: PollGate,
     key_cache: KeyCache,
+    connection_state: Mutex<Option<bool>>,
     event_handler: Mutex<Option<EventHandler>>,
     refill_task: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
 impl Client {
-    /// Creates an identity in `data_directory`, encrypted under `passphrase`. Fails if one exists there.
-    pub async fn create(
-        data_directory: &Path,
-        passphrase: &str,
-        genesis: Genesis,
-        options: ClientOptions,
-    ) -> Result<Self, ClientError> {
-        genesis.validate()?;
-        let create_store = move |directory: &Path, passphrase: &str| {
-            SqliteStore::create(directory, passphrase, |transaction| GENESIS.put(transaction, &(), &genesis))
-        };
-        Self::load_data_directory(data_directory, passphrase, options, create_store).await
-    }
-
-    /// Returns whether `data_directory` holds an identity. Needs no passphrase.
-    pub fn exists(data_directory: &Path) -> Result<bool, ClientError> {
-        Ok(SqliteStore::exists(data_directory)?)
-    }
-
-    /// Opens the identity in `data_directory`. Other processes may have it open too.
-    pub async fn open(data_directory: &Path, passphrase: &str, options: ClientOptions) -> Result<Self, ClientError> {
-        Self::load_data_directory(data_directory, passphrase, options, SqliteStore::open).await
-    }
-
-    pub(crate) async fn load_data_directory(
-        data_directory: &Path,
-        passphrase: &str,
-        options: ClientOptions,
-        open_store: impl FnOnce(&Path, &str) -> Result<SqliteStore, StoreError> + Send + 'static,
-    ) -> Result<Self, ClientError> {
-        let directory = data_directory.to_owned();
-        let store: Arc<dyn Store> =
-            Arc::new(run_key_derivation(passphrase, move |passphrase| open_store(&directory, passphrase)).await?);
-        let genesis = store
-            .read(|transaction| GENESIS.get(transaction, &()))?
-            .ok_or_else(|| StoreError::Corrupt("the genesis record is missing".into()))?;
-        Self::new(Environment {
-            clock: Arc::new(SystemClock),
-            network: Arc::new(TlsNetwork::for_client(Arc::new(SystemSockets { socks5_proxy: options.socks5_proxy }))),
-            store,
-            rng: rand::make_rng(),
-            routing_options: RoutingOptions { uses_datagrams: !options.is_tcp_only, ..RoutingOptions::default() },
-            directory_cache: DirectoryCache::new(Arc::new(genesis)),
-        })
-    }
-
     /// Opens the identity in `environment.store`, or creates one if the store is empty. Opens no connection.
     pub fn new(environment: Environment) -> Result<Self, ClientError> {
         Self::load_environment(environment, MailboxSecret::generate)
@@ -120,25 +62,38 @@ impl Client {
         environment: Environment,
         create_secret: impl FnOnce(&mut StdRng) -> MailboxSecret,
     ) -> Result<Self, ClientError> {
-        let store = environment.store.clone();
+        let (store, clock) = (environment.store.clone(), environment.clock.clone());
         let router = Router::open(environment)?;
         let (now, mut rng) = (router.now(), router.fork_rng());
-        store.write(|transaction| match MAILBOXES.count(transaction)? {
-            0 => {
-                let first_epoch = get_first_open_epoch(&router.genesis().parameters, &router.genesis().directory);
-                insert_mailbox(transaction, FIRST_MAILBOX_NAME, create_secret(&mut rng), first_epoch, now, &mut rng)
-            }
-            _ => Ok(()),
-        })?;
+        // An existing identity opens without a write, so a suspended writer does not delay a reader.
+        if !store.read(is_migrated)? {
+            let genesis = router.genesis();
+            store.write(|transaction| {
+                if MAILBOXES.count(transaction)? == 0 {
+                    let first_epoch = get_first_open_epoch(&genesis.parameters, &genesis.directory);
+                    insert_mailbox(
+                        transaction,
+                        FIRST_MAILBOX_NAME,
+                        create_secret(&mut rng),
+                        first_epoch,
+                        now,
+                        &mut rng,
+                    )?;
+                }
+                migrate_records(transaction, &genesis.parameters.calendar)
+            })?;
+        }
         let wallet = TokenWallet::open(router.clone(), store.clone());
         Ok(Self(Arc::new(ClientState {
             sender: Sender::new(router.clone(), wallet.clone(), store.clone()),
             store,
+            clock,
             router,
             wallet,
             active_sends: ActiveSends::default(),
             poll_gate: PollGate::default(),
             key_cache: KeyCache::default(),
+            connection_state: Mutex::default(),
             event_handler: Mutex::default(),
             refill_task: Mutex::default(),
         })))
@@ -170,7 +125,9 @@ impl Client {
     /// is not stored. If the issuer is unreachable, the call fails and the voucher is stored for later use.
     pub async fn redeem_voucher(&self, voucher: &Voucher) -> Result<(), ClientError> {
         self.wallet().check_and_add_voucher(*voucher).await?;
-        self.refill_tokens().await
+        self.refill_tokens().await?;
+        // A refill takes nothing from a small quota, and the first message should not depend on the issuer.
+        self.prefetch_tokens(1).await
     }
 
     /// Stores tokens that were obtained elsewhere.
@@ -217,10 +174,35 @@ impl Client {
     }
 
     pub(crate) fn emit_event(&self, build_event: impl FnOnce() -> Event) {
+        self.emit_events([build_event()]);
+    }
+
+    pub(crate) fn emit_events(&self, events: impl IntoIterator<Item = Event>) {
         let handler = self.0.event_handler.lock().clone();
-        if let Some(handler) = handler {
-            handler(build_event());
+        for event in events {
+            if matches!(event, Event::Delivered(_))
+                && let Err(error) = self.log_deliveries()
+            {
+                tracing::warn!(%error, "a delivery was not added to the event log yet");
+            }
+            if let Some(handler) = &handler {
+                handler(event);
+            }
         }
+    }
+
+    /// Returns the oldest epoch that the relays retain, by the corrected clock.
+    pub(crate) fn get_oldest_retained_epoch(&self) -> Epoch {
+        self.parameters().calendar.get_oldest_retained_epoch(self.router().now())
+    }
+
+    /// Returns the device's clock, which is not corrected.
+    pub(crate) fn clock(&self) -> &dyn Clock {
+        &*self.0.clock
+    }
+
+    pub(crate) fn connection_state(&self) -> &Mutex<Option<bool>> {
+        &self.0.connection_state
     }
 
     pub(crate) fn parameters(&self) -> &Parameters {

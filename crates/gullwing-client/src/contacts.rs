@@ -1,30 +1,44 @@
 //! The people that an identity exchanges messages with.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+mod attribution;
+mod key_change;
+mod record;
+
 use gullwing_protocol::contact_link::ContactLink;
-use gullwing_protocol::define_bytes_type;
-use gullwing_protocol::envelope::OpenedEnvelope;
-use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::key_chain::AdvertisedKey;
-use gullwing_protocol::mailbox::MailboxKeys;
-use gullwing_protocol::message::MessageKind;
-use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::hash::compute_truncated_hash;
+use itertools::Itertools as _;
 
-use crate::error::validate_name;
+pub(crate) use self::attribution::{Arrival, EARLY_MOVES};
+pub(crate) use self::key_change::{FORMER_MAILBOXES, FormerMailbox};
+use self::record::find_contact_by_keys;
+pub(crate) use self::record::{
+    CONTACTS, CONTACTS_BY_MAILBOX, CONTACTS_BY_NAME, ContactId, ContactRecord, deserialize_stored_link, find_contact,
+};
+use crate::conversation::delete_conversations;
+use crate::event_log::{append_events, delete_contact_events};
 use crate::history::delete_contact_history;
-use crate::mailboxes::{MAILBOXES, MailboxId, find_mailbox_in_use};
-use crate::outbox::delete_contact_outbox;
+use crate::incoming::reassign_partial_messages;
+use crate::lists::remove_list_member;
+use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxId, find_mailbox_in_use};
+use crate::names::parse_name;
+use crate::outbox::withdraw_contact_messages;
 use crate::store::{StoreError, Table, Transaction};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, Event};
 
-pub(crate) const CONTACTS: Table<ContactId, ContactRecord> = Table::new("contacts");
-pub(crate) const CONTACTS_BY_NAME: Table<String, ContactId> = Table::new("contacts_by_name");
-pub(crate) const CONTACTS_BY_MAILBOX: Table<MailboxId, ContactId> = Table::new("contacts_by_mailbox");
+/// The mailboxes of contacts that were removed while they were blocked.
+const BLOCKED_MAILBOXES: Table<MailboxId, ()> = Table::new("blocked_mailboxes");
 
-define_bytes_type!(
-    /// Identifies a contact across changes of its name and link.
-    redacted ContactId, 32
-);
+pub(crate) const BACKUP_TABLES: &[&str] = &[
+    CONTACTS.name(),
+    CONTACTS_BY_NAME.name(),
+    CONTACTS_BY_MAILBOX.name(),
+    FORMER_MAILBOXES.name(),
+    EARLY_MOVES.name(),
+    BLOCKED_MAILBOXES.name(),
+];
+
+/// A safety number has this many groups of five digits, or 199 bits.
+const SAFETY_NUMBER_GROUP_COUNT: u8 = 12;
 
 /// A contact, as the application sees it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -35,177 +49,31 @@ pub struct Contact {
     pub link: ContactLink,
     /// The local mailbox that messages to the contact come from. Empty once that mailbox has been erased.
     pub mailbox: String,
+    /// Whether its messages are discarded.
+    pub is_blocked: bool,
+    /// Whether a second party has claimed to be this contact. [`Client::add_contact`] resolves the conflict.
+    pub has_conflict: bool,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct ContactRecord {
-    pub id: ContactId,
-    pub name: String,
-    is_stranger: bool,
-    #[borsh(deserialize_with = "deserialize_stored_link")]
-    pub link: ContactLink,
-    pub advertised_key: Option<AdvertisedKey>,
-    /// When the contact wrote the message that last changed `link`. An older message cannot change it back.
-    moved_at: Timestamp,
-    /// The mailbox that the contact left. It authorizes further moves until the contact stops naming it.
-    moved_from: Option<MailboxId>,
-    /// The mailbox that messages to the contact come from.
-    pub local_mailbox: MailboxId,
-    /// The mailbox by which the contact knows this identity, until it has written to `local_mailbox`.
-    pub previous_local_mailbox: Option<MailboxId>,
-    /// Whether the user chose `local_mailbox`. Otherwise it is the one to which the contact last wrote, so
-    /// that a reply reveals no other mailbox.
-    is_local_mailbox_fixed: bool,
-}
-
-fn deserialize_stored_link(reader: &mut impl std::io::Read) -> std::io::Result<ContactLink> {
-    Ok(ContactLink { keys: MailboxKeys::deserialize_trusted(reader)?, voucher: Option::deserialize_reader(reader)? })
-}
-
-impl ContactRecord {
-    /// Returns a stranger's record, which has no name yet.
-    fn new(link: ContactLink, local_mailbox: MailboxId) -> Self {
-        Self {
-            id: ContactId(compute_hash("gullwing/v1/contact-id", &link.keys)),
-            name: String::new(),
-            is_stranger: true,
-            link,
-            advertised_key: None,
-            moved_at: Timestamp(0),
-            moved_from: None,
-            local_mailbox,
-            previous_local_mailbox: None,
-            is_local_mailbox_fixed: false,
-        }
+/// Erases `contact` with its indexes and conversation state.
+fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<(), StoreError> {
+    let current_ids = CONTACTS_BY_MAILBOX.delete_matching(transaction, |_, id| *id == contact.id)?;
+    let former_ids = FORMER_MAILBOXES.delete_matching(transaction, |_, former| former.contact_id == contact.id)?;
+    for mailbox_id in current_ids.iter().chain(&former_ids).filter(|_| contact.is_blocked) {
+        BLOCKED_MAILBOXES.put(transaction, mailbox_id, &())?;
     }
-
-    /// Stores the record and indexes its current mailbox. Former mailboxes stay indexed, for delayed messages.
-    pub(crate) fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        let mailbox_id = MailboxId::from(&self.link.keys);
-        if !CONTACTS_BY_MAILBOX.contains(transaction, &mailbox_id)? {
-            CONTACTS_BY_MAILBOX.put(transaction, &mailbox_id, &self.id)?;
-        }
-        CONTACTS.put(transaction, &self.id, self)
-    }
-
-    fn save_with_name(mut self, transaction: &mut dyn Transaction, name: &str) -> Result<(), ClientError> {
-        validate_name(name)?;
-        CONTACTS_BY_NAME.delete(transaction, &self.name)?;
-        self.name = name.to_owned();
-        self.is_stranger = false;
-        if CONTACTS_BY_NAME.contains(transaction, &self.name)? {
-            return Err(ClientError::DuplicateContact(self.name));
-        }
-        CONTACTS_BY_NAME.put(transaction, &self.name, &self.id)?;
-        Ok(self.save(transaction)?)
-    }
-
-    fn assign_stranger_name(&mut self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        for prefix_length in 4..self.id.0.len() {
-            self.name = format!("stranger-{}", hex::encode(&self.id.0[..prefix_length]));
-            if !CONTACTS_BY_NAME.contains(transaction, &self.name)? {
-                break;
-            }
-        }
-        CONTACTS_BY_NAME.put(transaction, &self.name, &self.id)
-    }
-
-    /// Makes later messages come from `mailbox_id`, and prove that it replaces the mailbox that the contact knows.
-    pub(crate) fn move_local_mailbox(&mut self, mailbox_id: MailboxId) {
-        let unconfirmed_mailbox = self.previous_local_mailbox.filter(|previous| *previous != mailbox_id);
-        self.previous_local_mailbox = unconfirmed_mailbox.or(Some(self.local_mailbox));
-        self.local_mailbox = mailbox_id;
-        self.is_local_mailbox_fixed = true;
-    }
-
-    fn can_move_from(&self, keys: &MailboxKeys) -> bool {
-        self.link.keys == *keys || self.moved_from == Some(keys.into())
-    }
-
-    fn update_keys(&mut self, envelope: &OpenedEnvelope, epoch: Epoch) {
-        let is_recent = envelope.part.sent_at >= self.moved_at;
-        match &envelope.previous_sender {
-            Some(previous) if is_recent && envelope.sender != self.link.keys && self.can_move_from(previous) => {
-                self.link.keys = envelope.sender;
-                self.advertised_key = None;
-                self.moved_at = envelope.part.sent_at;
-                self.moved_from = Some(previous.into());
-            }
-            None if is_recent && envelope.sender == self.link.keys => self.moved_from = None,
-            _ => {}
-        }
-        if envelope.sender == self.link.keys {
-            let new_key = envelope.advertised_key.filter(|key| key.is_valid_in(epoch));
-            self.advertised_key = self.advertised_key.into_iter().chain(new_key).max_by_key(|key| key.last_epoch);
-        }
-    }
-
-    /// Applies the header of `envelope`. `is_delivered` is whether it completes a message that the user sees.
-    ///
-    /// A header that arrives in a mailbox outside the conversation is ignored. Otherwise the next message to the
-    /// contact would show that the two mailboxes have one owner.
-    pub(crate) fn apply_envelope(
-        &mut self,
-        envelope: &OpenedEnvelope,
-        epoch: Epoch,
-        receiving_mailbox: MailboxId,
-        is_delivered: bool,
-    ) {
-        if is_delivered && !self.is_local_mailbox_fixed {
-            self.local_mailbox = receiving_mailbox;
-        }
-        if receiving_mailbox == self.local_mailbox {
-            self.previous_local_mailbox = None;
-        } else if self.previous_local_mailbox != Some(receiving_mailbox) {
-            return;
-        }
-        self.update_keys(envelope, epoch);
-    }
-}
-
-pub(crate) fn find_contact(transaction: &mut dyn Transaction, name: &str) -> Result<ContactRecord, ClientError> {
-    let name = name.to_owned();
-    CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, &name)?.ok_or(ClientError::UnknownContact(name))
-}
-
-fn find_contact_by_keys(
-    transaction: &mut dyn Transaction,
-    keys: &MailboxKeys,
-) -> Result<Option<ContactRecord>, StoreError> {
-    CONTACTS.get_by_index(transaction, &CONTACTS_BY_MAILBOX, &keys.into())
-}
-
-fn find_sender(
-    transaction: &mut dyn Transaction,
-    envelope: &OpenedEnvelope,
-) -> Result<Option<ContactRecord>, StoreError> {
-    if let Some(previous) = &envelope.previous_sender
-        && let Some(contact) = find_contact_by_keys(transaction, previous)?
-        && contact.can_move_from(previous)
-    {
-        return Ok(Some(contact));
-    }
-    find_contact_by_keys(transaction, &envelope.sender)
-}
-
-/// Returns the contact that sent `envelope`, for the caller to save. Content from an unknown sender creates one.
-pub(crate) fn identify_sender(
-    transaction: &mut dyn Transaction,
-    envelope: &OpenedEnvelope,
-    receiving_mailbox: MailboxId,
-) -> Result<Option<ContactRecord>, StoreError> {
-    let contact = find_sender(transaction, envelope)?;
-    if contact.is_some() || envelope.part.kind == MessageKind::Control {
-        return Ok(contact);
-    }
-    let mut stranger = ContactRecord::new(ContactLink { keys: envelope.sender, voucher: None }, receiving_mailbox);
-    stranger.assign_stranger_name(transaction)?;
-    Ok(Some(stranger))
+    delete_conversations(transaction, contact.id)?;
+    delete_contact_events(transaction, contact.id)?;
+    remove_list_member(transaction, contact.id)?;
+    CONTACTS_BY_NAME.delete(transaction, &contact.name)?;
+    CONTACTS.delete(transaction, &contact.id).map(drop)
 }
 
 impl Client {
     /// Gives `name` to the owner of `link`, also if it has already written as a stranger. Repeating the call has
     /// no effect. Messages to the contact come from the default mailbox until the contact writes to another.
+    ///
+    /// If `name` has another link, `link` replaces it, the history stays, and [`Event::ContactChanged`] is emitted.
     pub fn add_contact(&self, name: &str, link: &ContactLink) -> Result<(), ClientError> {
         self.add_contact_to_mailbox(name, link, None)
     }
@@ -217,20 +85,33 @@ impl Client {
         link: &ContactLink,
         mailbox: Option<&str>,
     ) -> Result<(), ClientError> {
-        self.store().write(|transaction| {
+        let name = parse_name(name)?;
+        let events = self.store().write(|transaction| {
             let local_mailbox = find_mailbox_in_use(transaction, mailbox)?.id;
-            let mut contact = match find_contact_by_keys(transaction, &link.keys)? {
-                Some(contact) if contact.is_stranger || contact.name == name => contact,
-                Some(contact) => return Err(ClientError::DuplicateLink(contact.name)),
-                None => ContactRecord::new(*link, local_mailbox),
+            let named_contact = CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, &name)?;
+            let mut contact = match (named_contact, find_contact_by_keys(transaction, &link.keys)?) {
+                (Some(contact), _) if contact.link.keys == link.keys => contact,
+                (_, Some(owner)) if !owner.is_stranger => return Err(ClientError::DuplicateLink(owner.name)),
+                (Some(contact), _) | (None, Some(contact)) => contact,
+                (None, None) => ContactRecord::create(transaction, *link, local_mailbox)?,
             };
-            contact.link.voucher = link.voucher.or(contact.link.voucher);
-            if mailbox.is_some() {
+            if mailbox.is_some() && contact.local_mailbox != local_mailbox {
                 contact.local_mailbox = local_mailbox;
-                contact.is_local_mailbox_fixed = true;
+                contact.former_local_mailboxes.clear();
             }
-            contact.save_with_name(transaction, name)
-        })
+            contact.is_local_mailbox_fixed |= mailbox.is_some();
+            let mut events = Vec::new();
+            if contact.link.keys != link.keys {
+                events.push(Event::ContactChanged(contact.replace_keys(transaction, link.keys, None)?.into()));
+            }
+            contact.link.voucher = link.voucher.or(contact.link.voucher);
+            contact.has_conflict = false;
+            BLOCKED_MAILBOXES.delete(transaction, &MailboxId::from(&link.keys))?;
+            contact.save_with_name(transaction, &name)?;
+            Ok(append_events(transaction, events)?)
+        })?;
+        self.emit_events(events);
+        Ok(())
     }
 
     /// Changes the name of a contact, in the history too.
@@ -238,28 +119,67 @@ impl Client {
         self.store().write(|transaction| find_contact(transaction, name)?.save_with_name(transaction, new_name))
     }
 
-    /// Erases a contact with its history and its pending messages.
+    /// Erases a contact with its history and its pending messages. A blocked contact stays blocked until its link is
+    /// added again.
     pub fn remove_contact(&self, name: &str) -> Result<(), ClientError> {
         self.store().erase(|transaction| {
             let contact = find_contact(transaction, name)?;
+            withdraw_contact_messages(transaction, contact.id)?;
             delete_contact_history(transaction, contact.id)?;
-            delete_contact_outbox(transaction, contact.id)?;
-            CONTACTS_BY_MAILBOX.delete_matching(transaction, |_, id| *id == contact.id)?;
-            CONTACTS_BY_NAME.delete(transaction, &contact.name)?;
-            CONTACTS.delete(transaction, &contact.id)?;
-            Ok(())
+            reassign_partial_messages(transaction, contact.id, None)?;
+            Ok(delete_contact(transaction, &contact)?)
         })
+    }
+
+    /// Discards the later messages of a contact, and withdraws the pending ones to it. The contact is not told.
+    pub fn block_contact(&self, name: &str) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            let contact = ContactRecord { is_blocked: true, ..find_contact(transaction, name)? };
+            withdraw_contact_messages(transaction, contact.id)?;
+            Ok(contact.save(transaction)?)
+        })
+    }
+
+    /// Receives the later messages of a blocked contact again.
+    pub fn unblock_contact(&self, name: &str) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            Ok(ContactRecord { is_blocked: false, ..find_contact(transaction, name)? }.save(transaction)?)
+        })
+    }
+
+    /// Returns 60 digits that are equal at both ends if each has the other's mailbox, and not an intermediary's.
+    pub fn get_safety_number(&self, name: &str) -> Result<String, ClientError> {
+        let mut keys = self.store().read(|transaction| {
+            let contact = find_contact(transaction, name)?;
+            match MAILBOX_SECRETS.get(transaction, &contact.local_mailbox)? {
+                Some(secrets) => Ok([*secrets.secret.keys(), contact.link.keys]),
+                None => Err(ClientError::ContactWithoutMailbox(contact.name)),
+            }
+        })?;
+        keys.sort();
+        let format_group = |index: u8| {
+            let number = u64::from_le_bytes(compute_truncated_hash("gullwing/v1/safety-number", &(keys, index)));
+            format!("{:05}", number % 100_000)
+        };
+        Ok((0..SAFETY_NUMBER_GROUP_COUNT).map(format_group).join(" "))
     }
 
     /// Returns the contacts in the order in which they were added.
     pub fn list_contacts(&self) -> Result<Vec<Contact>, ClientError> {
-        self.store().read(|transaction| {
+        Ok(self.store().read(|transaction| {
             let records = CONTACTS.list_values(transaction)?;
-            let build_contact = |record: ContactRecord| {
-                let mailbox = MAILBOXES.get(transaction, &record.local_mailbox)?.map(|mailbox| mailbox.name);
-                Ok(Contact { name: record.name, link: record.link, mailbox: mailbox.unwrap_or_default() })
-            };
-            records.into_iter().map(build_contact).collect()
-        })
+            build_contacts(transaction, records)
+        })?)
     }
+}
+
+pub(crate) fn build_contacts(
+    transaction: &mut dyn Transaction,
+    records: Vec<ContactRecord>,
+) -> Result<Vec<Contact>, StoreError> {
+    let build_contact = |ContactRecord { name, link, local_mailbox, is_blocked, has_conflict, .. }| {
+        let mailbox = MAILBOXES.get(transaction, &local_mailbox)?.map(|mailbox| mailbox.name);
+        Ok(Contact { name, link, mailbox: mailbox.unwrap_or_default(), is_blocked, has_conflict })
+    };
+    records.into_iter().map(build_contact).collect()
 }

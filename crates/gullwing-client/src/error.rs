@@ -1,32 +1,50 @@
 //! The errors of the public API.
 
+use gullwing_protocol::directory::AddressError;
 use gullwing_protocol::genesis::GenesisError;
 use gullwing_protocol::message::{MessageId, MessageTooLong};
 
+use crate::lists::MAX_MEMBER_COUNT;
+use crate::names::MAX_NAME_LENGTH;
+use crate::outbox::MAX_IDEMPOTENCY_KEY_LENGTH;
 use crate::routing::RoutingError;
 use crate::send::SendError;
 use crate::store::StoreError;
 use crate::tokens::TokenError;
 
-/// The longest name of a contact or mailbox, in characters.
-const MAX_NAME_LENGTH: usize = 64;
-
 /// A failed operation of a [`crate::Client`]. An unreachable network does not fail a send or a poll: their reports
 /// say what is still outstanding.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    /// A contact or mailbox cannot have this name.
+    /// A contact, list or mailbox cannot have this name.
     #[error("invalid name {0:?}: expected 1 to {MAX_NAME_LENGTH} characters and no control character")]
     InvalidName(String),
     /// No contact has this name.
     #[error("unknown contact {0:?}")]
     UnknownContact(String),
     /// Another contact has this name.
-    #[error("contact {0:?} already exists with another link")]
+    #[error("contact {0:?} already exists")]
     DuplicateContact(String),
     /// The named contact has the same link.
     #[error("the link already belongs to contact {0:?}")]
     DuplicateLink(String),
+    /// Nothing is sent to a blocked contact.
+    #[error("contact {0:?} is blocked: unblock it first")]
+    BlockedContact(String),
+    /// No broadcast list has this name.
+    #[error("unknown list {0:?}")]
+    UnknownList(String),
+    /// A broadcast list has this name.
+    #[error("list {0:?} already exists")]
+    DuplicateList(String),
+    /// A broadcast list is empty or too long.
+    #[error("list {name:?} has {member_count} members, expected 1 to {MAX_MEMBER_COUNT}")]
+    InvalidMemberCount {
+        /// The list's name.
+        name: String,
+        /// The number of its members.
+        member_count: usize,
+    },
     /// No mailbox has this name.
     #[error("unknown mailbox {0:?}")]
     UnknownMailbox(String),
@@ -45,6 +63,29 @@ pub enum ClientError {
     /// Neither the history nor the outbox has this message.
     #[error("unknown message {0}")]
     UnknownMessage(MessageId),
+    /// A confirmed message is not sent again.
+    #[error("message {0} is confirmed: its recipient already has it")]
+    ConfirmedMessage(MessageId),
+    /// A version 1 store did not keep what is needed to repeat a saved message under its id.
+    #[error("message {0} was saved by an earlier release and cannot be repeated: send its text as a new message")]
+    MessageWithoutSeed(MessageId),
+    /// An idempotency key has this length in bytes.
+    #[error("idempotency_key has {0} bytes, expected 1 to {MAX_IDEMPOTENCY_KEY_LENGTH}")]
+    InvalidIdempotencyKey(usize),
+    /// An earlier send had this idempotency key.
+    #[error("idempotency_key {0:?} was used with another name or body")]
+    IdempotencyKeyConflict(String),
+    /// The cursor is from another store, or from before a restore.
+    #[error("cursor {cursor} is beyond the last cursor {last_cursor}")]
+    UnknownCursor {
+        /// The caller's cursor.
+        cursor: u64,
+        /// The cursor of the newest event.
+        last_cursor: u64,
+    },
+    /// The proxy is not a `host:port`.
+    #[error("socks5_proxy: {0}")]
+    InvalidProxy(#[from] AddressError),
     /// The message exceeds the length limit.
     #[error(transparent)]
     MessageTooLong(#[from] MessageTooLong),
@@ -65,10 +106,68 @@ pub enum ClientError {
     Store(#[from] StoreError),
 }
 
-/// Checks the name of a contact or mailbox.
-pub(crate) fn validate_name(name: &str) -> Result<(), ClientError> {
-    if name.trim().is_empty() || name.chars().count() > MAX_NAME_LENGTH || name.contains(char::is_control) {
-        return Err(ClientError::InvalidName(name.to_owned()));
+/// What an application can do about a [`ClientError`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// An argument is malformed or too long.
+    InvalidArgument,
+    /// The contact, mailbox or message is in a state that forbids the operation, such as blocked or retired.
+    InvalidState,
+    /// The identity, contact, list, mailbox, message or cursor does not exist.
+    NotFound,
+    /// The identity, name, link or idempotency key is already in use.
+    AlreadyExists,
+    /// The passphrase or key does not decrypt the store or backup.
+    IncorrectPassphrase,
+    /// Sending needs a new voucher.
+    VoucherRequired,
+    /// The network did not answer. The call can be repeated.
+    Network,
+    /// The local store or backup is locked, unreadable, unwritable or of a newer format.
+    Storage,
+}
+
+impl ClientError {
+    /// Returns the class of the error.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::InvalidName(_)
+            | Self::InvalidMemberCount { .. }
+            | Self::InvalidIdempotencyKey(_)
+            | Self::InvalidProxy(_)
+            | Self::MessageTooLong(_)
+            | Self::Genesis(_)
+            | Self::Send(SendError::Seal(_))
+            | Self::Routing(RoutingError::Directory(_))
+            | Self::Store(StoreError::EmptyPassphrase) => ErrorKind::InvalidArgument,
+            Self::BlockedContact(_)
+            | Self::RetiredMailbox(_)
+            | Self::LastMailbox(_)
+            | Self::ContactWithoutMailbox(_)
+            | Self::ConfirmedMessage(_)
+            | Self::MessageWithoutSeed(_) => ErrorKind::InvalidState,
+            Self::UnknownContact(_)
+            | Self::UnknownList(_)
+            | Self::UnknownMailbox(_)
+            | Self::UnknownMessage(_)
+            | Self::UnknownCursor { .. }
+            | Self::Store(StoreError::NotFound(_)) => ErrorKind::NotFound,
+            Self::DuplicateContact(_)
+            | Self::DuplicateLink(_)
+            | Self::DuplicateList(_)
+            | Self::DuplicateMailbox(_)
+            | Self::IdempotencyKeyConflict(_)
+            | Self::Store(StoreError::AlreadyExists(_)) => ErrorKind::AlreadyExists,
+            Self::Store(StoreError::IncorrectPassphrase) => ErrorKind::IncorrectPassphrase,
+            Self::Token(error) | Self::Send(SendError::Token(error)) => match error {
+                TokenError::Store(_) => ErrorKind::Storage,
+                _ if error.is_retriable() => ErrorKind::Network,
+                _ => ErrorKind::VoucherRequired,
+            },
+            Self::Store(_) | Self::Send(SendError::Store(_)) | Self::Routing(RoutingError::Store(_)) => {
+                ErrorKind::Storage
+            }
+            Self::Send(_) | Self::Routing(_) => ErrorKind::Network,
+        }
     }
-    Ok(())
 }

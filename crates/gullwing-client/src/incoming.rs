@@ -4,23 +4,29 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::envelope::OpenedEnvelope;
-use gullwing_protocol::message::{MessageId, MessageKind, MessagePart};
+use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
 
-use crate::contacts::{CONTACTS, ContactId, identify_sender};
+use crate::Client;
+use crate::contacts::{Arrival, CONTACTS, ContactId, ContactRecord, EARLY_MOVES};
+use crate::conversation::Conversation;
+use crate::delivery_reports::confirm_message;
 use crate::event::{Delivery, Event, MissingMessage, PendingMessage};
-use crate::history::{HISTORY, HistoryRecord, MessageDirection};
+use crate::event_log::append_events;
+use crate::history::{HistoryRecord, MessageDirection, SenderOrder};
 use crate::mailboxes::{MAILBOXES, MailboxId, MailboxRecord};
+use crate::outbox::{IDEMPOTENCY_KEYS, queue_confirmation, queue_resend};
 use crate::store::{StoreError, Table, Transaction};
 
 /// Never deleted, because a sender may seal a pending message again in any later epoch. Only the two parties know
 /// an id, so nobody else can suppress a message by using its id first.
 const DELIVERED_IDS: Table<MessageId, ()> = Table::new("delivered_ids");
+const MISSING_IDS: Table<MessageId, ()> = Table::new("missing_ids");
 const PARTIAL_MESSAGES: Table<(ContactId, MailboxId, MessageId, u16), PartialMessage> = Table::new("partial_messages");
 
 /// The tables that a backup needs in order to deliver nothing twice.
-pub(crate) const BACKUP_TABLES: &[&str] = &[DELIVERED_IDS.name(), PARTIAL_MESSAGES.name()];
+pub(crate) const BACKUP_TABLES: &[&str] = &[DELIVERED_IDS.name(), MISSING_IDS.name(), PARTIAL_MESSAGES.name()];
 
 /// The parts received so far, keyed by sender, receiving mailbox, message id and part count. Combining the parts of two
 /// mailboxes would show their sender that both have one owner.
@@ -32,51 +38,125 @@ struct PartialMessage {
 
 /// Applies `envelope`, which arrived in `mailbox` for `epoch`. Returns the events to emit after the commit.
 pub(crate) fn accept_envelope(
+    client: &Client,
     transaction: &mut dyn Transaction,
     mailbox: &MailboxRecord,
     epoch: Epoch,
     envelope: &OpenedEnvelope,
     token_id: TokenId,
 ) -> Result<Vec<Event>, StoreError> {
-    let MessagePart { seed, kind, sent_at, part_index, part_count, ref body } = envelope.part;
-    let id = seed.derive_id();
-    if DELIVERED_IDS.contains(transaction, &id)? {
-        return Ok(Vec::new());
-    }
-    let mailbox_id = mailbox.id;
-    let Some(mut contact) = identify_sender(transaction, envelope, mailbox_id)? else { return Ok(Vec::new()) };
-    if kind == MessageKind::Control {
-        contact.apply_envelope(envelope, epoch, mailbox_id, false);
-        return contact.save(transaction).map(|()| Vec::new());
-    }
-
-    let partial_key = (contact.id, mailbox_id, id, part_count);
-    let mut partial = PARTIAL_MESSAGES.get(transaction, &partial_key)?.unwrap_or_default();
-    partial.newest_epoch = partial.newest_epoch.max(epoch);
-    partial.parts.insert(part_index, (token_id, body.clone()));
-    let is_complete = partial.parts.len() == usize::from(part_count);
-    contact.apply_envelope(envelope, epoch, mailbox_id, is_complete);
-    contact.save(transaction)?;
-    if !is_complete {
-        PARTIAL_MESSAGES.put(transaction, &partial_key, &partial)?;
-        return Ok(Vec::new());
-    }
-    // A sender that learns of a move seals its pending message again, for the new mailbox.
-    for (mailbox_id, _) in MAILBOXES.list(transaction)? {
-        PARTIAL_MESSAGES.delete(transaction, &(contact.id, mailbox_id, id, part_count))?;
-    }
-
-    let (token_ids, bodies): (Vec<_>, Vec<_>) = partial.parts.into_values().unzip();
-    let record = HistoryRecord {
-        contact_id: contact.id,
-        mailbox: mailbox.name.clone(),
-        timestamp: sent_at,
-        body: bodies.concat(),
+    let (arrival, part) = (Arrival { envelope, mailbox_id: mailbox.id, epoch }, &envelope.part);
+    let (id, is_content) = (part.seed.derive_id(), part.kind == MessageKind::Content);
+    let is_new_content = is_content && !DELIVERED_IDS.contains(transaction, &id)?;
+    let mut events = Vec::new();
+    let Some(mut contact) = arrival.identify_sender(transaction, is_new_content, &mut events)? else {
+        return Ok(events);
     };
-    let history_key = (MessageDirection::Incoming, id);
-    HISTORY.put(transaction, &history_key, &record)?;
-    DELIVERED_IDS.put(transaction, &id, &())?;
-    Ok(vec![Event::Delivered(Delivery { message: record.into_message(history_key, contact.name), token_ids })])
+    let conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox.id))?;
+    // A message that another conversation has delivered is acknowledged like a new one, so that its sender cannot tell.
+    let is_unacknowledged = part.header.as_ref().is_some_and(|header| !conversation.received.contains(header.sequence));
+    let parts = match is_content && !contact.is_blocked && (is_new_content || is_unacknowledged) {
+        true => add_part(transaction, contact.id, arrival, token_id)?,
+        false => None,
+    };
+    arrival.update_contact(transaction, &mut contact, is_new_content && parts.is_some(), &mut events)?;
+
+    // A move can have changed the conversation.
+    let mut conversation = Conversation::load(transaction, conversation.id)?;
+    let mut order = SenderOrder::from_timestamp(conversation.id, part.sent_at);
+    if let Some(header) = &part.header {
+        if parts.is_some() {
+            conversation.received.insert_message(id, header, client.parameters().calendar.get_expiry(epoch));
+        }
+        events.extend(apply_header(client, transaction, &contact, &mut conversation, envelope, header)?);
+        conversation.save(transaction)?;
+        order = SenderOrder::from_sequence(conversation.id, conversation.received.generation(), header.sequence);
+    }
+    if let Some(parts) = parts.filter(|_| is_new_content) {
+        let (token_ids, bodies): (Vec<_>, Vec<_>) = parts.parts.into_values().unzip();
+        let (key, body) = ((MessageDirection::Incoming, id), bodies.concat());
+        let (mailbox, timestamp) = (mailbox.name.clone(), part.sent_at);
+        let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order: Some(order) };
+        record.insert(transaction, key, &body)?;
+        DELIVERED_IDS.put(transaction, &id, &())?;
+        events.push(Event::Delivered(Delivery {
+            message: record.into_message(key, contact.name, body),
+            token_ids,
+            order,
+        }));
+    }
+    append_events(transaction, events)
+}
+
+/// Stores the part of `arrival`, or returns all parts if it is the last.
+fn add_part(
+    transaction: &mut dyn Transaction,
+    contact_id: ContactId,
+    arrival: Arrival<'_>,
+    token_id: TokenId,
+) -> Result<Option<PartialMessage>, StoreError> {
+    let MessagePart { seed, part_index, part_count, ref body, .. } = arrival.envelope.part;
+    let build_key = |mailbox_id| (contact_id, mailbox_id, seed.derive_id(), part_count);
+    let mut partial = PARTIAL_MESSAGES.get(transaction, &build_key(arrival.mailbox_id))?.unwrap_or_default();
+    partial.newest_epoch = partial.newest_epoch.max(arrival.epoch);
+    partial.parts.insert(part_index, (token_id, body.clone()));
+    if partial.parts.len() < part_count.into() {
+        return PARTIAL_MESSAGES.put(transaction, &build_key(arrival.mailbox_id), &partial).map(|()| None);
+    }
+    if part_count > 1 {
+        // A sender that learns of a move seals its pending message again, for the new mailbox.
+        for (mailbox_id, _) in MAILBOXES.list(transaction)? {
+            PARTIAL_MESSAGES.delete(transaction, &build_key(mailbox_id))?;
+        }
+    }
+    Ok(Some(partial))
+}
+
+/// Applies the acknowledgements and requests of the `header` of `envelope`. Returns the events of confirmed messages.
+fn apply_header(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+    conversation: &mut Conversation,
+    envelope: &OpenedEnvelope,
+    header: &ConversationHeader,
+) -> Result<Vec<Event>, StoreError> {
+    let mut events = Vec::new();
+    if contact.is_blocked {
+        conversation.received.ignore_messages(header.sequence);
+        return Ok(events);
+    }
+    conversation
+        .received
+        .record_saved_messages(header.saved_sequence, envelope.part.sent_at.min(client.router().now()));
+    if envelope.sender != contact.link.keys {
+        return Ok(events);
+    }
+    let messages = conversation.apply_acknowledgements(transaction, &header.acknowledged_ranges)?;
+    for id in messages.newly_confirmed_ids {
+        events.extend(confirm_message(transaction, id)?);
+    }
+    messages.missing_ids.into_iter().try_for_each(|id| queue_resend(client, transaction, id))?;
+    if header.requests_confirmation && conversation.received.contains(header.sequence) {
+        queue_confirmation(client, transaction, contact, conversation)?;
+    }
+    Ok(events)
+}
+
+/// Attributes the partial messages of the contact `source_id` to `contact_id`, or without one deletes them.
+pub(crate) fn reassign_partial_messages(
+    transaction: &mut dyn Transaction,
+    source_id: ContactId,
+    contact_id: Option<ContactId>,
+) -> Result<(), StoreError> {
+    let records = PARTIAL_MESSAGES.list(transaction)?.into_iter();
+    for (key @ (_, mailbox_id, id, part_count), partial) in records.filter(|(key, _)| key.0 == source_id) {
+        PARTIAL_MESSAGES.delete(transaction, &key)?;
+        if let Some(contact_id) = contact_id {
+            PARTIAL_MESSAGES.put(transaction, &(contact_id, mailbox_id, id, part_count), &partial)?;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn is_message_delivered(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
@@ -94,18 +174,32 @@ pub(crate) fn list_pending_messages(transaction: &mut dyn Transaction) -> Result
     Ok(reports.collect())
 }
 
-/// Deletes and returns the partial messages that have no part of `oldest_epoch` or later.
+/// Deletes the records of the epochs before `oldest_epoch`. Returns the partial messages among them that were not
+/// reported as missing before.
 pub(crate) fn delete_expired_records(
     transaction: &mut dyn Transaction,
     oldest_epoch: Epoch,
 ) -> Result<Vec<MissingMessage>, StoreError> {
+    EARLY_MOVES.delete_matching(transaction, |_, early_move| early_move.departure.epoch < oldest_epoch)?;
+    IDEMPOTENCY_KEYS.delete_matching(transaction, |_, submission| submission.epoch < oldest_epoch)?;
     let mut messages = Vec::new();
     for (key @ (contact_id, _, id, _), partial) in PARTIAL_MESSAGES.list(transaction)? {
-        if partial.newest_epoch < oldest_epoch {
-            PARTIAL_MESSAGES.delete(transaction, &key)?;
+        if partial.newest_epoch < oldest_epoch
+            && PARTIAL_MESSAGES.delete(transaction, &key)?
+            && record_missing_id(transaction, id)?
+        {
             let contact = CONTACTS.get(transaction, &contact_id)?.map(|contact| contact.name);
             messages.push(MissingMessage { id: Some(id), contact, epoch: Some(partial.newest_epoch) });
         }
     }
+    append_events(transaction, messages.iter().cloned().map(Event::Missing).collect())?;
     Ok(messages)
+}
+
+/// Returns whether the message `id` should be reported as missing, which is true at most once.
+pub(crate) fn record_missing_id(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
+    if DELIVERED_IDS.contains(transaction, &id)? || MISSING_IDS.contains(transaction, &id)? {
+        return Ok(false);
+    }
+    MISSING_IDS.put(transaction, &id, &()).map(|()| true)
 }

@@ -1,5 +1,7 @@
 //! The unrelated mailboxes of one identity.
 
+mod retirement;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::define_bytes_type;
@@ -8,14 +10,13 @@ use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
-use gullwing_protocol::message::MessageKind;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::voucher::Voucher;
 use rand::rngs::StdRng;
 
-use crate::contacts::{CONTACTS, ContactRecord, find_contact};
-use crate::error::validate_name;
-use crate::outbox::OutboxRecord;
+pub use self::retirement::Retirement;
+pub(crate) use self::retirement::{PENDING_RETIREMENTS, complete_retirements};
+use crate::names::{normalize_name, parse_name};
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError};
 
@@ -44,7 +45,7 @@ pub(crate) struct MailboxRecord {
     pub created_at: Timestamp,
     /// No earlier epoch can hold a message.
     pub first_epoch: Epoch,
-    /// The last epoch that is polled, if the mailbox is retired.
+    /// The last epoch that is polled, if the mailbox is retired. Unbounded while the retirement is pending.
     pub last_epoch: Option<Epoch>,
     pub is_published: bool,
     voucher: Option<Voucher>,
@@ -67,16 +68,8 @@ pub struct Mailbox {
     pub is_published: bool,
     /// If it is retired, the last epoch whose messages are received.
     pub last_epoch: Option<Epoch>,
-}
-
-/// When a retired mailbox stops receiving.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum Retirement {
-    /// After the retention period, so that a contact that is offline now loses no message.
-    #[default]
-    Graceful,
-    /// After the current epoch, for a mailbox that is being flooded.
-    Immediate,
+    /// Whether it is retired and a notice to one of its contacts is not saved yet. Until then `last_epoch` advances.
+    pub has_pending_notices: bool,
 }
 
 /// Returns the oldest epoch that may still accept puts. It comes from the certified time of `directory`, because a
@@ -113,7 +106,7 @@ pub(crate) fn find_mailbox_in_use(
 ) -> Result<MailboxRecord, ClientError> {
     let mailboxes = MAILBOXES.list_values(transaction)?;
     let mailbox = match name {
-        Some(name) => mailboxes.iter().find(|mailbox| mailbox.name == name),
+        Some(name) => mailboxes.iter().find(|mailbox| mailbox.name == normalize_name(name)),
         None => find_default_mailbox(&mailboxes),
     };
     match mailbox.cloned() {
@@ -149,20 +142,29 @@ impl Client {
 
     /// Returns the mailboxes, oldest first. A retired one is listed until its keys are erased.
     pub fn list_mailboxes(&self) -> Result<Vec<Mailbox>, ClientError> {
-        let records = self.store().read(|transaction| MAILBOXES.list_values(transaction))?;
-        let default_id = find_default_mailbox(&records).map(|mailbox| mailbox.id);
-        let build_mailbox = |MailboxRecord { id, name, is_published, last_epoch, .. }| Mailbox {
-            name,
-            is_default: Some(id) == default_id,
-            is_published,
-            last_epoch,
-        };
-        Ok(records.into_iter().map(build_mailbox).collect())
+        self.store().read(|transaction| {
+            let records = MAILBOXES.list_values(transaction)?;
+            let default_id = find_default_mailbox(&records).map(|mailbox| mailbox.id);
+            let build_mailbox = |MailboxRecord { id, name, is_published, last_epoch, .. }| {
+                let pending_retirement = PENDING_RETIREMENTS.get(transaction, &id)?;
+                let earliest_last_epoch = pending_retirement
+                    .map(|retirement| retirement.get_last_epoch(&self.parameters().calendar, self.router().now()));
+                Ok(Mailbox {
+                    name,
+                    is_default: Some(id) == default_id,
+                    is_published,
+                    last_epoch: earliest_last_epoch.or(last_epoch),
+                    has_pending_notices: pending_retirement.is_some(),
+                })
+            };
+            records.into_iter().map(build_mailbox).collect()
+        })
     }
 
     /// Creates a mailbox that shares no key with the others, and returns its link. Each mailbox is polled separately.
     pub fn create_mailbox(&self, name: &str) -> Result<ContactLink, ClientError> {
-        validate_name(name)?;
+        let name = parse_name(name)?;
+        let name = name.as_str();
         let first_epoch = get_first_open_epoch(self.parameters(), self.router().get_directory().directory());
         let (now, mut rng) = (self.router().now(), self.router().fork_rng());
         self.store().write(|transaction| {
@@ -187,58 +189,4 @@ impl Client {
         })?;
         self.get_link(Some(name))
     }
-
-    /// Makes `contact` write to `mailbox` from now on, without a new invitation. The notice is queued in the
-    /// outbox, and every later message repeats it until the contact has written to `mailbox`.
-    pub fn move_contact(&self, contact: &str, mailbox: &str) -> Result<(), ClientError> {
-        let (now, mut rng) = (self.router().now(), self.router().fork_rng());
-        self.store().write(|transaction| {
-            let mailbox_id = find_mailbox_in_use(transaction, Some(mailbox))?.id;
-            let contact = find_contact(transaction, contact)?;
-            Ok(announce_move(transaction, contact, mailbox_id, now, &mut rng)?)
-        })
-    }
-
-    /// Retires a mailbox, and erases its keys once its last messages have expired. Its contacts are moved to
-    /// `successor` as by [`Client::move_contact`]. Without a successor they are not told.
-    pub fn retire_mailbox(
-        &self,
-        name: &str,
-        successor: Option<&str>,
-        retirement: Retirement,
-    ) -> Result<(), ClientError> {
-        let (calendar, now, mut rng) = (self.parameters().calendar, self.router().now(), self.router().fork_rng());
-        let remaining_epochs = if retirement == Retirement::Graceful { calendar.retention_epochs } else { 0 };
-        self.store().write(|transaction| {
-            let mut mailbox = find_mailbox_in_use(transaction, Some(name))?;
-            mailbox.last_epoch = Some(calendar.get_epoch(now + calendar.grace()) + remaining_epochs);
-            MAILBOXES.put(transaction, &mailbox.id, &mailbox)?;
-            if find_default_mailbox(&MAILBOXES.list_values(transaction)?).is_none() {
-                return Err(ClientError::LastMailbox(mailbox.name));
-            }
-            if successor.is_some() {
-                let successor_id = find_mailbox_in_use(transaction, successor)?.id;
-                let contacts = CONTACTS.list_values(transaction)?;
-                for contact in contacts.into_iter().filter(|contact| contact.local_mailbox == mailbox.id) {
-                    announce_move(transaction, contact, successor_id, now, &mut rng)?;
-                }
-            }
-            Ok(())
-        })
-    }
-}
-
-fn announce_move(
-    transaction: &mut dyn Transaction,
-    mut contact: ContactRecord,
-    mailbox_id: MailboxId,
-    now: Timestamp,
-    rng: &mut StdRng,
-) -> Result<(), StoreError> {
-    if contact.local_mailbox != mailbox_id {
-        contact.move_local_mailbox(mailbox_id);
-        contact.save(transaction)?;
-        OutboxRecord::new(contact.id, MessageKind::Control, now, &[], rng).save(transaction)?;
-    }
-    Ok(())
 }

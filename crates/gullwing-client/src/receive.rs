@@ -32,6 +32,7 @@ use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, timeout_at};
 
+pub(crate) use self::deferral::get_max_delay;
 pub(crate) use self::inbox::BACKUP_TABLES;
 pub(crate) use self::key_cache::KeyCache;
 use self::plan::{Plan, Purpose, list_addresses};
@@ -40,8 +41,8 @@ use self::progress::AddressId;
 use self::session::Session;
 use crate::client::compute_deadline;
 use crate::event::{Delivery, Event, MissingMessage, PendingMessage};
+use crate::event_log::append_events;
 use crate::mailboxes::erase_expired_keys;
-use crate::outbox::UNCLAIMED_REPORTS;
 use crate::store::{StoreError, Table};
 use crate::{Client, ClientError, incoming, sort_deliveries};
 
@@ -91,8 +92,9 @@ impl Client {
     /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
+        let deadline = compute_deadline(timeout);
         let (report, outbox_result) = tokio::join!(self.receive_messages(mode, timeout), self.retry_outbox(timeout));
-        if let Err(error) = outbox_result {
+        if let Err(error) = outbox_result.and(self.send_delayed_messages(deadline).await.map_err(Into::into)) {
             tracing::warn!(%error, "the outbox was not retried");
         }
         let mut report = report?;
@@ -131,8 +133,8 @@ impl Client {
         Ok(self.store().read(inbox::count_discarded_envelopes)?)
     }
 
-    async fn receive_messages(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, StoreError> {
-        let deadline = compute_deadline(timeout);
+    pub(crate) async fn receive_messages(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, StoreError> {
+        let (start_time, deadline) = (Instant::now(), compute_deadline(timeout));
         let mut report = self.poll_through_gate(mode, deadline).await?;
         let (max_delay, visit_timeout) = match mode {
             _ if report.answer_count == 0 && !report.is_complete => (Duration::ZERO, timeout),
@@ -144,7 +146,10 @@ impl Client {
         report.is_complete &= !plans.iter().any(|plan| plan.departures.may_hide_messages);
         report.retry_deadline = (!report.is_complete).then(|| self.compute_retry_deadline(&plans));
         report.pending = self.list_pending_messages()?;
-        report.missing.extend(self.report_lost_envelopes()?);
+        if report.is_complete {
+            self.record_complete_poll(start_time, &mut report)?;
+        }
+        report.missing.extend(self.report_lost_envelopes(report.missing.len())?);
         self.erase_expired_state()?;
         Ok(report)
     }
@@ -226,13 +231,20 @@ impl Client {
         })
     }
 
-    /// Reports each envelope that was still pending when its address was closed or expired.
-    fn report_lost_envelopes(&self) -> Result<Vec<MissingMessage>, StoreError> {
+    /// Reports each envelope that was still pending when its address was closed or expired, except for
+    /// `attributed_count` of them, which sequence numbers have just revealed with their senders.
+    fn report_lost_envelopes(&self, attributed_count: usize) -> Result<Vec<MissingMessage>, StoreError> {
         let oldest_epoch = self.get_oldest_certified_epoch();
         if self.store().read(|transaction| superseded::list_lost_envelopes(transaction, oldest_epoch))?.is_empty() {
             return Ok(Vec::new());
         }
-        let messages = self.store().write(|transaction| superseded::take_lost_envelopes(transaction, oldest_epoch))?;
+        let messages = self.store().write(|transaction| {
+            let messages: Vec<_> = superseded::take_lost_envelopes(transaction, oldest_epoch)?
+                .into_iter()
+                .skip(attributed_count)
+                .collect();
+            append_events(transaction, messages.iter().cloned().map(Event::Missing).collect()).map(|_| messages)
+        })?;
         messages.iter().for_each(|message| self.emit_event(|| Event::Missing(message.clone())));
         Ok(messages)
     }
@@ -258,9 +270,6 @@ impl Client {
             progress::PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             acknowledgements::ACKNOWLEDGEMENTS
                 .delete_matching(transaction, |_, entry| entry.address.epoch < oldest_epoch)?;
-            UNCLAIMED_REPORTS.delete_matching(transaction, |_, report| {
-                report.envelopes.iter().all(|envelope| envelope.epoch < oldest_epoch)
-            })?;
             OLDEST_EPOCH.put(transaction, &(), &oldest_epoch)?;
             incoming::delete_expired_records(transaction, oldest_epoch)
         })?;

@@ -8,7 +8,7 @@ use gullwing_protocol::directory::{Direction, DirectoryView};
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{self, SpendableToken, TokenId, is_token_valid};
-use gullwing_protocol::voucher::Voucher;
+use gullwing_protocol::voucher::{IssuerFingerprint, Voucher};
 
 use crate::routing::{Router, RoutingError};
 use crate::store::{Store, StoreError, Table, Transaction};
@@ -78,6 +78,15 @@ impl TokenError {
     }
 }
 
+/// A stored voucher, without its secret.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct VoucherStatus {
+    /// The issuer that honours it.
+    pub issuer: IssuerFingerprint,
+    /// Its quota at the issuer's last answer, if there was one.
+    pub remaining_count: Option<u64>,
+}
+
 /// Holds tokens and redeems vouchers for more.
 #[derive(Clone)]
 pub struct TokenWallet {
@@ -95,6 +104,13 @@ impl TokenWallet {
     /// Stores a voucher. Vouchers are redeemed in the order in which they were added.
     pub fn add_voucher(&self, voucher: Voucher) -> Result<(), StoreError> {
         self.store.write(|transaction| VOUCHERS.put(transaction, &voucher, &None))
+    }
+
+    pub(crate) fn list_vouchers(&self) -> Result<Vec<VoucherStatus>, StoreError> {
+        let vouchers = self.store.read(|transaction| VOUCHERS.list(transaction))?.into_iter();
+        Ok(vouchers
+            .map(|(voucher, remaining_count)| VoucherStatus { issuer: voucher.issuer, remaining_count })
+            .collect())
     }
 
     /// Stores tokens that were obtained elsewhere.
@@ -125,17 +141,18 @@ impl TokenWallet {
             self.synchronize_router().await?;
             match self.fetch_quota(voucher).await? {
                 0 => Err(TokenError::VoucherExhausted { missing_count: 1, remaining_count: 0 }),
-                _ => Ok(()),
+                quota => Ok(quota),
             }
         }
         .await;
         if result.as_ref().err().is_none_or(TokenError::is_retriable) {
-            self.add_voucher(voucher)?;
+            let quota = result.as_ref().ok().copied();
+            self.store.write(|transaction| VOUCHERS.put(transaction, &voucher, &quota))?;
         }
         match result {
             // The issuer's key changed during the request. The next redemption selects the new one.
             Err(TokenError::Refused(Refusal::UnknownIssuerKey | Refusal::TokenExpired)) => Ok(()),
-            result => result,
+            result => result.map(drop),
         }
     }
 

@@ -1,9 +1,12 @@
 //! Messages, and their division into the parts that envelopes carry.
 
+mod header;
+
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::header::{AcknowledgedRange, ConversationHeader, MessageReference};
 use crate::define_bytes_type;
 use crate::genesis::Coding;
 use crate::hash::compute_truncated_hash;
@@ -18,7 +21,7 @@ define_bytes_type!(
     public MessageId, 16
 );
 define_bytes_type!(
-    /// The sender's random secret of a message. Only the outbox stores it, until the message is saved.
+    /// The sender's random secret of a message. The sender stores it until the message is confirmed.
     redacted MessageSeed, 16
 );
 
@@ -58,6 +61,8 @@ pub struct MessagePart {
     pub part_count: u16,
     /// The message's bytes from offset `part_index * body_capacity`.
     pub body: Vec<u8>,
+    /// Absent in a version 1 message.
+    pub header: Option<ConversationHeader>,
 }
 
 impl MessagePart {
@@ -85,7 +90,8 @@ pub struct MessageTooLong {
     pub length: usize,
 }
 
-/// Divides `body` into one or more parts. `coding` must have passed [`crate::coding::validate_coding`].
+/// Divides `body` into one or more parts without a header. `coding` must have passed
+/// [`crate::coding::validate_coding`].
 pub fn split_message(
     seed: MessageSeed,
     kind: MessageKind,
@@ -105,6 +111,7 @@ pub fn split_message(
         part_index,
         part_count,
         body: chunk.to_vec(),
+        header: None,
     };
     Ok((0..).zip(chunks).map(build_part).collect())
 }

@@ -10,6 +10,7 @@ mod history;
 mod identity;
 mod issuer;
 mod ledger;
+mod lists;
 mod localnet;
 mod mailbox;
 mod network;
@@ -17,6 +18,8 @@ mod output;
 mod receive;
 mod relay;
 mod send;
+mod settings;
+mod status;
 mod validator;
 mod voucher;
 
@@ -67,17 +70,30 @@ enum Command {
     Init(identity::InitArguments),
     /// Print the link with which others write to you
     Invite(contacts::InviteArguments),
-    /// Add, list, rename and remove contacts
+    /// Add, list, verify, block and remove contacts
     #[command(subcommand)]
     Contact(contacts::ContactCommand),
-    /// Send a message
+    /// Create, show and remove broadcast lists
+    #[command(subcommand)]
+    List(lists::ListCommand),
+    /// Send a message to a contact or a list
     Send(send::SendArguments),
+    /// Send a failed or unconfirmed message again. Its recipient gets it at most once
+    Resend(send::ResendArguments),
     /// Print new messages and retry the outbox
     Receive(receive::ReceiveArguments),
     /// Show or erase received and sent messages
     History(history::HistoryArguments),
     /// List the messages that are not saved yet
     Outbox,
+    /// Show the tokens, the vouchers, the outbox and the last complete poll
+    Status,
+    /// Change the passphrase of the identity
+    #[command(subcommand)]
+    Passphrase(settings::PassphraseCommand),
+    /// Change the proxy of the identity
+    #[command(subcommand)]
+    Proxy(settings::ProxyCommand),
     /// List, create, publish and retire mailboxes
     Mailbox {
         #[command(subcommand)]
@@ -138,6 +154,7 @@ pub fn run_command_line() -> ExitCode {
 }
 
 fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> {
+    crate::process::disable_core_dumps()?;
     match command {
         Command::Demo => block_on(demo::run_demo(context.output))?,
         Command::Localnet(command) => block_on(localnet::run_localnet_command(command))?,
@@ -147,6 +164,11 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
         Command::Send(arguments) => return block_on(send::send_message(context, arguments)),
         Command::Receive(arguments) => return block_on(receive::receive_messages(context, arguments)),
         Command::History(arguments) => block_on(history::run_history_command(context, arguments))?,
+        Command::List(command) => block_on(lists::run_list_command(context, command))?,
+        Command::Resend(arguments) => return block_on(send::resend_message(context, arguments)),
+        Command::Status => block_on(status::print_status(context))?,
+        Command::Passphrase(command) => block_on(settings::run_passphrase_command(context, command))?,
+        Command::Proxy(command) => block_on(settings::run_proxy_command(context, command))?,
         Command::Outbox => block_on(send::print_outbox(context))?,
         Command::Mailbox { command } => return block_on(mailbox::run_mailbox_command(context, command)),
         Command::Backup { file } => block_on(backup::write_backup(context, &file))?,

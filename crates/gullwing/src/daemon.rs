@@ -3,46 +3,49 @@
 mod connection;
 mod json_rpc;
 mod methods;
+mod notifications;
 mod socket;
 
-use gullwing_client::{Client, Event};
-use serde_json::Value;
-use tokio::sync::broadcast;
+use std::path::Path;
+
+use gullwing_client::Client;
 use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::serve_connection;
-use self::json_rpc::build_notification;
+use self::notifications::Notifier;
 pub(crate) use self::socket::PrivateListener;
-use crate::records::{build_message_record, build_missing_record, build_pending_record, build_send_record};
 
 /// Further connections wait until one closes.
 const MAX_CONNECTION_COUNT: usize = 256;
 
-/// How many notifications a connection may be behind. It exceeds the deliveries of one transaction.
-const NOTIFICATION_CAPACITY: usize = 1024;
-
 /// Receives messages and serves connections until the future is dropped, or the store or the listener fails.
-pub(crate) async fn serve_client(client: Client, listener: PrivateListener) -> anyhow::Result<()> {
-    let notifications = broadcast::Sender::new(NOTIFICATION_CAPACITY);
-    let sender = notifications.clone();
-    // A message that arrives while nothing is connected is still in the history.
-    client.set_event_handler(move |event| drop(sender.send(convert_event(&event))));
+pub(crate) async fn serve_client(
+    client: Client,
+    data_directory: &Path,
+    listener: PrivateListener,
+) -> anyhow::Result<()> {
+    let (notifier, follower) = (Notifier::install(&client)?, client.clone());
+    // On a task of its own, a wait for the store's lock delays neither connections nor the shutdown.
+    let reception = AbortOnDropHandle::new(tokio::spawn(async move { follower.follow().await }));
     tokio::select! {
-        result = client.follow() => Ok(result?),
-        result = accept_connections(&client, &listener, &notifications) => result,
+        result = reception => Ok(result??),
+        result = accept_connections(&client, data_directory, &listener, &notifier) => result,
     }
 }
 
 async fn accept_connections(
     client: &Client,
+    data_directory: &Path,
     listener: &PrivateListener,
-    notifications: &broadcast::Sender<Value>,
+    notifier: &Notifier,
 ) -> anyhow::Result<()> {
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             stream = listener.accept_connection(), if connections.len() < MAX_CONNECTION_COUNT => {
-                connections.spawn(serve_connection(client.clone(), stream?, notifications.subscribe()));
+                let subscription = notifier.subscribe(client.clone())?;
+                connections.spawn(serve_connection(client.clone(), data_directory.into(), stream?, subscription));
             }
             Some(result) = connections.join_next() => {
                 if let Err(error) = result? {
@@ -50,18 +53,5 @@ async fn accept_connections(
                 }
             }
         }
-    }
-}
-
-fn convert_event(event: &Event) -> Value {
-    match event {
-        Event::Delivered(delivery) => build_notification("receive", build_message_record(&delivery.message)),
-        Event::Pending(pending) => build_notification("receive", build_pending_record(pending)),
-        Event::Missing(missing) => build_notification("receive", build_missing_record(missing)),
-        Event::Saved(report) => build_notification("saved", build_send_record(report)),
-        Event::Waiting(wait) => build_notification(
-            "waiting",
-            serde_json::json!({"seconds": wait.duration.as_secs_f64(), "may_deliver_messages": wait.may_deliver_messages}),
-        ),
     }
 }

@@ -29,6 +29,13 @@ pub fn raise_file_limit() {
     }
 }
 
+/// Keeps keys out of core dumps. A limit of zero does not apply where the kernel pipes dumps to a program.
+pub fn disable_core_dumps() -> io::Result<()> {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
+}
+
 /// Returns a token that SIGINT or SIGTERM cancels. Must be called inside a runtime.
 pub fn watch_termination_signals() -> io::Result<CancellationToken> {
     let shutdown = CancellationToken::new();

@@ -2,7 +2,8 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use gullwing_client::{
-    Contact, Mailbox, Message, MessageDirection, MissingMessage, OutboxEntry, PendingMessage, SendReport, SendStatus,
+    BroadcastList, Contact, ContactChange, Mailbox, Message, MessageDirection, MissingMessage, OutboxEntry,
+    PendingMessage, RecipientReport, SendReport, SendStatus, Status,
 };
 use gullwing_protocol::genesis::NetworkId;
 use serde_json::{Value, json};
@@ -17,12 +18,27 @@ pub(crate) fn build_send_record(report: &SendReport) -> Value {
     }
 }
 
+/// Returns the result of a send for one member of a list.
+pub(crate) fn build_member_record(report: &RecipientReport) -> Value {
+    let mut record = match &report.result {
+        Ok(report) => build_send_record(report),
+        Err(error) => json!({"id": report.id, "status": "failed", "relays": [], "reason": error.to_string()}),
+    };
+    record["to"] = json!(report.contact);
+    record
+}
+
 /// Returns a received message, or an entry of the history.
 pub(crate) fn build_message_record(message: &Message) -> Value {
     let mut record = match message.direction {
         MessageDirection::Incoming => json!({"status": "delivered", "from": message.contact}),
         MessageDirection::Outgoing => {
-            json!({"status": if message.is_pending { "pending" } else { "saved" }, "to": message.contact})
+            let status = match message {
+                Message { is_pending: true, .. } => "pending",
+                Message { is_failed: true, .. } => "failed",
+                _ => "saved",
+            };
+            json!({"status": status, "to": message.contact, "delivery": message.delivery, "list": message.list})
         }
     };
     record["id"] = json!(message.id);
@@ -62,7 +78,47 @@ pub(crate) fn build_outbox_record(entry: &OutboxEntry) -> Value {
 
 /// Returns a contact.
 pub(crate) fn build_contact_record(contact: &Contact, network_id: &NetworkId) -> Value {
-    json!({"name": contact.name, "link": contact.link.encode(network_id), "mailbox": contact.mailbox})
+    json!({
+        "name": contact.name,
+        "link": contact.link.encode(network_id),
+        "mailbox": contact.mailbox,
+        "is_blocked": contact.is_blocked,
+        "has_conflict": contact.has_conflict,
+    })
+}
+
+/// Returns a change of a contact's keys, or a conflicting claim to them.
+pub(crate) fn build_contact_change_record(change: &ContactChange, network_id: &NetworkId) -> Value {
+    json!({
+        "status": "contact_changed",
+        "name": change.name,
+        "reason": change.reason,
+        "link": change.link.encode(network_id),
+        "other_link": change.other_link.encode(network_id),
+        "claimant": change.claimant,
+    })
+}
+
+/// Returns a broadcast list.
+pub(crate) fn build_list_record(list: &BroadcastList) -> Value {
+    json!({"name": list.name, "contacts": list.members})
+}
+
+/// Returns how many envelopes an identity can pay for.
+pub(crate) fn build_token_record(status: &Status) -> Value {
+    json!({"token_count": status.token_count, "available_count": status.count_available_tokens()})
+}
+
+/// Returns the state of an identity.
+pub(crate) fn build_status_record(status: &Status, outbox: &[OutboxEntry]) -> Value {
+    let vouchers = status.vouchers.iter();
+    let mut record = build_token_record(status);
+    record["is_low_on_tokens"] = json!(status.is_low_on_tokens());
+    record["vouchers"] =
+        vouchers.map(|voucher| json!({"issuer": voucher.issuer, "remaining_count": voucher.remaining_count})).collect();
+    record["outbox"] = outbox.iter().map(build_outbox_record).collect();
+    record["last_complete_poll_ms"] = json!(status.last_complete_poll);
+    record
 }
 
 /// Returns a mailbox.
@@ -73,5 +129,6 @@ pub(crate) fn build_mailbox_record(mailbox: &Mailbox) -> Value {
         "is_published": mailbox.is_published,
         "is_retired": mailbox.last_epoch.is_some(),
         "last_epoch": mailbox.last_epoch,
+        "has_pending_notices": mailbox.has_pending_notices,
     })
 }

@@ -17,7 +17,10 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
     let Ok(line) = str::from_utf8(bytes) else { return false };
     run_future(async {
         let client = open_client(&SAMPLE_RECORDS).unwrap();
-        let call = json_rpc::handle_line(line, |method, parameters| methods::call_method(&client, method, parameters));
+        let data_directory = tempfile::tempdir().unwrap();
+        let call = json_rpc::handle_line(line, |method, parameters| {
+            methods::call_method(&client, data_directory.path(), method, parameters)
+        });
         let Ok(Some(output)) = timeout(Duration::from_secs(60), call).await else { return false };
         for response in output.as_array().map_or(std::slice::from_ref(&output), Vec::as_slice) {
             assert!(response.get("id").is_some());

@@ -38,7 +38,16 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
     let fragments: Vec<_> =
         fragments.into_iter().skip(1).map(|fragment| verify_fragment(fragment, coding).unwrap()).collect();
     match open_envelope(&fragments, coding, &MAILBOX, &KeyChain::generate(Epoch(0), &mut create_rng())) {
-        Ok(opened) => assert_eq!((opened.part, opened.advertised_key), (part, advertised_key)),
+        Ok(opened) => {
+            let mut expected_part = part.clone();
+            let mut expected_key = advertised_key;
+            // A header gives up its ranges, and then displaces the advertised key, where the body leaves no space.
+            if let Some((header, opened_header)) = expected_part.header.as_mut().zip(opened.part.header.as_ref()) {
+                header.acknowledged_ranges.truncate(opened_header.acknowledged_ranges.len());
+                expected_key.take_if(|_| header.acknowledged_ranges.is_empty() && opened.advertised_key.is_none());
+            }
+            assert_eq!((opened.part, opened.advertised_key), (expected_part, expected_key));
+        }
         Err(error) => assert!(error == OpenError::Malformed && advertised_key.is_some()),
     }
     true

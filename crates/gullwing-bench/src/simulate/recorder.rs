@@ -47,7 +47,7 @@ impl Recorder {
                 let message = &mut self.history.messages[self.message_indexes[&report.id]];
                 message.save.get_or_insert_with(|| Save::new(time, &report, &self.relays));
             }
-            Event::Pending(_) | Event::Missing(_) | Event::Waiting(_) => {}
+            _ => {}
         }
     }
 }

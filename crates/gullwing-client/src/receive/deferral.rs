@@ -70,7 +70,7 @@ impl Deferral {
     }
 }
 
-pub(super) fn get_max_delay(client: &Client) -> Duration {
+pub(crate) fn get_max_delay(client: &Client) -> Duration {
     let epoch_ratio = client.parameters().calendar.epoch_duration().div_duration_f64(FULL_DELAY_EPOCH_DURATION);
     let delay = client.router().options().max_deferral_delay.mul_f64(epoch_ratio.min(1.0).powi(2));
     let is_loopback = |address: &str| address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());

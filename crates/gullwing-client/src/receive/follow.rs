@@ -60,13 +60,14 @@ impl Client {
             result = self.follow_deferrals() => result,
             result = self.follow_addresses() => result,
             result = self.follow_outbox() => result,
+            result = self.follow_delivery_reports() => result,
         };
         Err(error.into())
     }
 
     async fn follow_addresses(&self) -> Result<Infallible, StoreError> {
         let list_open_addresses = || {
-            self.report_lost_envelopes()?;
+            self.report_lost_envelopes(0)?;
             self.erase_expired_state()?;
             let addresses = list_addresses(self, Purpose::Follow)?.into_iter();
             Ok(addresses.filter(|&address| self.accepts_puts(address)).map(|address| (address, address)).collect())
@@ -157,6 +158,10 @@ impl Client {
             tokio::task::yield_now().await;
             let start = Instant::now();
             session.fetch_messages(start + FETCH_TIMEOUT, interval).await?;
+            self.record_connection_state(session.count_answers() > 0);
+            if session.is_complete() {
+                self.record_complete_visit()?;
+            }
             if session.is_stale() {
                 self.synchronize_router(start + interval).await;
             }

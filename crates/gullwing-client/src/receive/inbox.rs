@@ -18,6 +18,7 @@ use super::cover;
 use super::plan::Plan;
 use super::progress::AddressId;
 use super::superseded::{self, IncompleteSeal};
+use crate::Client;
 use crate::event::Event;
 use crate::incoming::{accept_envelope, is_message_delivered};
 use crate::store::{StoreError, Table, Transaction};
@@ -56,6 +57,7 @@ impl EnvelopeRecord {
 /// Opens the envelope of `assembly` if it is new and has k fragments, and queues the acknowledgements of an
 /// opened one. Returns the events to emit after the commit.
 pub(crate) fn commit_assembly(
+    client: &Client,
     transaction: &mut dyn Transaction,
     plan: &Plan,
     assembly: &mut Assembly,
@@ -77,7 +79,7 @@ pub(crate) fn commit_assembly(
         }
         None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(Vec::new()),
         None if assembly.is_cover() => (EnvelopeRecord::new(plan.address, None), Vec::new()),
-        None => open_assembly(transaction, plan, assembly)?,
+        None => open_assembly(client, transaction, plan, assembly)?,
     };
     if is_new {
         cover::record_envelope(transaction, plan.address)?;
@@ -98,6 +100,7 @@ pub(crate) fn commit_assembly(
 }
 
 fn open_assembly(
+    client: &Client,
     transaction: &mut dyn Transaction,
     plan: &Plan,
     assembly: &mut Assembly,
@@ -108,7 +111,8 @@ fn open_assembly(
     };
     let (events, receipt_signer) = match content {
         Ok(envelope) => {
-            let events = accept_envelope(transaction, &plan.mailbox, plan.address.epoch, &envelope, assembly.token_id)?;
+            let events =
+                accept_envelope(client, transaction, &plan.mailbox, plan.address.epoch, &envelope, assembly.token_id)?;
             discard_other_seals(transaction, plan, assembly.id, &envelope.part)?;
             (events, Some(envelope.receipt_signer))
         }

@@ -261,7 +261,10 @@ impl<'a> Session<'a> {
         let events: Vec<Event> = self.client.store().write(|transaction| {
             self.acknowledgements.save_results(transaction, now)?;
             let modified = self.assembler.iter_mut().filter(|assembly| assembly.is_modified);
-            modified.map(|assembly| commit_assembly(transaction, &self.plan, assembly)).flatten_ok().try_collect()
+            modified
+                .map(|assembly| commit_assembly(self.client, transaction, &self.plan, assembly))
+                .flatten_ok()
+                .try_collect()
         })?;
         let mut deliveries = Vec::new();
         for event in events {

@@ -181,8 +181,15 @@ mod tests {
         for index in 0..2 * u128::from(MAX_KEY_COUNT) {
             let address = AddressId { mailbox_id: MailboxId([u8::from(index > 0); _]), epoch: Epoch(0) };
             let (seed, kind) = (MessageSeed(index.to_le_bytes()), MessageKind::Content);
-            let part =
-                MessagePart { seed, kind, sent_at: Timestamp(0), part_index: 0, part_count: 1, body: Vec::new() };
+            let part = MessagePart {
+                seed,
+                kind,
+                sent_at: Timestamp(0),
+                part_index: 0,
+                part_count: 1,
+                body: Vec::new(),
+                header: None,
+            };
             record_opened_part(transaction.as_mut(), address, &part, true).unwrap();
         }
         assert_eq!(TAG_KEYS.count(transaction.as_mut()).unwrap(), usize::from(MAX_KEY_COUNT) + 1);

@@ -5,22 +5,26 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use gullwing_protocol::hash::encode_value;
 use gullwing_runtime::files::{WithPath as _, create_file, create_private_directory};
 use parking_lot::{Mutex, MutexGuard};
-use rusqlite::{Connection, OpenFlags, OptionalExtension as _};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension as _, ffi};
+use tokio::runtime::{Handle, RuntimeFlavor};
 use zeroize::Zeroizing;
 
 use super::{AccessMode, Store, StoreError, Transaction, Value};
-use crate::cipher::Cipher;
+use crate::cipher::{Cipher, KeyRecord, StoreKey};
 
 const FILE_NAME: &str = "client.db";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// How long a transaction waits for one in another process.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long an erasure waits for the transactions of other processes.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 /// `secure_delete` zeroes the space that a row occupied. Older versions of its page last until
@@ -44,13 +48,27 @@ const SCHEMA: &str = "
 
 impl From<rusqlite::Error> for StoreError {
     fn from(error: rusqlite::Error) -> Self {
-        Self::Backend(error.into())
+        let Some(&ffi::Error { code, extended_code }) = error.sqlite_error() else {
+            return Self::Backend(error.into());
+        };
+        match (code, extended_code.get()) {
+            (ErrorCode::DatabaseBusy, _) => Self::Busy,
+            // Even a reader must extend the index of the write-ahead log.
+            (ErrorCode::DiskFull, _) | (_, ffi::SQLITE_IOERR_SHMSIZE | ffi::SQLITE_IOERR_SHMOPEN | ffi::SQLITE_IOERR_WRITE) => {
+                Self::Backend(format!("cannot write {FILE_NAME}: the disk of the data directory is full or failing. Free 1 MB and try again").into())
+            }
+            _ => Self::Backend(error.into()),
+        }
     }
 }
 
 /// An SQLite database encrypted under a passphrase. Several processes may have it open.
 pub struct SqliteStore {
-    connection: Mutex<Connection>,
+    write_connection: Mutex<Connection>,
+    /// Reads proceed while a write waits for the disk or for another process.
+    read_connection: Mutex<Connection>,
+    /// Whether another process prevented the last erasure. Until one succeeds, the next does not wait again.
+    is_checkpoint_blocked: AtomicBool,
     cipher: Cipher,
 }
 
@@ -69,7 +87,7 @@ impl SqliteStore {
             Err(error) if error.cause.kind() != io::ErrorKind::AlreadyExists => return Err(error.into()),
             _ => {}
         }
-        let store = Self { connection: Mutex::new(open_connection(&path)?), cipher };
+        let store = Self::new(open_connection(&path)?, data_directory, cipher)?;
         let mut transaction = store.start_transaction(AccessMode::Write)?;
         if read_format_version(&transaction.connection)? != 0 {
             return Err(StoreError::AlreadyExists(data_directory.to_owned()));
@@ -89,18 +107,83 @@ impl SqliteStore {
 
     /// Opens the store in `data_directory`. Blocks while it derives the keys.
     pub fn open(data_directory: &Path, passphrase: &str) -> Result<Self, StoreError> {
+        Self::unlock(data_directory, |key_record| key_record.unlock(passphrase))
+    }
+
+    pub(crate) fn open_with_key(data_directory: &Path, key: StoreKey) -> Result<Self, StoreError> {
+        Self::unlock(data_directory, |key_record| key_record.verify_key(key))
+    }
+
+    fn unlock(
+        data_directory: &Path,
+        build_cipher: impl FnOnce(KeyRecord) -> Result<Cipher, StoreError>,
+    ) -> Result<Self, StoreError> {
         let connection =
             open_existing_database(data_directory)?.ok_or_else(|| StoreError::NotFound(data_directory.to_owned()))?;
         let encoded: Vec<u8> = connection.query_row("SELECT content FROM key_header", [], |row| row.get(0))?;
-        let key_header =
-            borsh::from_slice(&encoded).map_err(|error| StoreError::Corrupt(format!("key header: {error}")))?;
-        Ok(Self { connection: Mutex::new(connection), cipher: Cipher::unlock(passphrase, &key_header)? })
+        let key_record =
+            KeyRecord::decode(&encoded).map_err(|error| StoreError::Corrupt(format!("key header: {error}")))?;
+        let cipher = build_cipher(key_record)?;
+        // The client converts the records next, after which an earlier release must not open the file.
+        if read_format_version(&connection)? < FORMAT_VERSION {
+            connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
+        }
+        Self::new(connection, data_directory, cipher)
+    }
+
+    fn new(write_connection: Connection, data_directory: &Path, cipher: Cipher) -> Result<Self, StoreError> {
+        Ok(Self {
+            write_connection: Mutex::new(write_connection),
+            read_connection: Mutex::new(open_connection(&data_directory.join(FILE_NAME))?),
+            is_checkpoint_blocked: AtomicBool::new(false),
+            cipher,
+        })
+    }
+
+    pub(crate) fn key(&self) -> &StoreKey {
+        self.cipher.key()
+    }
+
+    /// Erases the salt of the current passphrase, and stores the key under `passphrase`.
+    pub(crate) fn change_passphrase(&self, passphrase: &str) -> Result<(), StoreError> {
+        let key_record = KeyRecord::wrap_key(self.key(), passphrase)?;
+        self.write_connection.lock().execute("UPDATE key_header SET content = ?1", [key_record])?;
+        self.purge_deleted_records()
     }
 
     fn start_transaction(&self, mode: AccessMode) -> Result<Box<SqliteTransaction<'_>>, StoreError> {
-        let connection = self.connection.lock();
-        connection.execute_batch(if mode == AccessMode::Write { "BEGIN IMMEDIATE" } else { "BEGIN" })?;
+        let connection = match mode {
+            AccessMode::Read => lock_and_execute(&self.read_connection, "BEGIN")?,
+            AccessMode::Write => run_blocking(|| lock_and_execute(&self.write_connection, "BEGIN IMMEDIATE"))?,
+        };
         Ok(Box::new(SqliteTransaction { connection, cipher: &self.cipher }))
+    }
+
+    /// Empties the write-ahead log, unless another connection is using it.
+    fn try_checkpoint(&self) -> Result<bool, StoreError> {
+        let connection = self.write_connection.lock();
+        connection.busy_timeout(Duration::ZERO)?;
+        let is_busy = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get::<_, bool>("busy"));
+        connection.busy_timeout(BUSY_TIMEOUT)?;
+        Ok(!is_busy?)
+    }
+}
+
+fn lock_and_execute<'a>(
+    connection: &'a Mutex<Connection>,
+    statement: &str,
+) -> rusqlite::Result<MutexGuard<'a, Connection>> {
+    let connection = connection.lock();
+    connection.prepare_cached(statement)?.execute([])?;
+    Ok(connection)
+}
+
+/// Runs `operation`, which waits for the disk or for a lock. The other tasks of this worker thread, such as those
+/// of the links, move to another thread meanwhile.
+fn run_blocking<T>(operation: impl FnOnce() -> T) -> T {
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(operation),
+        _ => operation(),
     }
 }
 
@@ -135,15 +218,20 @@ impl Store for SqliteStore {
     }
 
     fn purge_deleted_records(&self) -> Result<(), StoreError> {
-        let deadline = Instant::now() + BUSY_TIMEOUT;
-        // SQLite waits for transactions, but reports `busy` at once during another process's checkpoint.
-        while self.connection.lock().query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get("busy"))? {
-            if Instant::now() >= deadline {
-                return Err(StoreError::Backend("another process prevents the erasure of deleted records".into()));
+        let timeout =
+            if self.is_checkpoint_blocked.load(Ordering::Relaxed) { Duration::ZERO } else { CHECKPOINT_TIMEOUT };
+        let deadline = Instant::now() + timeout;
+        run_blocking(|| {
+            while !self.try_checkpoint()? {
+                if Instant::now() >= deadline {
+                    self.is_checkpoint_blocked.store(true, Ordering::Relaxed);
+                    return Err(StoreError::Busy);
+                }
+                std::thread::sleep(CHECKPOINT_RETRY_DELAY);
             }
-            std::thread::sleep(CHECKPOINT_RETRY_DELAY);
-        }
-        Ok(())
+            self.is_checkpoint_blocked.store(false, Ordering::Relaxed);
+            Ok(())
+        })
     }
 }
 
@@ -203,7 +291,7 @@ impl Transaction for SqliteTransaction<'_> {
     }
 
     fn commit(self: Box<Self>) -> Result<(), StoreError> {
-        Ok(self.connection.execute_batch("COMMIT")?)
+        Ok(run_blocking(|| self.connection.execute_batch("COMMIT"))?)
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::network::{DAY, TOKEN_SIGNER, TestNetwork};
 use crate::user::{TIMEOUT, User, create_conversation};
 
-async fn receive_message(user: &User) -> Message {
+pub async fn receive_message(user: &User) -> Message {
     let [delivery] = user.run_poll(Full).await.delivered.try_into().unwrap();
     delivery.message
 }
@@ -116,7 +116,8 @@ async fn rejects_invalid_input_and_keeps_nothing_of_a_failed_send() {
     let (_network, alice, bob) = create_conversation();
     let (own_link, bob_link) = (alice.get_link(None).unwrap(), bob.get_link(None).unwrap());
     alice.add_contact("bob", &bob_link).unwrap();
-    assert!(matches!(alice.add_contact("bob", &own_link), Err(ClientError::DuplicateContact(_))));
+    alice.add_contact("me", &own_link).unwrap();
+    assert!(matches!(alice.rename_contact("me", "bob"), Err(ClientError::DuplicateContact(_))));
     assert!(matches!(alice.add_contact("robert", &bob_link), Err(ClientError::DuplicateLink(_))));
     assert!(matches!(alice.rename_contact("bob", "a\nb"), Err(ClientError::InvalidName(_))));
     assert!(matches!(alice.retire_mailbox("default", None, Retirement::Graceful), Err(ClientError::LastMailbox(_))));

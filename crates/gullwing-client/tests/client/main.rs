@@ -3,7 +3,9 @@
 mod catch_up;
 mod compact;
 mod connectivity;
+mod contacts;
 mod cover;
+mod delivery;
 mod device;
 mod failover;
 mod fixtures;

@@ -82,7 +82,7 @@ async fn stores_no_plaintext_and_erases_the_ciphertext_of_a_deleted_message() {
     let client = create_client(directory.path()).await.unwrap();
     client.add_contact("confidential name", &client.get_link(None).unwrap()).unwrap();
     let id = client.enqueue_message("confidential name", "confidential text".repeat(1000).as_bytes()).unwrap();
-    let query = "SELECT ciphertext FROM records ORDER BY position DESC";
+    let query = "SELECT ciphertext FROM records ORDER BY length(ciphertext) DESC";
     let ciphertext: Vec<u8> = open_database(directory.path()).query_row(query, [], |row| row.get(0)).unwrap();
     let _second_process = SqliteStore::open(directory.path(), PASSPHRASE).unwrap();
     let count_stored_chunks = || {
@@ -116,9 +116,9 @@ async fn refuses_to_overwrite_an_identity_or_to_modify_a_newer_format() {
     assert!(matches!(open_store("another passphrase"), Err(StoreError::IncorrectPassphrase)));
     assert!(read_all_files(directory.path()) == content);
 
-    open_database(directory.path()).pragma_update(None, "user_version", 2).unwrap();
+    open_database(directory.path()).pragma_update(None, "user_version", 3).unwrap();
     let content = read_all_files(directory.path());
-    assert!(matches!(open_store(PASSPHRASE), Err(StoreError::UnsupportedVersion { version: 2, .. })));
+    assert!(matches!(open_store(PASSPHRASE), Err(StoreError::UnsupportedVersion { version: 3, .. })));
     assert!(read_all_files(directory.path()) == content);
 }
 

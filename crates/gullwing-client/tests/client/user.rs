@@ -1,27 +1,39 @@
 //! Whole clients on the scripted network.
 
 use std::ops::Deref;
-use std::sync::Arc;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use gullwing_client::store::{MemoryStore, Store};
+use gullwing_client::store::{MemoryStore, SqliteStore, Store};
 use gullwing_client::{
-    Client, DirectoryCache, Environment, MessageDirection, PollMode, PollReport, RoutingOptions, SendStatus,
+    Client, DirectoryCache, Environment, Event, MessageDirection, PollMode, PollReport, RoutingOptions, SendStatus,
 };
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::clock::Clock;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
+use tempfile::TempDir;
 
 use crate::network::{TOKEN_SIGNER, TestNetwork};
 use crate::storage::StorageFault;
+use crate::store::PASSPHRASE;
 
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Clock for TestNetwork {
     fn now(&self) -> Timestamp {
         self.get_time()
+    }
+}
+
+/// A device clock that is ahead of the network's.
+struct AdvancedClock(TestNetwork, Duration);
+
+impl Clock for AdvancedClock {
+    fn now(&self) -> Timestamp {
+        self.0.get_time() + self.1
     }
 }
 
@@ -57,6 +69,13 @@ pub fn create_conversation() -> (TestNetwork, User, User) {
     (network, alice, bob)
 }
 
+/// Like [`create_conversation`], and Bob has the contact `alice`.
+pub fn create_mutual_contacts() -> (TestNetwork, User, User) {
+    let (network, alice, bob) = create_conversation();
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    (network, alice, bob)
+}
+
 impl User {
     pub fn new(network: &TestNetwork, seed: u64) -> Self {
         Self::open(network, Arc::new(MemoryStore::default()), seed)
@@ -72,8 +91,41 @@ impl User {
         seed: u64,
         routing_options: RoutingOptions,
     ) -> Self {
+        Self::with_clock(network, store, seed, routing_options, Arc::new(network.clone()))
+    }
+
+    pub fn create_on_disk(network: &TestNetwork, directory: &Path) -> Self {
+        Self::open(network, Arc::new(SqliteStore::create(directory, PASSPHRASE, |_| Ok(())).unwrap()), 1)
+    }
+
+    /// Returns a user whose store is a copy of this one's, which is in `directory`.
+    pub fn copy_from_disk(&self, directory: &Path) -> (Self, TempDir) {
+        let copy = tempfile::tempdir().unwrap();
+        self.store.purge_deleted_records().unwrap();
+        std::fs::copy(directory.join("client.db"), copy.path().join("client.db")).unwrap();
+        (Self::open(&self.network, Arc::new(SqliteStore::open(copy.path(), PASSPHRASE).unwrap()), 100), copy)
+    }
+
+    pub fn restart_with_clock_advance(&self, advance: Duration) -> Self {
+        let clock = Arc::new(AdvancedClock(self.network.clone(), advance));
+        Self::with_clock(&self.network, self.store.clone(), advance.as_secs(), RoutingOptions::default(), clock)
+    }
+
+    pub fn record_events(&self) -> mpsc::Receiver<Event> {
+        let (sender, events) = mpsc::channel();
+        self.set_event_handler(move |event| drop(sender.send(event)));
+        events
+    }
+
+    fn with_clock(
+        network: &TestNetwork,
+        store: Arc<dyn Store>,
+        seed: u64,
+        routing_options: RoutingOptions,
+        clock: Arc<dyn Clock>,
+    ) -> Self {
         let environment = Environment {
-            clock: Arc::new(network.clone()),
+            clock,
             network: Arc::new(network.clone()),
             store: store.clone(),
             rng: StdRng::seed_from_u64(seed),

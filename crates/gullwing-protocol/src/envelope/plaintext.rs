@@ -7,6 +7,8 @@
 //! A MAC's key is the X25519 agreement of the sender's and the recipient's mailboxes. The recipient could have
 //! computed it too, so it proves nothing to a third party.
 
+use std::io::{self, Read as _};
+
 use aws_lc_rs::hmac;
 use borsh::{BorshDeserialize, BorshSerialize};
 use subtle::ConstantTimeEq as _;
@@ -23,9 +25,10 @@ use crate::verification::check_condition;
 type Mac = [u8; 16];
 
 const ADVERTISED_KEY_LENGTH: usize = 36;
+const ACKNOWLEDGED_RANGE_LENGTH: usize = 17;
 const PART_HEADER_LENGTH: usize = 33;
 
-/// The length of a plaintext with every optional field and an empty body.
+/// The length of a plaintext with a previous sender, an advertised key, an empty body and no conversation header.
 pub(super) const MAX_HEADER_LENGTH: usize = 2 * size_of::<Mac>()
     + MailboxKeys::LENGTH
     + (1 + MailboxKeys::LENGTH)
@@ -41,9 +44,35 @@ pub(super) struct Content {
 }
 
 impl Content {
+    /// Drops acknowledged ranges, and then the advertised key, until the encoding has at most `max_length` bytes. A
+    /// header without ranges is no longer than that key, so it never costs an envelope.
+    fn truncate_to_length(&mut self, max_length: usize) {
+        let length = borsh::object_length(self).expect("a content's length fits in usize");
+        let excess_count = length.saturating_sub(max_length).div_ceil(ACKNOWLEDGED_RANGE_LENGTH);
+        if let Some(ranges) = self.part.header.as_mut().map(|header| &mut header.acknowledged_ranges) {
+            self.advertised_key.take_if(|_| excess_count > ranges.len());
+            ranges.truncate(ranges.len().saturating_sub(excess_count));
+        }
+    }
+
+    /// A version 1 content ends after its body, so the byte that marks an absent header counts as padding.
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = encode_value(self);
+        bytes.pop_if(|_| self.part.header.is_none());
+        bytes
+    }
+
     /// Covers the recipient, so that a message cannot be reflected to its sender.
     fn compute_digest(&self, info: &[u8; 32], recipient: &MailboxKeys) -> [u8; 32] {
-        compute_hash("gullwing/v1/envelope-content", &(info, recipient, self))
+        compute_hash("gullwing/v1/envelope-content", &(info, recipient, UnprefixedBytes(&self.encode())))
+    }
+}
+
+struct UnprefixedBytes<'a>(&'a [u8]);
+
+impl BorshSerialize for UnprefixedBytes<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
     }
 }
 
@@ -54,27 +83,30 @@ fn compute_mac(local: &MailboxSecret, remote: &MailboxKeys, digest: &[u8; 32]) -
 }
 
 pub(super) fn encode_plaintext(input: &SealInput<'_>, info: &[u8; 32]) -> Vec<u8> {
-    let content = Content {
+    let plaintext_length = input.coding.envelope_length() - SEAL_OVERHEAD;
+    let mut content = Content {
         sender: *input.sender.keys(),
         previous_sender: input.previous_sender.map(|mailbox| *mailbox.keys()),
         advertised_key: input.advertised_key,
         part: input.part.clone(),
     };
+    content.truncate_to_length(plaintext_length - size_of::<[Mac; 2]>());
     let digest = content.compute_digest(info, input.recipient);
     let macs = [Some(input.sender), input.previous_sender]
         .map(|mailbox| mailbox.map(|mailbox| compute_mac(mailbox, input.recipient, &digest)).unwrap_or_default());
     let mut plaintext = encode_value(&(macs, content));
-    plaintext.resize(input.coding.envelope_length() - SEAL_OVERHEAD, 0);
+    plaintext.resize(plaintext_length, 0);
     plaintext
 }
 
 pub(super) fn decode_plaintext(
-    mut plaintext: &[u8],
+    plaintext: &[u8],
     info: &[u8; 32],
     coding: Coding,
     recipient: &MailboxSecret,
 ) -> Result<Content, OpenError> {
-    let (macs, content) = <([Mac; 2], Content)>::deserialize(&mut plaintext).map_err(|_| OpenError::Malformed)?;
+    let (macs, content) = <([Mac; 2], Content)>::deserialize_reader(&mut plaintext.chain([0].as_slice()))
+        .map_err(|_| OpenError::Malformed)?;
     let has_unusable_key = content.advertised_key.is_some_and(|advertised| advertised.key.is_low_order());
     check_condition(content.part.is_valid(coding) && !has_unusable_key, OpenError::Malformed)?;
     let digest = content.compute_digest(info, recipient.keys());
@@ -100,8 +132,9 @@ mod tests {
     }
 
     fn build_content(sender: &MailboxSecret, previous_sender: &MailboxSecret) -> Content {
-        let part =
+        let mut part =
             split_message(MessageSeed([0; 16]), MessageKind::Content, Timestamp(0), b"text", CODING).unwrap().remove(0);
+        part.header = Some(Default::default());
         Content { sender: *sender.keys(), previous_sender: Some(*previous_sender.keys()), advertised_key: None, part }
     }
 

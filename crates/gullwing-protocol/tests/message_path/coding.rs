@@ -3,7 +3,9 @@ use gullwing_protocol::envelope::{OpenError, SealInput};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::mailbox::MailboxSecret;
-use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageTooLong, split_message};
+use gullwing_protocol::message::{
+    AcknowledgedRange, ConversationHeader, MAX_MESSAGE_LENGTH, MessageReference, MessageTooLong, split_message,
+};
 use gullwing_protocol::request::{MAX_PAYLOAD_LENGTH, Request};
 
 use crate::fixture::{EPOCH, Fixture, list_subsets};
@@ -36,6 +38,39 @@ fn opens_a_full_envelope_from_any_k_fragments_and_no_fewer() {
             let repeated = [&subset[1..], &subset[1..]].concat();
             assert!(matches!(fixture.open_fragments(&repeated), Err(OpenError::Incomplete { .. })));
         }
+    }
+}
+
+#[test]
+fn fits_a_header_beside_any_body() {
+    let (mut fixture, previous_sender) = (Fixture::new(), MailboxSecret::from_bytes([9; 32]));
+    let range = AcknowledgedRange { first_sequence: 1, last_sequence: 2, id_checksum: 3, missing_count: 4 };
+    let previous = Some(MessageReference { sequence: 5, id: fixture.part.seed.derive_id() });
+    let build_header = |range_count| {
+        Some(ConversationHeader {
+            sequence: 6,
+            previous,
+            acknowledged_ranges: vec![range; range_count],
+            ..Default::default()
+        })
+    };
+    for (body_length, is_moving, expected_range_count, has_key) in [
+        (0, false, 64, true),
+        (1067, false, 3, true),
+        (1014, true, 1, true),
+        (1031, true, 0, true),
+        (1032, true, 0, false),
+        (1067, true, 0, false),
+    ] {
+        (fixture.part.body, fixture.part.header) = (vec![0xab; body_length], build_header(64));
+        let input = SealInput {
+            previous_sender: is_moving.then_some(&previous_sender),
+            advertised_key: fixture.key_chain.advertise_key(EPOCH),
+            ..fixture.build_input()
+        };
+        let opened = fixture.open_fragments(&fixture.seal_input(input)).unwrap();
+        assert_eq!((&opened.part.body, opened.part.header), (&fixture.part.body, build_header(expected_range_count)));
+        assert_eq!(opened.advertised_key.is_some(), has_key);
     }
 }
 

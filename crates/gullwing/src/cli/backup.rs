@@ -8,7 +8,7 @@ use gullwing_runtime::files::{WithPath as _, create_file};
 use serde_json::json;
 
 use super::context::Context;
-use super::identity::{CLIENT_ROLE, read_client_options, read_passphrase, save_client_config, unlock_client};
+use super::identity::{CLIENT_ROLE, read_passphrase, unlock_client};
 use super::send::refill_tokens;
 
 pub(super) async fn write_backup(context: &Context, path: &Path) -> anyhow::Result<()> {
@@ -23,11 +23,10 @@ pub(super) async fn write_backup(context: &Context, path: &Path) -> anyhow::Resu
 pub(super) async fn restore_backup(context: &Context, path: &Path) -> anyhow::Result<()> {
     let backup = std::fs::read(path).with_path(path)?;
     let data_directory = context.get_data_directory(CLIENT_ROLE)?;
-    let options = read_client_options(context, &data_directory)?;
+    let options = context.client_options.clone();
     let client = Client::restore_backup(&data_directory, &read_passphrase()?, backup, options)
         .await
         .with_context(|| format!("cannot restore {}", path.display()))?;
-    save_client_config(context, &data_directory)?;
     refill_tokens(&client).await;
     let (contact_count, message_count) = (client.list_contacts()?.len(), client.list_history(None)?.len());
     let text = format!(

@@ -1,15 +1,17 @@
 //! The `invite` and `contact` commands.
 
 use std::io::{self, IsTerminal as _};
+use std::sync::mpsc;
 
-use gullwing_client::ContactLink;
+use gullwing_client::{Client, ContactChange, ContactChangeReason, ContactLink, Event};
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 use serde_json::json;
 
 use super::context::Context;
 use super::identity::open_client;
-use crate::records::build_contact_record;
+use super::output::Output;
+use crate::records::{build_contact_change_record, build_contact_record};
 
 /// Scanners need dark modules on a light background, whatever the terminal's colours are.
 const BLACK_ON_WHITE: &str = "\x1b[30;107m";
@@ -27,7 +29,7 @@ pub(super) struct InviteArguments {
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum ContactCommand {
-    /// Give a name to the owner of a contact link
+    /// Give a name to the owner of a contact link, or replace a contact's link and keep its history
     Add {
         /// A name of your choice
         name: String,
@@ -46,6 +48,21 @@ pub(super) enum ContactCommand {
         name: String,
         /// The new name
         new_name: String,
+    },
+    /// Print the safety number, which is equal on both devices unless someone is between them
+    Verify {
+        /// The contact's name
+        name: String,
+    },
+    /// Discard the messages of a contact, who is not told
+    Block {
+        /// The contact's name
+        name: String,
+    },
+    /// Receive the messages of a blocked contact again
+    Unblock {
+        /// The contact's name
+        name: String,
     },
     /// Erase a contact and the messages exchanged with it
     Remove {
@@ -71,16 +88,49 @@ pub(super) async fn run_contact_command(context: &Context, command: ContactComma
     match command {
         ContactCommand::Add { name, link, mailbox } => {
             let link = ContactLink::parse(&link.join(" "), &client.network_id())?;
+            let (sender, events) = mpsc::channel();
+            client.set_event_handler(move |event| drop(sender.send(event)));
             client.add_contact_to_mailbox(&name, &link, mailbox.as_deref())?;
+            if let Ok(Event::ContactChanged(change)) = events.try_recv() {
+                print_contact_change(context.output, &client, &change)?;
+            }
         }
         ContactCommand::List => {
             for contact in client.list_contacts()? {
-                let text = format!("{} (mailbox {})", contact.name, contact.mailbox);
+                let blocked = if contact.is_blocked { ", blocked" } else { "" };
+                let conflict = if contact.has_conflict { ", claimed by a second party" } else { "" };
+                let text = format!("{} (mailbox {}{blocked}{conflict})", contact.name, contact.mailbox);
                 context.output.print_record(&build_contact_record(&contact, &client.network_id()), text)?;
             }
         }
         ContactCommand::Rename { name, new_name } => client.rename_contact(&name, &new_name)?,
+        ContactCommand::Verify { name } => {
+            let number = client.get_safety_number(&name)?;
+            let text =
+                format!("{number}\nCompare this with the number on the device of {name}, in person or by voice.");
+            context.output.print_record(&json!({"name": name, "safety_number": number}), text)?;
+        }
+        ContactCommand::Block { name } => client.block_contact(&name)?,
+        ContactCommand::Unblock { name } => client.unblock_contact(&name)?,
         ContactCommand::Remove { name } => client.remove_contact(&name)?,
     }
     Ok(())
+}
+
+pub(super) fn print_contact_change(output: Output, client: &Client, change: &ContactChange) -> io::Result<()> {
+    let (name, network_id) = (&change.name, client.network_id());
+    let text = match change.reason {
+        ContactChangeReason::Moved => format!(
+            "The keys of {name} changed: it moved to a new mailbox. Compare safety numbers with `gullwing contact verify`."
+        ),
+        ContactChangeReason::Conflict => format!(
+            "Conflict: {} also claims to be {name}, so one of the two has stolen keys. Messages to {name} may reach \
+             the thief. Get the right link in person, and run `gullwing contact add` with it.",
+            change.claimant.as_deref().unwrap_or_default()
+        ),
+        ContactChangeReason::Replaced => {
+            format!("The keys of {name} changed. Its previous link was {}", change.other_link.encode(&network_id))
+        }
+    };
+    output.print_record(&build_contact_change_record(change, &network_id), text)
 }

@@ -16,6 +16,10 @@ use tokio_util::sync::CancellationToken;
 use super::output::Output;
 use crate::process::{raise_file_limit, watch_termination_signals};
 
+const WORKER_COUNT: usize = 4;
+/// Bounds the wait for a task that is blocked on another process's lock of the store.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// What every command receives.
 pub(super) struct Context {
     data_directory: Option<PathBuf>,
@@ -45,9 +49,12 @@ impl Context {
     }
 }
 
-/// Runs `future` on a current-thread runtime.
+/// Runs `future` on this thread and its tasks on others, so that a store transaction does not delay the links.
 pub(super) fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    Builder::new_current_thread().enable_all().build()?.block_on(future)
+    let runtime = Builder::new_multi_thread().worker_threads(WORKER_COUNT).enable_all().build()?;
+    let result = runtime.block_on(future);
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    result
 }
 
 /// Runs `serve` on the runtime of `builder`, with a token that SIGINT or SIGTERM cancels.

@@ -29,5 +29,5 @@ pub(super) async fn run_daemon(context: &Context, arguments: DaemonArguments) ->
         PrivateListener::bind(&socket_path).await.context("cannot listen (--socket selects another path)")?;
     let path = socket_path.display().to_string();
     context.output.print_record(&json!({"socket": path}), format!("Listening on {path}"))?;
-    shutdown.run_until_cancelled(serve_client(client, listener)).await.unwrap_or(Ok(()))
+    shutdown.run_until_cancelled(serve_client(client, &data_directory, listener)).await.unwrap_or(Ok(()))
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use gullwing_client::{Message, MessageDirection, MessageId};
+use gullwing_client::{DeliveryState, HistoryQuery, Message, MessageDirection, MessageId};
 
 use super::context::Context;
 use super::identity::open_client;
@@ -17,6 +17,12 @@ pub(super) struct HistoryArguments {
     /// Show only the messages exchanged with this contact
     #[arg(long, value_name = "NAME")]
     contact: Option<String>,
+    /// Show only the newest N messages
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+    /// Show only the messages before this one
+    #[arg(long, value_name = "ID")]
+    before: Option<MessageId>,
     #[command(subcommand)]
     command: Option<HistoryCommand>,
 }
@@ -41,7 +47,8 @@ pub(super) async fn run_history_command(context: &Context, arguments: HistoryArg
         Some(HistoryCommand::Delete { id }) => client.delete_message(id)?,
         Some(HistoryCommand::Clear { name }) => eprintln!("Erased {} messages.", client.delete_conversation(&name)?),
         None => {
-            for message in client.list_history(arguments.contact.as_deref())? {
+            let HistoryArguments { contact, limit, before, .. } = arguments;
+            for message in client.query_history(&HistoryQuery { contact, before, limit })? {
                 print_message(context.output, &message)?;
             }
         }
@@ -54,15 +61,28 @@ pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()>
     let preposition = match message.direction {
         MessageDirection::Incoming => "From",
         MessageDirection::Outgoing if message.is_pending => "Pending to",
+        MessageDirection::Outgoing if message.is_failed => "Not sent to",
         MessageDirection::Outgoing => "To",
     };
+    let list = message.list.as_ref().map(|list| format!(" (list {list})")).unwrap_or_default();
+    let delivery = message.delivery.map(|state| format!(", {}", describe_delivery(state))).unwrap_or_default();
     let body: String = match str::from_utf8(&message.body) {
         Ok("") => "\n  (empty)".into(),
         Ok(text) => text.lines().flat_map(|line| [BODY_PREFIX, line]).collect(),
         Err(_) => format!("\n  {} bytes that are not text: `gullwing --json history` has them", message.body.len()),
     };
     // A reply comes from this mailbox, so the user must see it when a contact writes to another one.
-    let text =
-        format!("{preposition} {}, mailbox {}, {time}, id {}{body}", message.contact, message.mailbox, message.id);
+    let text = format!(
+        "{preposition} {}{list}, mailbox {}, {time}{delivery}, id {}{body}",
+        message.contact, message.mailbox, message.id
+    );
     output.print_record(&build_message_record(message), text)
+}
+
+pub(super) fn describe_delivery(state: DeliveryState) -> &'static str {
+    match state {
+        DeliveryState::Unconfirmed => "unconfirmed",
+        DeliveryState::Confirmed => "confirmed",
+        DeliveryState::Expired => "expired without a confirmation",
+    }
 }

@@ -43,10 +43,10 @@ pub(super) enum MailboxCommand {
     Retire {
         /// The mailbox
         name: String,
-        /// Tell its contacts to write to this mailbox [default: they are not told]
+        /// Tell its contacts, except strangers, to write to this mailbox [default: they are not told]
         #[arg(long, value_name = "MAILBOX")]
         move_to: Option<String>,
-        /// Stop receiving after the current epoch, not after the retention period
+        /// Stop receiving after the epoch in which the last contact is told, not after the retention period
         #[arg(long)]
         immediately: bool,
     },
@@ -87,6 +87,7 @@ pub(super) async fn run_mailbox_command(
 fn print_mailbox(output: Output, mailbox: &Mailbox) -> io::Result<()> {
     let visibility = if mailbox.is_published { "published" } else { "private" };
     let state = match mailbox.last_epoch {
+        Some(_) if mailbox.has_pending_notices => ", retired (receives until its contacts are told)".to_owned(),
         Some(epoch) => format!(", retired (receives through epoch {epoch})"),
         None if mailbox.is_default => ", default".to_owned(),
         None => String::new(),

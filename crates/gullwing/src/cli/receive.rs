@@ -5,15 +5,18 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::ensure;
-use gullwing_client::{Client, Event, MissingMessage, OverlapWait, PendingMessage, PollMode, PollReport};
+use gullwing_client::{
+    Client, Event, MissingMessage, OverlapWait, PendingMessage, PollMode, PollReport, sort_deliveries,
+};
 use gullwing_protocol::time::Timestamp;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio_util::sync::CancellationToken;
 
+use super::contacts::print_contact_change;
 use super::context::{Context, parse_seconds};
-use super::history::print_message;
+use super::history::{describe_delivery, print_message};
 use super::identity::open_client;
-use super::output::{Output, format_time, show_progress};
+use super::output::{Output, escape_text, format_time, show_progress};
 use super::send::{PENDING_EXIT_CODE, describe_report};
 use crate::process::watch_termination_signals;
 use crate::records::{build_missing_record, build_pending_record};
@@ -134,16 +137,17 @@ impl MessagePrinter {
         let (mut messages, mut pending_messages, mut other_events) = (Vec::new(), Vec::new(), Vec::new());
         for event in self.unprinted_events.drain(..) {
             match event {
-                Event::Delivered(delivery) => messages.push(delivery.message),
+                Event::Delivered(delivery) => messages.push(delivery),
                 Event::Pending(pending) => pending_messages.push(pending),
                 Event::Missing(missing) => {
                     self.output.print_record(&build_missing_record(&missing), describe_missing(&missing))?
                 }
-                Event::Saved(_) | Event::Waiting(_) => other_events.push(event),
+                Event::ContactChanged(change) => print_contact_change(self.output, &self.client, &change)?,
+                _ => other_events.push(event),
             }
         }
-        messages.sort_by_key(|message| message.timestamp);
-        messages.iter().try_for_each(|message| print_message(self.output, message))?;
+        sort_deliveries(&mut messages);
+        messages.iter().try_for_each(|delivery| print_message(self.output, &delivery.message))?;
         other_events.iter().for_each(print_diagnostic);
         Ok(pending_messages)
     }
@@ -170,7 +174,13 @@ fn print_diagnostic(event: &Event) {
     match event {
         Event::Saved(report) => eprintln!("{}", describe_report(report)),
         Event::Waiting(wait) => eprintln!("{}", describe_wait(*wait)),
-        Event::Delivered(_) | Event::Pending(_) | Event::Missing(_) => {}
+        Event::DeliveryChanged(message) => {
+            let state = message.delivery.map(describe_delivery).unwrap_or_default();
+            eprintln!("Message {} to {}: {state}.", message.id, escape_text(&message.contact));
+        }
+        Event::ConnectionChanged { is_connected: false } => eprintln!("warning: no relay answers; retrying"),
+        Event::ConnectionChanged { is_connected: true } => eprintln!("Connected again."),
+        Event::Delivered(_) | Event::Pending(_) | Event::Missing(_) | Event::ContactChanged(_) => {}
     }
 }
 

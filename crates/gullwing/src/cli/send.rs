@@ -1,18 +1,19 @@
-//! The `send` and `outbox` commands.
+//! The `send`, `resend` and `outbox` commands.
 
 use std::ffi::OsString;
 use std::io::{self, IsTerminal as _, Read as _};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context as _, ensure};
-use gullwing_client::{Client, ClientError, SendReport, SendStatus};
+use anyhow::{Context as _, bail, ensure};
+use gullwing_client::{Client, MessageId, RecipientReport, SendOptions, SendReport, SendStatus};
 use gullwing_protocol::message::MAX_MESSAGE_LENGTH;
 
 use super::context::{Context, parse_seconds};
 use super::identity::open_client;
-use super::output::show_progress;
-use crate::records::{build_outbox_record, build_send_record};
+use super::output::{escape_text, show_progress};
+use super::voucher::warn_of_low_tokens;
+use crate::records::{build_member_record, build_outbox_record, build_send_record};
 
 pub(super) const PENDING_EXIT_CODE: u8 = 3;
 /// Bounds the delay that an unreachable issuer adds to a send that is already saved.
@@ -20,10 +21,27 @@ const REFILL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, clap::Args)]
 pub(super) struct SendArguments {
-    /// The contact
+    /// The contact or list
     name: String,
     /// The message, of at most 64 KiB. Put `--` before one that starts with a dash [default: stdin]
     text: Option<OsString>,
+    /// Ask the recipient's device to confirm the delivery even without a reply
+    #[arg(long)]
+    confirm: bool,
+    #[command(flatten)]
+    wait: WaitArguments,
+}
+
+#[derive(Debug, clap::Args)]
+pub(super) struct ResendArguments {
+    /// The message's id in the history
+    id: MessageId,
+    #[command(flatten)]
+    wait: WaitArguments,
+}
+
+#[derive(Debug, clap::Args)]
+struct WaitArguments {
     /// The time after which the message is left in the outbox as pending
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds)]
     timeout: Duration,
@@ -32,18 +50,47 @@ pub(super) struct SendArguments {
 pub(super) async fn send_message(context: &Context, arguments: SendArguments) -> anyhow::Result<ExitCode> {
     let client = open_client(context).await?;
     // Checked first, so that a message typed on stdin is not lost to a mistyped name.
-    if client.list_contacts()?.iter().all(|contact| contact.name != arguments.name) {
-        return Err(ClientError::UnknownContact(arguments.name).into());
+    for contact in client.list_recipients(&arguments.name)?.iter().filter(|contact| contact.has_conflict) {
+        let name = escape_text(&contact.name);
+        eprintln!("warning: two parties claim to be {name}: confirm the link with `gullwing contact add`");
     }
     let body = arguments.text.map_or_else(read_stdin, |text| Ok(text.into_encoded_bytes()))?;
+    let options = SendOptions { requests_confirmation: arguments.confirm, idempotency_key: None };
     let progress = show_progress("Sending");
-    let report = client.send(&arguments.name, &body, arguments.timeout).await?;
+    let reports = client.send_message(&arguments.name, &body, &options, arguments.wait.timeout).await?;
+    drop(progress);
+    for report @ RecipientReport { contact, list, id, result } in &reports {
+        let text = match result {
+            Ok(report) => describe_report(report),
+            Err(error) => format!("{error}. The history keeps the message: send it later with `gullwing resend {id}`"),
+        };
+        match (list, result) {
+            (Some(_), _) => context.output.print_record(&build_member_record(report), format!("{contact}: {text}"))?,
+            (None, Ok(report)) => context.output.print_record(&build_send_record(report), text)?,
+            (None, Err(_)) => bail!(text),
+        }
+    }
+    let queued_reports: Vec<_> = reports.iter().filter_map(|report| report.result.as_ref().ok()).collect();
+    let failed_count = reports.len() - queued_reports.len();
+    ensure!(failed_count == 0, "the message was not sent to {failed_count} of {} members", reports.len());
+    finish_send(&client, &queued_reports).await
+}
+
+pub(super) async fn resend_message(context: &Context, arguments: ResendArguments) -> anyhow::Result<ExitCode> {
+    let client = open_client(context).await?;
+    let progress = show_progress("Sending");
+    let report = client.resend_message(arguments.id, arguments.wait.timeout).await?;
     drop(progress);
     context.output.print_record(&build_send_record(&report), describe_report(&report))?;
-    if report.status == SendStatus::Pending {
+    finish_send(&client, &[&report]).await
+}
+
+async fn finish_send(client: &Client, reports: &[&SendReport]) -> anyhow::Result<ExitCode> {
+    if reports.iter().any(|report| report.status == SendStatus::Pending) {
         return Ok(PENDING_EXIT_CODE.into());
     }
-    refill_tokens(&client).await;
+    refill_tokens(client).await;
+    warn_of_low_tokens(&client.get_status()?);
     Ok(ExitCode::SUCCESS)
 }
 

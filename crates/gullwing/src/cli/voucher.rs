@@ -1,11 +1,11 @@
 //! The `voucher` command.
 
-use gullwing_client::{Client, Voucher};
-use serde_json::json;
+use gullwing_client::{Client, Status, Voucher};
 
 use super::context::Context;
 use super::identity::open_client;
 use super::output::show_progress;
+use crate::records::build_token_record;
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum VoucherCommand {
@@ -26,6 +26,14 @@ pub(super) async fn run_voucher_command(context: &Context, command: VoucherComma
     let voucher = code.parse()?;
     let client = open_client(context).await?;
     redeem_voucher(&client, &voucher).await?;
-    let token_count = client.count_tokens()?;
-    Ok(context.output.print_record(&json!({"token_count": token_count}), format!("You have {token_count} tokens."))?)
+    let status = client.get_status()?;
+    let token_count = status.count_available_tokens();
+    Ok(context.output.print_record(&build_token_record(&status), format!("You have {token_count} tokens."))?)
+}
+
+pub(super) fn warn_of_low_tokens(status: &Status) {
+    if status.is_low_on_tokens() {
+        let token_count = status.count_available_tokens();
+        eprintln!("warning: {token_count} token(s) remain: get a new voucher, and run `gullwing voucher add CODE`");
+    }
 }

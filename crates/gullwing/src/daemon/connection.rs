@@ -1,15 +1,19 @@
 //! One connection, which carries one JSON value per line in each direction.
 
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
 use futures::stream::FuturesUnordered;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_client::Client;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::net::UnixStream;
-use tokio::sync::broadcast::{Receiver, error::RecvError};
 use tokio_util::codec::{Framed, LinesCodec, LinesCodecError};
 
-use super::json_rpc::{RpcError, build_notification, build_response, handle_line};
+use super::json_rpc::{Parameters, RpcError, build_response, handle_line};
 use super::methods::call_method;
+use super::notifications::Subscription;
 
 /// Fits a message of 64 KiB in which every byte is escaped.
 const MAX_LINE_LENGTH: usize = 1 << 20;
@@ -20,40 +24,60 @@ const MAX_RUNNING_REQUEST_COUNT: usize = 32;
 /// Answers requests, in the order in which they complete, until the peer has no more.
 pub(super) async fn serve_connection(
     client: Client,
+    data_directory: Arc<Path>,
     stream: UnixStream,
-    mut notifications: Receiver<Value>,
+    mut subscription: Subscription,
 ) -> anyhow::Result<()> {
     let mut lines = Framed::new(stream, LinesCodec::new_with_max_length(MAX_LINE_LENGTH));
     let mut requests = FuturesUnordered::new();
     let mut is_reading = true;
     while is_reading || !requests.is_empty() {
-        let output = tokio::select! {
+        let outputs = tokio::select! {
             line = lines.next(), if is_reading && requests.len() < MAX_RUNNING_REQUEST_COUNT => {
                 is_reading = matches!(line, Some(Ok(_)));
                 match line {
                     Some(Ok(line)) => {
-                        let client = client.clone();
                         // A task of its own keeps running while a write to the peer blocks or fails.
-                        requests.push(tokio::spawn(async move {
-                            handle_line(&line, |method, parameters| call_method(&client, method, parameters)).await
-                        }));
-                        None
+                        requests.push(tokio::spawn(answer_line(client.clone(), data_directory.clone(), line)));
+                        continue;
                     }
-                    Some(Err(error)) => Some(build_response(Value::Null, Err(convert_line_error(error)))),
-                    None => None,
+                    Some(Err(error)) => vec![build_response(Value::Null, Err(convert_line_error(error)))],
+                    None => continue,
                 }
             }
-            Some(response) = requests.next() => response?,
-            notification = notifications.recv() => Some(match notification {
-                Err(RecvError::Lagged(missed_count)) => build_notification("overflow", json!({"missed_count": missed_count})),
-                notification => notification?,
-            }),
+            Some(answer) = requests.next() => {
+                let (response, cursor) = answer?;
+                if let Some(cursor) = cursor {
+                    subscription.set_cursor(cursor);
+                }
+                response.into_iter().collect()
+            }
+            notifications = subscription.receive_notifications() => notifications?,
         };
-        if let Some(output) = output {
-            lines.send(output.to_string()).await?;
-        }
+        lines.send_all(&mut futures::stream::iter(outputs).map(|output| Ok(output.to_string()))).await?;
     }
     Ok(())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SubscribeParameters {
+    cursor: Option<u64>,
+}
+
+/// Returns the response to `line`, and the cursor of its `subscribe` request, which takes effect after the response.
+async fn answer_line(client: Client, data_directory: Arc<Path>, line: String) -> (Option<Value>, Option<u64>) {
+    let (client, data_directory, requested_cursor) = (&client, &data_directory, &OnceLock::new());
+    let dispatch_method = |method: String, parameters: Parameters| async move {
+        if method != "subscribe" {
+            return call_method(client, data_directory, method, parameters).await;
+        }
+        let SubscribeParameters { cursor } =
+            serde_json::from_value(parameters.into()).map_err(RpcError::from_parameter_error)?;
+        let page = client.read_event_log(cursor, 0)?;
+        Ok(json!({"cursor": requested_cursor.get_or_init(|| cursor.unwrap_or(page.cursor))}))
+    };
+    (handle_line(&line, dispatch_method).await, requested_cursor.get().copied())
 }
 
 fn convert_line_error(error: LinesCodecError) -> RpcError {

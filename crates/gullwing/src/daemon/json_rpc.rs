@@ -1,6 +1,6 @@
 //! The envelope of JSON-RPC 2.0: requests, batches, responses and error codes.
 
-use gullwing_client::ClientError;
+use gullwing_client::{ClientError, ErrorKind, MessageId};
 use serde_json::{Map, Value, json};
 
 /// A request's parameters, by name.
@@ -18,6 +18,9 @@ pub(super) enum RpcError {
     InvalidParameters(String),
     #[error(transparent)]
     Client(#[from] ClientError),
+    /// The history keeps the message `id` as failed.
+    #[error("{cause}")]
+    FailedSend { id: MessageId, cause: ClientError },
 }
 
 impl RpcError {
@@ -31,8 +34,25 @@ impl RpcError {
             Self::InvalidRequest => -32600,
             Self::UnknownMethod(_) => -32601,
             Self::InvalidParameters(_) => -32602,
-            Self::Client(_) => -32000,
+            Self::Client(cause) | Self::FailedSend { cause, .. } => match cause.kind() {
+                ErrorKind::NotFound => -32000,
+                ErrorKind::AlreadyExists => -32001,
+                ErrorKind::InvalidArgument => -32002,
+                ErrorKind::InvalidState => -32003,
+                ErrorKind::VoucherRequired => -32004,
+                ErrorKind::Network => -32005,
+                ErrorKind::Storage => -32006,
+                ErrorKind::IncorrectPassphrase => -32007,
+            },
         }
+    }
+
+    fn build_object(&self) -> Value {
+        let mut object = json!({"code": self.get_code(), "message": self.to_string()});
+        if let Self::FailedSend { id, .. } = self {
+            object["data"] = json!({"id": id});
+        }
+        object
     }
 }
 
@@ -44,7 +64,7 @@ pub(super) fn build_response(id: Value, result: Result<Value, RpcError>) -> Valu
     match result {
         Ok(result) => json!({"jsonrpc": "2.0", "id": id, "result": result}),
         Err(error) => {
-            json!({"jsonrpc": "2.0", "id": id, "error": {"code": error.get_code(), "message": error.to_string()}})
+            json!({"jsonrpc": "2.0", "id": id, "error": error.build_object()})
         }
     }
 }

@@ -1,16 +1,20 @@
 //! The methods. Each makes the client call of the subcommand with its name, and returns what `--json` prints.
 
+use std::path::Path;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
-use gullwing_client::{Client, ContactLink, MessageId, PollMode, Retirement, Voucher};
+use gullwing_client::{
+    Client, ContactLink, HistoryQuery, MessageId, PollMode, RecipientReport, Retirement, SendOptions, Voucher,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::json_rpc::{Parameters, RpcError};
 use crate::records::{
-    build_contact_record, build_mailbox_record, build_message_record, build_missing_record, build_outbox_record,
-    build_pending_record, build_send_record,
+    build_contact_record, build_list_record, build_mailbox_record, build_member_record, build_message_record,
+    build_missing_record, build_outbox_record, build_pending_record, build_send_record, build_status_record,
+    build_token_record,
 };
 
 const DEFAULT_TIMEOUT_S: f64 = 30.0;
@@ -27,7 +31,14 @@ enum Call {
         text: Option<String>,
         base64: Option<String>,
         timeout: Option<f64>,
+        confirm: Option<bool>,
+        idempotency_key: Option<String>,
     },
+    Resend {
+        id: MessageId,
+        timeout: Option<f64>,
+    },
+    Status {},
     Receive {
         timeout: Option<f64>,
         no_wait: Option<bool>,
@@ -35,6 +46,8 @@ enum Call {
     Outbox {},
     History {
         contact: Option<String>,
+        limit: Option<usize>,
+        before: Option<MessageId>,
     },
     #[serde(rename = "history.delete")]
     DeleteMessage {
@@ -60,6 +73,36 @@ enum Call {
     #[serde(rename = "contact.remove")]
     RemoveContact {
         name: String,
+    },
+    #[serde(rename = "contact.block")]
+    BlockContact {
+        name: String,
+    },
+    #[serde(rename = "contact.unblock")]
+    UnblockContact {
+        name: String,
+    },
+    #[serde(rename = "contact.verify")]
+    VerifyContact {
+        name: String,
+    },
+    #[serde(rename = "list.create")]
+    CreateList {
+        name: String,
+        contacts: Vec<String>,
+    },
+    #[serde(rename = "list.show")]
+    ShowLists {
+        name: Option<String>,
+    },
+    #[serde(rename = "list.remove")]
+    RemoveList {
+        name: String,
+    },
+    #[serde(rename = "passphrase.change")]
+    ChangePassphrase {
+        passphrase: String,
+        new_passphrase: String,
     },
     #[serde(rename = "mailbox.list")]
     ListMailboxes {},
@@ -96,6 +139,7 @@ enum Call {
 
 pub(super) async fn call_method(
     client: &Client,
+    data_directory: &Path,
     method: String,
     mut parameters: Parameters,
 ) -> Result<Value, RpcError> {
@@ -104,16 +148,25 @@ pub(super) async fn call_method(
     let build_link_record = |link: ContactLink| json!({"link": link.encode(&network_id)});
     Ok(match serde_json::from_value(parameters.into()).map_err(RpcError::from_parameter_error)? {
         Call::Invite { mailbox } => build_link_record(client.get_link(mailbox.as_deref())?),
-        Call::Send { name, text, base64, timeout } => {
-            build_send_record(&client.send(&name, &parse_body(text, base64)?, parse_timeout(timeout)?).await?)
+        Call::Send { name, text, base64, timeout, confirm, idempotency_key } => {
+            let options = SendOptions { requests_confirmation: confirm == Some(true), idempotency_key };
+            convert_reports(
+                client.send_message(&name, &parse_body(text, base64)?, &options, parse_timeout(timeout)?).await?,
+            )?
+        }
+        Call::Resend { id, timeout } => build_send_record(&client.resend_message(id, parse_timeout(timeout)?).await?),
+        Call::Status {} => {
+            let mut record = build_status_record(&client.get_status()?, &client.list_outbox()?);
+            record["is_connected"] = json!(client.is_connected());
+            record
         }
         Call::Receive { timeout, no_wait } => {
             let mode = if no_wait == Some(true) { PollMode::Immediate } else { PollMode::Full };
             receive_messages(client, mode, parse_timeout(timeout)?).await?
         }
         Call::Outbox {} => client.list_outbox()?.iter().map(build_outbox_record).collect(),
-        Call::History { contact } => {
-            client.list_history(contact.as_deref())?.iter().map(build_message_record).collect()
+        Call::History { contact, limit, before } => {
+            client.query_history(&HistoryQuery { contact, before, limit })?.iter().map(build_message_record).collect()
         }
         Call::DeleteMessage { id } => client.delete_message(id).map(Value::from)?,
         Call::DeleteConversation { name } => json!({"deleted_count": client.delete_conversation(&name)?}),
@@ -126,6 +179,17 @@ pub(super) async fn call_method(
         }
         Call::RenameContact { name, new_name } => client.rename_contact(&name, &new_name).map(Value::from)?,
         Call::RemoveContact { name } => client.remove_contact(&name).map(Value::from)?,
+        Call::BlockContact { name } => client.block_contact(&name).map(Value::from)?,
+        Call::UnblockContact { name } => client.unblock_contact(&name).map(Value::from)?,
+        Call::VerifyContact { name } => json!({"name": name, "safety_number": client.get_safety_number(&name)?}),
+        Call::CreateList { name, contacts } => client.create_broadcast_list(&name, &contacts).map(Value::from)?,
+        Call::ShowLists { name } => {
+            client.list_broadcast_lists(name.as_deref())?.iter().map(build_list_record).collect()
+        }
+        Call::RemoveList { name } => client.remove_broadcast_list(&name).map(Value::from)?,
+        Call::ChangePassphrase { passphrase, new_passphrase } => {
+            Client::change_passphrase(data_directory, &passphrase, &new_passphrase).await.map(Value::from)?
+        }
         Call::ListMailboxes {} => client.list_mailboxes()?.iter().map(build_mailbox_record).collect(),
         Call::CreateMailbox { name } => build_link_record(client.create_mailbox(&name)?),
         Call::PublishMailbox { name, voucher } => build_link_record(client.publish_mailbox(&name, voucher)?),
@@ -136,13 +200,23 @@ pub(super) async fn call_method(
         }
         Call::AddVoucher { code } => {
             client.redeem_voucher(&code).await?;
-            json!({"token_count": client.count_tokens()?})
+            build_token_record(&client.get_status()?)
         }
         Call::Backup { passphrase } => {
             json!({"base64": BASE64_STANDARD.encode(client.create_backup(&passphrase).await?)})
         }
         Call::Unknown => return Err(RpcError::UnknownMethod(method)),
     })
+}
+
+/// Returns one result for a contact, and an array for a list.
+fn convert_reports(mut reports: Vec<RecipientReport>) -> Result<Value, RpcError> {
+    match reports.pop_if(|report| report.list.is_none()) {
+        Some(RecipientReport { id, result, .. }) => {
+            Ok(build_send_record(&result.map_err(|cause| RpcError::FailedSend { id, cause })?))
+        }
+        None => Ok(reports.iter().map(build_member_record).collect()),
+    }
 }
 
 async fn receive_messages(client: &Client, mode: PollMode, timeout: Duration) -> Result<Value, RpcError> {

@@ -1,0 +1,108 @@
+//! An identity in a data directory: its creation, its passphrase and its connection settings.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use gullwing_protocol::genesis::Genesis;
+use gullwing_runtime::clock::SystemClock;
+use gullwing_transport::socket::SystemSockets;
+use gullwing_transport::tls::TlsNetwork;
+
+use crate::cipher::run_key_derivation;
+use crate::routing::{DirectoryCache, Environment, RoutingOptions};
+use crate::store::{SqliteStore, Store, StoreError, Table};
+use crate::{Client, ClientError, ClientOptions, StoreKey};
+
+/// The network of a data directory.
+pub(crate) const GENESIS: Table<(), Genesis> = Table::new("genesis");
+
+async fn unlock_store(data_directory: &Path, passphrase: &str) -> Result<SqliteStore, StoreError> {
+    let directory = data_directory.to_owned();
+    run_key_derivation(passphrase, move |passphrase| SqliteStore::open(&directory, passphrase)).await
+}
+
+impl Client {
+    /// Creates an identity in `data_directory`, encrypted under `passphrase`. Fails if one exists there.
+    pub async fn create(
+        data_directory: &Path,
+        passphrase: &str,
+        genesis: Genesis,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        genesis.validate()?;
+        options.validate()?;
+        let directory = data_directory.to_owned();
+        let create_store = move |passphrase: &str| {
+            SqliteStore::create(&directory, passphrase, |transaction| {
+                GENESIS.put(transaction, &(), &genesis)?;
+                options.initialize(transaction, &directory)
+            })
+        };
+        Self::load_store(run_key_derivation(passphrase, create_store).await?, data_directory, ClientOptions::default())
+    }
+
+    /// Returns whether `data_directory` holds an identity. Needs no passphrase.
+    pub fn exists(data_directory: &Path) -> Result<bool, ClientError> {
+        Ok(SqliteStore::exists(data_directory)?)
+    }
+
+    /// Opens the identity in `data_directory`. Other processes may have it open too.
+    pub async fn open(data_directory: &Path, passphrase: &str, options: ClientOptions) -> Result<Self, ClientError> {
+        Self::load_store(unlock_store(data_directory, passphrase).await?, data_directory, options)
+    }
+
+    /// Returns the key that `passphrase` protects, for a platform keystore. It stays valid if the passphrase changes.
+    pub async fn export_store_key(data_directory: &Path, passphrase: &str) -> Result<StoreKey, ClientError> {
+        Ok(unlock_store(data_directory, passphrase).await?.key().clone())
+    }
+
+    /// Like [`Client::open`], without the 64 MiB that the hashing of a passphrase needs.
+    pub fn open_with_key(data_directory: &Path, key: &StoreKey, options: ClientOptions) -> Result<Self, ClientError> {
+        Self::load_store(SqliteStore::open_with_key(data_directory, key.clone())?, data_directory, options)
+    }
+
+    /// Atomically replaces the passphrase of the identity in `data_directory`. Open clients keep working, and
+    /// existing backups keep their passphrase.
+    pub async fn change_passphrase(
+        data_directory: &Path,
+        passphrase: &str,
+        new_passphrase: &str,
+    ) -> Result<(), ClientError> {
+        let store = unlock_store(data_directory, passphrase).await?;
+        Ok(run_key_derivation(new_passphrase, move |passphrase| store.change_passphrase(passphrase)).await?)
+    }
+
+    /// Applies `change` to the stored options of the identity in `data_directory`, for clients opened afterwards.
+    /// Nothing else removes a proxy.
+    pub async fn change_options(
+        data_directory: &Path,
+        passphrase: &str,
+        change: impl FnOnce(ClientOptions) -> ClientOptions,
+    ) -> Result<(), ClientError> {
+        let store: &dyn Store = &unlock_store(data_directory, passphrase).await?;
+        let options = change(ClientOptions::load(store, data_directory)?);
+        options.validate()?;
+        Ok(store.write(|transaction| options.save(transaction, data_directory))?)
+    }
+
+    pub(crate) fn load_store(
+        store: SqliteStore,
+        data_directory: &Path,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        options.validate()?;
+        let store: Arc<dyn Store> = Arc::new(store);
+        let genesis = store
+            .read(|transaction| GENESIS.get(transaction, &()))?
+            .ok_or_else(|| StoreError::Corrupt("the genesis record is missing".into()))?;
+        let options = options.merge(ClientOptions::load(&*store, data_directory)?);
+        Self::new(Environment {
+            clock: Arc::new(SystemClock),
+            network: Arc::new(TlsNetwork::for_client(Arc::new(SystemSockets { socks5_proxy: options.socks5_proxy }))),
+            store,
+            rng: rand::make_rng(),
+            routing_options: RoutingOptions { uses_datagrams: !options.is_tcp_only, ..RoutingOptions::default() },
+            directory_cache: DirectoryCache::new(Arc::new(genesis)),
+        })
+    }
+}

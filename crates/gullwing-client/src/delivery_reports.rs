@@ -1,0 +1,117 @@
+//! The conclusions that both ends draw about a message: confirmed, expired or missing.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_runtime::backoff::Backoff;
+use tokio::time::{Instant, sleep};
+
+use crate::contacts::CONTACTS;
+use crate::conversation::{Conversation, GAP_DEADLINES};
+use crate::event_log::append_events;
+use crate::history::{MessageDirection, OUTGOING_STATES, OutgoingState, find_message};
+use crate::incoming::record_missing_id;
+use crate::mailboxes::complete_retirements;
+use crate::status::LAST_COMPLETE_POLL;
+use crate::store::{StoreError, Table, Transaction};
+use crate::{Client, Event, MissingMessage, PollMode, PollReport};
+
+/// The epoch in which each unconfirmed message that requested a confirmation was last saved.
+pub(crate) const AWAITED_CONFIRMATIONS: Table<MessageId, Epoch> = Table::new("awaited_confirmations");
+
+/// How often a following client looks for gaps. Pushes that overtook each other fill a gap much sooner.
+const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_GAP_POLL_INTERVAL: Duration = Duration::from_secs(3600);
+const GAP_POLL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Records that the recipient has the message `id`, unless it has been deleted.
+pub(crate) fn confirm_message(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Event>, StoreError> {
+    let Some(state) = OUTGOING_STATES.get(transaction, &id)?.filter(|state| !state.is_confirmed) else {
+        return Ok(None);
+    };
+    OUTGOING_STATES.put(transaction, &id, &OutgoingState { seed: None, is_confirmed: true, ..state })?;
+    take_delivery_event(transaction, id, Epoch::default())
+}
+
+fn take_delivery_event(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    oldest_epoch: Epoch,
+) -> Result<Option<Event>, StoreError> {
+    AWAITED_CONFIRMATIONS.delete(transaction, &id)?;
+    Ok(find_message(transaction, (MessageDirection::Outgoing, id), oldest_epoch)?.map(Event::DeliveryChanged))
+}
+
+/// Returns the messages in gaps of the sequence numbers that a complete poll from `start_time` did not find.
+fn take_missing_messages(
+    transaction: &mut dyn Transaction,
+    start_time: Timestamp,
+    has_pending_envelopes: bool,
+) -> Result<Vec<MissingMessage>, StoreError> {
+    let mut messages = Vec::new();
+    for (id, _) in GAP_DEADLINES.list(transaction)?.into_iter().filter(|(_, deadline)| *deadline <= start_time) {
+        let mut conversation = Conversation::load(transaction, id)?;
+        let missing_ids = conversation.received.record_complete_poll(start_time, has_pending_envelopes);
+        conversation.save(transaction)?;
+        let Some(contact) = CONTACTS.get(transaction, &id.contact_id)?.filter(|contact| !contact.is_blocked) else {
+            continue;
+        };
+        for id in missing_ids {
+            if id.map_or(Ok(true), |id| record_missing_id(transaction, id))? {
+                messages.push(MissingMessage { id, contact: Some(contact.name.clone()), epoch: None });
+            }
+        }
+    }
+    Ok(messages)
+}
+
+impl Client {
+    /// Draws the conclusions from a complete poll that started at `start_time`, and adds them to `report`.
+    pub(crate) fn record_complete_poll(&self, start_time: Instant, report: &mut PollReport) -> Result<(), StoreError> {
+        let (now, oldest_epoch) = (self.router().now(), self.get_oldest_retained_epoch());
+        let events = self.store().write(|transaction| {
+            LAST_COMPLETE_POLL.put(transaction, &(), &now)?;
+            // A notice can also leave the outbox because the user removed it or its contact.
+            complete_retirements(transaction, &self.parameters().calendar, now)?;
+            let messages = take_missing_messages(transaction, now - start_time.elapsed(), !report.pending.is_empty())?;
+            report.missing.extend(messages.iter().cloned());
+            let mut events: Vec<_> = messages.into_iter().map(Event::Missing).collect();
+            for (id, _) in
+                AWAITED_CONFIRMATIONS.list(transaction)?.into_iter().filter(|(_, epoch)| *epoch < oldest_epoch)
+            {
+                events.extend(take_delivery_event(transaction, id, oldest_epoch)?);
+            }
+            append_events(transaction, events)
+        })?;
+        self.emit_events(events);
+        Ok(())
+    }
+
+    /// Polls while a conclusion is due, because only a complete poll shows that a message is not on its way.
+    pub(crate) async fn follow_delivery_reports(&self) -> Result<Infallible, StoreError> {
+        let mut backoff = Backoff::new(GAP_CHECK_INTERVAL, MAX_GAP_POLL_INTERVAL);
+        let (mut previous_due_count, mut poll_time) = (0, Instant::now());
+        loop {
+            sleep(GAP_CHECK_INTERVAL).await;
+            let due_count = self.count_due_reports()?;
+            if std::mem::replace(&mut previous_due_count, due_count) != due_count {
+                backoff.reset();
+                poll_time = Instant::now();
+            } else if due_count > 0 && poll_time <= Instant::now() {
+                Box::pin(self.receive_messages(PollMode::Routine, GAP_POLL_TIMEOUT)).await?;
+                poll_time = Instant::now() + backoff.next_delay(&mut self.router().fork_rng());
+            }
+        }
+    }
+
+    fn count_due_reports(&self) -> Result<usize, StoreError> {
+        let (now, oldest_epoch) = (self.router().now(), self.get_oldest_retained_epoch());
+        self.store().read(|transaction| {
+            let gaps = GAP_DEADLINES.list_values(transaction)?.into_iter().filter(|deadline| *deadline <= now);
+            let epochs = AWAITED_CONFIRMATIONS.list_values(transaction)?.into_iter();
+            Ok(gaps.count() + epochs.filter(|epoch| *epoch < oldest_epoch).count())
+        })
+    }
+}

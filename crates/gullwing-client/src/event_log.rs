@@ -1,0 +1,169 @@
+//! A durable, numbered copy of the recent events, from which a consumer resumes after a disconnection.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Epoch;
+
+use crate::contacts::{CONTACTS, CONTACTS_BY_NAME, ContactId};
+use crate::history::{MessageDirection, SenderOrder, find_message, sort_messages};
+use crate::store::{StoreError, Table, Transaction};
+use crate::{Client, ClientError, ContactChange, Delivery, Event, MissingMessage, SendReport};
+
+const ENTRIES: Table<u64, Entry> = Table::new("event_log");
+/// The committed deliveries whose events are still held back, so that a backlog is logged in its senders' order.
+const UNLOGGED_DELIVERIES: Table<MessageId, SenderOrder> = Table::new("unlogged_deliveries");
+/// The cursor of the newest entry. Absent until [`Client::open_event_log`], so that other clients write no log.
+const LAST_CURSOR: Table<(), u64> = Table::new("event_log_cursor");
+
+/// The number of entries that are kept, at about 350 bytes each.
+const MAX_ENTRY_COUNT: u64 = 100_000;
+
+/// An event without the message's content, so that deleting a message leaves nothing of it here.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Entry {
+    Delivered(MessageId, SenderOrder),
+    Saved(MessageId, Vec<NodeId>),
+    DeliveryChanged(MessageId),
+    Missing(Option<ContactId>, Option<MessageId>, Option<Epoch>),
+    ContactChanged(Option<ContactId>, Box<ContactChange>),
+}
+
+/// Consecutive events of the log.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct EventPage {
+    /// Each event with its cursor. Those of deleted messages and contacts are omitted.
+    pub events: Vec<(u64, Event)>,
+    /// The cursor from which to continue.
+    pub cursor: u64,
+    /// How many events before these were no longer in the log.
+    pub skipped_count: u64,
+}
+
+impl Event {
+    /// Returns whether [`Client::read_event_log`] returns this event too.
+    pub fn is_durable(&self) -> bool {
+        matches!(
+            self,
+            Self::Delivered(_) | Self::Saved(_) | Self::DeliveryChanged(_) | Self::Missing(_) | Self::ContactChanged(_)
+        )
+    }
+}
+
+/// Appends the durable ones of `events` to the log, if it is open. Returns `events`.
+pub(crate) fn append_events(transaction: &mut dyn Transaction, events: Vec<Event>) -> Result<Vec<Event>, StoreError> {
+    if events.is_empty() || !LAST_CURSOR.contains(transaction, &())? {
+        return Ok(events);
+    }
+    for event in &events {
+        if let Event::Delivered(delivery) = event {
+            UNLOGGED_DELIVERIES.put(transaction, &delivery.message.id, &delivery.order)?;
+        } else if let Some(entry) = build_entry(transaction, event)? {
+            append_entry(transaction, &entry)?;
+        }
+    }
+    Ok(events)
+}
+
+fn append_entry(transaction: &mut dyn Transaction, entry: &Entry) -> Result<(), StoreError> {
+    let cursor = LAST_CURSOR.get(transaction, &())?.unwrap_or(0) + 1;
+    if cursor > MAX_ENTRY_COUNT {
+        ENTRIES.delete(transaction, &(cursor - MAX_ENTRY_COUNT))?;
+    }
+    ENTRIES.put(transaction, &cursor, entry)?;
+    LAST_CURSOR.put(transaction, &(), &cursor)
+}
+
+fn build_entry(transaction: &mut dyn Transaction, event: &Event) -> Result<Option<Entry>, StoreError> {
+    Ok(Some(match event {
+        Event::Saved(report) => Entry::Saved(report.id, report.relays.clone()),
+        Event::DeliveryChanged(message) => Entry::DeliveryChanged(message.id),
+        Event::Missing(MissingMessage { id, contact, epoch }) => {
+            let contact_id = contact.as_ref().map_or(Ok(None), |name| CONTACTS_BY_NAME.get(transaction, name))?;
+            Entry::Missing(contact_id, *id, *epoch)
+        }
+        Event::ContactChanged(change) => {
+            Entry::ContactChanged(CONTACTS_BY_NAME.get(transaction, &change.name)?, change.clone())
+        }
+        _ => return Ok(None),
+    }))
+}
+
+fn load_event(
+    transaction: &mut dyn Transaction,
+    entry: Entry,
+    oldest_epoch: Epoch,
+) -> Result<Option<Event>, StoreError> {
+    Ok(match entry {
+        Entry::Delivered(id, order) => find_message(transaction, (MessageDirection::Incoming, id), oldest_epoch)?
+            .map(|message| Event::Delivered(Delivery { message, token_ids: Vec::new(), order })),
+        Entry::Saved(id, relays) => Some(Event::Saved(SendReport::from_relays(id, relays))),
+        Entry::DeliveryChanged(id) => {
+            find_message(transaction, (MessageDirection::Outgoing, id), oldest_epoch)?.map(Event::DeliveryChanged)
+        }
+        Entry::Missing(contact_id, id, epoch) => {
+            let contact = contact_id.map_or(Ok(None), |id| CONTACTS.get(transaction, &id))?;
+            Some(Event::Missing(MissingMessage { id, contact: contact.map(|contact| contact.name), epoch }))
+        }
+        Entry::ContactChanged(_, change) => Some(Event::ContactChanged(change)),
+    })
+}
+
+pub(crate) fn delete_contact_events(
+    transaction: &mut dyn Transaction,
+    contact_id: ContactId,
+) -> Result<(), StoreError> {
+    let concerns_contact = |_: &u64, entry: &Entry| matches!(entry, Entry::Missing(Some(id), ..) | Entry::ContactChanged(Some(id), _) if *id == contact_id);
+    ENTRIES.delete_matching(transaction, concerns_contact).map(drop)
+}
+
+impl Client {
+    /// Gives cursors to the committed deliveries, including those of a process that was killed.
+    pub(crate) fn log_deliveries(&self) -> Result<(), StoreError> {
+        if self.store().read(|transaction| UNLOGGED_DELIVERIES.count(transaction))? == 0 {
+            return Ok(());
+        }
+        self.store().write(|transaction| {
+            let mut deliveries = UNLOGGED_DELIVERIES.list(transaction)?;
+            sort_messages(&mut deliveries, |(_, order)| Some(*order));
+            deliveries.into_iter().try_for_each(|(id, order)| {
+                UNLOGGED_DELIVERIES.delete(transaction, &id)?;
+                append_entry(transaction, &Entry::Delivered(id, order))
+            })
+        })
+    }
+
+    /// Makes every process of this identity log its latest 100,000 events from now on, except the transient ones such
+    /// as [`Event::Pending`]. Returns the cursor of the newest, which is 0 at first.
+    pub fn open_event_log(&self) -> Result<u64, ClientError> {
+        self.log_deliveries()?;
+        if let Some(cursor) = self.store().read(|transaction| LAST_CURSOR.get(transaction, &()))? {
+            return Ok(cursor);
+        }
+        Ok(self.store().write(|transaction| {
+            let cursor = LAST_CURSOR.get(transaction, &())?.unwrap_or(0);
+            LAST_CURSOR.put(transaction, &(), &cursor).map(|()| cursor)
+        })?)
+    }
+
+    /// Returns at most `limit` of the logged events after `cursor`, which defaults to the newest.
+    pub fn read_event_log(&self, cursor: Option<u64>, limit: u32) -> Result<EventPage, ClientError> {
+        let oldest_epoch = self.get_oldest_retained_epoch();
+        self.store().read(|transaction| {
+            let last_cursor = LAST_CURSOR.get(transaction, &())?.unwrap_or(0);
+            let cursor = cursor.unwrap_or(last_cursor);
+            if cursor > last_cursor {
+                return Err(ClientError::UnknownCursor { cursor, last_cursor });
+            }
+            let start_cursor = cursor.max(last_cursor.saturating_sub(MAX_ENTRY_COUNT));
+            let end_cursor = last_cursor.min(start_cursor + u64::from(limit));
+            let mut events = Vec::new();
+            for cursor in start_cursor + 1..=end_cursor {
+                if let Some(entry) = ENTRIES.get(transaction, &cursor)? {
+                    events.extend(load_event(transaction, entry, oldest_epoch)?.map(|event| (cursor, event)));
+                }
+            }
+            Ok(EventPage { events, cursor: end_cursor, skipped_count: start_cursor - cursor })
+        })
+    }
+}

@@ -1,0 +1,105 @@
+//! Broadcast lists. A list exists only on this device: each member gets a separate, ordinary message.
+
+use itertools::Itertools as _;
+
+use crate::contacts::{CONTACTS, CONTACTS_BY_NAME, ContactId, ContactRecord, build_contacts, find_contact};
+use crate::names::{normalize_name, parse_name};
+use crate::store::{StoreError, Table, Transaction};
+use crate::{Client, ClientError, Contact};
+
+pub(crate) const LISTS: Table<String, Vec<ContactId>> = Table::new("lists");
+
+/// The most members of a list. A send opens one circuit for each of them at once.
+pub(crate) const MAX_MEMBER_COUNT: usize = 256;
+
+/// Contacts that one send addresses together.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BroadcastList {
+    /// The local name, which no contact has.
+    pub name: String,
+    /// The names of the members.
+    pub members: Vec<String>,
+}
+
+fn load_members(transaction: &mut dyn Transaction, ids: &[ContactId]) -> Result<Vec<ContactRecord>, StoreError> {
+    ids.iter().map(|id| CONTACTS.get(transaction, id)).flatten_ok().collect()
+}
+
+/// Returns the members of the list `name` with its stored name, or else the contact `name`.
+pub(crate) fn find_recipients(
+    transaction: &mut dyn Transaction,
+    name: &str,
+) -> Result<(Vec<ContactRecord>, Option<String>), ClientError> {
+    let name = normalize_name(name);
+    match LISTS.get(transaction, &name)? {
+        Some(ids) if ids.is_empty() => Err(ClientError::InvalidMemberCount { name, member_count: 0 }),
+        Some(ids) => Ok((load_members(transaction, &ids)?, Some(name))),
+        None => Ok((vec![find_contact(transaction, &name)?], None)),
+    }
+}
+
+pub(crate) fn remove_list_member(transaction: &mut dyn Transaction, contact_id: ContactId) -> Result<(), StoreError> {
+    for (name, mut ids) in LISTS.list(transaction)? {
+        ids.retain(|id| *id != contact_id);
+        LISTS.put(transaction, &name, &ids)?;
+    }
+    Ok(())
+}
+
+impl Client {
+    /// Creates a list of at most 256 contacts, to which [`Client::send_message`] can write.
+    pub fn create_broadcast_list(&self, name: &str, members: &[impl AsRef<str>]) -> Result<(), ClientError> {
+        let name = parse_name(name)?;
+        if !(1..=MAX_MEMBER_COUNT).contains(&members.len()) {
+            return Err(ClientError::InvalidMemberCount { name, member_count: members.len() });
+        }
+        self.store().write(|transaction| {
+            if CONTACTS_BY_NAME.contains(transaction, &name)? {
+                return Err(ClientError::DuplicateContact(name));
+            }
+            if LISTS.contains(transaction, &name)? {
+                return Err(ClientError::DuplicateList(name));
+            }
+            let ids: Vec<_> = members
+                .iter()
+                .map(|member| find_contact(transaction, member.as_ref()))
+                .map_ok(|contact| contact.id)
+                .try_collect()?;
+            Ok(LISTS.put(transaction, &name, &ids.into_iter().unique().collect())?)
+        })
+    }
+
+    /// Removes a list. Its members and their messages stay.
+    pub fn remove_broadcast_list(&self, name: &str) -> Result<(), ClientError> {
+        let name = normalize_name(name);
+        match self.store().erase(|transaction| LISTS.delete(transaction, &name))? {
+            true => Ok(()),
+            false => Err(ClientError::UnknownList(name)),
+        }
+    }
+
+    /// Returns the list `name`, or all lists in the order of their creation.
+    pub fn list_broadcast_lists(&self, name: Option<&str>) -> Result<Vec<BroadcastList>, ClientError> {
+        self.store().read(|transaction| {
+            let records = match name.map(normalize_name) {
+                Some(name) => {
+                    vec![(name.clone(), LISTS.get(transaction, &name)?.ok_or(ClientError::UnknownList(name))?)]
+                }
+                None => LISTS.list(transaction)?,
+            };
+            let build_list = |(name, ids): (String, Vec<ContactId>)| {
+                let members = load_members(transaction, &ids)?.into_iter().map(|contact| contact.name).collect();
+                Ok(BroadcastList { name, members })
+            };
+            records.into_iter().map(build_list).collect()
+        })
+    }
+
+    /// Returns the contacts that a send to the contact or list `name` addresses.
+    pub fn list_recipients(&self, name: &str) -> Result<Vec<Contact>, ClientError> {
+        self.store().read(|transaction| {
+            let (records, _) = find_recipients(transaction, name)?;
+            Ok(build_contacts(transaction, records)?)
+        })
+    }
+}

@@ -1,0 +1,168 @@
+//! The conversion of the records of a version 1 store or backup.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::contact_link::ContactLink;
+use gullwing_protocol::key_chain::AdvertisedKey;
+use gullwing_protocol::message::{MessageId, MessageKind, MessageSeed};
+use gullwing_protocol::time::{Calendar, Timestamp};
+
+use crate::contacts::{
+    CONTACTS, CONTACTS_BY_MAILBOX, CONTACTS_BY_NAME, ContactId, ContactRecord, FORMER_MAILBOXES, FormerMailbox,
+    deserialize_stored_link,
+};
+use crate::conversation::Conversation;
+use crate::history::{HistoryKey, HistoryRecord, MessageDirection, OUTGOING_STATES, OutgoingState};
+use crate::mailboxes::{MAILBOXES, MailboxId};
+use crate::names::normalize_name;
+use crate::outbox::{OutboxRecord, Payload};
+use crate::store::{StoreError, Table, Transaction};
+
+/// Absent in version 1.
+const RECORD_VERSION: Table<(), u32> = Table::new("record_version");
+
+const CONTACTS_V1: Table<ContactId, ContactV1> = Table::new("contacts");
+const HISTORY_V1: Table<HistoryKey, HistoryV1> = Table::new("history");
+const OUTBOX_V1: Table<MessageId, OutboxV1> = Table::new("outbox");
+const UNCLAIMED_REPORTS_V1: &str = "unclaimed_reports";
+
+/// The tables that a restore copies before they are converted.
+pub(crate) const BACKUP_TABLES: &[&str] =
+    &[RECORD_VERSION.name(), CONTACTS_V1.name(), HISTORY_V1.name(), OUTBOX_V1.name()];
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ContactV1 {
+    id: ContactId,
+    name: String,
+    is_stranger: bool,
+    #[borsh(deserialize_with = "deserialize_stored_link")]
+    link: ContactLink,
+    advertised_key: Option<AdvertisedKey>,
+    moved_at: Timestamp,
+    moved_from: Option<MailboxId>,
+    local_mailbox: MailboxId,
+    previous_local_mailbox: Option<MailboxId>,
+    is_local_mailbox_fixed: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct HistoryV1 {
+    contact_id: ContactId,
+    mailbox: String,
+    timestamp: Timestamp,
+    body: Vec<u8>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct OutboxV1 {
+    id: MessageId,
+    seed: MessageSeed,
+    contact_id: ContactId,
+    kind: MessageKind,
+    sent_at: Timestamp,
+    body: Vec<u8>,
+}
+
+pub(crate) fn is_migrated(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+    RECORD_VERSION.contains(transaction, &())
+}
+
+/// Converts the records of version 1, unless another process has.
+pub(crate) fn migrate_records(transaction: &mut dyn Transaction, calendar: &Calendar) -> Result<(), StoreError> {
+    if is_migrated(transaction)? {
+        return Ok(());
+    }
+    migrate_mailboxes(transaction)?;
+    migrate_contacts(transaction)?;
+    migrate_history(transaction, calendar)?;
+    migrate_outbox(transaction)?;
+    for table in [CONTACTS_V1.name(), HISTORY_V1.name(), OUTBOX_V1.name(), UNCLAIMED_REPORTS_V1] {
+        for (key, _) in transaction.list_records(table, usize::MAX)? {
+            transaction.delete_record(table, &key)?;
+        }
+    }
+    RECORD_VERSION.put(transaction, &(), &2)
+}
+
+/// Returns the NFC form of `name`, with a number if that is another of the `used_names`.
+fn normalize_unique_name(name: String, used_names: &mut BTreeSet<String>) -> String {
+    let normalized_name = normalize_name(&name);
+    if normalized_name == name {
+        return name;
+    }
+    let numbered_names = (2..).map(|number| format!("{normalized_name}-{number}"));
+    let mut candidates = std::iter::once(normalized_name.clone()).chain(numbered_names);
+    candidates.find(|candidate| used_names.insert(candidate.clone())).expect("the candidates are unbounded")
+}
+
+fn migrate_mailboxes(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    let mailboxes = MAILBOXES.list_values(transaction)?;
+    let mut used_names = mailboxes.iter().map(|mailbox| mailbox.name.clone()).collect();
+    for mut mailbox in mailboxes {
+        mailbox.name = normalize_unique_name(mailbox.name, &mut used_names);
+        MAILBOXES.put(transaction, &mailbox.id, &mailbox)?;
+    }
+    Ok(())
+}
+
+fn migrate_contacts(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    let mut used_names = CONTACTS_BY_NAME.delete_matching(transaction, |_, _| true)?.into_iter().collect();
+    for record in CONTACTS_V1.list_values(transaction)? {
+        let contact = ContactRecord {
+            name: normalize_unique_name(record.name, &mut used_names),
+            is_stranger: record.is_stranger,
+            advertised_key: record.advertised_key,
+            former_local_mailboxes: record.previous_local_mailbox.into_iter().collect(),
+            is_move_unacknowledged: record.previous_local_mailbox.is_some(),
+            is_local_mailbox_fixed: record.is_local_mailbox_fixed,
+            ..ContactRecord::new(record.id, record.link, record.local_mailbox)
+        };
+        CONTACTS_BY_NAME.put(transaction, &contact.name, &contact.id)?;
+        contact.save(transaction)?;
+    }
+    for (mailbox_id, contact_id) in CONTACTS_BY_MAILBOX.list(transaction)? {
+        if CONTACTS.get(transaction, &contact_id)?.is_some_and(|contact| mailbox_id != (&contact.link.keys).into()) {
+            CONTACTS_BY_MAILBOX.delete(transaction, &mailbox_id)?;
+            FORMER_MAILBOXES.put(transaction, &mailbox_id, &FormerMailbox { contact_id, departure: None })?;
+        }
+    }
+    Ok(())
+}
+
+/// Inserts the messages in the order in which version 1 listed them.
+fn migrate_history(transaction: &mut dyn Transaction, calendar: &Calendar) -> Result<(), StoreError> {
+    let mut records = HISTORY_V1.list(transaction)?;
+    records.sort_by_key(|(_, record)| record.timestamp);
+    for (key @ (direction, id), HistoryV1 { contact_id, mailbox, timestamp, body }) in records {
+        HistoryRecord { contact_id, mailbox: normalize_name(&mailbox), timestamp, order: None }.insert(
+            transaction,
+            key,
+            &body,
+        )?;
+        if direction == MessageDirection::Outgoing {
+            let last_save = Some((calendar.get_epoch(timestamp), Vec::new()));
+            OUTGOING_STATES.put(transaction, &id, &OutgoingState { last_save, ..OutgoingState::default() })?;
+        }
+    }
+    Ok(())
+}
+
+fn migrate_outbox(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    for OutboxV1 { id, seed, contact_id, kind, .. } in OUTBOX_V1.list_values(transaction)? {
+        let Some(contact) = CONTACTS.get(transaction, &contact_id)? else { continue };
+        let mut conversation = Conversation::load(transaction, contact.get_conversation_id())?;
+        let (position, payload) = match kind {
+            MessageKind::Control => (conversation.get_control_position(), Payload::for_control_message(&contact)),
+            MessageKind::Content => {
+                let position = conversation.append_message(transaction, id)?;
+                let state = OutgoingState { seed: Some(seed), position: Some(position), ..OutgoingState::default() };
+                OUTGOING_STATES.put(transaction, &id, &state)?;
+                (position, Payload::Content { written_at: None })
+            }
+        };
+        conversation.save(transaction)?;
+        OutboxRecord { seed, position, due_at: None, payload }.save(transaction)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! How an identity connects. The choice is stored with it, so that no later caller can omit its proxy.
+
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::directory::validate_address;
+use gullwing_runtime::files::{CONFIG_FILE_NAME, FileError, WithPath as _, read_toml, write_toml};
+use serde::{Deserialize, Serialize};
+
+use crate::ClientError;
+use crate::store::{Store, StoreError, Table, Transaction};
+
+pub(crate) const OPTIONS: Table<(), ClientOptions> = Table::new("connection_options");
+
+/// The connection settings. Those that an identity is created or restored with apply whenever it is opened. Those
+/// that it is opened with can replace the proxy or forbid UDP for that client, but never allow a direct connection.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClientOptions {
+    /// The `host:port` of a SOCKS5 proxy that carries every connection.
+    pub socks5_proxy: Option<String>,
+    /// Whether UDP is never tried, as with a proxy. Each new connection then takes one more round trip.
+    pub is_tcp_only: bool,
+}
+
+/// The content of `config.toml`. A value there replaces the stored one, and an absent value changes nothing.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ConfigFile {
+    socks5_proxy: Option<String>,
+    tcp_only: Option<bool>,
+}
+
+impl ClientOptions {
+    pub(crate) fn validate(&self) -> Result<(), ClientError> {
+        Ok(self.socks5_proxy.as_deref().map_or(Ok(()), validate_address)?)
+    }
+
+    /// Returns these options, completed by `stored_options`.
+    pub(crate) fn merge(self, stored_options: Self) -> Self {
+        Self {
+            socks5_proxy: self.socks5_proxy.or(stored_options.socks5_proxy),
+            is_tcp_only: self.is_tcp_only || stored_options.is_tcp_only,
+        }
+    }
+
+    /// Stores these options, merged with those of a backup, in a new identity's first `transaction`.
+    pub(crate) fn initialize(
+        &self,
+        transaction: &mut dyn Transaction,
+        data_directory: &Path,
+    ) -> Result<(), StoreError> {
+        let options = self.clone().merge(apply_config_file(OPTIONS.get(transaction, &())?, data_directory)?);
+        if options == Self::default() { Ok(()) } else { options.save(transaction, data_directory) }
+    }
+
+    pub(crate) fn save(&self, transaction: &mut dyn Transaction, data_directory: &Path) -> Result<(), StoreError> {
+        let config = ConfigFile { socks5_proxy: self.socks5_proxy.clone(), tcp_only: Some(self.is_tcp_only) };
+        write_toml(&data_directory.join(CONFIG_FILE_NAME), &config)?;
+        OPTIONS.put(transaction, &(), self)
+    }
+
+    /// Returns the options of an identity, after storing the changes that its `config.toml` makes.
+    pub(crate) fn load(store: &dyn Store, data_directory: &Path) -> Result<Self, StoreError> {
+        let stored_options = store.read(|transaction| OPTIONS.get(transaction, &()))?;
+        let options = apply_config_file(stored_options.clone(), data_directory)?;
+        if options != stored_options.unwrap_or_default() {
+            store.write(|transaction| OPTIONS.put(transaction, &(), &options))?;
+        }
+        Ok(options)
+    }
+}
+
+fn apply_config_file(options: Option<ClientOptions>, data_directory: &Path) -> Result<ClientOptions, FileError> {
+    let (options, path) = (options.unwrap_or_default(), data_directory.join(CONFIG_FILE_NAME));
+    let config = if path.try_exists().with_path(&path)? { read_toml(&path)? } else { ConfigFile::default() };
+    if let Some(Err(error)) = config.socks5_proxy.as_deref().map(validate_address) {
+        return Err(FileError::invalid(&path, format!("socks5_proxy: {error}")));
+    }
+    Ok(ClientOptions {
+        socks5_proxy: config.socks5_proxy.or(options.socks5_proxy),
+        is_tcp_only: config.tcp_only.unwrap_or(options.is_tcp_only),
+    })
+}

@@ -1,0 +1,194 @@
+//! One attempt to save a message of the outbox: its header, its seal and the record of its save.
+
+use std::time::Duration;
+
+use gullwing_protocol::envelope::{SealError, SealInput, seal_envelope};
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart, split_message};
+use gullwing_protocol::placement::compute_placement_group;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::token::SpendableToken;
+
+use super::{ClockReadings, OUTBOX, OutboxRecord, Payload, SendReport, SendStatus};
+use crate::contacts::{CONTACTS, ContactRecord};
+use crate::conversation::Conversation;
+use crate::delivery_reports::AWAITED_CONFIRMATIONS;
+use crate::event_log::append_events;
+use crate::history::{BODIES, HISTORY, MessageDirection, OUTGOING_STATES};
+use crate::mailboxes::{MAILBOX_SECRETS, MailboxId, MailboxSecrets, complete_retirements};
+use crate::send::{OutgoingMessage, Saved, SendError, delete_progress};
+use crate::store::{StoreError, Transaction};
+use crate::{Client, ClientError, Event};
+
+/// A smaller correction of a timestamp is the time between two readings of one clock.
+const MIN_TIMESTAMP_CORRECTION: Duration = Duration::from_secs(1);
+
+/// A message with the keys and acknowledgements that its conversation has now.
+struct PreparedMessage {
+    id: MessageId,
+    parts: Vec<MessagePart>,
+    written_at: Option<ClockReadings>,
+    contact: ContactRecord,
+    sender: MailboxSecrets,
+    previous_sender: Option<MailboxSecrets>,
+}
+
+impl OutboxRecord {
+    /// Returns the sender, the previous sender and the move count of the message's envelopes.
+    fn select_senders(&self, contact: &ContactRecord) -> (MailboxId, Option<MailboxId>, u8) {
+        let conversation_id = self.position.conversation_id;
+        match self.payload {
+            Payload::Control { sender, previous_sender, move_count } => (sender, previous_sender, move_count),
+            Payload::Content { .. } if conversation_id == contact.get_conversation_id() => {
+                (contact.local_mailbox, contact.get_previous_local_mailbox(), contact.count_moves())
+            }
+            Payload::Content { .. } => (conversation_id.first_mailbox, None, 0),
+        }
+    }
+
+    fn get_clock_readings(&self) -> Option<ClockReadings> {
+        if let Payload::Content { written_at } = self.payload { written_at } else { None }
+    }
+}
+
+impl Client {
+    /// Makes one attempt, and removes the message from the outbox if it is saved.
+    pub(super) async fn attempt_message(&self, id: MessageId) -> Result<SendReport, ClientError> {
+        let Some(message) = self.store().read(|transaction| self.prepare_message(transaction, id))? else {
+            let state = self.store().read(|transaction| OUTGOING_STATES.get(transaction, &id))?;
+            let (_, relays) = state.and_then(|state| state.last_save).ok_or(ClientError::UnknownMessage(id))?;
+            return Ok(SendReport::from_relays(id, relays));
+        };
+        let saved = Box::pin(self.put_message(&message)).await?;
+        let epoch = saved.epoch;
+        let report = SendReport::new(id, SendStatus::Saved, Some(saved));
+        self.emit_events(self.store().write(|transaction| {
+            self.record_save(transaction, &report, epoch)?;
+            append_events(transaction, vec![Event::Saved(report.clone())])
+        })?);
+        self.start_token_refill();
+        Ok(report)
+    }
+
+    /// Returns `None` if the message has left the outbox.
+    fn prepare_message(
+        &self,
+        transaction: &mut dyn Transaction,
+        id: MessageId,
+    ) -> Result<Option<PreparedMessage>, ClientError> {
+        let Some(record) = OUTBOX.get(transaction, &id)? else { return Ok(None) };
+        let Some(contact) = CONTACTS.get(transaction, &record.contact_id())? else { return Ok(None) };
+        let (sender, previous_sender, move_count) = record.select_senders(&contact);
+        let Some(sender) = MAILBOX_SECRETS.get(transaction, &sender)? else {
+            return Err(ClientError::ContactWithoutMailbox(contact.name));
+        };
+        let previous_sender = previous_sender.map_or(Ok(None), |id| MAILBOX_SECRETS.get(transaction, &id))?;
+        let conversation = Conversation::load(transaction, record.position.conversation_id)?;
+        let state = OUTGOING_STATES.get(transaction, &id)?.unwrap_or_default();
+        let header = ConversationHeader {
+            sequence: record.position.sequence,
+            previous: record.position.previous,
+            saved_sequence: conversation.sent.get_saved_sequence(),
+            move_count,
+            requests_confirmation: state.requests_confirmation,
+            acknowledged_ranges: conversation.received.list_acknowledged_ranges(),
+        };
+        let key = (MessageDirection::Outgoing, id);
+        let (kind, sent_at, body) = match HISTORY.get(transaction, &key)?.zip(BODIES.get(transaction, &key)?) {
+            Some((entry, body)) => (MessageKind::Content, entry.timestamp, body),
+            None => (MessageKind::Control, self.router().now(), Vec::new()),
+        };
+        let mut parts = split_message(record.seed, kind, sent_at, &body, self.parameters().coding)?;
+        parts.iter_mut().for_each(|part| part.header = Some(header.clone()));
+        let written_at = record.get_clock_readings();
+        Ok(Some(PreparedMessage { id, parts, written_at, contact, sender, previous_sender }))
+    }
+
+    /// Pays with the identity's own tokens, or else with exactly as many as needed from the voucher in the link.
+    async fn put_message(&self, message: &PreparedMessage) -> Result<Saved, SendError> {
+        let seal = |epoch, tokens: &[SpendableToken]| self.seal_envelopes(message, epoch, tokens);
+        let guard_half = message.sender.secret.derive_guard_half(&message.contact.link.keys);
+        let outgoing = OutgoingMessage { id: message.id, envelope_count: message.parts.len(), guard_half, seal: &seal };
+        loop {
+            match (self.sender().send(&outgoing).await, &message.contact.link.voucher) {
+                (Err(SendError::Token(error)), Some(voucher)) if !error.is_retriable() => {
+                    self.wallet().redeem_link_voucher(voucher, outgoing.envelope_count).await?;
+                }
+                (result, _) => return result,
+            }
+        }
+    }
+
+    /// Runs once a guard link is open, when the clock has been corrected.
+    fn seal_envelopes(
+        &self,
+        message: &PreparedMessage,
+        epoch: Epoch,
+        tokens: &[SpendableToken],
+    ) -> Result<Vec<Vec<Fragment>>, SealError> {
+        let (network_id, parameters, mut rng) = (&self.network_id(), self.parameters(), self.router().fork_rng());
+        let recipient = &message.contact.link.keys;
+        let group =
+            compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
+        let advertised_key = message.sender.key_chain.advertise_key(epoch);
+        let sent_at = self.correct_timestamp(message.parts[0].sent_at, message.written_at);
+        let seal_part = |(part, token): (&MessagePart, _)| {
+            let input = SealInput {
+                network_id,
+                coding: parameters.coding,
+                epoch,
+                group,
+                sender: &message.sender.secret,
+                previous_sender: message.previous_sender.as_ref().map(|secrets| &secrets.secret),
+                advertised_key,
+                recipient,
+                recipient_key: message.contact.advertised_key,
+                part: &MessagePart { sent_at, ..part.clone() },
+            };
+            seal_envelope(&input, token, &mut rng)
+        };
+        message.parts.iter().zip(tokens).map(seal_part).collect()
+    }
+
+    pub(super) fn read_clocks(&self) -> ClockReadings {
+        ClockReadings { device_time: self.clock().now(), certified_time: self.router().get_directory().timestamp() }
+    }
+
+    /// Returns the time at which a message was written by the corrected clock, which `timestamp` may have lacked.
+    fn correct_timestamp(&self, timestamp: Timestamp, written_at: Option<ClockReadings>) -> Timestamp {
+        let Some(ClockReadings { device_time, certified_time }) = written_at else { return timestamp };
+        let age = self.clock().now().saturating_duration_since(device_time);
+        let corrected_time = (self.router().now() - age).max(certified_time);
+        let correction = Duration::from_millis(corrected_time.0.abs_diff(timestamp.0));
+        if correction < MIN_TIMESTAMP_CORRECTION { timestamp } else { corrected_time }
+    }
+
+    fn record_save(
+        &self,
+        transaction: &mut dyn Transaction,
+        &SendReport { id, ref relays, .. }: &SendReport,
+        epoch: Epoch,
+    ) -> Result<(), StoreError> {
+        delete_progress(transaction, id)?;
+        let Some(record) = OUTBOX.get(transaction, &id)? else { return Ok(()) };
+        OUTBOX.delete(transaction, &id)?;
+        let Some(mut state) = OUTGOING_STATES.get(transaction, &id)? else {
+            return complete_retirements(transaction, &self.parameters().calendar, self.router().now());
+        };
+        (state.position, state.last_save) = (Some(record.position), Some((epoch, relays.clone())));
+        OUTGOING_STATES.put(transaction, &id, &state)?;
+        if state.requests_confirmation && !state.is_confirmed {
+            AWAITED_CONFIRMATIONS.put(transaction, &id, &epoch)?;
+        }
+        let key = (MessageDirection::Outgoing, id);
+        if let Some(mut entry) = HISTORY.get(transaction, &key)? {
+            let timestamp = self.correct_timestamp(entry.timestamp, record.get_clock_readings());
+            if std::mem::replace(&mut entry.timestamp, timestamp) != timestamp {
+                HISTORY.put(transaction, &key, &entry)?;
+            }
+        }
+        let mut conversation = Conversation::load(transaction, record.position.conversation_id)?;
+        conversation.sent.record_save(record.position.sequence);
+        conversation.save(transaction)
+    }
+}

@@ -1,0 +1,78 @@
+//! The results of sends.
+
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::TokenId;
+use serde::Serialize;
+
+use crate::ClientError;
+use crate::send::Saved;
+
+/// Whether the network has taken responsibility for a message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SendStatus {
+    /// For each envelope, n distinct relays have durably acknowledged their fragments.
+    Saved,
+    /// The message is in the outbox. Polls retry it, across restarts and epochs.
+    Pending,
+}
+
+/// The state of one outgoing message.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SendReport {
+    /// The id, which the recipient sees too.
+    pub id: MessageId,
+    /// Whether it is saved.
+    pub status: SendStatus,
+    /// The distinct relays that acknowledged a fragment.
+    pub relays: Vec<NodeId>,
+    /// Its envelopes, once it is sealed.
+    pub envelopes: Vec<EnvelopeReport>,
+    /// Why the last finished attempt left it pending.
+    pub pending_reason: Option<String>,
+}
+
+/// The acknowledgements of one envelope.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct EnvelopeReport {
+    /// The token that paid for it.
+    pub token_id: TokenId,
+    /// The epoch of the address to which it was sent.
+    pub epoch: Epoch,
+    /// One relay per acknowledged fragment, in index order.
+    pub relays: Vec<NodeId>,
+}
+
+impl SendReport {
+    /// Returns the report of an earlier save. Token ids are not stored, because they tie a message to relays' records.
+    pub(crate) fn from_relays(id: MessageId, relays: Vec<NodeId>) -> Self {
+        Self { relays, ..Self::new(id, SendStatus::Saved, None) }
+    }
+
+    pub(super) fn new(id: MessageId, status: SendStatus, progress: Option<Saved>) -> Self {
+        let mut report = Self { id, status, relays: Vec::new(), envelopes: Vec::new(), pending_reason: None };
+        if let Some(Saved { epoch, relays, envelopes }) = progress {
+            report.relays = relays;
+            report.envelopes = envelopes
+                .into_iter()
+                .map(|envelope| EnvelopeReport { token_id: envelope.token_id, epoch, relays: envelope.relays })
+                .collect();
+        }
+        report
+    }
+}
+
+/// The result of a send for one recipient.
+#[derive(Debug)]
+pub struct RecipientReport {
+    /// The recipient's name.
+    pub contact: String,
+    /// The broadcast list that the send addressed.
+    pub list: Option<String>,
+    /// The id of this recipient's message.
+    pub id: MessageId,
+    /// After an error the history lists the message as failed, and [`crate::Client::resend_message`] sends it.
+    pub result: Result<SendReport, ClientError>,
+}

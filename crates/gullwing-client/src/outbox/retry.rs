@@ -1,0 +1,207 @@
+//! When the messages of the outbox are attempted. Sends, polls and [`Client::follow`] share one loop.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::StreamExt as _;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use gullwing_protocol::message::MessageId;
+use gullwing_runtime::backoff::Backoff;
+use parking_lot::Mutex;
+use rand::RngExt as _;
+use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::{OUTBOX, OutboxRecord, SendReport, SendStatus};
+use crate::client::compute_deadline;
+use crate::send::read_progress;
+use crate::store::StoreError;
+use crate::{Client, ClientError, receive};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// How often [`Client::follow`] lists the outbox, and how long it leaves a new message to the process that queued it.
+const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The most attempts at once that no send is waiting for.
+const MAX_BACKGROUND_ATTEMPT_COUNT: usize = 16;
+
+/// Which failures end the attempts for a message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RetryPolicy {
+    /// Those that need the user's action.
+    Send,
+    /// All.
+    Poll,
+    /// None.
+    Follow,
+}
+
+/// The messages that the tasks of this client are sending.
+pub(crate) struct ActiveSends {
+    sends: Mutex<BTreeMap<MessageId, Weak<ActiveSend>>>,
+    background_permits: Semaphore,
+    pub(super) interruption: Notify,
+}
+
+#[derive(Default)]
+struct ActiveSend {
+    attempt_lock: tokio::sync::Mutex<()>,
+    saved_report: SetOnce<SendReport>,
+}
+
+impl Default for ActiveSends {
+    fn default() -> Self {
+        Self {
+            sends: Mutex::default(),
+            interruption: Notify::new(),
+            background_permits: Semaphore::new(MAX_BACKGROUND_ATTEMPT_COUNT),
+        }
+    }
+}
+
+impl ActiveSends {
+    fn join_send(&self, id: MessageId) -> Arc<ActiveSend> {
+        let mut sends = self.sends.lock();
+        sends.retain(|_, send| send.strong_count() > 0);
+        let send = sends.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+        sends.insert(id, Arc::downgrade(&send));
+        send
+    }
+
+    fn contains(&self, id: MessageId) -> bool {
+        self.sends.lock().get(&id).is_some_and(|send| send.strong_count() > 0)
+    }
+}
+
+impl Client {
+    /// Sends the enqueued message `id`, with retries, until it is saved or `timeout` has passed. After an error the
+    /// message stays in the outbox.
+    pub async fn transmit_message(&self, id: MessageId, timeout: Duration) -> Result<SendReport, ClientError> {
+        self.run_attempts(id, RetryPolicy::Send, Duration::ZERO, compute_deadline(timeout)).await
+    }
+
+    /// Makes one attempt, within `timeout`, for each pending message that is due and that no other call is sending.
+    /// Returns the state of every message that was due.
+    pub async fn retry_outbox(&self, timeout: Duration) -> Result<Vec<SendReport>, ClientError> {
+        Ok(self.attempt_messages(|_, delay| delay.is_zero(), compute_deadline(timeout)).await?)
+    }
+
+    /// Makes the running sends return as if their timeouts had passed.
+    pub fn interrupt_sends(&self) {
+        self.active_sends().interruption.notify_waiters();
+    }
+
+    /// Sends the confirmations and repeats that become due in the first half of the time until `deadline`.
+    pub(crate) async fn send_delayed_messages(&self, deadline: Instant) -> Result<(), StoreError> {
+        let max_delay = deadline.saturating_duration_since(Instant::now()) / 2;
+        self.attempt_messages(|record, delay| record.due_at.is_some() && delay < max_delay, deadline).await.map(drop)
+    }
+
+    async fn attempt_messages(
+        &self,
+        is_selected: impl Fn(&OutboxRecord, Duration) -> bool,
+        deadline: Instant,
+    ) -> Result<Vec<SendReport>, StoreError> {
+        let mut attempts = Vec::new();
+        for (id, record) in self.store().read(|transaction| OUTBOX.list(transaction))? {
+            let delay = self.get_send_delay(&record);
+            if is_selected(&record, delay) {
+                attempts.push(async move {
+                    let result = self.run_attempts(id, RetryPolicy::Poll, delay, deadline).await;
+                    result.or_else(|error| self.build_pending_report(id, Some(error)))
+                });
+            }
+        }
+        try_join_all(attempts).await
+    }
+
+    /// Retries each pending message on its own backoff, so that one that keeps failing does not delay the others.
+    pub(crate) async fn follow_outbox(&self) -> Result<Infallible, StoreError> {
+        let (mut retries, mut scan_time) = (FuturesUnordered::new(), Instant::now());
+        loop {
+            tokio::select! {
+                biased;
+                Some(_) = retries.next() => continue,
+                () = sleep_until(scan_time) => {}
+            }
+            let records = self.store().read(|transaction| OUTBOX.list(transaction))?;
+            for (id, record) in records.into_iter().filter(|(id, _)| !self.active_sends().contains(*id)) {
+                let delay = self.get_send_delay(&record).max(SCAN_INTERVAL);
+                retries.push(self.run_attempts(id, RetryPolicy::Follow, delay, compute_deadline(Duration::MAX)));
+            }
+            scan_time = Instant::now() + SCAN_INTERVAL.mul_f64(self.router().fork_rng().random_range(1.0..1.25));
+        }
+    }
+
+    /// Returns the time until `record` is due. A longer one than can be drawn is from a clock that was ahead.
+    pub(super) fn get_send_delay(&self, record: &OutboxRecord) -> Duration {
+        let delay = record.due_at.map(|time| time.saturating_duration_since(self.router().now()));
+        delay.filter(|delay| *delay <= receive::get_max_delay(self)).unwrap_or_default()
+    }
+
+    /// Attempts the message `id` after `delay`, until it is saved, `policy` ends the attempts or `deadline` passes.
+    pub(super) async fn run_attempts(
+        &self,
+        id: MessageId,
+        policy: RetryPolicy,
+        mut delay: Duration,
+        deadline: Instant,
+    ) -> Result<SendReport, ClientError> {
+        let (send, mut last_error) = (self.active_sends().join_send(id), None);
+        let min_delay = if policy == RetryPolicy::Follow { SCAN_INTERVAL } else { MIN_RETRY_DELAY };
+        let mut backoff = Backoff::new(min_delay, MAX_RETRY_DELAY);
+        let attempts = async {
+            loop {
+                if !delay.is_zero() {
+                    sleep(delay).await;
+                }
+                match (self.run_exclusive_attempt(id, &send, policy).await, policy) {
+                    (Err(ClientError::Send(error)), RetryPolicy::Send) if error.is_retriable() => {
+                        last_error = Some(error.into());
+                    }
+                    (Err(error), RetryPolicy::Follow) if !matches!(error, ClientError::UnknownMessage(_)) => {}
+                    (result, _) => return result,
+                }
+                delay = backoff.next_delay(&mut self.router().fork_rng());
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            report = send.saved_report.wait() => return Ok(report.clone()),
+            () = self.active_sends().interruption.notified() => None,
+            result = timeout_at(deadline, attempts) => result.ok(),
+        };
+        result.unwrap_or_else(|| Ok(self.build_pending_report(id, last_error)?))
+    }
+
+    async fn run_exclusive_attempt(
+        &self,
+        id: MessageId,
+        send: &ActiveSend,
+        policy: RetryPolicy,
+    ) -> Result<SendReport, ClientError> {
+        let _permit = match policy {
+            RetryPolicy::Send => None,
+            _ => self.active_sends().background_permits.acquire().await.ok(),
+        };
+        let _attempt_guard = match send.attempt_lock.try_lock() {
+            Ok(guard) => guard,
+            Err(_) if policy == RetryPolicy::Poll => return Ok(self.build_pending_report(id, None)?),
+            Err(_) => send.attempt_lock.lock().await,
+        };
+        let report = Box::pin(self.attempt_message(id)).await?;
+        send.saved_report.set(report.clone()).ok();
+        Ok(report)
+    }
+
+    fn build_pending_report(&self, id: MessageId, error: Option<ClientError>) -> Result<SendReport, StoreError> {
+        let progress = self.store().read(|transaction| read_progress(transaction, id))?;
+        let pending_reason = error.map(|error| error.to_string());
+        Ok(SendReport { pending_reason, ..SendReport::new(id, SendStatus::Pending, progress) })
+    }
+}

@@ -1,0 +1,254 @@
+//! The calls with which a user's messages enter the outbox.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageId, MessageSeed, MessageTooLong};
+use gullwing_protocol::time::Epoch;
+use rand::RngExt as _;
+use tokio::time::{Instant, timeout_at};
+
+use super::retry::RetryPolicy;
+use super::{OUTBOX, OutboxRecord, Payload, RecipientReport, SendReport, withdraw_message};
+use crate::client::compute_deadline;
+use crate::contacts::{CONTACTS, ContactRecord, find_contact};
+use crate::conversation::Conversation;
+use crate::history::{HISTORY, HistoryRecord, MessageDirection, OUTGOING_STATES, OutgoingState};
+use crate::lists::find_recipients;
+use crate::mailboxes::MAILBOXES;
+use crate::names::normalize_name;
+use crate::store::{StoreError, Table, Transaction};
+use crate::{Client, ClientError};
+
+/// The sends that had an idempotency key. Each is kept for the retention period.
+pub(crate) const IDEMPOTENCY_KEYS: Table<String, Submission> = Table::new("idempotency_keys");
+
+/// The longest idempotency key, in bytes.
+pub(crate) const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 256;
+
+/// The options of [`Client::send_message`].
+#[derive(Debug, Clone, Default)]
+pub struct SendOptions {
+    /// Whether a recipient that has accepted this sender should confirm the delivery even without a reply.
+    pub requests_confirmation: bool,
+    /// A later send with the same key, name and body continues this one instead of creating new messages.
+    pub idempotency_key: Option<String>,
+}
+
+/// The messages of one send.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(crate) struct Submission {
+    pub epoch: Epoch,
+    request_hash: [u8; 32],
+    list: Option<String>,
+    ids: Vec<MessageId>,
+}
+
+/// A recipient's name and message, and whether the message is in the outbox or saved.
+type QueuedMessage = (String, MessageId, Result<(), ClientError>);
+
+impl Client {
+    /// Sends `body`, of at most 64 KiB, to `contact`. A message that is not saved within `timeout` stays in the
+    /// outbox and is reported as pending.
+    ///
+    /// After an error, such as an exhausted voucher, the message is in neither the outbox nor the history.
+    /// [`Client::send_message`] keeps it.
+    pub async fn send(&self, contact: &str, body: &[u8], timeout: Duration) -> Result<SendReport, ClientError> {
+        let id = self.enqueue_message(contact, body)?;
+        let result = self.transmit_message(id, timeout).await;
+        if result.is_err()
+            && let Err(error) = self.delete_message(id)
+        {
+            tracing::warn!(%error, "the message that failed was not removed from the outbox");
+        }
+        result
+    }
+
+    /// Commits a message to the outbox and the history without using the network. [`Client::transmit_message`] or
+    /// the next poll sends it.
+    pub fn enqueue_message(&self, contact: &str, body: &[u8]) -> Result<MessageId, ClientError> {
+        self.store().write(|transaction| {
+            let contact = find_contact(transaction, contact)?;
+            let (id, state) = self.insert_message(transaction, &contact, body, OutgoingState::default())?;
+            self.queue_message(transaction, contact, id, state).map(|()| id)
+        })
+    }
+
+    /// Sends `body` to the contact `name`, or to each member of the broadcast list `name`, all within one `timeout`.
+    pub async fn send_message(
+        &self,
+        name: &str,
+        body: &[u8],
+        options: &SendOptions,
+        timeout: Duration,
+    ) -> Result<Vec<RecipientReport>, ClientError> {
+        let mut deadline = compute_deadline(timeout);
+        let (list, messages) =
+            self.store().write(|transaction| self.submit_message(transaction, name, body, options))?;
+        if messages.len() > 1 {
+            // One redemption replaces one per member. Each attempt reports its own lack of tokens.
+            let envelope_count = body.len().div_ceil(self.parameters().coding.body_capacity()).max(1);
+            let redemption = self.wallet().prefetch(messages.len() * envelope_count);
+            tokio::select! {
+                biased;
+                () = self.active_sends().interruption.notified() => deadline = Instant::now(),
+                _ = timeout_at(compute_deadline(timeout / 2), redemption) => {}
+            }
+        }
+        let transmit_message = async |(contact, id, result): QueuedMessage| {
+            let result = async { result.map(|()| self.transmit_or_withdraw(id, deadline))?.await }.await;
+            RecipientReport { contact, list: list.clone(), id, result }
+        };
+        Ok(join_all(messages.into_iter().map(transmit_message)).await)
+    }
+
+    /// Sends the message `id` of the history again, whether it is failed, pending, saved or expired. It keeps its
+    /// id, so a recipient that already has it does not get it twice.
+    pub async fn resend_message(&self, id: MessageId, timeout: Duration) -> Result<SendReport, ClientError> {
+        let deadline = compute_deadline(timeout);
+        self.store().write(|transaction| {
+            let (contact, state) = find_sent_message(transaction, id)?.ok_or(ClientError::UnknownMessage(id))?;
+            self.queue_message(transaction, contact, id, state)
+        })?;
+        self.transmit_or_withdraw(id, deadline).await
+    }
+
+    async fn transmit_or_withdraw(&self, id: MessageId, deadline: Instant) -> Result<SendReport, ClientError> {
+        let result = self.run_attempts(id, RetryPolicy::Send, Duration::ZERO, deadline).await;
+        if result.is_err() {
+            self.store().write(|transaction| withdraw_message(transaction, id))?;
+        }
+        result
+    }
+
+    /// Returns the list that `name` is, and its members' messages.
+    fn submit_message(
+        &self,
+        transaction: &mut dyn Transaction,
+        name: &str,
+        body: &[u8],
+        &SendOptions { requests_confirmation, ref idempotency_key }: &SendOptions,
+    ) -> Result<(Option<String>, Vec<QueuedMessage>), ClientError> {
+        let request_hash = compute_hash("gullwing/v1/send-request", &(normalize_name(name), body));
+        if let Some(key) = idempotency_key {
+            if !(1..=MAX_IDEMPOTENCY_KEY_LENGTH).contains(&key.len()) {
+                return Err(ClientError::InvalidIdempotencyKey(key.len()));
+            }
+            if let Some(submission) = IDEMPOTENCY_KEYS.get(transaction, key)? {
+                if submission.request_hash != request_hash {
+                    return Err(ClientError::IdempotencyKeyConflict(key.clone()));
+                }
+                return Ok((submission.list, self.resume_messages(transaction, submission.ids)?));
+            }
+        }
+        let (contacts, list) = find_recipients(transaction, name)?;
+        let mut messages = Vec::new();
+        for contact in contacts {
+            let state = OutgoingState { list: list.clone(), requests_confirmation, ..OutgoingState::default() };
+            let (id, state) = self.insert_message(transaction, &contact, body, state)?;
+            match self.check_recipient(transaction, &contact) {
+                // One member's state must not stop an alert to the others.
+                Err(error) if list.is_some() => {
+                    OUTGOING_STATES.put(transaction, &id, &state)?;
+                    messages.push((contact.name, id, Err(error)));
+                }
+                _ => {
+                    messages.push((contact.name.clone(), id, Ok(self.queue_message(transaction, contact, id, state)?)))
+                }
+            }
+        }
+        if let Some(key) = idempotency_key {
+            let (epoch, ids) = (self.router().get_current_epoch(), messages.iter().map(|(_, id, _)| *id).collect());
+            IDEMPOTENCY_KEYS.put(transaction, key, &Submission { epoch, request_hash, list: list.clone(), ids })?;
+        }
+        Ok((list, messages))
+    }
+
+    /// Queues those of the messages `ids` that have failed. It omits deleted ones, unless all are.
+    fn resume_messages(
+        &self,
+        transaction: &mut dyn Transaction,
+        ids: Vec<MessageId>,
+    ) -> Result<Vec<QueuedMessage>, ClientError> {
+        let mut messages = Vec::new();
+        for &id in &ids {
+            let Some((contact, state)) = find_sent_message(transaction, id)? else { continue };
+            let (name, is_saved) = (contact.name.clone(), state.last_save.is_some());
+            match if is_saved { Ok(()) } else { self.queue_message(transaction, contact, id, state) } {
+                Err(error @ ClientError::Store(_)) => return Err(error),
+                result => messages.push((name, id, result)),
+            }
+        }
+        if messages.is_empty() { Err(ClientError::UnknownMessage(ids[0])) } else { Ok(messages) }
+    }
+
+    /// Adds a message to the history. Returns its id, and `state` with its seed.
+    fn insert_message(
+        &self,
+        transaction: &mut dyn Transaction,
+        contact: &ContactRecord,
+        body: &[u8],
+        state: OutgoingState,
+    ) -> Result<(MessageId, OutgoingState), ClientError> {
+        if body.len() > MAX_MESSAGE_LENGTH {
+            return Err(MessageTooLong { length: body.len() }.into());
+        }
+        let seed = MessageSeed(self.router().fork_rng().random());
+        let mailbox = MAILBOXES.get(transaction, &contact.local_mailbox)?.map(|mailbox| mailbox.name);
+        let (mailbox, timestamp) = (mailbox.unwrap_or_default(), self.router().now());
+        let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order: None };
+        record.insert(transaction, (MessageDirection::Outgoing, seed.derive_id()), &body.to_vec())?;
+        Ok((seed.derive_id(), OutgoingState { seed: Some(seed), ..state }))
+    }
+
+    fn check_recipient(&self, transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<(), ClientError> {
+        if contact.is_blocked {
+            return Err(ClientError::BlockedContact(contact.name.clone()));
+        }
+        let epoch = self.router().get_current_epoch();
+        match MAILBOXES.get(transaction, &contact.local_mailbox)? {
+            Some(mailbox) if mailbox.last_epoch.is_none_or(|last_epoch| epoch <= last_epoch) => Ok(()),
+            _ => Err(ClientError::ContactWithoutMailbox(contact.name.clone())),
+        }
+    }
+
+    /// Puts the message `id` of the history in the outbox, as due now.
+    fn queue_message(
+        &self,
+        transaction: &mut dyn Transaction,
+        mut contact: ContactRecord,
+        id: MessageId,
+        mut state: OutgoingState,
+    ) -> Result<(), ClientError> {
+        if let Some(record) = OUTBOX.get(transaction, &id)? {
+            return Ok(OutboxRecord { due_at: None, ..record }.save(transaction)?);
+        }
+        let seed = state.seed.ok_or(match state.is_confirmed {
+            true => ClientError::ConfirmedMessage(id),
+            false => ClientError::MessageWithoutSeed(id),
+        })?;
+        self.check_recipient(transaction, &contact)?;
+        if std::mem::replace(&mut contact.accepted_mailbox, contact.local_mailbox) != contact.local_mailbox {
+            contact.save(transaction)?;
+        }
+        let mut conversation = Conversation::load(transaction, contact.get_conversation_id())?;
+        let position = match state.position.filter(|position| position.conversation_id == conversation.id) {
+            Some(position) if !conversation.sent.precedes_key_change(position.sequence) => position,
+            _ => conversation.append_message(transaction, id)?,
+        };
+        conversation.save(transaction)?;
+        state.position = Some(position);
+        OUTGOING_STATES.put(transaction, &id, &state)?;
+        let payload = Payload::Content { written_at: state.last_save.is_none().then(|| self.read_clocks()) };
+        Ok(OutboxRecord { seed, position, due_at: None, payload }.save(transaction)?)
+    }
+}
+
+fn find_sent_message(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<Option<(ContactRecord, OutgoingState)>, StoreError> {
+    let Some(record) = HISTORY.get(transaction, &(MessageDirection::Outgoing, id))? else { return Ok(None) };
+    Ok(CONTACTS.get(transaction, &record.contact_id)?.zip(OUTGOING_STATES.get(transaction, &id)?))
+}

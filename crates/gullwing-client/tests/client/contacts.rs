@@ -1,0 +1,167 @@
+//! Key changes, stolen secrets, blocking and names.
+
+use std::sync::mpsc::Receiver;
+
+use gullwing_client::ContactChangeReason::{self, Conflict, Moved, Replaced};
+use gullwing_client::PollMode::Full;
+use gullwing_client::{ClientError, ContactLink, Event, HistoryQuery, Retirement};
+use tokio::time::sleep;
+
+use crate::identity::receive_message;
+use crate::network::DAY;
+use crate::user::{TIMEOUT, User, create_mutual_contacts};
+
+fn list_changes(events: &Receiver<Event>) -> Vec<ContactChangeReason> {
+    let get_reason = |event| if let Event::ContactChanged(change) = event { Some(change.reason) } else { None };
+    events.try_iter().filter_map(get_reason).collect()
+}
+
+/// Tells Alice to write to the new `mailbox` of `user`, and returns its link.
+async fn move_alice(user: &User, mailbox: &str) -> ContactLink {
+    let link = user.create_mailbox(mailbox).unwrap();
+    user.move_contact("alice", mailbox).unwrap();
+    user.mint_tokens(1);
+    user.retry_outbox(TIMEOUT).await.unwrap();
+    link
+}
+
+/// Returns Alice, Bob, and a thief with a copy of Bob's store.
+fn create_users_after_theft() -> (User, User, User) {
+    let (network, alice, bob) = create_mutual_contacts();
+    let thief = User::open(&network, User::new(&network, 2).store, 3);
+    thief.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    assert_eq!(thief.get_link(None).unwrap(), bob.get_link(None).unwrap());
+    (alice, bob, thief)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_mailbox_moves_nobody_and_writes_under_another_name() {
+    let (alice, bob, thief) = create_users_after_theft();
+    let (events, link) = (alice.record_events(), move_alice(&bob, "new").await);
+    alice.run_poll(Full).await;
+    assert_eq!(list_changes(&events), [Moved]);
+
+    thief.save_text("alice", "from the stolen mailbox").await;
+    assert!(receive_message(&alice).await.contact.starts_with("stranger-"));
+    move_alice(&thief, "thief").await;
+    thief.save_text("alice", "from the thief's mailbox").await;
+    assert!(receive_message(&alice).await.contact.starts_with("stranger-"));
+    assert_eq!(list_changes(&events), [Conflict]);
+    let contact = alice.list_contacts().unwrap().remove(0);
+    assert!(contact.link == link && contact.has_conflict);
+    assert_eq!(alice.get_safety_number("bob").unwrap(), bob.get_safety_number("alice").unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_explicit_link_overrides_a_thief_that_moved_first_and_keeps_the_conversation() {
+    let (alice, bob, thief) = create_users_after_theft();
+    let events = alice.record_events();
+    bob.save_text("alice", "before").await;
+    alice.run_poll(Full).await;
+    move_alice(&thief, "thief").await;
+    alice.run_poll(Full).await;
+    let link = move_alice(&bob, "new").await;
+    bob.save_text("alice", "during").await;
+    alice.run_poll(Full).await;
+    assert_ne!(alice.get_safety_number("bob").unwrap(), bob.get_safety_number("alice").unwrap());
+
+    alice.add_contact("bob", &link).unwrap();
+    thief.save_text("alice", "repeats the thief's proof").await;
+    bob.save_text("alice", "after").await;
+    assert!(alice.run_poll(Full).await.missing.is_empty());
+    assert_eq!(list_changes(&events), [Moved, Conflict, Replaced]);
+    let bodies = alice.list_history(Some("bob")).unwrap().into_iter().map(|message| message.body);
+    assert_eq!(Vec::from_iter(bodies), ["before", "during", "after"].map(str::as_bytes));
+    alice.save_text("bob", "reply").await;
+    assert_eq!(receive_message(&bob).await.mailbox, "new");
+    assert!(!alice.list_contacts().unwrap()[0].has_conflict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn attributes_messages_and_moves_that_arrive_in_reverse_order() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let take_fragments = || std::mem::take(&mut network.lock().nodes.fragments);
+    let mut envelopes = Vec::new();
+    for mailbox in ["second", "third"] {
+        bob.save_text("alice", &format!("before {mailbox}")).await;
+        envelopes.push(take_fragments());
+        move_alice(&bob, mailbox).await;
+        envelopes.push(take_fragments());
+    }
+    bob.save_text("alice", "last").await;
+    envelopes.push(take_fragments());
+
+    let events = alice.record_events();
+    for fragments in envelopes.into_iter().rev() {
+        network.lock().nodes.fragments = fragments;
+        alice.run_poll(Full).await;
+    }
+    assert_eq!(list_changes(&events), [Moved, Moved]);
+    let [contact] = alice.list_contacts().unwrap().try_into().unwrap();
+    assert_eq!(contact.link, bob.get_link(Some("third")).unwrap());
+    assert_eq!(alice.list_history(Some("bob")).unwrap().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_immediate_retirement_waits_for_its_notices_and_tells_no_stranger() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let stranger = User::new(&network, 3);
+    stranger.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    stranger.save_text("bob", "flood").await;
+    bob.run_poll(Full).await;
+    bob.create_mailbox("new").unwrap();
+    bob.retire_mailbox("default", Some("new"), Retirement::Immediate).unwrap();
+    let [notice] = bob.list_outbox().unwrap().try_into().unwrap();
+    assert_eq!(notice.contact, "alice");
+
+    // Bob has no token for the notice.
+    sleep(3 * DAY).await;
+    alice.save_text("bob", "to the old mailbox").await;
+    assert_eq!(bob.receive_texts(Full).await, ["to the old mailbox"]);
+    bob.mint_tokens(1);
+    let epoch = bob.retry_outbox(TIMEOUT).await.unwrap()[0].envelopes[0].epoch;
+    sleep(DAY).await;
+    assert_eq!(bob.list_mailboxes().unwrap()[0].last_epoch, Some(epoch));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_survives_a_move_and_the_removal_of_the_contact() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    let events = alice.record_events();
+    alice.block_contact("bob").unwrap();
+    assert!(matches!(alice.send("bob", b"", TIMEOUT).await, Err(ClientError::BlockedContact(_))));
+    move_alice(&bob, "new").await;
+    bob.save_text("alice", "blocked").await;
+    alice.run_poll(Full).await;
+    assert_eq!(events.try_iter().count(), 0);
+
+    alice.unblock_contact("bob").unwrap();
+    bob.save_text("alice", "unblocked").await;
+    assert!(alice.run_poll(Full).await.missing.is_empty());
+    assert_eq!(alice.list_received_texts(), ["unblocked"]);
+
+    alice.block_contact("bob").unwrap();
+    alice.remove_contact("bob").unwrap();
+    bob.save_text("alice", "removed").await;
+    assert!(alice.receive_texts(Full).await.is_empty() && alice.list_contacts().unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn names_match_in_either_normalization_form() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    for [stored, typed] in [["Jose\u{301}", "Jos\u{e9}"], ["Ren\u{e9}", "Rene\u{301}"]] {
+        alice.add_contact(stored, &bob.create_mailbox(stored).unwrap()).unwrap();
+        assert_eq!(alice.list_recipients(typed).unwrap()[0].link, bob.get_link(Some(typed)).unwrap());
+        assert!(matches!(alice.rename_contact("bob", typed), Err(ClientError::DuplicateContact(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_through_the_history_from_the_newest_message() {
+    let (_network, alice, _) = create_mutual_contacts();
+    let ids = [0, 1, 2, 3, 4].map(|byte| alice.enqueue_message("bob", &[byte]).unwrap());
+    for (before, expected_ids) in [(None, &ids[3..]), (Some(ids[3]), &ids[1..3]), (Some(ids[1]), &ids[..1])] {
+        let page = alice.query_history(&HistoryQuery { contact: None, before, limit: Some(2) }).unwrap();
+        assert_eq!(Vec::from_iter(page.iter().map(|message| message.id)), expected_ids);
+    }
+}
