@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::cell::{Congestion, MAX_CELL_LENGTH};
 use crate::datagram::DatagramEndpoint;
+use crate::socket::IsolationKey;
 
 /// What the frames of a link contain. Both ends must name the same protocol and version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -146,6 +147,17 @@ pub trait Network: Send + Sync + 'static {
     /// Waits for `address` to answer, and returns the handshake in which the node must prove the identity `peer`.
     /// Dialing costs no cryptography and no payload bytes, so a caller can dial several nodes and keep one.
     async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake>;
+
+    /// Like [`Self::dial`]. A proxy keeps the connection apart from those with another `key`.
+    async fn dial_isolated(
+        &self,
+        peer: NodeId,
+        address: &str,
+        protocol: LinkProtocol,
+        _key: IsolationKey,
+    ) -> io::Result<Handshake> {
+        self.dial(peer, address, protocol).await
+    }
 
     /// Dials `address` and completes the handshake. The caller applies the timeout.
     async fn connect(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Link> {

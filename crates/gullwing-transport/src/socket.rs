@@ -64,6 +64,10 @@ pub trait DatagramChannel: Send {
     fn confirm_source(&mut self) {}
 }
 
+/// Connections with different keys must not share a circuit of a proxy such as Tor.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct IsolationKey(pub [u8; 32]);
+
 /// A source of byte streams and datagram sockets. Addresses have the form `host:port`.
 ///
 /// A call for a kind of socket that the source lacks fails at once with [`io::ErrorKind::Unsupported`].
@@ -76,6 +80,10 @@ pub trait Sockets: Send + Sync + 'static {
     /// Connects to `address`. The caller applies the timeout.
     async fn connect(&self, _address: &str) -> io::Result<Box<dyn ByteStream>> {
         Err(io::ErrorKind::Unsupported.into())
+    }
+    /// Like [`Self::connect`]. A SOCKS5 proxy gets credentials that are derived from `key`.
+    async fn connect_isolated(&self, address: &str, _key: IsolationKey) -> io::Result<Box<dyn ByteStream>> {
+        self.connect(address).await
     }
     /// Listens on `address`, for a protocol in which the connecting end writes first.
     /// Here and in [`Self::bind_datagrams`], the hosts `0.0.0.0` and `[::]` each mean both address families.
@@ -121,13 +129,20 @@ impl Sockets for SystemSockets {
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>> {
-        configure_stream(match &self.socks5_proxy {
-            None => TcpStream::connect(address).await?,
-            Some(proxy) => Socks5Stream::connect(proxy.as_str(), address)
-                .await
-                .map_err(|error| io::Error::other(format!("SOCKS5 proxy {proxy}: {error}")))?
-                .into_inner(),
-        })
+        match &self.socks5_proxy {
+            None => configure_stream(TcpStream::connect(address).await?),
+            Some(proxy) => unwrap_proxy_stream(proxy, Socks5Stream::connect(proxy.as_str(), address).await),
+        }
+    }
+
+    async fn connect_isolated(&self, address: &str, key: IsolationKey) -> io::Result<Box<dyn ByteStream>> {
+        let Some(proxy) = &self.socks5_proxy else { return self.connect(address).await };
+        // The proxy can also select no authentication.
+        let password = hex::encode(&key.0[..16]);
+        unwrap_proxy_stream(
+            proxy,
+            Socks5Stream::connect_with_password(proxy.as_str(), address, "client", &password).await,
+        )
     }
 
     async fn listen(&self, address: &str) -> io::Result<IncomingStreams> {
@@ -194,7 +209,37 @@ async fn bind_tcp(address: &str, create: fn(SocketAddr, Type) -> io::Result<Unbo
     bind.await.map_err(|error: io::Error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }
 
+fn unwrap_proxy_stream(
+    proxy: &str,
+    result: tokio_socks::Result<Socks5Stream<TcpStream>>,
+) -> io::Result<Box<dyn ByteStream>> {
+    configure_stream(result.map_err(|error| io::Error::other(format!("SOCKS5 proxy {proxy}: {error}")))?.into_inner())
+}
+
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn ByteStream>> {
     stream.set_nodelay(true)?;
     Ok(Box::new(stream))
+}
+
+#[cfg(test)]
+mod proxy_tests {
+    use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn sends_the_isolation_key_as_the_socks5_password() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let sockets = SystemSockets { socks5_proxy: Some(listener.local_addr().unwrap().to_string()) };
+        let read_credentials = async {
+            let (mut stream, mut credentials) = (listener.accept().await.unwrap().0, [0; 41]);
+            assert_eq!(stream.read_u32().await.unwrap().to_be_bytes(), [5, 2, 0, 2]);
+            stream.write_all(&[5, 2]).await.unwrap();
+            stream.read_exact(&mut credentials).await.unwrap();
+            credentials
+        };
+        let (_, credentials) =
+            tokio::join!(sockets.connect_isolated("relay.test:1", IsolationKey([0xab; 32])), read_credentials);
+        assert!(credentials.ends_with("ab".repeat(16).as_bytes()));
+    }
 }

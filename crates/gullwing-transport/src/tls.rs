@@ -31,7 +31,7 @@ use crate::datagram::client_handshake::connect_to_guard;
 use crate::datagram::noise::RelayIdentity;
 use crate::dialer::Dialer;
 use crate::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network, VersionMismatch};
-use crate::socket::{ByteStream, Sockets};
+use crate::socket::{ByteStream, IsolationKey, Sockets};
 
 /// Prevents a busy loop while `accept` fails, as it does at the file descriptor limit.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -57,6 +57,30 @@ impl TlsNetwork {
         Self { identity, ..Self::for_client(sockets) }
     }
 
+    fn prepare_handshake(
+        &self,
+        stream: Box<dyn ByteStream>,
+        peer: NodeId,
+        address: &str,
+        protocol: LinkProtocol,
+    ) -> Handshake {
+        let identity = self.identity.as_ref().map(|(key, _)| Arc::clone(key));
+        let stream = LastFlightBuffer::new(stream, identity.is_none());
+        // A client reports the error to its user, and logs no guard's address.
+        let mismatch_log = identity.is_some().then(|| (Arc::clone(&self.mismatch_log), address.to_owned()));
+        let decode_error = move |error| match mismatch_log {
+            _ if !is_mismatch_alert(&error) => refusal::decode_alert(error),
+            Some((log, address)) => log.report_mismatch(&address, protocol),
+            None => VersionMismatch(protocol).into(),
+        };
+        Box::pin(async move {
+            let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol.name()));
+            let mut stream = connector.connect(config::SERVER_NAME.into(), stream).await.map_err(decode_error)?;
+            stream.get_mut().0.finish_handshake();
+            Ok(build_link(Some(peer), stream, protocol.max_response_length(), protocol.max_request_length()))
+        })
+    }
+
     fn get_identity(&self) -> io::Result<(Arc<CertifiedKey>, RelayIdentity)> {
         self.identity.clone().ok_or_else(|| io::Error::other("listening requires an identity"))
     }
@@ -73,21 +97,18 @@ impl Network for TlsNetwork {
             .dialer
             .race_candidates(address, |candidate| async move { self.sockets.connect(&candidate).await })
             .await?;
-        let identity = self.identity.as_ref().map(|(key, _)| Arc::clone(key));
-        let stream = LastFlightBuffer::new(stream, identity.is_none());
-        // A client reports the error to its user, and logs no guard's address.
-        let mismatch_log = identity.is_some().then(|| (Arc::clone(&self.mismatch_log), address.to_owned()));
-        let decode_error = move |error| match mismatch_log {
-            _ if !is_mismatch_alert(&error) => refusal::decode_alert(error),
-            Some((log, address)) => log.report_mismatch(&address, protocol),
-            None => VersionMismatch(protocol).into(),
-        };
-        Ok(Box::pin(async move {
-            let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol.name()));
-            let mut stream = connector.connect(config::SERVER_NAME.into(), stream).await.map_err(decode_error)?;
-            stream.get_mut().0.finish_handshake();
-            Ok(build_link(Some(peer), stream, protocol.max_response_length(), protocol.max_request_length()))
-        }))
+        Ok(self.prepare_handshake(stream, peer, address, protocol))
+    }
+
+    async fn dial_isolated(
+        &self,
+        peer: NodeId,
+        address: &str,
+        protocol: LinkProtocol,
+        key: IsolationKey,
+    ) -> io::Result<Handshake> {
+        let connect = |candidate: String| async move { self.sockets.connect_isolated(&candidate, key).await };
+        Ok(self.prepare_handshake(self.dialer.race_candidates(address, connect).await?, peer, address, protocol))
     }
 
     async fn connect_datagrams(
