@@ -33,7 +33,7 @@ fn uses_the_socks5_proxy_of_init_and_never_connects_directly_or_over_udp() {
 }
 
 #[test]
-fn starts_from_a_directory_file_when_every_bootstrap_address_is_gone() {
+fn starts_from_a_mirror_or_a_directory_file_when_every_bootstrap_address_is_gone() {
     let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
     let relays = network.list_ids(Role::Relay);
     network.kill_nodes(&relays);
@@ -49,6 +49,11 @@ fn starts_from_a_directory_file_when_every_bootstrap_address_is_gone() {
         view.directory().relays.iter().all(|relay| relay.is_active() && addresses.contains(&relay.node.address))
     });
     wait_until("the relays are healthy", || network.nodes.iter().all(|node| node.check_health().is_ok()));
+    let (carol, dave) = (network.create_client("carol"), network.create_client_with_options("dave", &[]));
+    carol.add_contact(&dave);
+    carol.send_text("dave", "through a mirror");
+    assert_eq!(dave.receive_texts(), ["through a mirror"]);
+    network.kill_nodes(&network.list_ids(Role::Validator));
     assert_error(&bob.get_output(&["receive", "--timeout", "5"]), "no relay answered");
 
     assert_error(&alice.get_output(&["directory", "import", &network_file]), "rejected");
