@@ -14,3 +14,4 @@ pub mod memory_disk;
 pub mod monitoring;
 pub mod ports;
 pub mod round_trip;
+pub mod store;

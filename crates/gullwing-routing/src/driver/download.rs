@@ -1,0 +1,76 @@
+//! The download of a directory update from one guard.
+
+use std::time::Duration;
+
+use futures::stream;
+use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::time::Timestamp;
+use gullwing_transport::directory_download::download_update;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::shared::Shared;
+use crate::error::RoutingError;
+use crate::guard_link::{GuardStatus, LinkId};
+use crate::timers::Timers;
+
+/// The chunks of two requests.
+const CHUNK_QUEUE_CAPACITY: usize = 128;
+/// The timeout grows by the age of the client's directory divided by this. A week of changes can take 20 minutes on a
+/// slow link.
+const DOWNLOAD_AGE_DIVISOR: u32 = 256;
+/// A request names the start of a period of this many directory intervals. The exact timestamp would tell the guard
+/// which earlier connection belonged to the same client.
+const ROUNDING_INTERVAL_COUNT: u64 = 16;
+
+impl Shared {
+    /// Downloads, verifies and installs the directory that `status` announces, if it is newer.
+    pub async fn update_directory(&self, status: GuardStatus) -> Result<(), RoutingError> {
+        if status.directory_version <= self.get_directory().version() {
+            return Ok(());
+        }
+        let _download_guard = self.download_lock.lock().await;
+        let base = self.get_directory();
+        if status.directory_version <= base.version() {
+            return Ok(());
+        }
+        let (sender, mut receiver) = mpsc::channel(CHUNK_QUEUE_CAPACITY);
+        self.update_state(|state| state.download = Some((status.link_id, sender.downgrade())));
+        let send_request = |cell| {
+            self.update_context(|context| {
+                let link = context.links.get_link_mut(status.link_id)?;
+                link.send_cell(cell, context.now);
+                Some(link.get_probe_timeout() + Timers::CHUNK_TIMEOUT)
+            })
+        };
+        let chunks = stream::poll_fn(|context| receiver.poll_recv(context));
+        let download = download_update(self.round_base_time(&base), send_request, chunks);
+        let result = timeout(get_download_timeout(&base, self.clock.now()), download).await;
+        self.update_state(|state| state.download = None);
+        let result = result.map_err(|_| self.reject_guard(status.link_id, RoutingError::Timeout))?;
+        let (version, update) = result.map_err(|_| RoutingError::Timeout)?;
+        let directory = self.directory_cache.apply_update(&base, version, &update);
+        let directory = directory.map_err(|error| self.reject_guard(status.link_id, error.into()))?;
+        Ok(self.install_directory(directory, Some(update))?)
+    }
+
+    /// Closes the link of a guard that served an invalid or endless update, and returns `error`.
+    fn reject_guard(&self, link_id: LinkId, error: RoutingError) -> RoutingError {
+        self.update_context(|context| {
+            context.links.fail_link(link_id, context.now);
+            context.has_changed = true;
+        });
+        error
+    }
+
+    /// Returns the `since` of a request for the changes after `base`.
+    pub fn round_base_time(&self, base: &DirectoryView) -> Timestamp {
+        let period_ms = base.parameters().directory_interval_ms * ROUNDING_INTERVAL_COUNT;
+        Timestamp(base.timestamp().0 / period_ms * period_ms).max(self.directory_cache.genesis().directory.timestamp)
+    }
+}
+
+/// Returns the time allowed for the whole update from `base`.
+pub(crate) fn get_download_timeout(base: &DirectoryView, device_time: Timestamp) -> Duration {
+    Timers::DOWNLOAD_TIMEOUT + device_time.saturating_duration_since(base.timestamp()) / DOWNLOAD_AGE_DIVISOR
+}

@@ -1,0 +1,64 @@
+//! The task that moves the cells of one guard link.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_transport::link::{Link, write_frames};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::connection::{Dialer, read_cell};
+use super::shared::Shared;
+use crate::guard_link::LinkPlan;
+use crate::timers::Timers;
+
+pub(super) async fn run_link(shared: Arc<Shared>, plan: LinkPlan, node: NodeDescriptor, frames: mpsc::Receiver<Bytes>) {
+    // A guard is recorded before it sees the client, so that a crash cannot reset the growth limit.
+    save_changes(&shared);
+    let result = transfer_cells(&shared, plan, &node, frames).await.map_err(io::Error::downcast);
+    shared.update_context(|context| {
+        match result {
+            Err(Ok(congestion)) => context.handle_refused_connection(&plan, congestion),
+            Err(Err(error)) => tracing::debug!(kind = %error.kind(), "a guard link failed"),
+            Ok(()) => {}
+        }
+        context.links.handle_close(plan.id, context.now);
+        context.has_changed = true;
+    });
+}
+
+async fn transfer_cells(
+    shared: &Shared,
+    plan: LinkPlan,
+    node: &NodeDescriptor,
+    frames: mpsc::Receiver<Bytes>,
+) -> io::Result<()> {
+    // An open link does not keep the memory of this future.
+    let open_link = Box::pin(timeout(Timers::LINK_TIMEOUT, Dialer { shared, plan, node }.open_link()));
+    let Link { sink, mut stream, .. } = open_link.await??;
+    save_changes(shared);
+    let read_cells = async {
+        loop {
+            let cell = read_cell(&mut stream).await?;
+            shared.update_state(|state| state.handle_cell(plan.id, cell, state.context.get_clock_reading()));
+        }
+    };
+    tokio::select! {
+        biased;
+        result = write_frames(frames, sink) => result,
+        result = read_cells => result,
+    }
+}
+
+/// Stores the guard samples and what is known about the device's network, if they have changed. Both rarely do.
+fn save_changes(shared: &Shared) {
+    let (samples, profile) =
+        shared.update_context(|context| (context.samples.take_modified(), context.links.transports.take_modified()));
+    let results =
+        [samples.map(|samples| samples.save(&*shared.store)), profile.map(|profile| profile.save(&*shared.store))];
+    for error in results.into_iter().flatten().filter_map(Result::err) {
+        tracing::warn!(%error, "the routing state was not saved");
+    }
+}

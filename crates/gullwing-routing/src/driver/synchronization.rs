@@ -1,0 +1,68 @@
+//! Directory updates and clock correction through guards. No request waits for either.
+
+use futures::future::join_all;
+use gullwing_protocol::directory::OperatorClass;
+
+use super::shared::Shared;
+use crate::context::Context;
+use crate::error::RoutingError;
+use crate::guard_link::GuardStatus;
+use crate::guard_set::GuardSet;
+
+impl Shared {
+    /// Asks a guard of `class` for its status, and several if that leaves the clock or the directory in doubt.
+    pub async fn synchronize_in_class(&self, class: OperatorClass) -> Result<(), RoutingError> {
+        let status = self.query_status(class).await;
+        if matches!(status, Err(RoutingError::Overloaded)) {
+            return Err(RoutingError::Overloaded);
+        }
+        if let Ok(status) = status
+            && self.read_context(|context| context.agrees_with_clock(&status))
+            && self.update_directory(status).await.is_ok()
+            && self.update_context(|context| !context.is_directory_stale() || context.is_clock_confirmed(&status))
+        {
+            return Ok(());
+        }
+        self.compare_guards().await
+    }
+
+    pub async fn wait_for_synchronization(&self) {
+        let is_running = |context: &Context| context.synchronization_task.is_some() || context.recovery_task.is_some();
+        loop {
+            let change = self.changes.notified();
+            if !self.read_context(is_running) {
+                return;
+            }
+            change.await;
+        }
+    }
+
+    /// Returns a new status from the first working guard of `class`.
+    async fn query_status(&self, class: OperatorClass) -> Result<GuardStatus, RoutingError> {
+        self.wait_for_status(GuardSet::new(class, self.read_context(|context| context.guard_half)), 1, |_, _| true)
+            .await
+    }
+
+    /// Sets the clock to the median of one guard per class, which have distinct operators, and takes the newest
+    /// directory that one of them serves. The current epoch's storage is left out, because a request follows.
+    pub(super) async fn compare_guards(&self) -> Result<(), RoutingError> {
+        let storage_phase = self.update_context(|context| context.get_epoch().phase());
+        let classes = OperatorClass::ALL.into_iter().filter(|class| class.phase != storage_phase);
+        let queries = classes.map(|class| self.query_status(class));
+        let statuses: Vec<GuardStatus> = join_all(queries).await.into_iter().flatten().collect();
+        if let Some(offset) = self.update_context(|context| context.correct_clock(&statuses)) {
+            offset.save(&*self.store)?;
+        }
+        let mut result = Err(RoutingError::NoGuard);
+        for &status in &statuses {
+            result = result.or(self.update_directory(status).await);
+        }
+        self.update_context(|context| {
+            // The only guard that responds may be withholding newer versions.
+            if (statuses.len() < 2 || result.is_err()) && context.is_directory_stale() {
+                context.start_recovery();
+            }
+        });
+        result
+    }
+}

@@ -1,0 +1,123 @@
+//! A set of requests on one circuit.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::request::{ChannelBinding, Request};
+use gullwing_transport::cell::Destination;
+use tokio::time::{Sleep, sleep_until};
+
+use crate::circuit_id::CircuitId;
+use crate::context::Context;
+use crate::driver::SharedOwner;
+use crate::overlap::Overlap;
+use crate::path::{ExchangeId, RequestId};
+use crate::refusals::Priority;
+use crate::request::Event;
+use crate::request_table::{RequestTable, Step};
+use crate::silent_hops::Hop;
+
+/// Delivers requests on one circuit despite lost, repeated and reordered cells and failed guards and middles.
+///
+/// It sends only within [`Self::next_event`] and [`Self::wait_for_push`]. Dropping it cancels its requests.
+pub struct Exchange {
+    shared: Arc<SharedOwner>,
+    id: ExchangeId,
+    circuit_id: CircuitId,
+}
+
+impl Exchange {
+    pub(crate) fn new(shared: Arc<SharedOwner>, circuit_id: CircuitId) -> Self {
+        Self { id: shared.update_state(|state| state.open_exchange(circuit_id)), shared, circuit_id }
+    }
+
+    fn update_requests<T>(&self, handle_event: impl FnOnce(&mut RequestTable, &mut Context) -> T) -> T {
+        self.shared.update_state(|state| {
+            let (requests, context) = state.get_exchange(self.id);
+            let output = handle_event(requests, context);
+            state.wake_blocked_exchanges(self.id);
+            output
+        })
+    }
+
+    /// Returns this exchange with `priority` instead of the default.
+    pub fn with_priority(self, priority: Priority) -> Self {
+        self.update_requests(|requests, _| requests.priority = priority);
+        self
+    }
+
+    /// Queues a request. `build_request` is called for each attempt, with the binding of that attempt's channel.
+    /// Requests leave in order as the link's window allows, and share cells. One with an [`Overlap`] is delayed at random.
+    pub fn submit(
+        &mut self,
+        destination: Destination,
+        build_request: impl Fn(ChannelBinding) -> Request + Send + Sync + 'static,
+    ) -> RequestId {
+        self.update_requests(|requests, context| requests.submit_request(destination, Box::new(build_request), context))
+    }
+
+    /// Stops a request or subscription. No further event names it.
+    pub fn cancel(&mut self, request_id: RequestId) {
+        self.update_requests(|requests, context| requests.cancel_request(request_id, context));
+    }
+
+    /// Returns the most harmful role in which the operator of `relay` knows this client.
+    pub fn get_overlap(&self, relay: RelayIndex) -> Option<Overlap> {
+        self.shared.update_context(|context| context.get_overlap(self.circuit_id.key, relay))
+    }
+
+    /// Returns whether `relay` was recently late or unreachable on this circuit.
+    pub fn is_silent(&self, relay: RelayIndex) -> bool {
+        let hop = Hop::Destination(Destination::Relay(relay));
+        self.shared.update_context(|context| context.circuits[self.circuit_id].silent_hops.contains(hop, context.now))
+    }
+
+    /// Returns those of `relays` that the connected guard reports as silent. The guard may be lying.
+    pub fn list_reported_relays(&self, relays: &[RelayIndex]) -> Vec<RelayIndex> {
+        self.shared.update_context(|context| {
+            let guards = context.samples.get_guards(&context.directory, self.circuit_id.guard_set);
+            let link = context.links.find_responsive_link(&guards, context.now);
+            relays.iter().copied().filter(|relay| link.is_some_and(|link| link.silent_relays.contains(relay))).collect()
+        })
+    }
+
+    /// Returns the next event, or `None` if no request is outstanding. Cancel-safe.
+    pub async fn next_event(&mut self) -> Option<Event> {
+        self.wait_for_event(false).await
+    }
+
+    /// Like [`Self::next_event`], but also waits while subscriptions exist. Returns `None` once no request is
+    /// outstanding and there is no subscription, or the link of one was lost. Cancel-safe.
+    pub async fn wait_for_push(&mut self) -> Option<Event> {
+        self.wait_for_event(true).await
+    }
+
+    async fn wait_for_event(&mut self, waits_for_pushes: bool) -> Option<Event> {
+        let mut timer = pin!(None::<Sleep>);
+        poll_fn(|task_context| {
+            let step = self.update_requests(|requests, context| {
+                let step = requests.poll(waits_for_pushes, context);
+                requests.waker = matches!(step, Step::Wait(_)).then(|| task_context.waker().clone());
+                step
+            });
+            match step {
+                Step::Return(event) => return Poll::Ready(event),
+                Step::Wait(time) => timer.set(time.map(sleep_until)),
+            }
+            if timer.as_mut().as_pin_mut().is_some_and(|timer| timer.poll(task_context).is_ready()) {
+                task_context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        self.shared.update_state(|state| state.close_exchange(self.id));
+    }
+}

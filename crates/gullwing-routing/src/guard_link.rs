@@ -1,0 +1,243 @@
+//! One link to a guard: its liveness, round-trip time and progress.
+//!
+//! A link delivers cells in order, in each direction. A response or the status that a probe requests therefore
+//! *confirms* every earlier cell, and follows everything that the guard had received for the client by then.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_transport::cell::{Cell, MAX_CELL_LENGTH, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::link::LossMonitor;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use crate::clock::{ClockReading, ClockSample};
+use crate::guard_set::GuardSet;
+use crate::task_handle::TaskHandle;
+use crate::timers::{RoundTripEstimator, Timers};
+use crate::transport::Transport;
+use crate::window::Window;
+
+/// A handshake waits for a busy device's CPU about four times. The rest is a margin.
+const SCHEDULING_DELAY_FACTOR: u32 = 16;
+/// A request and its response wait in five relay queues. The rest is a margin, since a guard reports a median.
+const QUEUEING_DELAY_FACTOR: u32 = 16;
+
+/// Identifies one connection. Never reused by a router.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LinkId(pub u64);
+
+/// The position of a cell among those sent on its link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CellPosition {
+    pub index: u64,
+    pub sent_at: Instant,
+}
+
+/// A guard's greeting, or its response to a probe.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct GuardStatus {
+    pub link_id: LinkId,
+    pub received_at: ClockReading,
+    pub clock_sample: ClockSample,
+    pub directory_version: u64,
+}
+
+/// How a link is opened.
+#[derive(Clone, Copy)]
+pub(crate) struct LinkPlan {
+    pub id: LinkId,
+    pub guard: RelayIndex,
+    pub set: GuardSet,
+    pub transport: Transport,
+    /// Whether a guard of `set` had just refused the client.
+    pub follows_refusal: bool,
+    /// Whether the hello's repetition and the fallback to TCP wait longer, to spare a guard that may be overloaded.
+    pub has_backoff: bool,
+}
+
+/// A connection to a guard, from the moment it is dialed. Dropping it closes the connection.
+pub(crate) struct GuardLink {
+    pub id: LinkId,
+    pub guard: RelayIndex,
+    pub set: GuardSet,
+    /// The transports that are tried, and once the link is open, the one that it uses.
+    pub transport: Transport,
+    pub follows_refusal: bool,
+    pub started_at: Instant,
+    pub handshake_started_at: Option<Instant>,
+    pub opened_at: Option<Instant>,
+    /// When its task first ran.
+    pub scheduled_at: Option<Instant>,
+    /// Whether the guard's host has refused the hello, so that the guard is probably down.
+    pub has_failed_hello: bool,
+    /// Whether guard selection has returned this link.
+    pub is_selected: bool,
+    /// When the guard last refused to admit the client.
+    pub refused_at: Option<Instant>,
+    pub status: Option<GuardStatus>,
+    /// The relays that the guard's last status reported as silent. They affect only paths through this guard.
+    pub silent_relays: Vec<RelayIndex>,
+    pub round_trip: RoundTripEstimator,
+    pub window: Window,
+    /// `None` over TCP.
+    pub loss: Option<LossMonitor>,
+    pub last_received_at: Instant,
+    /// When a request last got a new response.
+    pub last_progress_at: Instant,
+    /// The last cell that is confirmed.
+    pub confirmed_position: Option<CellPosition>,
+    sent_cell_count: u64,
+    /// The extension of this link's timers for the queueing delay in the guard's last status.
+    queueing_allowance: Duration,
+    /// The first probe without a status.
+    probe_position: Option<CellPosition>,
+    /// When the first probe after the last received cell was sent.
+    probed_at: Option<Instant>,
+    queue: mpsc::Sender<Bytes>,
+    _task: TaskHandle,
+}
+
+impl GuardLink {
+    pub fn new(plan: LinkPlan, queue: mpsc::Sender<Bytes>, task: TaskHandle, now: Instant) -> Self {
+        Self {
+            id: plan.id,
+            guard: plan.guard,
+            set: plan.set,
+            transport: plan.transport,
+            follows_refusal: plan.follows_refusal,
+            started_at: now,
+            handshake_started_at: None,
+            opened_at: None,
+            scheduled_at: None,
+            has_failed_hello: false,
+            is_selected: false,
+            refused_at: None,
+            status: None,
+            silent_relays: Vec::new(),
+            round_trip: RoundTripEstimator::new(Timers::LINK_ROUND_TRIP),
+            window: Window::new(Timers::LINK_ROUND_TRIP),
+            loss: None,
+            last_received_at: now,
+            last_progress_at: now,
+            confirmed_position: None,
+            sent_cell_count: 0,
+            queueing_allowance: Duration::ZERO,
+            probe_position: None,
+            probed_at: None,
+            queue,
+            _task: task,
+        }
+    }
+
+    pub fn send_cell(&mut self, cell: Cell, now: Instant) -> CellPosition {
+        // A full or closed queue is equivalent to a lost cell.
+        let _ = self.queue.try_send(cell.into_frame());
+        self.sent_cell_count += 1;
+        CellPosition { index: self.sent_cell_count, sent_at: now }
+    }
+
+    /// Asks the guard for its status, unless that of an earlier probe may still be on its way.
+    pub fn send_probe(&mut self, now: Instant) {
+        let get_repeat_time = |probe: CellPosition| probe.sent_at.max(self.last_received_at) + self.get_probe_timeout();
+        if self.probe_position.is_none_or(|probe| now >= get_repeat_time(probe)) {
+            let position = self.send_cell(Cell::StatusRequest, now);
+            self.probe_position.get_or_insert(position);
+            self.probed_at.get_or_insert(now);
+        }
+    }
+
+    /// Returns the last status, or sends a probe if it was discarded.
+    pub fn get_or_request_status(&mut self, now: Instant) -> Option<GuardStatus> {
+        if self.status.is_none() {
+            self.send_probe(now);
+        }
+        self.status
+    }
+
+    /// Returns for how long the link can be silent after a probe.
+    pub fn get_probe_timeout(&self) -> Duration {
+        self.round_trip.get_timeout() + self.queueing_allowance + self.get_max_cell_gap()
+    }
+
+    /// Returns when the guard becomes unresponsive, if nothing has arrived since a probe.
+    pub fn get_probe_deadline(&self) -> Option<Instant> {
+        Some(self.probed_at? + self.get_probe_timeout())
+    }
+
+    pub fn is_responsive(&self, now: Instant) -> bool {
+        self.opened_at.is_some() && self.get_probe_deadline().is_none_or(|deadline| now < deadline)
+    }
+
+    /// Returns whether a cell at `time` is certain to be covered by the admission of the handshake.
+    pub fn is_admitted(&self, time: Instant) -> bool {
+        self.opened_at.is_some_and(|opened_at| time < opened_at + SESSION_IDLE_TIMEOUT)
+    }
+
+    /// Returns this link's share of a request's timeout.
+    pub fn get_request_timeout(&self) -> Duration {
+        self.round_trip.smoothed() + self.queueing_allowance + self.get_jitter_allowance()
+    }
+
+    pub fn get_jitter_allowance(&self) -> Duration {
+        Timers::get_jitter_allowance(self.round_trip.smoothed())
+    }
+
+    /// Returns the longest expected time between two cells of a full queue.
+    pub fn get_max_cell_gap(&self) -> Duration {
+        self.window.get_transfer_time(MAX_CELL_LENGTH) + self.get_jitter_allowance()
+    }
+
+    /// Returns whether the link is connecting, and the next guard should wait for it.
+    pub fn is_awaited(&self) -> bool {
+        self.opened_at.is_none() && (!self.has_failed_hello || self.handshake_started_at.is_some())
+    }
+
+    /// Returns the extension of the handshake timers for the time that the link's task waited for the CPU. On a busy
+    /// device, a second connection would only add to the delay.
+    pub fn get_scheduling_allowance(&self, now: Instant) -> Duration {
+        ((self.scheduled_at.unwrap_or(now) - self.started_at) * SCHEDULING_DELAY_FACTOR)
+            .min(Timers::MAX_SCHEDULING_ALLOWANCE)
+    }
+
+    /// Returns whether the link is connecting, and began with a hello alone.
+    pub fn has_unanswered_hello(&self) -> bool {
+        self.opened_at.is_none() && self.transport == Transport::Datagrams
+    }
+
+    pub fn record_handshake(&mut self, round_trip_time: Duration, loss: Option<LossMonitor>) {
+        self.round_trip.add_sample(round_trip_time);
+        self.transport = Transport::Tcp;
+        if loss.is_some() {
+            (self.transport, self.handshake_started_at) = (Transport::Datagrams, Some(self.started_at));
+        }
+        (self.window, self.loss) = (Window::new(round_trip_time), loss);
+    }
+
+    pub fn record_arrival(&mut self, now: Instant) {
+        (self.last_received_at, self.probed_at) = (now, None);
+    }
+
+    /// Records a [`Cell::Status`], and returns it if the handshake or a probe has requested it.
+    pub fn record_status(&mut self, cell: Cell, received_at: ClockReading) -> Option<GuardStatus> {
+        let Cell::Status { time, directory_version, queueing_delay_ms, silent_relays } = cell else { return None };
+        self.silent_relays = silent_relays.iter().collect();
+        let queueing_delay = Duration::from_millis(queueing_delay_ms.into());
+        self.queueing_allowance = Timers::MAX_QUEUEING_ALLOWANCE.min(queueing_delay * QUEUEING_DELAY_FACTOR);
+        let requested_at = if self.opened_at.is_some() {
+            let probe = self.probe_position.take()?;
+            self.confirmed_position = self.confirmed_position.max(Some(probe));
+            // A status that was queued behind responses does not measure the round trip.
+            if self.last_progress_at <= probe.sent_at {
+                self.round_trip.add_sample(received_at.instant - probe.sent_at);
+            }
+            probe.sent_at
+        } else {
+            self.handshake_started_at?
+        };
+        let clock_sample = ClockSample::new(time, received_at.device_time, received_at.instant - requested_at);
+        self.status = Some(GuardStatus { link_id: self.id, received_at, clock_sample, directory_version });
+        self.status
+    }
+}

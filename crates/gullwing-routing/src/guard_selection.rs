@@ -1,0 +1,243 @@
+//! The choice of the first working guard of a sample, with hedged connections.
+
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_transport::cell::Congestion;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use crate::context::{Context, Task};
+use crate::guard_link::{CellPosition, GuardLink, LinkId, LinkPlan};
+use crate::guard_set::GuardSet;
+use crate::link_table::{MAX_HELLO_COUNT, OVERLOAD_BACKOFF_FACTOR};
+use crate::overlap::Contact;
+use crate::refusals::{Priority, RefusalRecord};
+use crate::sample::{PRIMARY_GUARD_COUNT, SAMPLE_LENGTH};
+use crate::timers::Timers;
+
+/// The multiple of the step timeout for a background operation's TCP handshake.
+const BACKGROUND_BACKOFF_FACTOR: u32 = 2;
+const MAX_BACKOFF_FACTOR: u32 = 8;
+/// More cells than the window allows.
+const QUEUE_CAPACITY: usize = 8192;
+
+/// One operation's need for a guard link.
+pub(crate) struct LinkQuery<'a> {
+    pub set: GuardSet,
+    pub priority: Priority,
+    /// The start of the operation. A guard is not retried if a connection that started since then has failed.
+    pub started_at: Instant,
+    /// The number of guards to dial without waiting for the hedge timer.
+    pub parallel_count: usize,
+    /// Guards that accept connections but did not forward the operation's cells.
+    pub excluded_guards: &'a [RelayIndex],
+}
+
+/// The result of a [`LinkQuery`].
+pub(crate) enum LinkSelection {
+    /// The link is open and responsive.
+    Ready(LinkId),
+    /// Repeat the query at this time, or when a link changes.
+    Waiting(Instant),
+    /// Every guard has failed, and the sample cannot grow yet, or the query has timed out.
+    Unavailable,
+    /// The backoff after a refusal outlasts the query.
+    Refused,
+}
+
+impl Context {
+    /// Returns the link to the most preferred responsive guard, or starts the connections that are due.
+    pub fn select_link(&mut self, query: &LinkQuery) -> LinkSelection {
+        let (now, deadline) = (self.now, query.started_at + Timers::LINK_TIMEOUT);
+        // The cause of an overdue probe may be a change of the device's network, so that guard is not marked as failed.
+        self.has_changed |= self
+            .links
+            .close_matching(|link| link.get_probe_deadline().is_some_and(|time| now >= time + Timers::LINK_TIMEOUT));
+        let retry_time = self.refusals.get_record(query.set, now).map(|record| record.get_retry_time(query.priority));
+        let selection = match retry_time.filter(|&time| now < time) {
+            Some(time) if time < deadline => LinkSelection::Waiting(time),
+            Some(_) => LinkSelection::Refused,
+            None => self.advance_connections(query),
+        };
+        let has_failed = match selection {
+            LinkSelection::Ready(_) | LinkSelection::Refused => return selection,
+            LinkSelection::Waiting(_) => now >= query.started_at + Timers::RECOVERY_DELAY,
+            LinkSelection::Unavailable => true,
+        };
+        if has_failed && query.excluded_guards.is_empty() && retry_time.is_none() {
+            self.start_recovery();
+        }
+        match selection {
+            _ if now >= deadline => LinkSelection::Unavailable,
+            LinkSelection::Unavailable if self.recovery_task.is_some() => LinkSelection::Waiting(deadline),
+            _ => selection,
+        }
+    }
+
+    fn advance_connections(&mut self, query: &LinkQuery) -> LinkSelection {
+        let now = self.now;
+        loop {
+            let mut guards = self.samples.get_guards(&self.directory, query.set);
+            for &guard in &guards {
+                if self.links.find_link(guard).is_some_and(|link| !link.is_responsive(now)) {
+                    self.record_contact(guard, Contact::Guard);
+                }
+            }
+            guards.retain(|guard| !query.excluded_guards.contains(guard));
+            self.remove_opposite_half(&mut guards, query);
+            let refusals = self.refusals.get_record(query.set, now);
+            let get_refusal_rank = |guard| refusals.and_then(|record| record.get_rank(guard));
+            let open_link =
+                self.links.find_responsive_link(&guards, now).map(|link| (link.id, get_refusal_rank(link.guard)));
+            if let Some((link_id, None)) = open_link {
+                return self.select_open_link(link_id);
+            }
+            if let Some(hedge_time) = self.get_hedge_time(&guards, query) {
+                return LinkSelection::Waiting(hedge_time);
+            }
+            let can_dial = |&guard: &RelayIndex| {
+                self.links.find_link(guard).is_none() && self.links.get_failure_time(guard) < Some(query.started_at)
+            };
+            let next_guard = guards
+                .iter()
+                .copied()
+                .filter(can_dial)
+                .min_by_key(|&guard| (get_refusal_rank(guard), self.links.has_recent_failure(guard, now)))
+                // A connected guard that has refused the client is asked again only after the others.
+                .filter(|&guard| open_link.is_none_or(|(_, rank)| get_refusal_rank(guard) < rank));
+            let can_grow = refusals.is_none_or(RefusalRecord::allows_sample_growth);
+            if let Some(guard) = next_guard {
+                self.start_link(guard, query);
+            } else if !(can_grow && self.samples.try_grow_guards(query.set, self.device_time)) {
+                return match open_link {
+                    Some((link_id, _)) => self.select_open_link(link_id),
+                    None if guards.iter().all(|&guard| self.links.find_link(guard).is_none()) => {
+                        LinkSelection::Unavailable
+                    }
+                    None => LinkSelection::Waiting(now + self.links.transports.get_step_timeout()),
+                };
+            }
+        }
+    }
+
+    fn start_link(&mut self, guard: RelayIndex, &LinkQuery { set, priority, .. }: &LinkQuery) {
+        let node = self.directory.get_relay(guard).expect("a sample contains only listed relays").node.clone();
+        let follows_refusal = self.refusals.get_record(set, self.now).is_some();
+        let plan = self.links.plan_link(guard, set, priority, follows_refusal, self.now);
+        let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
+        let task = self.start_task(Task::RunLink(plan, node, frames));
+        self.links.insert_link(GuardLink::new(plan, queue, task, self.now));
+    }
+
+    fn select_open_link(&mut self, link_id: LinkId) -> LinkSelection {
+        if let Some(link) = self.links.get_link_mut(link_id) {
+            link.is_selected = true;
+            self.contacts.record_contact(&self.directory, link.guard, Contact::Guard, self.now);
+        }
+        LinkSelection::Ready(link_id)
+    }
+
+    /// Removes the guards of the opposite half while a preferred guard may work, even if one of them is connected.
+    fn remove_opposite_half(&self, guards: &mut Vec<RelayIndex>, query: &LinkQuery) {
+        let preferred_count = guards.iter().take_while(|&&guard| query.set.contains(&self.directory, guard)).count();
+        let refusals = self.refusals.get_record(query.set, self.now);
+        let may_be_usable = |&guard: &RelayIndex| match self.links.find_link(guard) {
+            Some(link) => link.is_responsive(self.now),
+            None if refusals.is_some_and(|record| record.is_persistent(guard)) => false,
+            None => !self.links.has_recent_failure(guard, self.now),
+        };
+        let preferred_guards = &guards[..preferred_count];
+        if preferred_guards.iter().any(may_be_usable) || self.get_hedge_time(preferred_guards, query).is_some() {
+            guards.truncate(preferred_count);
+        }
+    }
+
+    /// Returns when the connections in progress to `guards` are late, or `None` if another should start now.
+    ///
+    /// Unanswered handshakes indicate overload, to which another would add, so each multiplies the timeout. The first
+    /// few are exempt, unless a guard has just refused the client.
+    fn get_hedge_time(&self, guards: &[RelayIndex], query: &LinkQuery) -> Option<Instant> {
+        let parallel_count =
+            if self.refusals.get_record(query.set, self.now).is_some() { 1 } else { query.parallel_count };
+        let links =
+            || guards.iter().filter_map(|&guard| self.links.find_link(guard)).filter(|link| link.opened_at.is_none());
+        let get_step_time = |link: &GuardLink| {
+            link.handshake_started_at.unwrap_or(link.started_at) + link.get_scheduling_allowance(self.now)
+        };
+        let awaited_links = || links().filter(|link| link.is_awaited());
+        let latest_step_time = awaited_links().map(get_step_time).max()?;
+        let is_handshaking = |link: &GuardLink| link.handshake_started_at.is_some();
+        if links().count() < parallel_count && !links().any(is_handshaking) {
+            return None;
+        }
+        let follows_refusal = links().any(|link| link.follows_refusal);
+        let counts_hellos = follows_refusal || query.priority == Priority::Background;
+        let unanswered_count =
+            links().filter(|link| is_handshaking(link) || (counts_hellos && link.has_unanswered_hello())).count();
+        let (exempt_count, min_factor) = match query.priority {
+            _ if links().all(GuardLink::has_unanswered_hello) => (MAX_HELLO_COUNT - 1, 1),
+            Priority::Background if unanswered_count > 0 => (parallel_count, BACKGROUND_BACKOFF_FACTOR),
+            _ => (parallel_count, 1),
+        };
+        let exponent = unanswered_count.saturating_sub(if follows_refusal { 0 } else { exempt_count });
+        let factor = OVERLOAD_BACKOFF_FACTOR.saturating_pow(exponent as u32).clamp(min_factor, MAX_BACKOFF_FACTOR);
+        let mut hedge_time = latest_step_time + self.links.transports.get_step_timeout() * factor;
+        if awaited_links().count() >= PRIMARY_GUARD_COUNT && !self.links.transports.is_round_trip_current(self.now) {
+            hedge_time = hedge_time.max(links().map(|link| link.started_at).min()? + Timers::PRIMARY_GUARD_PERIOD);
+        }
+        (self.now < hedge_time).then_some(hedge_time)
+    }
+
+    /// Returns the guards that precede that of `plan` in its sample, and those that follow it.
+    pub fn split_sample(&mut self, plan: &LinkPlan) -> (Vec<RelayIndex>, Vec<RelayIndex>) {
+        let mut guards = self.samples.get_guards(&self.directory, plan.set).into_iter();
+        let preferred = guards.by_ref().take_while(|&guard| guard != plan.guard).collect();
+        // A link to the opposite half must not be cancelled, because it may belong to a concurrent send.
+        (preferred, guards.filter(|&guard| plan.set.contains(&self.directory, guard)).collect())
+    }
+
+    /// Returns whether a guard that is preferred to that of `plan` is still connecting.
+    pub fn has_preferred_link(&mut self, plan: &LinkPlan) -> bool {
+        self.split_sample(plan).0.into_iter().filter_map(|guard| self.links.find_link(guard)).any(GuardLink::is_awaited)
+    }
+
+    pub fn handle_open(&mut self, plan: &LinkPlan) {
+        let (preferred, less_preferred) = self.split_sample(plan);
+        self.links.handle_open(plan.id, &less_preferred, self.now);
+        self.refusals.clear_record(plan.set);
+        if preferred.len() < SAMPLE_LENGTH {
+            self.samples.reset_guard_growth(plan.set);
+        }
+        self.has_changed = true;
+    }
+
+    /// Removes the link without blaming its guard, and backs off unless another guard has admitted the client.
+    pub fn handle_refused_connection(&mut self, plan: &LinkPlan, congestion: Congestion) {
+        self.links.close_matching(|link| link.id == plan.id);
+        self.links.transports.record_refusal(plan.guard);
+        let guards = self.samples.get_guards(&self.directory, plan.set);
+        if !guards.iter().filter_map(|&guard| self.links.find_link(guard)).any(|link| link.is_admitted(self.now)) {
+            self.refusals.record_refusal(plan.set, plan.guard, congestion, &mut self.rng, self.now);
+        }
+    }
+
+    /// Backs off, and ranks the guard after the others. The refusals of cells that were sent together count once.
+    pub fn handle_refused_cell(
+        &mut self,
+        set: GuardSet,
+        link_id: LinkId,
+        position: CellPosition,
+        congestion: Congestion,
+    ) {
+        if let Some(link) = self.links.get_link_mut(link_id).filter(|link| link.refused_at < Some(position.sent_at)) {
+            link.refused_at = Some(self.now);
+            self.refusals.record_refusal(set, link.guard, congestion, &mut self.rng, self.now);
+        }
+    }
+
+    /// Ends the backoff after a response to the cell at `position`, and closes the other links that have refused.
+    pub fn handle_admission(&mut self, set: GuardSet, link_id: LinkId, position: CellPosition) {
+        self.refusals.record_admission(set, position.sent_at);
+        self.has_changed |=
+            self.links.close_matching(|link| link.set == set && link.refused_at.is_some() && link.id != link_id);
+    }
+}

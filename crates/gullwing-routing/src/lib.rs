@@ -1,0 +1,62 @@
+//! The client's side of the onion transport: guards, circuits, the directory and the corrected clock.
+//!
+//! A [`Router`] opens [`Exchange`]s, which deliver requests on a circuit and fail over between guards and middles. The
+//! crate knows requests and responses, and nothing of messages or contacts. `docs/routing.md` defines its terms.
+//!
+//! Each layer uses only those above it in this table:
+//!
+//! | Modules | Job |
+//! | --- | --- |
+//! | `timers`, `sample`, `overlap`, `refusals`, `window`, `guard_link`, `link_table`, `circuit` | The parts of the state |
+//! | `context`, `guard_selection` | What all exchanges share, and the choice of a guard |
+//! | `request`, `retry`, `request_table`, `state` | Requests, and the retry policy |
+//! | `driver`, `router`, `exchange` | The lock, tasks, sleeps and network |
+//!
+//! All but the last layer are synchronous: they take an event and the time, and queue cells, events and tasks.
+
+mod circuit;
+mod circuit_id;
+mod clock;
+mod context;
+mod dial_budget;
+mod directory;
+mod driver;
+mod error;
+mod exchange;
+mod guard_link;
+mod guard_selection;
+mod guard_set;
+mod link_table;
+mod options;
+mod overlap;
+mod path;
+mod refusals;
+mod request;
+mod request_table;
+mod retry;
+mod roles;
+mod router;
+mod sample;
+mod silent_hops;
+mod state;
+mod task_handle;
+mod timers;
+mod transport;
+mod window;
+
+pub use gullwing_runtime::backoff::Backoff;
+
+pub use self::circuit_id::CircuitKey;
+pub use self::directory::DirectoryCache;
+pub use self::error::RoutingError;
+pub use self::exchange::Exchange;
+pub use self::guard_set::GuardSet;
+pub use self::options::RoutingOptions;
+pub use self::overlap::Overlap;
+pub use self::path::RequestId;
+pub use self::refusals::Priority;
+pub use self::request::{Event, EventKind};
+pub use self::router::{Environment, PushRequirement, Router};
+
+/// The tables that a backup includes. The clock offset is excluded, because it belongs to the device.
+pub const BACKUP_TABLES: &[&str] = &[sample::SAMPLES.name(), directory::SNAPSHOT.name(), directory::UPDATES.name()];

@@ -1,0 +1,193 @@
+//! One request, with its attempts and their responses.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gullwing_protocol::compact::TokenPrefix;
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::request::{ChannelBinding, FragmentForm, Request, Response, ServedFragment};
+use gullwing_transport::cell::{Destination, MAX_CELL_LENGTH};
+use tokio::time::Instant;
+
+use crate::error::RoutingError;
+use crate::guard_link::{CellPosition, LinkId};
+use crate::path::{AttemptId, RequestId};
+use crate::window::Reservation;
+
+/// The most fragments accepted for one attempt, which bounds what a dishonest relay can make the client hold.
+const MAX_PAGE_LENGTH: usize = 1024;
+/// The share of a cell that a response without a fragment takes.
+pub(crate) const SHORT_RESPONSE_LENGTH: usize = 100;
+
+pub(crate) type RequestBuilder = Box<dyn Fn(ChannelBinding) -> Request + Send + Sync>;
+
+/// Progress of one request.
+#[derive(Debug)]
+pub struct Event {
+    /// The value that [`crate::Exchange::submit`] returned.
+    pub request_id: RequestId,
+    /// The request's destination.
+    pub destination: Destination,
+    /// What happened.
+    pub kind: EventKind,
+}
+
+/// What happened to a request. Unless it is cancelled, it ends with one `Completed` or one `Failed`.
+#[derive(Debug)]
+pub enum EventKind {
+    /// An unverified fragment of a page, or a push. It may repeat.
+    Fragment(ServedFragment),
+    /// The final response. A [`Response::FetchEnd`] follows all the fragments of its page.
+    Completed(Response),
+    /// The destination is late or unreachable, so the caller should ask another. Retries continue.
+    Late,
+    /// Retries have ended. Always preceded by `Late`.
+    Failed(RoutingError),
+}
+
+/// What routing needs to know about the content of a request.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum RequestKind {
+    /// A put, a token request, or a request that has not been built yet.
+    #[default]
+    Send,
+    Fetch {
+        is_first_page: bool,
+        limit: u16,
+        form: FragmentForm,
+        is_subscription: bool,
+    },
+    Acknowledgement,
+}
+
+impl RequestKind {
+    pub fn new(request: &Request) -> Self {
+        match *request {
+            Request::Put(_) | Request::IssueTokens { .. } => Self::Send,
+            Request::Fetch { start, limit, form, lease_s, .. } => {
+                Self::Fetch { is_first_page: start == TokenPrefix::MIN, limit, form, is_subscription: lease_s > 0 }
+            }
+            _ => Self::Acknowledgement,
+        }
+    }
+
+    /// Returns the share of a cell that one fragment of its page takes.
+    pub fn get_fragment_length(self) -> usize {
+        if matches!(self, Self::Fetch { form: FragmentForm::Compact, .. }) {
+            MAX_CELL_LENGTH / 2
+        } else {
+            MAX_CELL_LENGTH
+        }
+    }
+
+    /// Returns the expected bytes of its fragments. Most first pages are empty, and most later ones are full.
+    pub fn estimate_page_length(self) -> usize {
+        match self {
+            Self::Fetch { is_first_page: false, limit, .. } => usize::from(limit) * self.get_fragment_length(),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum AttemptState {
+    /// Nothing has come back.
+    Sent,
+    /// Part of a page has arrived.
+    Responding,
+    /// The guard or middle shed load, so the retry waits for the timer.
+    Shed,
+    /// The middle reported that the destination did not take the request.
+    DestinationFailed,
+    /// The guard reported that it cannot reach the middle.
+    PathRefused,
+    /// Nothing came back on the path in time.
+    PathTimedOut,
+}
+
+impl AttemptState {
+    pub fn is_path_failure(self) -> bool {
+        matches!(self, Self::PathRefused | Self::PathTimedOut)
+    }
+}
+
+/// One transmission of a request.
+pub(crate) struct Attempt {
+    pub id: AttemptId,
+    pub link_id: LinkId,
+    /// Of its cell.
+    pub position: CellPosition,
+    /// When it was sent, or when a loss on the link or a report of the middle restarted its timer.
+    pub timer_started_at: Instant,
+    /// The extension of its timeout for the earlier attempts.
+    pub backoff: Duration,
+    pub state: AttemptState,
+    /// The length of its destination layer.
+    pub request_length: usize,
+    pub reservation: Reservation,
+    /// The request whose prefix this attempt omits, until a reply shows that the middle has received it.
+    pub unconfirmed_leader: Option<RequestId>,
+    /// Whether the guard had reported its middle or its destination as silent when it was sent.
+    pub was_reported: bool,
+    pub page: Page,
+}
+
+/// The responses to one attempt. Two attempts of a fetch may see different mailbox contents, so they are not merged.
+#[derive(Default)]
+pub(crate) struct Page {
+    fragment_hashes: BTreeSet<[u8; 32]>,
+    final_response: Option<Response>,
+}
+
+impl Page {
+    /// Records `response`, and returns its fragment if that is new.
+    pub fn add_response(&mut self, response: Response) -> Option<ServedFragment> {
+        let Response::Fragment(fragment) = response else {
+            self.final_response = Some(response);
+            return None;
+        };
+        let has_room = self.fragment_hashes.len() < MAX_PAGE_LENGTH;
+        (has_room && self.fragment_hashes.insert(compute_hash("gullwing/v1/page-entry", &fragment))).then_some(fragment)
+    }
+
+    /// Returns the final response once every fragment that it announces has arrived.
+    pub fn take_final_response(&mut self) -> Option<Response> {
+        self.final_response.take_if(|response| match response {
+            Response::FetchEnd { fragment_count, .. } => self.fragment_hashes.len() >= usize::from(*fragment_count),
+            _ => true,
+        })
+    }
+}
+
+pub(crate) struct RequestState {
+    pub id: RequestId,
+    pub destination: Destination,
+    pub build_request: RequestBuilder,
+    pub kind: RequestKind,
+    pub attempts: Vec<Attempt>,
+    /// When the next attempt is due, or `None` while the last attempt's timer runs.
+    pub transmit_time: Option<Instant>,
+    /// When the request fails. Set by its first timeout, and cleared by each new fragment.
+    pub deadline: Option<Instant>,
+    pub is_late: bool,
+}
+
+impl RequestState {
+    pub fn new(id: RequestId, destination: Destination, build_request: RequestBuilder, start_time: Instant) -> Self {
+        let (kind, attempts, deadline, is_late) = Default::default();
+        Self { id, destination, build_request, kind, attempts, transmit_time: Some(start_time), deadline, is_late }
+    }
+
+    pub fn build_event(&self, kind: EventKind) -> Event {
+        Event { request_id: self.id, destination: self.destination, kind }
+    }
+
+    /// Returns the `Late` event, unless it was already returned.
+    pub fn mark_late(&mut self) -> Option<Event> {
+        (!std::mem::replace(&mut self.is_late, true)).then(|| self.build_event(EventKind::Late))
+    }
+
+    pub fn count_attempts(&self, predicate: impl Fn(&Attempt) -> bool) -> usize {
+        self.attempts.iter().filter(|attempt| predicate(attempt)).count()
+    }
+}

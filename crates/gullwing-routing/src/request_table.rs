@@ -1,0 +1,227 @@
+//! The requests of one exchange, from submission to response.
+
+mod outcomes;
+mod timeouts;
+mod transmission;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::task::Waker;
+use std::time::Duration;
+
+use gullwing_transport::cell::Destination;
+use rand::RngExt as _;
+use tokio::time::Instant;
+
+use crate::circuit_id::CircuitId;
+use crate::context::Context;
+use crate::error::RoutingError;
+use crate::guard_link::LinkId;
+use crate::link_table::LinkTable;
+use crate::overlap::Contact;
+use crate::path::{ExchangeId, RequestId};
+use crate::refusals::Priority;
+use crate::request::{Attempt, Event, EventKind, RequestBuilder, RequestState};
+use crate::timers::Timers;
+use crate::window::Window;
+
+/// While events are queued, requests are sent only before each this many, so that the caller's submissions share cells.
+const EVENT_BATCH_LENGTH: usize = 64;
+/// The number of requests for which [`Timers::SCAN_INTERVAL`] is given.
+const SCAN_BATCH_LENGTH: usize = 64;
+
+/// What the caller of an exchange does next.
+pub(crate) enum Step {
+    /// It gets an event, or learns that the exchange is finished.
+    Return(Option<Event>),
+    /// It polls again at this time, or when it is woken.
+    Wait(Option<Instant>),
+}
+
+pub(crate) struct RequestTable {
+    pub id: ExchangeId,
+    pub circuit_id: CircuitId,
+    pub priority: Priority,
+    /// Of the caller, while it waits.
+    pub waker: Option<Waker>,
+    /// The link for whose window requests are waiting.
+    blocking_link: Option<LinkId>,
+    next_request_id: u64,
+    requests: BTreeMap<RequestId, RequestState>,
+    /// Completed fetches with a lease, at most one per destination.
+    subscriptions: BTreeMap<RequestId, RequestState>,
+    /// The requests whose next attempt is due, oldest first. Some may have ended since the last scan.
+    due_requests: VecDeque<RequestId>,
+    events: VecDeque<Event>,
+    /// The sum of the attempts' reservations.
+    reserved_length: usize,
+    /// The sum of the stalled requests' backoff counts.
+    stalled_backoff_count: usize,
+    scanned_at: Instant,
+    /// When the timers need the next scan.
+    scan_time: Option<Instant>,
+    /// Since when requests have been waiting for a guard link.
+    link_wait_started_at: Option<Instant>,
+    /// Whether any destination has responded.
+    has_response: bool,
+}
+
+impl RequestTable {
+    pub fn open(id: ExchangeId, circuit_id: CircuitId, context: &mut Context) -> Self {
+        context.circuits.acquire_circuit(circuit_id);
+        context.circuits.remove_idle_before(context.get_epoch() - 1);
+        context.contacts.remove_expired(context.now);
+        context.record_expected_contacts(circuit_id);
+        Self {
+            id,
+            circuit_id,
+            priority: Priority::default(),
+            waker: None,
+            blocking_link: None,
+            next_request_id: 0,
+            requests: BTreeMap::new(),
+            subscriptions: BTreeMap::new(),
+            due_requests: VecDeque::new(),
+            events: VecDeque::new(),
+            reserved_length: 0,
+            stalled_backoff_count: 0,
+            scanned_at: context.now,
+            scan_time: None,
+            link_wait_started_at: None,
+            has_response: false,
+        }
+    }
+
+    pub fn close(mut self, context: &mut Context) {
+        let requests = std::mem::take(&mut self.requests).into_values();
+        for mut request in requests.chain(std::mem::take(&mut self.subscriptions).into_values()) {
+            self.remove_attempts(&mut request, context);
+        }
+        context.circuits.release_circuit(self.circuit_id);
+    }
+
+    pub fn submit_request(
+        &mut self,
+        destination: Destination,
+        build_request: RequestBuilder,
+        context: &mut Context,
+    ) -> RequestId {
+        let (id, mut start_time) = (RequestId(self.next_request_id), context.now);
+        self.next_request_id += 1;
+        if let Destination::Relay(relay) = destination {
+            if context.get_overlap(self.circuit_id.key, relay).is_some() {
+                start_time += context.rng.random_range(Duration::ZERO..=context.options.max_overlap_delay);
+            }
+            context.contacts.record_contact(
+                &context.directory,
+                relay,
+                Contact::Storage(self.circuit_id.key),
+                start_time,
+            );
+        }
+        self.requests.insert(id, RequestState::new(id, destination, build_request, start_time));
+        match start_time > context.now {
+            true => self.schedule_scan(start_time),
+            false => self.due_requests.push_back(id),
+        }
+        id
+    }
+
+    pub fn cancel_request(&mut self, request_id: RequestId, context: &mut Context) {
+        self.events.retain(|event| event.request_id != request_id);
+        if let Some(mut request) = self.requests.remove(&request_id).or_else(|| self.subscriptions.remove(&request_id))
+        {
+            self.remove_attempts(&mut request, context);
+            self.schedule_scan(context.now);
+        }
+    }
+
+    /// Makes the caller poll, and scan the timers.
+    pub fn handle_change(&mut self, now: Instant) {
+        self.schedule_scan(now);
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+
+    pub fn wake_if_unblocked(&mut self, context: &Context) {
+        if self.blocking_link.is_some_and(|link_id| self.has_room(link_id, context)) {
+            self.handle_change(context.now);
+        }
+    }
+
+    fn has_room(&self, link_id: LinkId, context: &Context) -> bool {
+        context.links.get_link(link_id).is_some_and(|link| link.window.has_room(self.reserved_length))
+    }
+
+    /// Handles expired timers and sends what is due. The exchange is finished once no request is outstanding, unless
+    /// `waits_for_pushes` and a subscription can receive them.
+    pub fn poll(&mut self, waits_for_pushes: bool, context: &mut Context) -> Step {
+        let mut link_retry_time = None;
+        let event_count = self.events.len();
+        if event_count.is_multiple_of(EVENT_BATCH_LENGTH) {
+            self.scan_if_due(context);
+            // After a new event the caller may cancel a late request, or submit a substitute that can share a cell.
+            if self.events.len() == event_count {
+                link_retry_time = self.transmit_due_requests(context);
+                self.scan_if_due(context);
+            }
+        }
+        match self.events.pop_front() {
+            None if !self.requests.is_empty() || (waits_for_pushes && self.check_subscriptions(context)) => {
+                let can_transmit =
+                    !self.due_requests.is_empty() && self.blocking_link.is_none() && link_retry_time.is_none();
+                Step::Wait(
+                    [self.get_scan_time(), link_retry_time, can_transmit.then_some(context.now)]
+                        .into_iter()
+                        .flatten()
+                        .min(),
+                )
+            }
+            event => Step::Return(event),
+        }
+    }
+
+    fn schedule_scan(&mut self, time: Instant) {
+        self.scan_time = Some(self.scan_time.map_or(time, |other_time| other_time.min(time)));
+    }
+
+    /// A scan visits every request, so a large exchange is scanned less often.
+    fn get_scan_time(&self) -> Option<Instant> {
+        let interval = Timers::SCAN_INTERVAL * (self.requests.len() / SCAN_BATCH_LENGTH) as u32;
+        Some(self.scan_time?.max(self.scanned_at + interval))
+    }
+
+    /// Returns whether subscriptions exist and can all receive pushes. If one cannot, all are removed.
+    fn check_subscriptions(&mut self, context: &mut Context) -> bool {
+        let is_connected = |request: &RequestState| {
+            request.attempts.last().is_some_and(|attempt| context.links.get_link(attempt.link_id).is_some())
+        };
+        if !self.subscriptions.values().all(is_connected) {
+            for mut request in std::mem::take(&mut self.subscriptions).into_values() {
+                self.remove_attempts(&mut request, context);
+            }
+        }
+        !self.subscriptions.is_empty()
+    }
+
+    fn fail_request(&mut self, request_id: RequestId, error: RoutingError, context: &mut Context) {
+        let Some(mut request) = self.requests.remove(&request_id) else { return };
+        self.remove_attempts(&mut request, context);
+        self.events.extend(request.mark_late());
+        self.events.push_back(request.build_event(EventKind::Failed(error)));
+    }
+
+    /// Frees the reservations of `request`, and ignores further responses to it.
+    fn remove_attempts(&mut self, request: &mut RequestState, context: &mut Context) {
+        for mut attempt in request.attempts.drain(..) {
+            self.reserved_length -= release_reservation(&mut attempt, usize::MAX, &mut context.links);
+            context.circuits[self.circuit_id].remove_route(request.destination, attempt.id);
+        }
+    }
+}
+
+/// Frees up to `length` bytes of the window for `attempt`, and returns their number.
+fn release_reservation(attempt: &mut Attempt, length: usize, links: &mut LinkTable) -> usize {
+    let window = links.get_link_mut(attempt.link_id).map(|link| &mut link.window);
+    Window::release(window, &mut attempt.reservation, length)
+}

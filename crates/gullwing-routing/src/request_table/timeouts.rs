@@ -1,0 +1,99 @@
+//! The scan that applies the retry policy to every request of an exchange.
+
+use std::time::Duration;
+
+use gullwing_protocol::directory::Direction;
+
+use super::{RequestTable, release_reservation};
+use crate::context::Context;
+use crate::error::RoutingError;
+use crate::request::{RequestKind, RequestState};
+use crate::retry::Blame;
+
+impl RequestTable {
+    pub(super) fn scan_if_due(&mut self, context: &mut Context) {
+        if self.get_scan_time().is_some_and(|time| time <= context.now) {
+            (self.scanned_at, self.scan_time) = (context.now, None);
+            self.handle_timeouts(context);
+            self.fail_expired_requests(context);
+            self.list_due_requests(context);
+        }
+    }
+
+    fn handle_timeouts(&mut self, &mut Context { now, ref mut links, ref mut circuits, .. }: &mut Context) {
+        let (circuit, is_silence_ambiguous) = (&mut circuits[self.circuit_id], self.is_silence_ambiguous());
+        for request in self.requests.values_mut() {
+            request.resume_slow_attempt(circuit);
+            let mut link = request.attempts.last().and_then(|attempt| links.get_link_mut(attempt.link_id));
+            let mut timeout_time = None;
+            if let Some(link) = link.as_mut().filter(|_| request.transmit_time.is_none()) {
+                timeout_time = request.check_timer(circuit, link, now);
+                if timeout_time.is_none() {
+                    let blame = request.handle_timeout(circuit, link, !self.has_response, now);
+                    let is_late = blame == Blame::Destination || (blame == Blame::Middle && is_silence_ambiguous);
+                    if is_late && request.kind != RequestKind::Acknowledgement {
+                        self.events.extend(request.mark_late());
+                    }
+                    if link.confirmed_position < request.attempts.last().map(|attempt| attempt.position) {
+                        // The status tells a silent guard from a silent middle, and frees the attempt's reservation.
+                        link.send_probe(now);
+                    }
+                }
+            }
+            if !request.can_retry() && request.is_due(link.as_deref(), now) {
+                request.start_deadline(circuit, Duration::ZERO, now);
+            }
+            let timers = [
+                timeout_time,
+                request.transmit_time,
+                request.deadline,
+                link.and_then(|link| link.get_probe_deadline()),
+            ];
+            self.scan_time = timers.into_iter().flatten().filter(|&time| time > now).chain(self.scan_time).min();
+            // A failed attempt occupies the window until its cell is known to have left.
+            let failed_count = request.attempts.len() - usize::from(request.transmit_time.is_none());
+            for attempt in request.attempts[..failed_count].iter_mut().filter(|attempt| attempt.reservation.len() > 0) {
+                if links.get_link(attempt.link_id).is_none_or(|link| link.confirmed_position >= Some(attempt.position))
+                {
+                    self.reserved_length -= release_reservation(attempt, usize::MAX, links);
+                }
+            }
+        }
+    }
+
+    fn fail_expired_requests(&mut self, context: &mut Context) {
+        let is_expired = |request: &&RequestState| request.deadline.is_some_and(|deadline| deadline <= context.now);
+        let expired_ids: Vec<_> = self.requests.values().filter(is_expired).map(|request| request.id).collect();
+        for request_id in expired_ids {
+            self.fail_request(request_id, RoutingError::Timeout, context);
+        }
+    }
+
+    fn list_due_requests(&mut self, context: &Context) {
+        let circuit = &context.circuits[self.circuit_id];
+        let stalled_requests = self.requests.values().filter(|request| request.is_stalled(circuit));
+        self.stalled_backoff_count = stalled_requests.clone().filter_map(RequestState::count_backoffs).sum();
+        let next_stalled =
+            stalled_requests.min_by_key(|request| (request.transmit_time.is_some(), request.attempts.len()));
+        let due_requests = self.requests.values().filter(|request| {
+            let link = request.attempts.last().and_then(|attempt| context.links.get_link(attempt.link_id));
+            request.can_retry()
+                && request.is_due(link, context.now)
+                && (!request.is_stalled(circuit) || next_stalled.is_some_and(|other| other.id == request.id))
+        });
+        self.due_requests.clear();
+        self.due_requests.extend(due_requests.map(|request| request.id));
+    }
+
+    /// Returns whether so few destinations owe a response that the silence of a path may as well be theirs.
+    fn is_silence_ambiguous(&self) -> bool {
+        let is_partly_saved = self.has_response && self.circuit_id.direction() == Direction::Send;
+        let is_awaited =
+            |request: &&RequestState| !(request.attempts.is_empty() || (is_partly_saved && request.is_late));
+        let mut destinations = self.requests.values().filter(is_awaited).map(|request| request.destination);
+        let first = destinations.next();
+        // A send may have two substitutes outstanding, beside the late puts that they replace.
+        let second = if is_partly_saved { destinations.find(|&other| Some(other) != first) } else { None };
+        destinations.all(|other| [first, second].contains(&Some(other)))
+    }
+}

@@ -1,0 +1,163 @@
+//! The sealing and transmission of the attempts that are due, as far as the window allows.
+
+use gullwing_protocol::directory::Direction;
+use gullwing_transport::cell::Forward;
+use tokio::time::Instant;
+
+use super::RequestTable;
+use crate::context::Context;
+use crate::error::RoutingError;
+use crate::guard_link::{CellPosition, LinkId};
+use crate::guard_selection::{LinkQuery, LinkSelection};
+use crate::overlap::Contact;
+use crate::path::{PathId, RequestId, Route};
+use crate::request::{Attempt, AttemptState, Page, RequestKind, SHORT_RESPONSE_LENGTH};
+use crate::retry::is_reported;
+use crate::timers::Timers;
+use crate::window::RESERVED_LENGTH;
+
+impl RequestTable {
+    /// Returns when to call again if the requests have to wait for a guard link.
+    pub(super) fn transmit_due_requests(&mut self, context: &mut Context) -> Option<Instant> {
+        let started_at = self.link_wait_started_at.take().unwrap_or(context.now);
+        self.blocking_link = None;
+        self.find_due_request(context)?;
+        let excluded_guards = &context.circuits[self.circuit_id].silent_hops.list_guards(context.now);
+        let (set, priority) = (self.circuit_id.guard_set, self.priority);
+        let query = LinkQuery { set, priority, started_at, parallel_count: set.get_dial_count(), excluded_guards };
+        match context.select_link(&query) {
+            LinkSelection::Ready(link_id) => self.transmit_requests(link_id, context),
+            LinkSelection::Waiting(retry_time) => {
+                self.link_wait_started_at = Some(started_at);
+                return Some(retry_time);
+            }
+            selection => {
+                if matches!(selection, LinkSelection::Unavailable) {
+                    context.circuits[self.circuit_id].silent_hops.remove_guards();
+                }
+                let error = context.refusals.get_link_error(set, context.now);
+                while let Some(&request_id) = self.requests.keys().next() {
+                    self.fail_request(request_id, error.clone(), context);
+                }
+            }
+        }
+        None
+    }
+
+    /// Removes the requests that are no longer due from the front of the queue, and returns the first that is.
+    fn find_due_request(&mut self, context: &Context) -> Option<RequestId> {
+        loop {
+            if let Some(request) = self.requests.get(self.due_requests.front()?) {
+                let link = request.attempts.last().and_then(|attempt| context.links.get_link(attempt.link_id));
+                if request.is_due(link, context.now) {
+                    return Some(request.id);
+                }
+            }
+            self.due_requests.pop_front();
+        }
+    }
+
+    /// The window is checked between groups of n small requests, so that the puts of an envelope share their prefix.
+    fn transmit_requests(&mut self, link_id: LinkId, context: &mut Context) {
+        let mut paths = Vec::new();
+        let fragment_count = context.directory.parameters().coding.fragment_count;
+        let (mut group_count, mut group_end) = (0, 0);
+        while let Some(request_id) = self.find_due_request(context) {
+            if group_count == fragment_count || self.reserved_length >= group_end {
+                if !self.has_room(link_id, context) {
+                    self.blocking_link = Some(link_id);
+                    break;
+                }
+                (group_count, group_end) = (0, self.reserved_length + RESERVED_LENGTH);
+            }
+            if paths.is_empty() {
+                paths.extend(context.rank_paths(self.circuit_id, link_id).into_iter().map(|id| (id, Vec::new())));
+                self.probe_idle_guard(link_id, context);
+                self.schedule_scan(context.now);
+            }
+            self.due_requests.pop_front();
+            group_count += u8::from(self.requests[&request_id].attempts.is_empty());
+            if let Err(error) = self.seal_attempt(request_id, &mut paths, link_id, context) {
+                self.fail_request(request_id, error, context);
+            }
+        }
+        for (path_id, forwards) in paths.into_iter().filter(|(_, forwards)| !forwards.is_empty()) {
+            context.record_contact(path_id.middle, Contact::Middle(self.circuit_id.key));
+            let link = context.links.get_link_mut(link_id).expect("a selected link exists");
+            let path = context.circuits[self.circuit_id].get_path(path_id).expect("a sealed request has a path");
+            let record_position = |request_id, position| {
+                if let Some(attempt) =
+                    self.requests.get_mut(&request_id).and_then(|request| request.attempts.last_mut())
+                {
+                    attempt.position = position;
+                }
+            };
+            if let Err(error) = path.send_forwards(forwards, link, record_position, &mut context.rng, context.now) {
+                tracing::debug!(%error, "a cell was not sent");
+            }
+        }
+    }
+
+    /// Sends a probe ahead of the requests if the guard has been silent, or if its status is out of date.
+    fn probe_idle_guard(&self, link_id: LinkId, context: &mut Context) {
+        let Some(link) = context.links.get_link_mut(link_id) else { return };
+        let status_age_ms = link.status.map(|status| status.received_at.device_time.0.abs_diff(context.device_time.0));
+        let liveness_period = match self.circuit_id.direction() {
+            Direction::Send => Timers::SEND_LIVENESS,
+            Direction::Receive => Timers::RECEIVE_LIVENESS,
+        };
+        if status_age_ms.is_none_or(|age_ms| age_ms >= context.directory.parameters().directory_interval_ms)
+            || context.now >= link.last_received_at + liveness_period
+        {
+            link.send_probe(context.now);
+        }
+    }
+
+    /// Adds an attempt on the first of `paths` that the request has used least, and appends it to that path's list.
+    fn seal_attempt(
+        &mut self,
+        request_id: RequestId,
+        paths: &mut [(PathId, Vec<(RequestId, Forward)>)],
+        link_id: LinkId,
+        &mut Context { now, ref directory, ref mut links, ref mut circuits, ref mut rng, .. }: &mut Context,
+    ) -> Result<(), RoutingError> {
+        let request = self.requests.get_mut(&request_id).expect("only outstanding requests are due");
+        let (circuit, link) =
+            (&mut circuits[self.circuit_id], links.get_link_mut(link_id).expect("a selected link exists"));
+        let count_uses = |path_id| request.count_attempts(|attempt| attempt.id.path_id == path_id);
+        let (path_id, forwards) =
+            paths.iter_mut().min_by_key(|(id, _)| count_uses(*id)).ok_or(RoutingError::NoMiddle)?;
+        let backoff = request.draw_backoff(circuit, link, self.stalled_backoff_count, rng);
+        let path = circuit.get_or_create_path(*path_id, directory, rng, now)?;
+        if !request.attempts.is_empty() {
+            // A retry depends on no other cell.
+            path.end_batch();
+        }
+        let build_request = |binding| {
+            let content = (request.build_request)(binding);
+            request.kind = RequestKind::new(&content);
+            content
+        };
+        let route = Route { exchange_id: self.id, request_id };
+        let (id, forward) = path.seal_request(request.destination, build_request, route, directory, rng)?;
+        let reserved_length = forward.layer.len() + SHORT_RESPONSE_LENGTH + request.kind.estimate_page_length();
+        self.reserved_length += reserved_length;
+        request.transmit_time = None;
+        request.attempts.reserve_exact(1);
+        request.attempts.push(Attempt {
+            id,
+            link_id,
+            position: CellPosition { index: 0, sent_at: now },
+            timer_started_at: now,
+            backoff,
+            state: AttemptState::Sent,
+            request_length: forward.layer.len(),
+            reservation: link.window.reserve(reserved_length, now),
+            unconfirmed_leader: path.leader_id.filter(|_| forward.is_abbreviated()),
+            was_reported: is_reported(link, *path_id, request.destination),
+            page: Page::default(),
+        });
+        forwards.push((request_id, forward));
+        Ok(())
+    }
+}

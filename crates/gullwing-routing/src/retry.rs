@@ -1,0 +1,254 @@
+//! The retry policy: when an attempt has timed out, which hop is to blame, and when the request is sent again.
+//!
+//! | Observation | Blamed on this circuit | Next attempt |
+//! | --- | --- | --- |
+//! | Earlier responses are arriving, or the link is repairing a loss | Nobody | None: the timer is extended |
+//! | The guard is unresponsive | Nobody | Through the next guard |
+//! | A relay shed the cell, or the cell with the shared prefix may be lost | Nobody | At the timeout |
+//! | The middle replied to other requests, or reported a failure | The destination | One timeout after `Late` |
+//! | The path is silent, or the guard reported a failure | The middle, and the guard after three | At once |
+//!
+//! Each attempt takes the best path that the request has used least, and waits for the window.
+
+use std::time::Duration;
+
+use gullwing_protocol::directory::Direction;
+use gullwing_runtime::backoff::Backoff;
+use gullwing_transport::cell::{Destination, ForwardFailure};
+use rand::rngs::StdRng;
+use tokio::time::Instant;
+
+use crate::circuit::Circuit;
+use crate::guard_link::GuardLink;
+use crate::path::PathId;
+use crate::refusals::Priority;
+use crate::request::{Attempt, AttemptState, RequestKind, RequestState};
+use crate::sample::SAMPLE_LENGTH;
+use crate::silent_hops::Hop;
+use crate::timers::Timers;
+
+/// The most transmissions of one request.
+const MAX_ATTEMPT_COUNT: usize = 8;
+/// The number of attempts without backoff: the first, and one failover.
+const IMMEDIATE_ATTEMPT_COUNT: usize = 2;
+/// The number of middles that report a destination as overloaded before a background request fails. Any other request
+/// tries the whole sample, because several middles may be unable to reach a destination that another one reaches.
+const MAX_OVERLOAD_REPORT_COUNT: usize = 2;
+/// The number of failed paths through one guard after which the circuit uses the next guard.
+const MAX_PATH_FAILURE_COUNT: usize = 3;
+/// The multiple of its timeout up to which a loss extends an attempt, and after which a probe checks that arriving
+/// responses are really queued on the link. It bounds what a relay gains by simulating either.
+const MAX_UNCHECKED_TIMEOUT_FACTOR: u32 = 3;
+
+/// The hop to which a timeout is attributed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Blame {
+    Nobody,
+    Middle,
+    Destination,
+}
+
+/// Returns whether the guard reports the middle of `path_id`, or the storage relay of a put, as silent. Fetches ignore
+/// reports about storage, because a guard could steer them to relays that hold nothing.
+pub(crate) fn is_reported(link: &GuardLink, path_id: PathId, destination: Destination) -> bool {
+    let is_send = link.set.class.direction == Direction::Send;
+    link.silent_relays
+        .iter()
+        .any(|&relay| relay == path_id.middle || (is_send && destination == Destination::Relay(relay)))
+}
+
+impl Attempt {
+    /// Returns whether its middle has replied to any request since it was sent.
+    fn has_path_replied(&self, circuit: &Circuit) -> bool {
+        circuit.paths.iter().any(|path| path.id == self.id.path_id && path.last_reply_at > Some(self.position.sent_at))
+    }
+}
+
+impl RequestState {
+    /// Returns the time that the relays beyond the guard are allowed for one attempt.
+    fn get_relay_timeout(&self, circuit: &Circuit) -> Duration {
+        match self.kind {
+            RequestKind::Acknowledgement => circuit.get_relay_timeout().max(Timers::ACKNOWLEDGEMENT_TIMEOUT),
+            _ => circuit.get_relay_timeout(),
+        }
+    }
+
+    /// Returns the number of attempts that have backed off, or `None` if the next one does not.
+    pub fn count_backoffs(&self) -> Option<usize> {
+        self.attempts.len().checked_sub(IMMEDIATE_ATTEMPT_COUNT)
+    }
+
+    /// Returns the extension of the next attempt's timeout. Stalled requests back off together, so they pass the sum of
+    /// their counts as `min_backoff_count`.
+    pub fn draw_backoff(
+        &self,
+        circuit: &Circuit,
+        link: &GuardLink,
+        min_backoff_count: usize,
+        rng: &mut StdRng,
+    ) -> Duration {
+        let Some(backoff_count) = self.count_backoffs() else { return Duration::ZERO };
+        let backoff = Backoff::new(link.round_trip.smoothed() + circuit.get_relay_timeout(), Timers::SEND_RETRY_PERIOD);
+        backoff.with_retry_count(backoff_count.max(min_backoff_count) as u32).next_delay(rng)
+    }
+
+    /// Returns when `attempt` times out.
+    fn get_timeout_time(&self, attempt: &Attempt, circuit: &Circuit, link: &GuardLink) -> Instant {
+        if attempt.state == AttemptState::Sent
+            && !attempt.was_reported
+            && is_reported(link, attempt.id.path_id, self.destination)
+        {
+            return attempt.timer_started_at;
+        }
+        let guard_time = attempt.timer_started_at + self.get_relay_timeout(circuit) + attempt.backoff;
+        let timeout_time = guard_time + link.get_request_timeout();
+        if link.confirmed_position.is_some_and(|position| position.sent_at >= guard_time) {
+            // A response that had reached the guard in time would have preceded that confirmation.
+            return timeout_time;
+        }
+        let may_be_queued =
+            link.confirmed_position < Some(attempt.position) || circuit.id.direction() == Direction::Receive;
+        let max_gap = if may_be_queued { link.get_max_cell_gap() } else { link.get_jitter_allowance() };
+        let idle_time = link.last_progress_at + max_gap + circuit.get_margin();
+        idle_time.min(attempt.position.sent_at + Timers::MAX_ATTEMPT_DURATION).max(timeout_time)
+    }
+
+    /// Checks the timer of the last attempt, which was sent on `link`. Returns when to check again, or `None` if the
+    /// attempt has timed out.
+    pub fn check_timer(&mut self, circuit: &Circuit, link: &mut GuardLink, now: Instant) -> Option<Instant> {
+        let attempt = self.attempts.last()?;
+        let timeout = link.get_request_timeout() + self.get_relay_timeout(circuit) + attempt.backoff;
+        let needs_check = now >= attempt.position.sent_at + timeout * MAX_UNCHECKED_TIMEOUT_FACTOR;
+        let timeout_time = self.get_timeout_time(attempt, circuit, link);
+        if now < timeout_time {
+            if needs_check {
+                link.send_probe(now);
+            }
+            return Some(timeout_time);
+        }
+        let has_loss = link.loss.as_ref().is_some_and(|loss| loss.has_loss_since(attempt.timer_started_at, now));
+        if needs_check || !has_loss || timeout_time == attempt.timer_started_at || !link.is_responsive(now) {
+            return None;
+        }
+        self.attempts.last_mut()?.timer_started_at = now;
+        link.send_probe(now);
+        Some(now + timeout)
+    }
+
+    /// Schedules a retry after the last attempt's timeout. Unless `can_blame_guard`, one destination's silence cannot
+    /// move the client to another guard.
+    pub fn handle_timeout(
+        &mut self,
+        circuit: &mut Circuit,
+        link: &GuardLink,
+        can_blame_guard: bool,
+        now: Instant,
+    ) -> Blame {
+        self.transmit_time = Some(now);
+        self.start_deadline(circuit, link.get_request_timeout(), now);
+        let attempt_index = self.attempts.len() - 1;
+        let (attempt, destination_hop) = (&self.attempts[attempt_index], Hop::Destination(self.destination));
+        if !link.is_responsive(now) {
+            return Blame::Nobody;
+        }
+        let is_unanswered =
+            |attempt: &Attempt| attempt.id.path_id.guard == link.guard && !attempt.has_path_replied(circuit);
+        if can_blame_guard && self.count_attempts(is_unanswered) >= MAX_PATH_FAILURE_COUNT {
+            circuit.silent_hops.insert(Hop::Guard(link.guard), now);
+        }
+        let has_path_replied = attempt.has_path_replied(circuit);
+        let is_destination_reported = !attempt.was_reported
+            && is_reported(link, attempt.id.path_id, self.destination)
+            && !link.silent_relays.contains(&attempt.id.path_id.middle);
+        // Substitutes for all followers of a lost leader would hide their envelope from routine polls.
+        let may_lack_leader = attempt.unconfirmed_leader.is_some() && has_path_replied && !is_destination_reported;
+        if attempt.state == AttemptState::Shed || may_lack_leader {
+            return Blame::Nobody;
+        }
+        if has_path_replied || is_destination_reported || circuit.silent_hops.contains(destination_hop, now) {
+            // The caller now asks a substitute, which usually makes the retry unnecessary.
+            if !self.is_late && self.kind != RequestKind::Acknowledgement {
+                self.transmit_time = Some(now + link.get_request_timeout() + circuit.get_relay_timeout());
+            }
+            circuit.silent_hops.insert(destination_hop, now);
+            return Blame::Destination;
+        }
+        self.handle_path_failure(attempt_index, AttemptState::PathTimedOut, circuit, now);
+        Blame::Middle
+    }
+
+    /// Starts the period after which the request fails, unless it is running.
+    pub fn start_deadline(&mut self, circuit: &Circuit, link_timeout: Duration, now: Instant) {
+        let min_period = match circuit.id.direction() {
+            Direction::Send => Timers::SEND_RETRY_PERIOD,
+            Direction::Receive => Timers::RECEIVE_RETRY_PERIOD,
+        };
+        self.deadline.get_or_insert(now + min_period.max((link_timeout + circuit.get_relay_timeout()) * 5));
+    }
+
+    /// Marks the middle of an attempt as silent, and its guard too if several middles have failed behind it. Returns
+    /// whether no path is left.
+    pub fn handle_path_failure(
+        &mut self,
+        attempt_index: usize,
+        state: AttemptState,
+        circuit: &mut Circuit,
+        now: Instant,
+    ) -> bool {
+        self.attempts[attempt_index].state = state;
+        let PathId { guard, middle } = self.attempts[attempt_index].id.path_id;
+        circuit.silent_hops.insert(Hop::Middle(middle), now);
+        let has_failed_at_guard =
+            |attempt: &Attempt| attempt.state.is_path_failure() && attempt.id.path_id.guard == guard;
+        if self.count_attempts(has_failed_at_guard) >= MAX_PATH_FAILURE_COUNT {
+            circuit.silent_hops.insert(Hop::Guard(guard), now);
+        }
+        if self.attempts[attempt_index..].iter().all(|attempt| attempt.state.is_path_failure()) {
+            self.transmit_time = Some(now);
+        }
+        self.count_attempts(|attempt| attempt.state.is_path_failure()) >= MAX_ATTEMPT_COUNT
+    }
+
+    /// Handles the middle's report that the destination did not take an attempt. Returns whether no path is left.
+    pub fn handle_destination_failure(
+        &mut self,
+        attempt_index: usize,
+        failure: ForwardFailure,
+        priority: Priority,
+        circuit: &mut Circuit,
+        now: Instant,
+    ) -> bool {
+        let attempt = &mut self.attempts[attempt_index];
+        (attempt.state, attempt.timer_started_at) = (AttemptState::DestinationFailed, now);
+        circuit.silent_hops.insert(Hop::Destination(self.destination), now);
+        let is_optional = failure == ForwardFailure::Overloaded && priority == Priority::Background;
+        self.count_attempts(|attempt| attempt.state == AttemptState::DestinationFailed)
+            >= if is_optional { MAX_OVERLOAD_REPORT_COUNT } else { SAMPLE_LENGTH }
+    }
+
+    /// Cancels a retry that is still waiting, if the path that timed out has replied since.
+    pub fn resume_slow_attempt(&mut self, circuit: &Circuit) {
+        if let Some(attempt) = self.attempts.last_mut()
+            && attempt.state == AttemptState::PathTimedOut
+            && attempt.has_path_replied(circuit)
+        {
+            (attempt.state, self.transmit_time, self.deadline) = (AttemptState::Sent, None, None);
+        }
+    }
+
+    /// Returns whether several paths have timed out, and nothing has arrived on the circuit since the first attempt.
+    /// Overloaded relays look like silent ones, so only one such request is retried at a time.
+    pub fn is_stalled(&self, circuit: &Circuit) -> bool {
+        self.count_attempts(|attempt| attempt.state == AttemptState::PathTimedOut) > 1
+            && circuit.paths.iter().all(|path| path.last_reply_at <= Some(self.attempts[0].position.sent_at))
+    }
+
+    /// Returns whether an attempt is due, by the timer or because `link`, that of the last attempt, is lost.
+    pub fn is_due(&self, link: Option<&GuardLink>, now: Instant) -> bool {
+        self.transmit_time.map_or_else(|| !link.is_some_and(|link| link.is_responsive(now)), |time| time <= now)
+    }
+
+    pub fn can_retry(&self) -> bool {
+        self.attempts.len() < MAX_ATTEMPT_COUNT
+    }
+}

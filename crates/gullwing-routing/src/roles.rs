@@ -1,0 +1,112 @@
+//! The choice of classes and middles that keeps each operator to one role.
+
+use gullwing_protocol::directory::{Direction, GuardHalf, OperatorClass, RelayIndex};
+use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use itertools::Itertools as _;
+
+use crate::circuit_id::{CircuitId, CircuitKey};
+use crate::context::Context;
+use crate::guard_link::{GuardLink, LinkId};
+use crate::guard_set::GuardSet;
+use crate::overlap::{Contact, MiddleUse, Overlap};
+use crate::path::PathId;
+use crate::sample::PRIMARY_GUARD_COUNT;
+use crate::silent_hops::Hop;
+use crate::timers::Timers;
+
+impl Context {
+    /// Returns the class of the guards for the mailboxes of `epoch`.
+    pub fn select_class(&self, epoch: Epoch, direction: Direction) -> OperatorClass {
+        let (calendar, now) = (self.calendar(), self.get_time());
+        let window = Timers::CONVERSATION_WINDOW.min(calendar.epoch_duration() / 8);
+        let phase = self
+            .late_delivery
+            .filter(|&(_, time)| direction == Direction::Send && (time..time + window).contains(&now))
+            .and_then(|(delivery_epoch, _)| calendar.select_forwarding_phase(now, &[epoch, delivery_epoch]))
+            .or_else(|| calendar.select_forwarding_phase(now, &[epoch]));
+        OperatorClass { phase: phase.expect("one epoch excludes only one phase"), direction }
+    }
+
+    /// Records that a message of `epoch` was delivered, and returns [`Self::late_delivery`] if that has changed.
+    pub fn record_delivery(&mut self, epoch: Epoch) -> Option<(Epoch, Timestamp)> {
+        let send_phase = self.select_class(self.get_epoch(), Direction::Send).phase;
+        let phases = [self.calendar().get_forwarding_phase(self.get_time()), send_phase];
+        let delivery = (epoch, self.get_time());
+        (self.options.avoids_overlaps && phases.contains(&epoch.phase())).then(|| *self.late_delivery.insert(delivery))
+    }
+
+    /// Returns the operators of the guards that a send would connect to now, and after a delivery from `delivery_epoch`.
+    pub fn list_send_guard_operators(&mut self, delivery_epoch: Option<Epoch>) -> Vec<AccountId> {
+        let select_phase = |epoch| self.calendar().select_forwarding_phase(self.get_time(), &[self.get_epoch(), epoch]);
+        let send_phase = self.select_class(self.get_epoch(), Direction::Send).phase;
+        let phases = delivery_epoch.and_then(select_phase).into_iter().chain([send_phase]);
+        let guards = phases.cartesian_product([false, true]).flat_map(|(phase, half)| {
+            let set = GuardSet::new(OperatorClass { phase, direction: Direction::Send }, GuardHalf(half));
+            self.samples.get_guards(&self.directory, set).into_iter().take(set.get_dial_count())
+        });
+        guards.filter_map(|guard| Some(self.directory.get_relay(guard)?.operator)).collect()
+    }
+
+    /// Records the expected guard, its spare and the middle of circuit `id`, for the exchanges that are opened with it.
+    pub fn record_expected_contacts(&mut self, id: CircuitId) {
+        let guards = self.samples.get_guards(&self.directory, id.guard_set);
+        let middle = self.list_middles(id).into_iter().min_by_key(|&middle| self.get_middle_use(id.key, middle));
+        let connected_guard = self.links.find_responsive_link(&guards, self.now).map(|link| &link.guard);
+        let next_guard = guards.iter().find(|&&guard| self.links.get_failure_time(guard).is_none());
+        let expected_guards = guards.iter().take(PRIMARY_GUARD_COUNT).chain(connected_guard.or(next_guard));
+        let guard_contacts = expected_guards.map(|&guard| (guard, Contact::Guard));
+        for (relay, contact) in guard_contacts.chain(middle.map(|middle| (middle, Contact::Middle(id.key)))) {
+            self.contacts.record_contact(&self.directory, relay, contact, self.now);
+        }
+    }
+
+    pub fn record_contact(&mut self, relay: RelayIndex, contact: Contact) {
+        self.contacts.record_contact(&self.directory, relay, contact, self.now);
+    }
+
+    /// Returns the most harmful role in which the operator of `relay` knows this client, beside the circuit `key`.
+    pub fn get_overlap(&self, key: CircuitKey, relay: RelayIndex) -> Option<Overlap> {
+        let entry = self.directory.get_relay(relay).filter(|_| self.options.avoids_overlaps)?;
+        // A link may be idle for longer than a contact is remembered.
+        let mut guards = self.links.list_guards().filter_map(|guard| self.directory.get_relay(guard));
+        if entry.class.phase == self.calendar().get_forwarding_phase(self.get_time())
+            && guards.any(|guard| guard.operator == entry.operator)
+        {
+            return Some(Overlap::Guard);
+        }
+        self.contacts.get_overlap(key, entry, self.now)
+    }
+
+    /// Returns the paths of circuit `id` on link `link_id` in the order of the middle sample, with silent middles last.
+    /// Those that serve another address of this client are left out while any other may work.
+    pub fn rank_paths(&mut self, id: CircuitId, link_id: LinkId) -> Vec<PathId> {
+        let middles = self.list_middles(id);
+        let Some(&GuardLink { guard, ref silent_relays, .. }) = self.links.get_link(link_id) else { return Vec::new() };
+        let get_operator = |relay| self.directory.get_relay(relay).map(|entry| entry.operator);
+        let rank_middle = |middle| {
+            let failure_time = self.circuits[id].silent_hops.get_failure_time(Hop::Middle(middle), self.now);
+            (
+                (failure_time, silent_relays.contains(&middle), self.get_middle_use(id.key, middle)),
+                PathId { guard, middle },
+            )
+        };
+        let middles = middles.into_iter().filter(|&middle| get_operator(middle) != get_operator(guard));
+        let mut paths: Vec<_> = middles.map(rank_middle).collect();
+        paths.sort_by_key(|&(rank, _)| rank);
+        if let Some(((None, false, MiddleUse::None | MiddleUse::OtherRole), _)) = paths.first() {
+            paths.retain(|&((.., middle_use), _)| middle_use != MiddleUse::OtherAddress);
+        }
+        paths.into_iter().map(|(_, path_id)| path_id).collect()
+    }
+
+    fn list_middles(&mut self, id: CircuitId) -> Vec<RelayIndex> {
+        let time = self.get_clock_reading();
+        self.circuits[id].get_middles(&mut self.samples, &self.directory, time).to_vec()
+    }
+
+    fn get_middle_use(&self, key: CircuitKey, middle: RelayIndex) -> MiddleUse {
+        let entry = self.directory.get_relay(middle).filter(|_| self.options.avoids_overlaps);
+        entry.map_or(MiddleUse::None, |entry| self.contacts.get_middle_use(key, entry, self.now))
+    }
+}

@@ -1,0 +1,258 @@
+//! One client's access to the network.
+
+use std::sync::Arc;
+
+use gullwing_protocol::directory::{Direction, DirectoryView, GuardHalf, OperatorClass};
+use gullwing_protocol::genesis::{Genesis, NetworkId};
+use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::time::{Epoch, Phase, Timestamp};
+use gullwing_runtime::clock::Clock;
+use gullwing_runtime::store::{Store, StoreError, Table};
+use gullwing_transport::link::Network;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::time::Instant;
+
+use crate::circuit_id::{CircuitId, CircuitKey};
+use crate::clock::ClockOffset;
+use crate::context::Context;
+use crate::directory::{DirectoryCache, load_directory};
+use crate::driver::{Shared, SharedOwner, spawn_task};
+use crate::error::RoutingError;
+use crate::exchange::Exchange;
+use crate::guard_set::GuardSet;
+use crate::link_table::LinkTable;
+use crate::options::RoutingOptions;
+use crate::sample::Samples;
+use crate::state::State;
+use crate::transport::{Transport, TransportHistory};
+
+/// A copy of [`Context::late_delivery`].
+const LATE_DELIVERY: Table<(), (Epoch, Timestamp)> = Table::new("late_delivery");
+
+/// The dependencies of a client or [`Router`], for a load generator or simulator that substitutes them.
+pub struct Environment {
+    /// The device's calendar clock.
+    pub clock: Arc<dyn Clock>,
+    /// Opens links to guards.
+    pub network: Arc<dyn Network>,
+    /// All state that survives a restart.
+    pub store: Arc<dyn Store>,
+    /// The source of all randomness.
+    pub rng: StdRng,
+    /// The network's genesis and directory, which the clients of one process can share.
+    pub directory_cache: Arc<DirectoryCache>,
+    /// The routing policy.
+    pub routing_options: RoutingOptions,
+}
+
+/// One client's access to the network. It runs one task per open guard link and one during a directory update, so a
+/// suspended client has no task and no timer. Dropping the last clone and exchange stops all tasks.
+#[derive(Clone)]
+pub struct Router(Arc<SharedOwner>);
+
+impl Router {
+    /// Loads the routing state from the store, or creates it. Opens no connection.
+    pub fn open(environment: Environment) -> Result<Self, StoreError> {
+        let Environment { clock, network, store, mut rng, directory_cache, routing_options: options } = environment;
+        let directory = load_directory(&*store, &directory_cache)?;
+        let context = Context {
+            now: Instant::now(),
+            device_time: clock.now(),
+            options: options.clone(),
+            clock_offset: ClockOffset::load(&*store)?,
+            clock_confirmed_at: None,
+            samples: Samples::load_or_create(&*store, &directory, &mut rng)?,
+            guard_half: GuardHalf(rng.random()),
+            links: LinkTable::new(TransportHistory::load(&*store, options.uses_datagrams)?),
+            refusals: Default::default(),
+            circuits: Default::default(),
+            contacts: Default::default(),
+            late_delivery: store.read(|transaction| LATE_DELIVERY.get(transaction, &()))?,
+            dial_budget: Default::default(),
+            synchronization_task: None,
+            recovery_task: None,
+            new_tasks: Vec::new(),
+            has_changed: false,
+            directory,
+            rng,
+        };
+        Ok(Self(Arc::new(SharedOwner(Arc::new_cyclic(|weak_self| Shared {
+            clock,
+            network,
+            store,
+            directory_cache,
+            options,
+            state: Mutex::new(State::new(context)),
+            changes: Default::default(),
+            download_lock: Default::default(),
+            spawn_task,
+            weak_self: weak_self.clone(),
+        })))))
+    }
+
+    /// Returns the corrected calendar time, which is never before the directory's timestamp.
+    pub fn now(&self) -> Timestamp {
+        self.0.read_context(|context| context.correct_time(self.0.clock.now()))
+    }
+
+    /// Returns the epoch that contains [`Self::now`].
+    pub fn get_current_epoch(&self) -> Epoch {
+        self.genesis().parameters.calendar.get_epoch(self.now())
+    }
+
+    /// Returns this client's newest verified directory.
+    pub fn get_directory(&self) -> Arc<DirectoryView> {
+        self.0.get_directory()
+    }
+
+    /// Returns the network's founding document.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        self.0.directory_cache.genesis()
+    }
+
+    /// Returns the routing policy.
+    pub fn options(&self) -> &RoutingOptions {
+        &self.0.options
+    }
+
+    /// Returns the network's id.
+    pub fn network_id(&self) -> NetworkId {
+        self.0.directory_cache.network_id()
+    }
+
+    /// Returns an independent generator seeded from the router's.
+    pub fn fork_rng(&self) -> StdRng {
+        self.0.update_context(|context| StdRng::from_rng(&mut context.rng))
+    }
+
+    /// Closes every connection. Circuits keep their keys, and the next request reconnects.
+    pub fn suspend(&self) {
+        self.0.update_context(Context::stop_tasks);
+    }
+
+    /// Starts an exchange on the circuit `key`. Nothing is sent before [`Exchange::next_event`].
+    pub fn open_exchange(&self, key: CircuitKey) -> Exchange {
+        self.open_exchange_in_half(key, self.0.read_context(|context| context.guard_half))
+    }
+
+    /// Like [`Self::open_exchange`], through the send guards of `half`.
+    pub fn open_exchange_in_half(&self, key: CircuitKey, half: GuardHalf) -> Exchange {
+        let guard_set = GuardSet::new(self.select_class(key.epoch(), key.direction()), half);
+        Exchange::new(self.0.clone(), CircuitId { key, guard_set })
+    }
+
+    /// Like [`Self::open_exchange`], through the guards and middles of `phase`, which must not store the epoch of `key`.
+    pub fn open_exchange_in_phase(&self, key: CircuitKey, phase: Phase) -> Exchange {
+        let half = self.0.read_context(|context| context.guard_half);
+        let guard_set = GuardSet::new(OperatorClass { phase, direction: key.direction() }, half);
+        Exchange::new(self.0.clone(), CircuitId { key, guard_set })
+    }
+
+    /// Makes later token requests and synchronizations use the send guards of `half`.
+    pub fn set_default_guard_half(&self, half: GuardHalf) {
+        self.0.update_context(|context| context.guard_half = half);
+    }
+
+    /// Returns the guards that carry the current epoch's puts through `half`.
+    pub fn get_send_guard_set(&self, half: GuardHalf) -> GuardSet {
+        GuardSet::new(self.select_class(self.get_current_epoch(), Direction::Send), half)
+    }
+
+    /// Returns the class of the guards for the mailboxes of `epoch`.
+    pub fn select_class(&self, epoch: Epoch, direction: Direction) -> OperatorClass {
+        self.0.update_context(|context| context.select_class(epoch, direction))
+    }
+
+    /// Returns the operators of the guards that a send would connect to now, and after a delivery from `delivery_epoch`.
+    pub fn list_reply_guard_operators(&self, delivery_epoch: Option<Epoch>) -> Vec<AccountId> {
+        self.0.update_context(|context| context.list_send_guard_operators(delivery_epoch))
+    }
+
+    /// Records that a message of `epoch` was delivered. If the forwarding phase stored it, sends avoid that phase for a
+    /// while, because a holder of the message could otherwise see the reply leave the client.
+    /// A later message from the phase that they use instead ends that.
+    pub fn record_delivery(&self, epoch: Epoch) -> Result<(), StoreError> {
+        let Some(delivery) = self.0.update_context(|context| context.record_delivery(epoch)) else { return Ok(()) };
+        self.0.store.write(|transaction| LATE_DELIVERY.put(transaction, &(), &delivery))
+    }
+
+    /// Waits until a guard of `set` is connected and, if it disputes the clock, until the clock is corrected.
+    pub async fn connect(&self, set: GuardSet) -> Result<(), RoutingError> {
+        let calendar = &self.genesis().parameters.calendar;
+        let status =
+            self.0.wait_for_status(set, set.get_dial_count(), |time, now| now.has_jumped_since(time, calendar)).await?;
+        if self.0.read_context(|context| context.is_clock_disputed(&status)) {
+            self.wait_for_synchronization().await;
+        }
+        Ok(())
+    }
+
+    /// Closes the open links to the classes that satisfy `is_selected`, unless an exchange, a probe or a directory
+    /// download is using them.
+    pub fn close_idle_links(&self, is_selected: impl Fn(OperatorClass) -> bool) {
+        let Ok(_download_lock) = self.0.download_lock.try_lock() else { return };
+        self.0.update_context(|Context { links, circuits, has_changed, .. }| {
+            *has_changed = links.close_matching(|link| {
+                let is_unused = is_selected(link.set.class) && !circuits.has_exchange(link.set.class);
+                is_unused && link.opened_at.is_some() && link.get_probe_deadline().is_none()
+            });
+        });
+    }
+
+    /// Replaces the datagram sessions with receive guards, for a caller that subscribes.
+    pub fn require_pushes(&self) -> PushRequirement {
+        self.0.update_context(|Context { links, has_changed, .. }| {
+            links.transports.push_requirement_count += 1;
+            *has_changed = links.close_matching(|link| {
+                link.set.class.direction == Direction::Receive && link.transport != Transport::Tcp
+            });
+        });
+        PushRequirement(self.clone())
+    }
+
+    /// Asks a guard for its status, corrects the clock and updates the directory. The same happens in the
+    /// background whenever a guard link is in use.
+    pub async fn synchronize(&self) -> Result<(), RoutingError> {
+        self.synchronize_through(Direction::Receive).await
+    }
+
+    /// Like [`Self::synchronize`], through the current epoch's guard for `direction`.
+    pub async fn synchronize_through(&self, direction: Direction) -> Result<(), RoutingError> {
+        self.0.synchronize_in_class(self.select_class(self.get_current_epoch(), direction)).await
+    }
+
+    /// Like [`Self::synchronize`], through a guard that stores neither the current epoch nor `other_epoch`.
+    pub async fn synchronize_outside_storage(&self, other_epoch: Option<Epoch>) -> Result<(), RoutingError> {
+        let epochs: Vec<_> = other_epoch.into_iter().chain([self.get_current_epoch()]).collect();
+        let phase = self.genesis().parameters.calendar.select_forwarding_phase(self.now(), &epochs);
+        let phase = phase.expect("two epochs exclude at most two phases");
+        self.0.synchronize_in_class(OperatorClass { phase, direction: Direction::Receive }).await
+    }
+
+    /// Waits for the end of a background synchronization or directory recovery, which [`Self::suspend`] would abort.
+    pub async fn wait_for_synchronization(&self) {
+        self.0.wait_for_synchronization().await;
+    }
+
+    /// Verifies a certified directory file, and uses it if it is newer than the current directory.
+    pub fn import_directory(&self, file: &[u8]) -> Result<(), RoutingError> {
+        Ok(self.0.install_directory(DirectoryView::decode_file(self.genesis(), file)?, None)?)
+    }
+
+    /// Returns the current directory as a certified file.
+    pub fn export_directory(&self) -> Vec<u8> {
+        self.get_directory().encode_file()
+    }
+}
+
+/// Makes the links to receive guards use TCP until it is dropped. A NAT forgets an idle UDP flow within a minute,
+/// and would then drop pushes.
+pub struct PushRequirement(Router);
+
+impl Drop for PushRequirement {
+    fn drop(&mut self) {
+        self.0.0.update_context(|context| context.links.transports.push_requirement_count -= 1);
+    }
+}

@@ -1,0 +1,108 @@
+//! Every duration that routing uses.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gullwing_runtime::backoff::Backoff;
+
+/// Its timeout is at least 60 ms above the estimate, and at least 180 ms. Below that, scheduling and fsync delays would
+/// cause most timeouts.
+pub(crate) type RoundTripEstimator = gullwing_runtime::round_trip::RoundTripEstimator<60, 180>;
+
+/// The timers. They are the same for all clients, so that they identify none.
+pub(crate) struct Timers;
+
+/// Opening a link.
+impl Timers {
+    /// The assumed round-trip time to a guard before one was measured: that of a good mobile network.
+    pub const LINK_ROUND_TRIP: Duration = Duration::from_millis(150);
+    /// The time allowed for a connection, for an operation's wait for one, and for an overdue probe.
+    pub const LINK_TIMEOUT: Duration = Duration::from_secs(10);
+    /// Without a recent round-trip time, only the primary guards are dialed for this long: the link may just be slow.
+    pub const PRIMARY_GUARD_PERIOD: Duration = Duration::from_millis(750);
+    /// A link that closes sooner after opening counts as a failure of its guard.
+    pub const MIN_LINK_LIFETIME: Duration = Duration::from_secs(1);
+    /// The most that a busy device's scheduling delay adds to the handshake timers.
+    pub const MAX_SCHEDULING_ALLOWANCE: Duration = Duration::from_secs(3);
+    /// For how long a relay that failed is tried after the others. The directory lists it as inactive by then.
+    pub const FAILURE_MEMORY: Duration = Duration::from_secs(120);
+    /// The intervals at which a failed sample gains a relay. Blocking a client for a day exposes it to under 20 more.
+    pub const SAMPLE_GROWTH: Backoff = Backoff::new(Duration::from_millis(500), Duration::MAX);
+}
+
+/// Retrying after an overloaded guard has refused the client.
+impl Timers {
+    /// For an operation for which a user waits.
+    pub const FOREGROUND_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(4));
+    /// For a background operation after mild congestion.
+    pub const SHORT_BACKGROUND_RETRY: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(1);
+    /// The same after severe congestion. No operation waits this long for a link, so the refused one fails at once.
+    pub const LONG_BACKGROUND_RETRY: RangeInclusive<Duration> = Self::LINK_TIMEOUT..=Duration::from_secs(30);
+}
+
+/// Waiting for a response.
+impl Timers {
+    /// The assumed round-trip time from the guard to a destination before one was measured.
+    pub const RELAY_ROUND_TRIP: Duration = Duration::from_millis(200);
+    /// The least margin above a send's expected round-trip time.
+    pub const SEND_MARGIN: Duration = Duration::from_millis(60);
+    /// The same for a fetch, which waits for the tick of each relay and for the middle to combine replies.
+    pub const RECEIVE_MARGIN: Duration = Duration::from_millis(130);
+    /// The relays' share of an acknowledgement's timeout. Its write waits to share a commit with a put.
+    pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+    /// Bounds how much a middle can slow its own replacement by replying slowly.
+    pub const MAX_RELAY_TIMEOUT: Duration = Duration::from_millis(2500);
+    /// Bounds how much a guard can slow its own replacement by reporting a queueing delay.
+    pub const MAX_QUEUEING_ALLOWANCE: Duration = Duration::from_secs(1);
+    /// The longest assumed transfer of one cell, which corresponds to 22 kbit/s.
+    pub const MAX_CELL_TRANSFER: Duration = Duration::from_millis(500);
+    /// The window holds what the link delivers in its round trip plus this, for the relays and for queueing.
+    pub const WINDOW_DELAY: Duration = Duration::from_millis(500);
+    /// For how long arriving responses can postpone the timeout of an attempt.
+    pub const MAX_ATTEMPT_DURATION: Duration = Duration::from_secs(120);
+    /// For how long a put is retried after its first failure. A new exchange would repeat it, and ignore the
+    /// response that is on its way.
+    pub const SEND_RETRY_PERIOD: Duration = Duration::from_secs(20);
+    /// The same for a fetch or an acknowledgement.
+    pub const RECEIVE_RETRY_PERIOD: Duration = Duration::from_millis(4500);
+    /// A send probes a guard that has been silent for this long.
+    pub const SEND_LIVENESS: Duration = Duration::from_secs(1);
+    /// The same for a poll. It is longer, because polls are most of a guard's load.
+    pub const RECEIVE_LIVENESS: Duration = Duration::from_secs(10);
+    /// The least time between two scans of an exchange's timers, for each 64 of its requests.
+    pub const SCAN_INTERVAL: Duration = Duration::from_millis(1);
+}
+
+/// Keeping each operator to one role.
+impl Timers {
+    /// For how long after a contact a second one counts as simultaneous.
+    pub const OVERLAP_WINDOW: Duration = Duration::from_secs(4);
+    /// For how long a middle is reserved for one address. It covers a poll with its failovers.
+    pub const MIDDLE_RESERVATION: Duration = Duration::from_secs(30);
+    /// For how long after a delivery a send may have been caused by it.
+    pub const CONVERSATION_WINDOW: Duration = Duration::from_mins(10);
+}
+
+/// The clock and the directory.
+impl Timers {
+    /// The bounds of the largest clock error that is left uncorrected, which is otherwise half of the calendar's grace.
+    pub const CLOCK_TOLERANCE: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_secs(10);
+    /// For how long after several guards agreed with the clock one guard cannot make the client ask them again.
+    pub const CLOCK_CONFIRMATION: Duration = Duration::from_secs(60);
+    /// The time allowed for the next chunk of an update, in addition to the link's probe timeout.
+    pub const CHUNK_TIMEOUT: Duration = Duration::from_secs(1);
+    /// The time allowed for a small update, which bounds how long one guard can block updates from the others.
+    pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
+    /// For how long an operation waits for its guards before it starts a directory recovery.
+    pub const RECOVERY_DELAY: Duration = Duration::from_secs(5);
+    /// The time between a recovery's dials, which falls through this range while no source responds.
+    pub const RECOVERY_DIAL_INTERVAL: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_millis(500);
+}
+
+impl Timers {
+    /// Returns the extension of the timers of a link with `round_trip_time`. A link that is slower than a good mobile
+    /// network also varies more, and one sample cannot show by how much.
+    pub fn get_jitter_allowance(round_trip_time: Duration) -> Duration {
+        (round_trip_time.saturating_sub(Self::LINK_ROUND_TRIP) * 3 / 2).min(Self::MAX_RELAY_TIMEOUT)
+    }
+}

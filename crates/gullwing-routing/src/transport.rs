@@ -1,0 +1,152 @@
+//! What earlier links have shown about the device's network, and the choice between a datagram session and TCP.
+
+use std::time::Duration;
+
+use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_runtime::store::{Store, StoreError, Table};
+use tokio::time::Instant;
+
+use crate::timers::{RoundTripEstimator, Timers};
+
+const MAY_BLOCK_DATAGRAMS: Table<(), bool> = Table::new("may_block_datagrams");
+const ROUND_TRIP_MULTIPLE: Table<(), u32> = Table::new("round_trip_multiple");
+/// Bounds the effect of a guard that delays its handshake.
+const MAX_ROUND_TRIP_MULTIPLE: u32 = 10;
+/// The most links to one guard that use only TCP before datagrams are tried again.
+const MAX_SKIP_COUNT: u8 = 31;
+
+/// How a link is opened.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Transport {
+    Tcp,
+    /// TCP is dialed only if the datagram handshake is late or fails.
+    Datagrams,
+    /// Both start at once.
+    Both,
+}
+
+/// A guard that answered over TCP and not in datagrams, or whose session became unresponsive.
+struct DatagramFailure {
+    guard: RelayIndex,
+    /// Doubles with each consecutive failure.
+    skip_count: u8,
+    remaining_skip_count: u8,
+}
+
+/// The part of the history that is stored, for clients that run once per operation. It affects only how links are
+/// opened, which no middle or storage relay sees.
+#[derive(Clone, Copy)]
+pub(crate) struct NetworkProfile {
+    may_block_datagrams: bool,
+    /// The round-trip time in units of [`Timers::LINK_ROUND_TRIP`].
+    round_trip_multiple: u32,
+}
+
+impl NetworkProfile {
+    pub fn save(self, store: &dyn Store) -> Result<(), StoreError> {
+        store.write(|transaction| {
+            MAY_BLOCK_DATAGRAMS.put(transaction, &(), &self.may_block_datagrams)?;
+            ROUND_TRIP_MULTIPLE.put(transaction, &(), &self.round_trip_multiple)
+        })
+    }
+}
+
+pub(crate) struct TransportHistory {
+    uses_datagrams: bool,
+    /// Whether the last guard that was tried with both transports responded only over TCP. A guard that responds to
+    /// neither is down, which says nothing about the device's network.
+    may_block_datagrams: bool,
+    failures: Vec<DatagramFailure>,
+    pub push_requirement_count: usize,
+    /// Of one step that opens a link: a dial or a handshake.
+    round_trip: RoundTripEstimator,
+    measured_at: Option<Instant>,
+    stored_profile: NetworkProfile,
+}
+
+impl TransportHistory {
+    pub fn load(store: &dyn Store, uses_datagrams: bool) -> Result<Self, StoreError> {
+        let stored_profile = store.read(|transaction| {
+            Ok::<_, StoreError>(NetworkProfile {
+                may_block_datagrams: MAY_BLOCK_DATAGRAMS.get(transaction, &())?.unwrap_or_default(),
+                round_trip_multiple: ROUND_TRIP_MULTIPLE.get(transaction, &())?.unwrap_or(1),
+            })
+        })?;
+        Ok(Self {
+            uses_datagrams,
+            may_block_datagrams: stored_profile.may_block_datagrams,
+            failures: Vec::new(),
+            push_requirement_count: 0,
+            round_trip: RoundTripEstimator::new(Timers::LINK_ROUND_TRIP * stored_profile.round_trip_multiple),
+            measured_at: None,
+            stored_profile,
+        })
+    }
+
+    /// Returns the profile to save, if it differs from the stored one by more than jitter explains.
+    pub fn take_modified(&mut self) -> Option<NetworkProfile> {
+        let multiple = self.round_trip.smoothed().div_duration_f64(Timers::LINK_ROUND_TRIP).round() as u32;
+        let round_trip_multiple = multiple.clamp(1, MAX_ROUND_TRIP_MULTIPLE);
+        let is_modified = self.may_block_datagrams != self.stored_profile.may_block_datagrams
+            || round_trip_multiple.abs_diff(self.stored_profile.round_trip_multiple) > 1;
+        is_modified.then(|| {
+            self.stored_profile = NetworkProfile { may_block_datagrams: self.may_block_datagrams, round_trip_multiple };
+            self.stored_profile
+        })
+    }
+
+    /// Records the duration of a dial or a handshake.
+    pub fn record_step(&mut self, duration: Duration, now: Instant) {
+        self.round_trip.add_sample(duration);
+        self.measured_at = Some(now);
+    }
+
+    /// Returns the time after which a dial or a handshake is late.
+    pub fn get_step_timeout(&self) -> Duration {
+        let estimate = self.round_trip.smoothed();
+        self.round_trip.get_timeout().max(estimate + Timers::get_jitter_allowance(estimate))
+    }
+
+    /// Returns whether the round-trip time was measured so recently that the device is probably on the same network.
+    pub fn is_round_trip_current(&self, now: Instant) -> bool {
+        self.measured_at.is_some_and(|time| now < time + Timers::FAILURE_MEMORY)
+    }
+
+    /// Records whether a running guard has responded to a hello.
+    pub fn record_hello_outcome(&mut self, has_response: bool) {
+        self.may_block_datagrams = !has_response;
+    }
+
+    /// Returns the transport of the next link to `guard`, which carries the circuits of `direction`.
+    pub fn select_transport(&mut self, guard: RelayIndex, direction: Direction) -> Transport {
+        if !self.uses_datagrams || (direction == Direction::Receive && self.push_requirement_count > 0) {
+            return Transport::Tcp;
+        }
+        match self.failures.iter_mut().find(|failure| failure.guard == guard) {
+            Some(failure) if failure.remaining_skip_count > 0 => {
+                failure.remaining_skip_count -= 1;
+                Transport::Tcp
+            }
+            None if !self.may_block_datagrams => Transport::Datagrams,
+            _ => Transport::Both,
+        }
+    }
+
+    pub fn record_failure(&mut self, guard: RelayIndex) {
+        let previous_failure = self.failures.extract_if(.., |failure| failure.guard == guard).next();
+        let skip_count = MAX_SKIP_COUNT.min(previous_failure.map_or(0, |failure| failure.skip_count) * 2 + 1);
+        self.failures.push(DatagramFailure { guard, skip_count, remaining_skip_count: skip_count });
+    }
+
+    /// Records that `guard` is overloaded. That explains its late datagrams, unless the network is known to block them.
+    pub fn record_refusal(&mut self, guard: RelayIndex) {
+        if !self.may_block_datagrams {
+            self.record_success(guard);
+        }
+    }
+
+    /// Records that a session with `guard` has carried cells in both directions.
+    pub fn record_success(&mut self, guard: RelayIndex) {
+        self.failures.retain(|failure| failure.guard != guard);
+    }
+}

@@ -1,0 +1,133 @@
+//! The limit on the bytes in flight on one guard link, in both directions together.
+//!
+//! The estimate lives as long as its link. A guard can therefore not mark a client with a rate that it would recognize
+//! later as storage.
+
+use std::time::Duration;
+
+use gullwing_transport::cell::MAX_CELL_LENGTH;
+use tokio::time::Instant;
+
+use crate::timers::Timers;
+
+/// The puts of four envelopes, and 4 s of a 32 kbit/s link.
+const MIN_WINDOW_LENGTH: usize = 16_000;
+/// Less than a guard queues for one client.
+const MAX_WINDOW_LENGTH: usize = 1_400_000;
+/// The bytes that an exchange can have in flight although others have filled the window: the puts of one envelope.
+pub(crate) const RESERVED_LENGTH: usize = 4_400;
+/// The number of window periods after which a lower sample replaces the rate.
+const RATE_LIFETIME_PERIOD_COUNT: u32 = 4;
+
+/// One attempt's share of the window: its request, and the response that it is expected to get.
+pub(crate) struct Reservation {
+    length: usize,
+    sent_at: Instant,
+    /// [`Window::delivered_length`] at `sent_at`.
+    prior_delivered_length: u64,
+}
+
+impl Reservation {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+}
+
+pub(crate) struct Window {
+    reserved_length: usize,
+    delivered_length: u64,
+    min_round_trip_time: Duration,
+    /// The highest recent delivery rate in bytes per second, and when it was measured.
+    rate: Option<(f64, Instant)>,
+}
+
+impl Window {
+    pub fn new(round_trip_time: Duration) -> Self {
+        Self { reserved_length: 0, delivered_length: 0, min_round_trip_time: round_trip_time, rate: None }
+    }
+
+    /// Returns whether an exchange that has `own_length` bytes in flight may send more. One with few may exceed the
+    /// window, so that neither a long message nor a slow holder stalls it.
+    pub fn has_room(&self, own_length: usize) -> bool {
+        self.reserved_length < self.get_length() * if own_length < RESERVED_LENGTH { 2 } else { 1 }
+    }
+
+    pub fn reserve(&mut self, length: usize, now: Instant) -> Reservation {
+        self.reserved_length += length;
+        Reservation { length, sent_at: now, prior_delivered_length: self.delivered_length }
+    }
+
+    /// Frees up to `length` bytes of `reservation`, and returns their number.
+    pub fn release(window: Option<&mut Self>, reservation: &mut Reservation, length: usize) -> usize {
+        let length = length.min(reservation.length);
+        reservation.length -= length;
+        if let Some(window) = window {
+            window.reserved_length -= length;
+        }
+        length
+    }
+
+    /// Records that `length` bytes of the attempt with `reservation` have crossed the link.
+    pub fn record_delivery(&mut self, reservation: &Reservation, length: usize, now: Instant) {
+        self.delivered_length += length as u64;
+        let (sample_length, duration) =
+            (self.delivered_length - reservation.prior_delivered_length, now - reservation.sent_at);
+        self.min_round_trip_time = self.min_round_trip_time.min(duration);
+        if sample_length < MAX_CELL_LENGTH as u64 {
+            return;
+        }
+        // The lower bound limits the error from jitter.
+        let rate = sample_length as f64 / (duration - self.min_round_trip_time).max(duration / 3).as_secs_f64();
+        let lifetime = self.get_period() * RATE_LIFETIME_PERIOD_COUNT;
+        if self.rate.is_none_or(|(previous_rate, time)| rate >= previous_rate || now >= time + lifetime) {
+            self.rate = Some((rate, now));
+        }
+    }
+
+    /// Returns the longest time that the link needs for `length` bytes. The rate excludes the round trip, so on a full
+    /// link it is up to three times the true one, and typically less than twice.
+    pub fn get_transfer_time(&self, length: usize) -> Duration {
+        let cell_time = self.rate.map_or(0.0, |(rate, _)| MAX_CELL_LENGTH as f64 / rate);
+        let cell_count = length as f64 / MAX_CELL_LENGTH as f64;
+        Duration::from_secs_f64(2.0 * cell_count * cell_time.min(Timers::MAX_CELL_TRANSFER.as_secs_f64()))
+    }
+
+    fn get_period(&self) -> Duration {
+        self.min_round_trip_time + Timers::WINDOW_DELAY
+    }
+
+    fn get_length(&self) -> usize {
+        let length = self.rate.map_or(0.0, |(rate, _)| rate * self.get_period().as_secs_f64());
+        (length as usize).clamp(MIN_WINDOW_LENGTH, MAX_WINDOW_LENGTH)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    #[test]
+    fn fills_links_of_any_rate_and_bounds_their_queues() {
+        for (bytes_per_second, round_trip_ms) in [(4_000, 800), (32_000, 150), (200_000, 700), (3_000_000, 150)] {
+            let (round_trip_time, started_at) = (Duration::from_millis(round_trip_ms), Instant::now());
+            let (mut window, mut in_flight) = (Window::new(round_trip_time), VecDeque::new());
+            let (mut now, mut busy_until) = (started_at, started_at);
+            while now < started_at + Duration::from_secs(30) {
+                while window.has_room(window.reserved_length) {
+                    busy_until = busy_until.max(now) + Duration::from_secs(1000) / bytes_per_second;
+                    let arrival_time = busy_until + round_trip_time + Duration::from_millis(100);
+                    in_flight.push_back((arrival_time, window.reserve(1000, now)));
+                }
+                let max_length = (MIN_WINDOW_LENGTH + 1000).max(2 * bytes_per_second as usize);
+                assert!(window.reserved_length <= max_length, "bytes_per_second={bytes_per_second}");
+                let (arrival_time, mut reservation) = in_flight.pop_front().unwrap();
+                now = arrival_time;
+                window.record_delivery(&reservation, 1000, now);
+                Window::release(Some(&mut window), &mut reservation, 1000);
+            }
+            assert!(window.delivered_length > u64::from(bytes_per_second) * 27, "bytes_per_second={bytes_per_second}");
+        }
+    }
+}

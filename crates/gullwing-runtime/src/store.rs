@@ -1,0 +1,200 @@
+//! A transactional store of records, which holds all of a client's persistent state.
+
+use std::marker::PhantomData;
+use std::path::PathBuf;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::hash::encode_value;
+use zeroize::Zeroizing;
+
+use crate::files::FileError;
+
+/// A failure of the local store.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// An identity is never overwritten.
+    #[error("{}: an identity already exists in this data directory", .0.display())]
+    AlreadyExists(PathBuf),
+    /// The data directory has not been initialized.
+    #[error("{}: no identity exists in this data directory", .0.display())]
+    NotFound(PathBuf),
+    /// An empty passphrase would leave the data unprotected.
+    #[error("the passphrase is empty")]
+    EmptyPassphrase,
+    /// The passphrase does not decrypt the data key.
+    #[error("the passphrase is incorrect")]
+    IncorrectPassphrase,
+    /// The data was written by a newer release, and was not modified.
+    #[error("format version {version} is newer than the supported version {supported_version}")]
+    UnsupportedVersion {
+        /// The version of the stored data.
+        version: u32,
+        /// The version that this release reads and writes.
+        supported_version: u32,
+    },
+    /// Stored data fails authentication or does not decode.
+    #[error("the stored data is corrupt: {0}")]
+    Corrupt(String),
+    /// A file cannot be read or written.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// Another process holds a lock of the store for longer than the timeout. A later attempt may succeed.
+    #[error("another process has locked the local store: resume or end any suspended command of this identity")]
+    Busy,
+    /// The storage engine failed, for example on a full disk.
+    #[error("the local store failed: {0}")]
+    Backend(Box<dyn std::error::Error + Send + Sync>),
+}
+
+/// Whether a transaction modifies the store.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AccessMode {
+    /// The transaction reads one consistent snapshot.
+    Read,
+    /// The transaction excludes every other writer, in other processes too.
+    Write,
+}
+
+/// An encoded value, which may contain secrets.
+pub type Value = Zeroizing<Vec<u8>>;
+
+/// Named tables of key-value records with serializable transactions.
+pub trait Store: Send + Sync + 'static {
+    /// Starts a transaction. A thread must not start a second one while it has one open.
+    fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError>;
+
+    /// Removes every remaining copy of the deleted and replaced values, for example from a write-ahead log.
+    fn purge_deleted_records(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+}
+
+/// An open transaction. Dropping it without [`Transaction::commit`] rolls it back.
+pub trait Transaction {
+    /// Returns the value of `key`.
+    fn get_record(&mut self, table: &'static str, key: &[u8]) -> Result<Option<Value>, StoreError>;
+    /// Inserts a record, or replaces its value and keeps its position in insertion order.
+    fn put_record(&mut self, table: &'static str, key: &[u8], value: &[u8]) -> Result<(), StoreError>;
+    /// Deletes a record, and returns whether it existed.
+    fn delete_record(&mut self, table: &'static str, key: &[u8]) -> Result<bool, StoreError>;
+    /// Returns the first `limit` keys and values in insertion order.
+    fn list_records(&mut self, table: &'static str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError>;
+    /// Returns the number of records in `table`.
+    fn count_records(&mut self, table: &'static str) -> Result<usize, StoreError>;
+    /// Applies all changes atomically and durably.
+    fn commit(self: Box<Self>) -> Result<(), StoreError>;
+}
+
+impl dyn Store {
+    /// Runs `operation` on a consistent snapshot.
+    pub fn read<T, E: From<StoreError>>(
+        &self,
+        operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+    ) -> Result<T, E> {
+        operation(self.begin_transaction(AccessMode::Read)?.as_mut())
+    }
+
+    /// Runs `operation`, and commits its changes unless it fails.
+    pub fn write<T, E: From<StoreError>>(
+        &self,
+        operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut transaction = self.begin_transaction(AccessMode::Write)?;
+        let output = operation(transaction.as_mut())?;
+        transaction.commit()?;
+        Ok(output)
+    }
+
+    /// Like `write`, and leaves no copy of what `operation` deleted.
+    pub fn erase<T, E: From<StoreError>>(
+        &self,
+        operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let output = self.write(operation)?;
+        self.purge_deleted_records()?;
+        Ok(output)
+    }
+}
+
+/// A table whose keys and values are Borsh encodings of `K` and `V`.
+pub struct Table<K, V> {
+    name: &'static str,
+    record: PhantomData<fn() -> (K, V)>,
+}
+
+impl<K: BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
+    /// Declares the table `name`.
+    pub const fn new(name: &'static str) -> Self {
+        Self { name, record: PhantomData }
+    }
+
+    /// Returns the table's name.
+    pub const fn name(&self) -> &'static str {
+        self.name
+    }
+
+    /// Returns the value of `key`.
+    pub fn get(&self, transaction: &mut dyn Transaction, key: &K) -> Result<Option<V>, StoreError> {
+        transaction.get_record(self.name, &encode_value(key))?.map(|value| self.decode(&value)).transpose()
+    }
+
+    /// Returns the record whose key `index` stores under `index_key`.
+    pub fn get_by_index<I: BorshSerialize + BorshDeserialize>(
+        &self,
+        transaction: &mut dyn Transaction,
+        index: &Table<I, K>,
+        index_key: &I,
+    ) -> Result<Option<V>, StoreError> {
+        index.get(transaction, index_key)?.map_or(Ok(None), |key| self.get(transaction, &key))
+    }
+
+    /// Returns whether `key` has a record.
+    pub fn contains(&self, transaction: &mut dyn Transaction, key: &K) -> Result<bool, StoreError> {
+        Ok(transaction.get_record(self.name, &encode_value(key))?.is_some())
+    }
+
+    /// Inserts a record, or replaces its value.
+    pub fn put(&self, transaction: &mut dyn Transaction, key: &K, value: &V) -> Result<(), StoreError> {
+        transaction.put_record(self.name, &encode_value(key), &Zeroizing::new(encode_value(value)))
+    }
+
+    /// Deletes a record, and returns whether it existed.
+    pub fn delete(&self, transaction: &mut dyn Transaction, key: &K) -> Result<bool, StoreError> {
+        transaction.delete_record(self.name, &encode_value(key))
+    }
+
+    /// Returns all records in insertion order.
+    pub fn list(&self, transaction: &mut dyn Transaction) -> Result<Vec<(K, V)>, StoreError> {
+        self.list_first(transaction, usize::MAX)
+    }
+
+    /// Returns all values in insertion order.
+    pub fn list_values(&self, transaction: &mut dyn Transaction) -> Result<Vec<V>, StoreError> {
+        Ok(self.list(transaction)?.into_iter().map(|(_, value)| value).collect())
+    }
+
+    /// Deletes the records that satisfy `predicate`, and returns their keys.
+    pub fn delete_matching(
+        &self,
+        transaction: &mut dyn Transaction,
+        predicate: impl Fn(&K, &V) -> bool,
+    ) -> Result<Vec<K>, StoreError> {
+        let records = self.list(transaction)?.into_iter().filter(|(key, value)| predicate(key, value));
+        records.map(|(key, _)| self.delete(transaction, &key).map(|_| key)).collect()
+    }
+
+    /// Returns the `limit` oldest records.
+    pub fn list_first(&self, transaction: &mut dyn Transaction, limit: usize) -> Result<Vec<(K, V)>, StoreError> {
+        let records = transaction.list_records(self.name, limit)?;
+        records.iter().map(|(key, value)| Ok((self.decode(key)?, self.decode(value)?))).collect()
+    }
+
+    /// Returns the number of records.
+    pub fn count(&self, transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
+        transaction.count_records(self.name)
+    }
+
+    fn decode<T: BorshDeserialize>(&self, bytes: &[u8]) -> Result<T, StoreError> {
+        borsh::from_slice(bytes).map_err(|error| StoreError::Corrupt(format!("table {}: {error}", self.name)))
+    }
+}
