@@ -158,3 +158,34 @@ With the one that it can conceal from the sender, that is k. A test reproduced t
 
 A helper cannot tell a departure from a partition, so closing the rest costs repairs whenever the validators are unreachable. That
 would risk saved messages to protect ciphertext.
+
+## A member that claims the index under repair
+
+A model review found that one member could stop all repair. It probed each helper back, read the index from its tentative
+grants, and claimed that index. The helper refused, since the index was "held". The same claim aborted audits, so the member
+was never suspected, and three departures lost the message.
+
+| Option | Result |
+| --- | --- |
+| A helper records the claim that caused a refusal, and ignores an operator that has claimed two indexes | Not built. With three holders left and two indexes missing, the member claims index 0 at one helper and index 1 at another, consistently. Each blocks one index for good |
+| Count a claim only after an audit has confirmed it | Not built. With k honest holders and a lying one, every set contains the liar, so no honest claim is confirmed either |
+| A helper answers whenever *any* index is missing | Kept, for audits and for repairs that are 30 s overdue. It needs no state: one response claims one index, so it cannot hide two. Unconditionally, it would bind a candidate to a duplicate whenever only that candidate cannot reach a holder |
+| Holders publish sample gaps, and whoever hears a claim to one suspects its source | Kept. It exposes a member that lies only to candidates, which cannot audit |
+| One index per operator | Kept. An operator with two relays among the members could otherwise hide two indexes |
+
+The third rule gives colluders nothing new: two operators could already have honest members excluded, and each operator still
+obtains one index. The bound of one withheld index is tight, because a member can also repair honestly and refuse the recipient.
+
+Fewest honest indexes of 40 envelopes after each of three departures (`tests/storage/false_claims.rs`):
+
+| The member claims | Without the third and fourth rule | With them |
+| --- | --- | --- |
+| The requested index, to helpers | 4, 4, 4 | 5, 5, 5 |
+| A missing index, to candidates only | 4, 4, 4 | 5, 5, 5 |
+| A missing index in listings, and each auditor's index in probes | 4, 4, 4 | 5, 5, 5 |
+| Any index, except of the tokens that summaries name | 4, 4, 3 | at least 4 |
+
+The first version of that test passed without the fix in two cases: its liar answered only one of several concurrent probes.
+
+Inventories are keyed by token. If a rolled-back sender saves two envelopes of one token in one group, which needs all the first
+holders to be silent, each hides the other's missing indexes until one is delivered. Both still have n holders.

@@ -82,7 +82,7 @@ fn a_released_network_carries_on_and_settles() {
         "waiting",
     ];
     assert_eq!(texts, expected_texts);
-    wait_until("every fragment is erased", || network.sum_relay_metric("fragments") == 0);
+    wait_until("every fragment is erased", || network.sum_relay_metric("stored_fragments") == 0);
 
     advance_clocks(&offset_file, 13 * 24 * HOUR_S);
     let mut claims = Vec::<Value>::new();
