@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::mailboxes::{FIRST_MAILBOX_NAME, MAILBOXES, get_first_open_epoch, insert_mailbox};
 use crate::migration::{is_migrated, migrate_records};
 use crate::outbox::ActiveSends;
-use crate::receive::{KeyCache, PollGate};
+use crate::receive::state::ReceiveState;
 use crate::routing::{Environment, Router};
 use crate::send::Sender;
 use crate::store::Store;
@@ -40,8 +40,7 @@ struct ClientState {
     wallet: TokenWallet,
     sender: Sender,
     active_sends: ActiveSends,
-    poll_gate: PollGate,
-    key_cache: KeyCache,
+    receive_state: ReceiveState,
     connection_state: Mutex<Option<bool>>,
     event_handler: Mutex<Option<EventHandler>>,
     refill_task: Mutex<Option<AbortOnDropHandle<()>>>,
@@ -91,8 +90,7 @@ impl Client {
             router,
             wallet,
             active_sends: ActiveSends::default(),
-            poll_gate: PollGate::default(),
-            key_cache: KeyCache::default(),
+            receive_state: ReceiveState::default(),
             connection_state: Mutex::default(),
             event_handler: Mutex::default(),
             refill_task: Mutex::default(),
@@ -229,12 +227,8 @@ impl Client {
         &self.0.active_sends
     }
 
-    pub(crate) fn key_cache(&self) -> &KeyCache {
-        &self.0.key_cache
-    }
-
-    pub(crate) fn poll_gate(&self) -> &PollGate {
-        &self.0.poll_gate
+    pub(crate) fn receive_state(&self) -> &ReceiveState {
+        &self.0.receive_state
     }
 }
 

@@ -5,14 +5,12 @@ use std::collections::BTreeMap;
 use gullwing_protocol::compact::{CompactFragment, TokenPrefix};
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::envelope::{OpenedEnvelope, UnverifiedEnvelope};
-pub(crate) use gullwing_protocol::fragment::EnvelopeId;
-use gullwing_protocol::fragment::{Fragment, Manifest, VerifiedFragment, verify_put};
+use gullwing_protocol::fragment::{EnvelopeId, Fragment, Manifest, VerifiedFragment, verify_put};
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::token::TokenId;
 use tokio::time::Instant;
 
-use super::acknowledgements::Acknowledgement;
-use super::cover::COVER_TOKEN_ID;
+use super::acknowledgement::{Acknowledgement, COVER_TOKEN_ID};
 use super::progress::{PendingEnvelope, count_distinct};
 
 /// The most verified envelopes in memory, at about 4 kB each. Past it unopened ones are dropped, and a later poll
@@ -31,7 +29,7 @@ pub(crate) enum Rejection {
     UnknownIssuerKey,
 }
 
-/// The fragments of one envelope that a session has seen.
+/// The fragments of one envelope that a visit has seen.
 pub(crate) struct Assembly {
     pub id: EnvelopeId,
     /// Only its prefix is known while the envelope is unverified.

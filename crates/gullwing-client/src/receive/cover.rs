@@ -1,30 +1,25 @@
 //! Cover envelopes, which hide from a receive guard when messages arrive (`journal/shared-guard.md`).
 //!
 //! Each address has a secret schedule of arrivals. A fetch asks n relays to pad their pages to the number of arrivals
-//! since the last visit, and to push those that fall into a subscription. The session then searches for, commits and
+//! since the last visit, and to push those that fall into a subscription. The visit then searches for, commits and
 //! acknowledges a cover envelope as it does a real one, so the guard sees the same cells at the same times.
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::cover::{CoverFragment, CoverRequest};
+use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::time::Timestamp;
-use gullwing_protocol::token::TokenId;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
-use super::assembler::EnvelopeId;
-use super::draw_exponential_delay;
+use super::address::AddressId;
 use super::plan::Plan;
-use super::progress::AddressId;
 use crate::Client;
 use crate::store::{StoreError, Table, Transaction};
 
 pub(super) const COVER_PROGRESS: Table<AddressId, CoverProgress> = Table::new("cover_progress");
-
-/// Marks the assemblies and acknowledgements of cover envelopes. No hash has this value.
-pub(super) const COVER_TOKEN_ID: TokenId = TokenId([u8::MAX; 32]);
 
 /// Arrivals form bursts, as one side of a conversation does. A guard would discount cover that never did.
 const FOLLOW_UP_PROBABILITY: f64 = 0.375;
@@ -42,6 +37,11 @@ pub(super) struct CoverProgress {
     envelope_count: u32,
 }
 
+pub(super) fn draw_exponential_delay(rng: &mut StdRng, mean: Duration) -> Duration {
+    let factor = -(1.0 - rng.random::<f64>()).ln();
+    Duration::try_from_secs_f64(mean.as_secs_f64() * factor).unwrap_or(Duration::MAX)
+}
+
 /// Returns the ascending arrival times of the address of `plan`. Deriving them makes them survive restarts.
 fn list_arrivals(plan: &Plan, mean_interval: Duration) -> impl Iterator<Item = Timestamp> + use<> {
     let (calendar, epoch) = (plan.directory.parameters().calendar, plan.address.epoch);
@@ -56,10 +56,10 @@ fn list_arrivals(plan: &Plan, mean_interval: Duration) -> impl Iterator<Item = T
     })
 }
 
-/// Returns the cover of the session of `plan`, which receives pushes for `push_duration`.
-pub(super) fn plan_cover(client: &Client, plan: &Plan, push_duration: Duration) -> Result<CoverRequest, StoreError> {
+/// Returns the cover of the visit of `plan`.
+pub(super) fn plan_cover(client: &Client, plan: &Plan) -> Result<CoverRequest, StoreError> {
     let Some(mean_interval) = client.router().options().mean_cover_interval else { return Ok(CoverRequest::default()) };
-    let push_duration = if plan.is_subscription { push_duration } else { Duration::ZERO };
+    let push_duration = plan.push_duration.unwrap_or_default();
     let progress =
         client.store().read(|transaction| COVER_PROGRESS.get(transaction, &plan.address))?.unwrap_or_default();
     let first_use = plan.mailbox.created_at.max(plan.directory.parameters().calendar.get_start(plan.address.epoch));
@@ -96,7 +96,7 @@ fn update_progress(
     COVER_PROGRESS.put(transaction, &address, &progress)
 }
 
-/// Returns the id under which the session of `plan` assembles `fragment`.
+/// Returns the id under which the visit of `plan` assembles `fragment`.
 pub(super) fn compute_envelope_id(plan: &Plan, fragment: &CoverFragment) -> EnvelopeId {
     EnvelopeId(compute_hash("gullwing/v1/cover-envelope-id", &(plan.address, plan.now, fragment.envelope_index)))
 }

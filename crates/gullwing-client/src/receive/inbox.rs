@@ -6,20 +6,22 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::envelope::open_envelope;
-use gullwing_protocol::fragment::Manifest;
+use gullwing_protocol::fragment::{EnvelopeId, Manifest};
+use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::message::{MessageKind, MessagePart};
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, ReceiptSigner};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::tombstone::TombstoneTarget;
 
-use super::acknowledgements::{ACKNOWLEDGEMENTS, Acknowledgement};
-use super::assembler::{Assembly, EnvelopeId};
+use super::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
+use super::address::AddressId;
+use super::assembler::Assembly;
 use super::cover;
 use super::plan::Plan;
-use super::progress::AddressId;
+use super::progress::PROGRESS;
 use super::superseded::{self, IncompleteSeal};
 use crate::Client;
-use crate::event::Event;
+use crate::event::{Event, PendingMessage};
 use crate::incoming::{accept_envelope, is_message_delivered};
 use crate::store::{StoreError, Table, Transaction};
 
@@ -73,7 +75,7 @@ pub(crate) fn commit_assembly(
     let is_new = stored_record.is_none();
     let (mut record, events) = match stored_record {
         Some(record) => {
-            // The session that opened the envelope has searched for its holders.
+            // The visit that opened the envelope has searched for its holders.
             assembly.search_start = assembly.search_start.filter(|_| assembly.is_opened());
             (record, Vec::new())
         }
@@ -165,6 +167,24 @@ pub(super) fn discard_seals(
 /// Returns whether the envelope `id` has been opened or discarded.
 pub(super) fn is_envelope_committed(transaction: &mut dyn Transaction, id: EnvelopeId) -> Result<bool, StoreError> {
     ENVELOPES.contains(transaction, &id)
+}
+
+/// Reports the pending envelopes of all addresses that are still open, without those that were discarded.
+pub(crate) fn list_pending_envelopes(
+    transaction: &mut dyn Transaction,
+    coding: Coding,
+) -> Result<Vec<PendingMessage>, StoreError> {
+    let mut reports = Vec::new();
+    for (address, progress) in PROGRESS.list(transaction)? {
+        for envelope in progress.pending {
+            if let Some(id) = envelope.compute_id()
+                && !is_envelope_committed(transaction, id)?
+            {
+                reports.push(envelope.build_report(address.epoch, coding));
+            }
+        }
+    }
+    Ok(reports)
 }
 
 pub(crate) fn count_discarded_envelopes(transaction: &mut dyn Transaction) -> Result<u64, StoreError> {

@@ -6,7 +6,7 @@ use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::time::Epoch;
 use parking_lot::Mutex;
 
-use super::progress::AddressId;
+use super::address::AddressId;
 
 /// Keeps each [`EpochKey`] with its authorizations, so that a repeated poll needs no elliptic curve operation.
 #[derive(Default)]

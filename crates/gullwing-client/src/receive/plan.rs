@@ -1,19 +1,21 @@
 //! The decision of what to ask about one address.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_protocol::directory::{DirectoryView, PlacementGroup, RelayEntry, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::placement::{Placement, compute_placement_group};
-use gullwing_protocol::time::{Epoch, Phase, Timestamp};
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use rand::RngExt as _;
 
-use super::PollMode;
-use super::acknowledgements::{ACKNOWLEDGEMENTS, Acknowledgement};
+use super::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
+use super::address::AddressId;
 use super::deferral::{DEFERRALS, Deferral};
 use super::departures::{Departures, find_departures};
-use super::progress::{AddressId, PROGRESS, Progress};
+use super::progress::{PROGRESS, Progress};
+use super::report::PollMode;
 use crate::Client;
 use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxRecord, MailboxSecrets};
 use crate::store::{StoreError, Transaction};
@@ -28,7 +30,8 @@ pub(super) const EXPIRY_MARGIN_EPOCHS: u32 = 2;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Poll(PollMode),
-    Follow,
+    /// With the time until the next round, for which pushes are received.
+    Follow(Duration),
 }
 
 /// Which relays are asked before any fragment is seen.
@@ -40,22 +43,50 @@ pub(crate) enum Scope {
     All,
 }
 
-/// Returns the addresses that can hold a message now, newest first for each mailbox.
-pub(crate) fn list_addresses(client: &Client, purpose: Purpose) -> Result<Vec<AddressId>, StoreError> {
-    let (calendar, now) = (client.parameters().calendar, client.router().now());
-    // Before its start, an epoch gets puts only from senders whose clock is ahead. Routine polls leave those for later.
-    let is_routine = purpose == Purpose::Poll(PollMode::Routine);
-    let newest_epoch = if is_routine { calendar.get_epoch(now) } else { calendar.get_newest_open_epoch(now) };
-    let mailboxes = client.store().read(|transaction| MAILBOXES.list_values(transaction))?;
-    let addresses = mailboxes.iter().flat_map(|mailbox| {
-        let first_epoch = mailbox.first_epoch.max(calendar.get_oldest_retained_epoch(now));
-        let last_epoch = mailbox.last_epoch.unwrap_or(newest_epoch).min(newest_epoch);
-        (first_epoch.0..=last_epoch.0).rev().map(|epoch| AddressId { mailbox_id: mailbox.id, epoch: Epoch(epoch) })
-    });
-    Ok(addresses.collect())
+/// Returns the addresses of `mailbox` that can hold a message at `now`, newest first.
+pub(super) fn list_addresses(
+    mailbox: &MailboxRecord,
+    calendar: Calendar,
+    now: Timestamp,
+) -> impl Iterator<Item = AddressId> + use<> {
+    let (mailbox_id, newest_epoch) = (mailbox.id, calendar.get_newest_open_epoch(now));
+    let first_epoch = mailbox.first_epoch.max(calendar.get_oldest_retained_epoch(now));
+    let last_epoch = mailbox.last_epoch.unwrap_or(newest_epoch).min(newest_epoch);
+    (first_epoch.0..=last_epoch.0).rev().map(move |epoch| AddressId { mailbox_id, epoch: Epoch(epoch) })
 }
 
-/// The inputs of one session, all from one instant and one directory version.
+/// Returns the plans of the addresses that satisfy `is_selected`, except those that are closed and owe nothing.
+pub(super) fn load_plans(
+    client: &Client,
+    purpose: Purpose,
+    is_selected: impl Fn(&AddressId) -> bool,
+) -> Result<Vec<Plan>, StoreError> {
+    let (directory, now, calendar) =
+        (client.router().get_directory(), client.router().now(), client.parameters().calendar);
+    // Before its start, an epoch gets puts only from senders whose clock is ahead. Routine polls leave those for later.
+    let is_due =
+        |address: &AddressId| purpose != Purpose::Poll(PollMode::Routine) || address.epoch <= calendar.get_epoch(now);
+    let mut plans = client.store().read(|transaction| {
+        let mut plans = Vec::new();
+        let acknowledgements = &mut ACKNOWLEDGEMENTS.list_values(transaction)?;
+        for mailbox in MAILBOXES.list_values(transaction)? {
+            for address in list_addresses(&mailbox, calendar, now).filter(&is_selected).filter(is_due) {
+                let entries = acknowledgements.extract_if(.., |entry| entry.address == address).collect();
+                plans.extend(Plan::read_state(client, transaction, &mailbox, address, entries, &directory, now)?);
+            }
+        }
+        Ok::<_, StoreError>(plans)
+    })?;
+    let mut rng = client.router().fork_rng();
+    for plan in &mut plans {
+        let is_deferral_due =
+            plan.deferral.as_ref().is_some_and(|deferral| deferral.get_remaining_delay(client).is_zero());
+        plan.select_requests(purpose, rng.random_range(FULL_POLL_INTERVAL), is_deferral_due);
+    }
+    Ok(plans)
+}
+
+/// The inputs of one visit, all from one instant and one directory version.
 pub(crate) struct Plan {
     pub address: AddressId,
     pub mailbox: MailboxRecord,
@@ -70,43 +101,46 @@ pub(crate) struct Plan {
     /// The queued acknowledgements that are due.
     pub acknowledgements: Vec<Acknowledgement>,
     pub scope: Scope,
-    /// Whether the pending envelopes are searched for again, at relays with a final answer too.
+    /// Whether the pending envelopes are searched for again, at relays with a final response too.
     pub is_retrying_pending: bool,
-    pub is_subscription: bool,
+    /// For how long a subscription receives pushes. Absent for a poll.
+    pub push_duration: Option<Duration>,
     /// Whether the caller requested a full poll.
     pub is_explicit: bool,
-    /// The phase of the guard and the middle, if the poll has chosen one for all its addresses.
-    pub forwarding_phase: Option<Phase>,
     /// Whether the guards of a reply are deferred, so that it needs no others.
     pub avoids_reply_guards: bool,
-    /// The relays that this session must not ask.
+    /// The relays that this visit must not ask.
     pub deferral: Option<Deferral>,
-    /// The stored deferral, if it no longer applies. This session completes what it left undone.
+    /// The stored deferral, if it no longer applies. This visit completes what it left undone.
     pub ended_deferral: Option<Deferral>,
 }
 
 impl Plan {
-    /// Returns `None` if there is nothing to send for `address`.
-    pub(crate) fn load(client: &Client, address: AddressId, purpose: Purpose) -> Result<Option<Self>, StoreError> {
-        let is_explicit = matches!(purpose, Purpose::Poll(PollMode::Full | PollMode::Immediate));
-        let Some(mut plan) = Self::read(client, address, is_explicit)? else { return Ok(None) };
-        plan.is_subscription = purpose == Purpose::Follow && !plan.mailbox.is_published && !plan.is_past_cutoff();
-        plan.scope = plan.select_scope(client.router().fork_rng().random_range(FULL_POLL_INTERVAL));
-        if plan.scope == Scope::Top(0) && plan.acknowledgements.is_empty() {
-            if plan.deferral.take().is_some() {
-                client.store().write(|transaction| DEFERRALS.delete(transaction, &address))?;
-            }
-            // A newer directory may be all that closing the epoch was waiting for.
-            plan.save_progress(client, plan.progress.clone())?;
-            return Ok(None);
+    /// Decides what to ask. A routine poll becomes a full one `full_poll_interval` epochs after the last.
+    fn select_requests(&mut self, purpose: Purpose, full_poll_interval: f64, is_deferral_due: bool) {
+        self.is_explicit = matches!(purpose, Purpose::Poll(PollMode::Full | PollMode::Immediate));
+        if let Purpose::Follow(duration) = purpose {
+            self.push_duration = (!self.mailbox.is_published && !self.is_past_cutoff()).then_some(duration);
         }
-        if plan.deferral.as_ref().is_some_and(|deferral| deferral.get_remaining_delay(client).is_zero()) {
-            plan.end_deferral();
+        self.is_retrying_pending =
+            !self.progress.pending.is_empty() && (self.is_explicit || self.progress.pending_retry.is_due(self.now));
+        self.acknowledgements.retain(|entry| self.is_explicit || entry.retry.is_due(self.now));
+        self.scope = self.select_scope(full_poll_interval);
+        if is_deferral_due && !self.is_idle() {
+            self.end_deferral();
         }
-        Ok(Some(plan))
     }
 
-    /// Lets the session ask the deferred relays.
+    /// Returns whether there is nothing to send.
+    pub(super) fn is_idle(&self) -> bool {
+        self.scope == Scope::Top(0) && self.acknowledgements.is_empty()
+    }
+
+    pub(super) fn is_subscription(&self) -> bool {
+        self.push_duration.is_some()
+    }
+
+    /// Lets the visit ask the deferred relays.
     pub(crate) fn end_deferral(&mut self) {
         let Some(deferral) = self.deferral.take() else { return };
         if deferral.needs_visit() && matches!(self.scope, Scope::Top(1..)) {
@@ -120,7 +154,7 @@ impl Plan {
         self.deferral.as_ref().is_some_and(|deferral| deferral.relays.contains(&relay))
     }
 
-    /// Returns whether a session has asked the other relays since the cutoff, so that only the deferred visit is left.
+    /// Returns whether a visit has asked the other relays since the cutoff, so that only the deferred visit is left.
     pub(crate) fn is_awaiting_deferred_visit(&self) -> bool {
         !self.is_unvisited() && self.deferral.as_ref().is_some_and(Deferral::needs_visit)
     }
@@ -129,59 +163,47 @@ impl Plan {
         self.deferral.iter().chain(&self.ended_deferral).any(Deferral::needs_visit)
     }
 
-    /// Returns the stored state of `address`, or `None` if it is closed and owes nothing.
-    pub(super) fn read(client: &Client, address: AddressId, is_explicit: bool) -> Result<Option<Self>, StoreError> {
-        let (directory, now) = (client.router().get_directory(), client.router().now());
-        client.store().read(|transaction| Self::read_state(client, transaction, address, directory, now, is_explicit))
-    }
-
     fn read_state(
         client: &Client,
         transaction: &mut dyn Transaction,
+        mailbox: &MailboxRecord,
         address: AddressId,
-        directory: Arc<DirectoryView>,
+        mut acknowledgements: Vec<Acknowledgement>,
+        directory: &Arc<DirectoryView>,
         now: Timestamp,
-        is_explicit: bool,
     ) -> Result<Option<Self>, StoreError> {
         let progress = PROGRESS.get(transaction, &address)?.unwrap_or_default();
-        let mut acknowledgements = ACKNOWLEDGEMENTS.list_values(transaction)?;
-        acknowledgements.retain(|entry| {
-            entry.address == address
-                && is_relay_active(&directory, entry.relay)
-                && (is_explicit || entry.retry.is_due(now))
-        });
+        acknowledgements.retain(|entry| is_relay_active(directory, entry.relay));
         let deferral = DEFERRALS.get(transaction, &address)?;
         if progress.is_closed && acknowledgements.is_empty() && deferral.is_none() {
             return Ok(None);
         }
-        let Some(mailbox) = MAILBOXES.get(transaction, &address.mailbox_id)? else { return Ok(None) };
         let Some(secrets) = MAILBOX_SECRETS.get(transaction, &address.mailbox_id)? else { return Ok(None) };
         let oldest_epoch = directory.parameters().calendar.get_oldest_retained_epoch(now);
         let derive_key = || secrets.secret.derive_epoch_key(directory.network_id(), address.epoch);
-        let key = client.key_cache().get_or_derive_key(address, oldest_epoch, derive_key);
+        let key = client.receive_state().key_cache.get_or_derive_key(address, oldest_epoch, derive_key);
         let group = compute_placement_group(address.epoch, &key.address(), directory.parameters().group_count);
         let placement = directory.get_placement(address.epoch, group);
         let first_use = mailbox.created_at.min(now).max(directory.parameters().calendar.get_put_opening(address.epoch));
         let departures = match progress.is_closed {
             true => Departures::default(),
-            false => find_departures(&directory, &placement, &progress.final_relays, first_use),
+            false => find_departures(directory, &placement, &progress.final_relays, first_use),
         };
         Ok(Some(Self {
             placement,
             departures,
-            is_retrying_pending: !progress.pending.is_empty() && (is_explicit || progress.pending_retry.is_due(now)),
-            is_subscription: false,
-            is_explicit,
-            forwarding_phase: None,
+            is_retrying_pending: false,
+            push_duration: None,
+            is_explicit: false,
             ended_deferral: None,
             avoids_reply_guards: false,
             scope: Scope::Top(0),
             deferral,
             address,
-            mailbox,
+            mailbox: mailbox.clone(),
             secrets,
             key,
-            directory,
+            directory: Arc::clone(directory),
             group,
             now,
             progress,
@@ -204,7 +226,7 @@ impl Plan {
             }
         } else if self.is_explicit || self.is_retrying_pending || self.is_full_poll_due(full_poll_interval) {
             Scope::All
-        } else if self.is_subscription {
+        } else if self.is_subscription() {
             Scope::Top(fragment_count.into())
         } else {
             // The fewest holders of which one is sure to be honest.
@@ -238,7 +260,7 @@ impl Plan {
         self.now >= self.get_put_cutoff()
     }
 
-    /// Returns whether the address is open and has no final answer yet.
+    /// Returns whether the address is open and has no final response yet.
     pub(crate) fn is_unvisited(&self) -> bool {
         !self.progress.is_closed && self.progress.final_relays.is_empty()
     }
@@ -270,7 +292,7 @@ impl Plan {
         self.placement.preference_list.contains(&relay) || self.placement.put_candidates.contains(&relay)
     }
 
-    /// Returns whether this plan needs the answer of a relay that was not active in `old_directory`.
+    /// Returns whether this plan needs the response of a relay that was not active in `old_directory`.
     pub(crate) fn has_returned_candidate(&self, old_directory: &DirectoryView) -> bool {
         let has_returned = |relay| self.is_candidate(relay) && !is_relay_active(old_directory, relay);
         self.scope == Scope::All && self.list_relays().into_iter().any(has_returned)

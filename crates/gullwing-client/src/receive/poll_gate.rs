@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::{Mutex, MutexGuard};
 
-use super::PollMode;
+use super::report::PollMode;
 
 /// How long a poll waits for the running one, which may be waiting for a silent relay, before it runs beside it.
 const MAX_SERIAL_WAIT: Duration = Duration::from_millis(400);

@@ -4,29 +4,20 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::fragment::{EnvelopeId, Fragment};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::time::{Epoch, Timestamp};
 
-use super::assembler::EnvelopeId;
-use super::inbox::is_envelope_committed;
+use super::address::AddressId;
 use super::retry_schedule::RetrySchedule;
 use super::starvation::StarvationTimer;
 use crate::event::PendingMessage;
-use crate::mailboxes::MailboxId;
-use crate::store::{StoreError, Table, Transaction};
+use crate::store::Table;
 
-/// A record is always replaced whole. Merging two concurrent polls' records could keep a relay's final answer
+/// A record is always replaced whole. Merging two concurrent polls' records could keep a relay's final response
 /// without the fragments that it served.
 pub(crate) const PROGRESS: Table<AddressId, Progress> = Table::new("receive_progress");
-
-/// One mailbox in one epoch.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct AddressId {
-    pub mailbox_id: MailboxId,
-    pub epoch: Epoch,
-}
 
 /// The fewer than k fragments of one envelope, each with the relay that served it.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,10 +46,10 @@ impl PendingEnvelope {
 pub(crate) struct Progress {
     /// Whether the address is never fetched again.
     pub is_closed: bool,
-    /// The relays that gave a final answer, all of whose fragments are delivered or in `pending`.
+    /// The relays that gave a final response, all of whose fragments are delivered or in `pending`.
     pub final_relays: BTreeSet<RelayIndex>,
     pub pending: Vec<PendingEnvelope>,
-    /// When all relays are asked again for `pending`, since a repair can follow a final answer.
+    /// When all relays are asked again for `pending`, since a repair can follow a final response.
     pub pending_retry: RetrySchedule,
     pub last_full_poll: Option<Timestamp>,
     pub starvation: StarvationTimer,
@@ -67,8 +58,8 @@ pub(crate) struct Progress {
 impl Progress {
     /// Returns whether no undelivered envelope, seen or not, can still reach k fragments.
     ///
-    /// A saved envelope has at least k honest holders. Each has either given its fragment with a final answer or
-    /// is counted here as outstanding, so n-k false "empty" answers cannot satisfy this condition.
+    /// A saved envelope has at least k honest holders. Each has either given its fragment with a final response or
+    /// is counted here as outstanding, so n-k false "empty" responses cannot satisfy this condition.
     pub(crate) fn is_exhausted(&self, placement: &Placement, coding: Coding) -> bool {
         let candidates = placement.put_candidates.iter().chain(&placement.preference_list);
         let outstanding_count = count_distinct(candidates.filter(|relay| !self.final_relays.contains(relay)));
@@ -79,22 +70,4 @@ impl Progress {
 
 pub(crate) fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> usize {
     items.collect::<BTreeSet<_>>().len()
-}
-
-/// Reports the pending envelopes of all addresses that are still open, without those that were discarded.
-pub(crate) fn list_pending_envelopes(
-    transaction: &mut dyn Transaction,
-    coding: Coding,
-) -> Result<Vec<PendingMessage>, StoreError> {
-    let mut reports = Vec::new();
-    for (address, progress) in PROGRESS.list(transaction)? {
-        for envelope in progress.pending {
-            if let Some(id) = envelope.compute_id()
-                && !is_envelope_committed(transaction, id)?
-            {
-                reports.push(envelope.build_report(address.epoch, coding));
-            }
-        }
-    }
-    Ok(reports)
 }

@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::message::MessagePart;
 use gullwing_protocol::seal_tag::{SealTag, SealTagKey};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
 
-use super::assembler::EnvelopeId;
-use super::progress::{AddressId, PROGRESS, PendingEnvelope};
+use super::address::AddressId;
+use super::progress::{PROGRESS, PendingEnvelope};
 use crate::event::MissingMessage;
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};

@@ -209,6 +209,11 @@ async fn receives_seven_epochs_in_one_poll_and_then_asks_only_for_the_current_on
         }
         assert_eq!(bob.receive_texts(mode).await, texts);
         assert_acknowledged(&network, texts.len());
+        // The current epoch may have deferred the relays that it shares with past ones.
+        network.lock().nodes.storage.fetched_epochs.clear();
+        sleep(HOUR / 6).await;
+        bob.run_poll(Routine).await;
+        assert!(network.lock().nodes.storage.fetched_epochs.values().flatten().all(|&epoch| epoch == FIRST_EPOCH + 7));
         assert_eq!(count_routine_fetches(&network, &bob).await, 3);
     }
 }
@@ -224,6 +229,25 @@ async fn pages_a_backlog_with_a_silent_holder_and_lost_cells() {
     network.set_silent_relays(&holders[..1]);
     network.lock().faults.loss_probability = 0.01;
     assert!(bob.receive_texts(Routine).await == texts);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_emits_a_backlog_of_several_pages_and_epochs_in_order() {
+    let (_network, alice, bob) = create_conversation();
+    let texts: Vec<_> = (0..100).map(|index| index.to_string()).collect();
+    for (index, text) in texts.iter().enumerate() {
+        alice.save_text("bob", text).await;
+        sleep(if index == 70 { DAY } else { Duration::ZERO }).await;
+    }
+    let emitted_texts = Arc::new(Mutex::new(Vec::new()));
+    let recorded_texts = Arc::clone(&emitted_texts);
+    bob.set_event_handler(move |event| {
+        if let Event::Delivered(delivery) = event {
+            recorded_texts.lock().push(String::from_utf8(delivery.message.body).unwrap());
+        }
+    });
+    tokio::time::timeout(Duration::from_secs(10), bob.follow()).await.unwrap_err();
+    assert_eq!(*emitted_texts.lock(), texts);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! Recognizes a device that polls too rarely to leave messages for a later poll.
+//! Recognizes a device that is online too rarely to leave messages for a deferred visit.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::Epoch;
@@ -7,6 +7,8 @@ use crate::Client;
 use crate::store::{StoreError, Table};
 
 const POLL_HISTORY: Table<(), PollHistory> = Table::new("routine_poll_history");
+/// Whether the last call of [`Client::follow`] was too brief for a deferred visit.
+const WAS_FOLLOW_BRIEF: Table<(), bool> = Table::new("was_follow_brief");
 
 /// After this many consecutive polls that were each the first of their epoch, a device counts as polling rarely.
 const MAX_ISOLATED_POLL_COUNT: u8 = 3;
@@ -44,4 +46,12 @@ pub(super) fn record_routine_poll(client: &Client) -> Result<bool, StoreError> {
         client.store().write(|transaction| POLL_HISTORY.put(transaction, &(), &history))?;
     }
     Ok(history.isolated_poll_count >= MAX_ISOLATED_POLL_COUNT)
+}
+
+/// Records whether the current call of [`Client::follow`] `is_brief` so far, and returns the previous record.
+pub(super) fn replace_brief_follow_flag(client: &Client, is_brief: bool) -> Result<bool, StoreError> {
+    client.store().write(|transaction| {
+        let was_brief = WAS_FOLLOW_BRIEF.get(transaction, &())?.unwrap_or_default();
+        WAS_FOLLOW_BRIEF.put(transaction, &(), &is_brief).map(|()| was_brief)
+    })
 }

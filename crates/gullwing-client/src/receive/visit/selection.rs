@@ -1,4 +1,4 @@
-//! Which relays a session asks next.
+//! Which relays a visit asks next.
 //!
 //! Deferred relays are never asked. A relay that *overlaps* without being deferred, as after a failover or in an
 //! immediate poll, is asked last. If it holds a fragment it is not left out: it has earned a receipt, and its peers
@@ -6,13 +6,13 @@
 
 use tokio::time::Instant;
 
-use super::Session;
+use super::Visit;
+use super::source::{Source, SourceState};
 use crate::receive::assembler::Assembly;
 use crate::receive::plan::Scope;
-use crate::receive::sources::{Source, SourceState};
 use crate::routing::Overlap;
 
-impl Session<'_> {
+impl Visit<'_> {
     pub(super) fn select_sources(&mut self, now: Instant) {
         // A deferred visit exists in order to ask the overlapping relays.
         if self.plan.ended_deferral.is_none() {
@@ -39,7 +39,7 @@ impl Session<'_> {
     fn may_have_displaced_fragments(&mut self) -> bool {
         let hint_age = self.sources.iter_mut().filter_map(|source| source.hint_age.take()).min();
         hint_age.is_some_and(|age| self.plan.is_hint_new(self.client.router().now() - age))
-            || self.sources.iter().any(|source| !source.is_first_choice && source.has_answered)
+            || self.sources.iter().any(|source| !source.is_first_choice && source.has_responded)
                 && self.count_sources(|source| source.is_first_choice && source.is_usable())
                     <= usize::from(self.plan.coding().fragment_count - self.plan.coding().required_count)
     }
@@ -54,9 +54,9 @@ impl Session<'_> {
     fn ask_all_candidates(&mut self) {
         self.ask_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());
         for overlap in [Overlap::Middle, Overlap::Storage, Overlap::Guard] {
-            let unanswered_count = self.plan.departures.recent_count
+            let unlisted_count = self.plan.departures.recent_count
                 + self.count_sources(|source| source.is_candidate && !source.is_usable());
-            let excess_count = (unanswered_count + 1).saturating_sub(self.plan.coding().required_count.into());
+            let excess_count = (unlisted_count + 1).saturating_sub(self.plan.coding().required_count.into());
             self.ask_sources(excess_count, |source| source.is_candidate && source.overlap == Some(overlap));
         }
     }

@@ -1,4 +1,4 @@
-//! The storage relays of one session, and the paging of each.
+//! The storage relays of one visit, and the paging of each.
 
 use std::time::Duration;
 
@@ -8,27 +8,26 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::request::{FragmentForm, MailboxAuthorization, Refusal, Request, Response};
 use gullwing_transport::cell::Destination;
 
-use super::assembler::Assembly;
-use super::plan::Plan;
+use crate::receive::assembler::Assembly;
+use crate::receive::plan::Plan;
 use crate::routing::{EventKind, Exchange, Overlap, RequestId};
 
 /// The number of fragments requested per page.
 pub(crate) const PAGE_LENGTH: u16 = 32;
 
 /// For how long a relay pushes after a fetch. It is the same for all clients, so that it identifies none.
-pub(crate) const LEASE: Duration = Duration::from_secs(LEASE_S as u64);
 const LEASE_S: u16 = 60;
 
 /// How many pages without a valid fragment in their range a relay may send. Every other page advances past a
-/// paid token, so a lying relay cannot prolong a session at no cost. A compact fragment counts as valid until it
-/// makes the session [restart](Source::restart_in_full_form) the listing, which happens at most once.
+/// paid token, so a lying relay cannot prolong a visit at no cost. A compact fragment counts as valid until it
+/// makes the visit [restart](Source::restart_in_full_form) the listing, which happens at most once.
 const MAX_INVALID_PAGE_COUNT: u8 = 3;
 
 /// How far past the first n relays the holders of an already opened envelope are searched for. A fragment lies
 /// further down only after more hedges than this, and anti-entropy deletes it there.
 const HEDGE_DEPTH: usize = 2;
 
-/// Submits a request that proves possession of the mailbox. Returns `None` if `relay` has left the directory.
+/// Submits a request that proves posvisit of the mailbox. Returns `None` if `relay` has left the directory.
 pub(crate) fn submit_authorized_request(
     exchange: &mut Exchange,
     plan: &Plan,
@@ -46,10 +45,10 @@ pub(crate) fn submit_authorized_request(
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum SourceState {
     Unasked,
-    /// It is in the deferral of the address, so this session never asks it.
+    /// It is in the deferral of the address, so this visit never asks it.
     Deferred,
     Fetching(RequestId),
-    /// The answer is overdue, so other relays are asked as if it will not come.
+    /// The response is overdue, so other relays are asked as if it will not come.
     Late(RequestId),
     /// There is a next page, which has not been requested.
     Paused,
@@ -73,7 +72,7 @@ pub(crate) struct Source {
     /// Whether it is worth asking only to give it a receipt and a tombstone.
     pub is_likely_holder: bool,
     /// Whether it has sent a page or a refusal.
-    pub has_answered: bool,
+    pub has_responded: bool,
     /// The least age in its pages of a hint that a relay outside the first n has a fragment.
     pub hint_age: Option<Duration>,
     /// The cover that its first page asks for.
@@ -86,7 +85,7 @@ pub(crate) struct Source {
     lowest_prefix: Option<TokenPrefix>,
     invalid_page_count: u8,
     /// Whether every page was final and every fragment valid. A put can land behind the cursor until a page is
-    /// final, and a fragment that was corrupted in one answer may be intact in the next.
+    /// final, and a fragment that was corrupted in one response may be intact in the next.
     is_final: bool,
 }
 
@@ -101,7 +100,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
         is_first_choice: rank < fragment_count,
         is_silent: exchange.is_silent(relay),
         is_likely_holder: rank < fragment_count + HEDGE_DEPTH && !exchange.is_silent(relay),
-        has_answered: false,
+        has_responded: false,
         hint_age: None,
         cover: CoverRequest::default(),
         form: FragmentForm::Compact,
@@ -115,7 +114,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
 
 impl Source {
     pub(crate) fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan) {
-        let (start, form, lease_s) = (self.cursor, self.form, if plan.is_subscription { LEASE_S } else { 0 });
+        let (start, form, lease_s) = (self.cursor, self.form, if plan.is_subscription() { LEASE_S } else { 0 });
         let cover = match form {
             _ if start != TokenPrefix::MIN => CoverRequest::default(),
             FragmentForm::Compact => self.cover,
@@ -149,7 +148,7 @@ impl Source {
         if self.state != SourceState::Fetching(request_id) && self.state != SourceState::Late(request_id) {
             return;
         }
-        self.has_answered |= matches!(kind, EventKind::Completed(_));
+        self.has_responded |= matches!(kind, EventKind::Completed(_));
         self.state = match *kind {
             EventKind::Fragment(_) => self.state,
             EventKind::Late => SourceState::Late(request_id),
@@ -174,12 +173,12 @@ impl Source {
         SourceState::Paused
     }
 
-    /// Returns whether more of its answer is expected soon.
+    /// Returns whether more of its response is expected soon.
     pub(crate) fn is_responsive(&self) -> bool {
         matches!(self.state, SourceState::Fetching(_) | SourceState::Paused)
     }
 
-    /// Returns whether it has answered in full or is expected to.
+    /// Returns whether it has responded in full or is expected to.
     pub(crate) fn is_usable(&self) -> bool {
         self.is_responsive() || self.is_finished()
     }
@@ -196,7 +195,7 @@ impl Source {
         self.state == SourceState::Finished
     }
 
-    pub(crate) fn has_final_answer(&self) -> bool {
+    pub(crate) fn has_final_response(&self) -> bool {
         self.is_finished() && self.is_final
     }
 

@@ -1,7 +1,7 @@
 //! The verification of compact fragments, and the fallback to the full form (`journal/compact-fragments.md`).
 //!
 //! A compact fragment either becomes a verified fragment, or is dropped together with its relay's listing. Until then
-//! it only steers the search. The fallback happens once per relay and session, which bounds the work of any lie.
+//! it only steers the search. The fallback happens once per relay and visit, which bounds the work of any lie.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use gullwing_protocol::fragment::Manifest;
 use gullwing_protocol::request::FragmentForm;
 use tokio::time::Instant;
 
-use super::{PAGING_WINDOW, Session, get_search_start};
+use super::{PAGING_WINDOW, Visit, get_search_start};
 use crate::receive::assembler::Assembly;
 use crate::receive::inbox::MANIFESTS;
 use crate::receive::plan::Plan;
@@ -21,7 +21,7 @@ use crate::store::StoreError;
 /// With more unverified envelopes in memory, the relay that has served the most falls back to the full form.
 const MAX_UNVERIFIED_COUNT: usize = 4 * PAGING_WINDOW;
 
-impl Session<'_> {
+impl Visit<'_> {
     pub(super) fn handle_compact_fragment(&mut self, relay: RelayIndex, fragment: CompactFragment) {
         let source = self.sources.iter_mut().find(|source| source.relay == relay);
         // The listing in full form includes whatever was pushed before it.
@@ -96,7 +96,7 @@ impl Session<'_> {
     }
 
     /// Falls back for the envelopes that will not reach k fragments, which can then be stored as pending. The cover
-    /// of a page is included, or a middle could recognize it by withholding the answers of some relays.
+    /// of a page is included, or a middle could recognize it by withholding the responses of some relays.
     pub(super) fn request_missing_manifests(&mut self, now: Instant, deadline: Instant) {
         let is_incomplete = |assembly: &Assembly| {
             let expected_count =
@@ -115,7 +115,7 @@ impl Session<'_> {
         times.filter(|time| *time > now).min()
     }
 
-    /// Ensures that no answer with an unverified fragment counts as complete or final.
+    /// Ensures that no response with an unverified fragment counts as complete or final.
     pub(super) fn abandon_unverified_envelopes(&mut self) {
         self.restart_sources(self.list_holders(Assembly::is_unverified));
     }
@@ -136,7 +136,7 @@ impl Session<'_> {
 }
 
 /// Returns the middle of the time that the search for `assembly` has, if it lacks a manifest. Without that limit,
-/// relays that never finish their answers could keep the fragments of the others from being stored.
+/// relays that never finish their responses could keep the fragments of the others from being stored.
 fn compute_fallback_time(assembly: &Assembly, deadline: Instant) -> Option<Instant> {
     let start = assembly.search_start.filter(|_| assembly.lacks_manifest())?;
     Some(start + deadline.saturating_duration_since(start) / 2)

@@ -1,10 +1,13 @@
 //! One visit to one address, on that address's circuit.
 
+mod acknowledgement_queue;
 mod compact;
 mod deferred_work;
 mod selection;
+mod source;
 
 use std::mem;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt as _;
@@ -12,19 +15,22 @@ use gullwing_protocol::cover::{CoverFragment, CoverRequest};
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::request::ServedFragment;
+use gullwing_protocol::time::Phase;
 use gullwing_transport::cell::Destination;
 use itertools::Itertools as _;
 use tokio::time::{Instant, timeout_at};
 
-use super::acknowledgements::AcknowledgementQueue;
+use self::acknowledgement_queue::AcknowledgementQueue;
+use self::source::{PAGE_LENGTH, Source, SourceState, list_sources};
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
 use super::inbox::{commit_assembly, discard_seals};
 use super::plan::{Plan, Scope};
 use super::progress::PendingEnvelope;
+use super::report::PollReport;
 use super::retry_schedule::RetrySchedule;
-use super::sources::{PAGE_LENGTH, Source, SourceState, list_sources};
 use super::superseded::record_pending_envelopes;
+use super::time_limit::TimeLimit;
 use crate::Client;
 use crate::event::{Delivery, Event};
 use crate::history::sort_deliveries;
@@ -34,34 +40,42 @@ use crate::store::StoreError;
 /// How long the other pushes of an envelope may take before more relays are asked. It covers a sender's hedge.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The time without a new envelope after which the search that a push started ends.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// With this many envelopes in memory, only the relay that is furthest behind is asked for its next page.
 const PAGING_WINDOW: usize = 4 * PAGE_LENGTH as usize;
 
 /// The most events that share one transaction.
 const MAX_BATCH_LENGTH: usize = 512;
 
-/// The most pending envelopes that are stored per address, at up to k-1 fragments each. With more, no answer counts
+/// The most pending envelopes that are stored per address, at up to k-1 fragments each. With more, no response counts
 /// as final, so the epoch stays open and later polls fetch them again.
 const MAX_STORED_PENDING_COUNT: usize = 256;
 
-pub(crate) struct Session<'a> {
+pub(crate) struct Visit<'a> {
     client: &'a Client,
-    plan: Plan,
+    pub plan: Plan,
     exchange: Exchange,
     sources: Vec<Source>,
     assembler: Assembler,
     acknowledgements: AcknowledgementQueue,
-    delivered: Vec<Delivery>,
+    /// What was committed since the last call returned.
+    report: PollReport,
+    /// Whether it makes the client's delivery queue wait.
+    is_listing: bool,
+    /// When a subscription that pushes keep busy is interrupted, so that the next round renews its lease.
+    renewal_time: Option<Instant>,
     has_unknown_issuer_key: bool,
-    /// Whether a relay has answered any request.
+    /// Whether a relay has responded to any request.
     has_response: bool,
     /// Whether any request has failed or been late.
     has_failure: bool,
 }
 
-impl<'a> Session<'a> {
-    /// Selects the circuit, and sends nothing yet.
-    pub(crate) fn open(client: &'a Client, plan: Plan) -> Self {
+impl<'a> Visit<'a> {
+    /// Selects the circuit, through `forwarding_phase` or the default one, and sends nothing yet.
+    pub(crate) fn open(client: &'a Client, plan: Plan, forwarding_phase: Option<Phase>) -> Self {
         let circuit_key = CircuitKey::Mailbox {
             epoch: plan.address.epoch,
             direction: Direction::Receive,
@@ -72,30 +86,24 @@ impl<'a> Session<'a> {
         } else {
             plan.progress.starvation.get_priority(plan.now)
         };
-        let exchange = match plan.forwarding_phase {
+        let exchange = match forwarding_phase {
             Some(phase) => client.router().open_exchange_in_phase(circuit_key, phase),
             None => client.router().open_exchange(circuit_key),
         };
         Self {
             client,
+            renewal_time: plan.push_duration.map(|duration| Instant::now() + duration + 5 * PUSH_TIMEOUT),
             plan,
             exchange: exchange.with_priority(priority),
             sources: Vec::new(),
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementQueue::default(),
-            delivered: Vec::new(),
+            report: PollReport::default(),
+            is_listing: false,
             has_unknown_issuer_key: false,
             has_response: false,
             has_failure: false,
         }
-    }
-
-    pub(crate) fn plan(&self) -> &Plan {
-        &self.plan
-    }
-
-    pub(crate) fn plan_mut(&mut self) -> &mut Plan {
-        &mut self.plan
     }
 
     /// Returns the other role in which the operator of `relay` has just met this client, or is about to.
@@ -103,18 +111,16 @@ impl<'a> Session<'a> {
         self.exchange.get_overlap(relay)
     }
 
-    /// Fetches, commits and acknowledges what the relays hold now. A subscription will be kept for `push_duration`.
-    pub(crate) async fn fetch_messages(
-        &mut self,
-        deadline: Instant,
-        push_duration: Duration,
-    ) -> Result<Vec<Delivery>, StoreError> {
+    /// Fetches, commits and acknowledges what the relays hold now.
+    pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<PollReport, StoreError> {
+        self.is_listing = self.client.receive_state().deliveries.start_listing(self.plan.address.mailbox_id);
         self.load_pending_fragments();
         self.sources = list_sources(&self.exchange, &self.plan);
-        self.assign_cover(push_duration)?;
+        self.assign_cover()?;
         self.queue_stored_acknowledgements();
-        self.run_until_idle(deadline).await?;
-        Ok(mem::take(&mut self.delivered))
+        self.run_until_idle(limit).await?;
+        let (is_complete, answer_count) = (self.is_complete(), self.count_sources(|source| source.has_responded));
+        Ok(PollReport { is_complete, answer_count, ..mem::take(&mut self.report) })
     }
 
     fn load_pending_fragments(&mut self) {
@@ -128,7 +134,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Returns whether a session with the current directory may find more than this one did.
+    /// Returns whether a visit with the current directory may find more than this one did.
     pub(crate) fn is_stale(&self) -> bool {
         let placement = self.client.router().get_directory().get_placement(self.plan.address.epoch, self.plan.group);
         let unknown_count = placement
@@ -138,7 +144,7 @@ impl<'a> Session<'a> {
             .count();
         // A saved message is still seen if the poll overlooked no more relays than may be lost.
         let coding = self.plan.coding();
-        let tolerated_count = if self.has_enough_answers() && self.plan.progress.pending.is_empty() {
+        let tolerated_count = if self.has_enough_responses() && self.plan.progress.pending.is_empty() {
             coding.fragment_count - coding.required_count
         } else {
             0
@@ -146,30 +152,41 @@ impl<'a> Session<'a> {
         self.has_unknown_issuer_key || unknown_count > tolerated_count.into()
     }
 
-    /// Handles pushes after [`Session::fetch_messages`]. Returns before `deadline` if the link is lost or an
-    /// envelope stays incomplete, since both call for a new fetch.
-    pub(crate) async fn receive_pushes(&mut self, deadline: Instant) -> Result<(), StoreError> {
-        self.acknowledgements.start_batching();
-        let pending_count = self.plan.progress.pending.len();
-        while self.plan.progress.pending.len() <= pending_count
-            && Instant::now() < deadline
-            && let Ok(Some(event)) = timeout_at(deadline, self.exchange.wait_for_push()).await
-        {
+    /// Handles the pushes of a subscription until `end` completes. Returns earlier if the link is lost or an envelope
+    /// stays incomplete, since both call for a new fetch.
+    pub(crate) async fn receive_pushes(&mut self, end: impl Future<Output = ()>) -> Result<(), StoreError> {
+        let (pending_count, mut end) = (self.plan.progress.pending.len(), pin!(end));
+        while self.plan.is_subscription() && self.plan.progress.pending.len() <= pending_count {
+            let event = tokio::select! {
+                biased;
+                () = &mut end => None,
+                event = self.exchange.wait_for_push() => event,
+            };
+            let Some(event) = event else { break };
+            self.acknowledgements.start_batching();
             self.handle_event(event);
-            self.run_until_idle(deadline).await?;
+            Box::pin(self.run_until_idle(TimeLimit::new(SEARCH_TIMEOUT, true))).await?;
+            self.report = PollReport::default();
         }
         Ok(())
     }
 
-    async fn run_until_idle(&mut self, deadline: Instant) -> Result<(), StoreError> {
+    async fn run_until_idle(&mut self, mut limit: TimeLimit) -> Result<(), StoreError> {
         loop {
             self.verify_compact_fragments()?;
-            self.commit_changes()?;
-            let now = Instant::now();
+            if self.commit_changes()? {
+                limit.record_progress();
+            }
+            let (now, deadline) = (Instant::now(), limit.deadline);
             self.submit_requests(now, deadline);
+            if !self.sources.iter().any(Source::is_responsive) && self.has_enough_responses() {
+                self.end_listing();
+            }
             let next_search =
                 self.assembler.iter().filter_map(|assembly| assembly.search_start).filter(|start| *start > now).min();
-            if now >= deadline || (next_search.is_none() && !self.is_awaiting_answers()) {
+            let is_renewal_due =
+                self.renewal_time.is_some_and(|time| time <= now) && !self.sources.iter().any(Source::is_responsive);
+            if now >= deadline || is_renewal_due || (next_search.is_none() && !self.is_awaiting_responses()) {
                 break;
             }
             let timers = next_search
@@ -189,12 +206,13 @@ impl<'a> Session<'a> {
         self.abandon_unverified_envelopes();
         self.acknowledgements.abandon_requests();
         self.commit_changes()?;
+        self.end_listing();
         self.save_deferral()?;
         self.save_progress()
     }
 
     async fn wait_for_event(&mut self) -> Option<routing::Event> {
-        if self.plan.is_subscription { self.exchange.wait_for_push().await } else { self.exchange.next_event().await }
+        if self.plan.is_subscription() { self.exchange.wait_for_push().await } else { self.exchange.next_event().await }
     }
 
     fn handle_event(&mut self, routing::Event { request_id, destination, kind }: routing::Event) {
@@ -222,8 +240,8 @@ impl<'a> Session<'a> {
         self.has_unknown_issuer_key |= result == Err(Rejection::UnknownIssuerKey);
     }
 
-    fn assign_cover(&mut self, push_duration: Duration) -> Result<(), StoreError> {
-        let cover = cover::plan_cover(self.client, &self.plan, push_duration)?;
+    fn assign_cover(&mut self) -> Result<(), StoreError> {
+        let cover = cover::plan_cover(self.client, &self.plan)?;
         // Cover is collected from all its holders like a message, and is not worth a request to an overlapping relay.
         let mut holders = self.sources.iter().filter(|source| source.is_first_choice);
         if holders.all(|source| !source.is_deferred() && self.get_overlap(source.relay).is_none()) {
@@ -246,18 +264,20 @@ impl<'a> Session<'a> {
         self.assembler.discard_cover(|assembly| {
             let cover_sources = self.sources.iter().take(self.plan.coding().fragment_count.into());
             let expected_count =
-                cover_sources.filter(|source| !source.has_answered && source.may_serve(assembly)).count();
+                cover_sources.filter(|source| !source.has_responded && source.may_serve(assembly)).count();
             assembly.search_start <= Some(now)
                 && assembly.count_indexes() + expected_count < self.plan.coding().required_count.into()
         });
     }
 
     /// Commits the new fragments and the results of acknowledgements in one transaction, then reports deliveries.
-    fn commit_changes(&mut self) -> Result<(), StoreError> {
+    /// Returns whether an envelope was opened.
+    fn commit_changes(&mut self) -> Result<bool, StoreError> {
         if !self.acknowledgements.should_save_results() && !self.assembler.iter().any(|assembly| assembly.is_modified) {
-            return Ok(());
+            return Ok(false);
         }
-        let now = self.client.router().now();
+        let count_opened = |assembler: &Assembler| assembler.iter().filter(|assembly| assembly.is_opened()).count();
+        let (now, opened_count) = (self.client.router().now(), count_opened(&self.assembler));
         let events: Vec<Event> = self.client.store().write(|transaction| {
             self.acknowledgements.save_results(transaction, now)?;
             let modified = self.assembler.iter_mut().filter(|assembly| assembly.is_modified);
@@ -268,6 +288,9 @@ impl<'a> Session<'a> {
         })?;
         let mut deliveries = Vec::new();
         for event in events {
+            if let Event::Missing(message) = &event {
+                self.report.missing.push(message.clone());
+            }
             match event {
                 Event::Delivered(delivery) => deliveries.push(delivery),
                 event => self.client.emit_event(|| event),
@@ -279,14 +302,22 @@ impl<'a> Session<'a> {
         {
             tracing::warn!(%error, "the time of a delivery was not saved");
         }
+        self.report.delivered.extend(deliveries.iter().cloned());
+        self.emit_deliveries(deliveries, false);
+        Ok(count_opened(&self.assembler) > opened_count)
+    }
+
+    fn emit_deliveries(&self, deliveries: Vec<Delivery>, ends_listing: bool) {
+        let queue = &self.client.receive_state().deliveries;
+        let mut deliveries = queue.add_deliveries(self.plan.address.mailbox_id, deliveries, ends_listing);
         sort_deliveries(&mut deliveries);
-        for delivery in &deliveries {
-            self.client.emit_event(|| Event::Delivered(delivery.clone()));
+        self.client.emit_events(deliveries.into_iter().map(Event::Delivered));
+    }
+
+    fn end_listing(&mut self) {
+        if mem::take(&mut self.is_listing) {
+            self.emit_deliveries(Vec::new(), true);
         }
-        if !self.plan.is_subscription {
-            self.delivered.extend(deliveries);
-        }
-        Ok(())
     }
 
     fn submit_requests(&mut self, now: Instant, deadline: Instant) {
@@ -324,8 +355,8 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Returns whether to keep waiting. Late relays are awaited only if their answers could change the result.
-    fn is_awaiting_answers(&self) -> bool {
+    /// Returns whether to keep waiting. Late relays are awaited only if their responses could change the result.
+    fn is_awaiting_responses(&self) -> bool {
         if !self.acknowledgements.is_empty() || self.sources.iter().any(Source::is_responsive) {
             return true;
         }
@@ -338,7 +369,7 @@ impl<'a> Session<'a> {
             0 => false,
             late_count => {
                 late_count >= required_count
-                    || !self.has_enough_answers()
+                    || !self.has_enough_responses()
                     || self.may_have_hidden_messages()
                     || self.assembler.iter().any(can_be_completed)
             }
@@ -346,25 +377,21 @@ impl<'a> Session<'a> {
     }
 
     /// Returns whether an honest holder of every saved envelope has listed all its fragments, or is deferred.
-    pub(crate) fn has_enough_answers(&self) -> bool {
+    fn has_enough_responses(&self) -> bool {
         match self.plan.scope {
             Scope::Top(relay_count) => self.count_sources(Source::is_finished) >= self.limit_top_count(relay_count),
-            Scope::All => self.count_unanswered_candidates() < self.plan.coding().required_count.into(),
+            Scope::All => self.count_unlisted_candidates() < self.plan.coding().required_count.into(),
         }
     }
 
     /// Returns whether every envelope that enough relays have listed is also delivered or reported as pending.
     pub(crate) fn is_complete(&self) -> bool {
-        self.has_enough_answers() && !self.assembler.has_overflowed()
+        self.has_enough_responses() && !self.assembler.has_overflowed()
     }
 
-    fn count_unanswered_candidates(&self) -> usize {
+    fn count_unlisted_candidates(&self) -> usize {
         self.plan.departures.recent_count
             + self.count_sources(|source| source.is_candidate && !source.is_finished() && !source.is_deferred())
-    }
-
-    pub(crate) fn count_answers(&self) -> usize {
-        self.count_sources(|source| source.has_answered)
     }
 
     fn count_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
@@ -376,7 +403,7 @@ impl<'a> Session<'a> {
         if plan.scope == Scope::Top(0) {
             return Ok(());
         }
-        if self.has_enough_answers() && self.sources.iter().any(|source| source.cover != CoverRequest::default()) {
+        if self.has_enough_responses() && self.sources.iter().any(|source| source.cover != CoverRequest::default()) {
             cover::record_cover(self.client, plan.address)?;
         }
         let mut progress = plan.progress.clone();
@@ -387,15 +414,15 @@ impl<'a> Session<'a> {
         } else if plan.is_past_cutoff() {
             progress
                 .final_relays
-                .extend(self.sources.iter().filter(|source| source.has_final_answer()).map(|source| source.relay));
+                .extend(self.sources.iter().filter(|source| source.has_final_response()).map(|source| source.relay));
         }
         if progress.pending.is_empty() {
             progress.pending_retry = RetrySchedule::default();
         } else if plan.is_retrying_pending {
             progress.pending_retry.record_attempt(plan.now);
         }
-        progress.starvation.record_poll(self.has_enough_answers(), plan.now);
-        if plan.scope == Scope::All && self.has_enough_answers() && !self.may_have_hidden_messages() {
+        progress.starvation.record_poll(self.has_enough_responses(), plan.now);
+        if plan.scope == Scope::All && self.has_enough_responses() && !self.may_have_hidden_messages() {
             progress.last_full_poll = Some(plan.now);
         }
         if progress.pending != plan.progress.pending {
@@ -423,8 +450,14 @@ impl<'a> Session<'a> {
     }
 }
 
+impl Drop for Visit<'_> {
+    fn drop(&mut self) {
+        self.end_listing();
+    }
+}
+
 /// Returns when to ask further relays for an envelope of which `source` has just sent a fragment.
 fn get_search_start(plan: &Plan, source: &Source) -> Instant {
-    let is_push = plan.is_subscription && source.is_finished();
+    let is_push = plan.is_subscription() && source.is_finished();
     Instant::now() + if is_push { PUSH_TIMEOUT } else { Duration::ZERO }
 }

@@ -1,68 +1,28 @@
-//! The durable queue of tombstones and receipts.
+//! The transmission of stored tombstones and receipts.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::cover::Padding;
-use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_transport::cell::Destination;
 use tokio::time::Instant;
 
-use super::assembler::EnvelopeId;
-use super::cover::COVER_TOKEN_ID;
-use super::plan::Plan;
-use super::progress::AddressId;
-use super::retry_schedule::RetrySchedule;
-use super::sources::submit_authorized_request;
+use super::source::submit_authorized_request;
+use crate::receive::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
+use crate::receive::plan::Plan;
 use crate::routing::{EventKind, Exchange, RequestId};
-use crate::store::{StoreError, Table, Transaction};
+use crate::store::{StoreError, Transaction};
 
-pub(crate) const ACKNOWLEDGEMENTS: Table<(EnvelopeId, RelayIndex), Acknowledgement> = Table::new("acknowledgements");
-
-/// The most acknowledgements that await an answer on one circuit.
+/// The most acknowledgements that await a response on one circuit.
 const MAX_IN_FLIGHT_COUNT: usize = 192;
 
 /// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
 
-/// What the client owes one relay for one envelope.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Acknowledgement {
-    pub envelope_id: EnvelopeId,
-    pub relay: RelayIndex,
-    pub address: AddressId,
-    pub tombstone: Tombstone,
-    /// Absent if another relay was paid for the same index.
-    pub receipt: Option<ReceiptRecord>,
-    pub retry: RetrySchedule,
-}
-
 impl Acknowledgement {
-    /// Returns an acknowledgement without a receipt.
-    pub(super) fn new(envelope_id: EnvelopeId, relay: RelayIndex, address: AddressId, tombstone: &Tombstone) -> Self {
-        Self {
-            envelope_id,
-            relay,
-            address,
-            tombstone: tombstone.clone(),
-            receipt: None,
-            retry: RetrySchedule::default(),
-        }
-    }
-
-    pub(crate) fn key(&self) -> (EnvelopeId, RelayIndex) {
-        (self.envelope_id, self.relay)
-    }
-
-    pub(super) fn is_cover(&self) -> bool {
-        self.tombstone.target.token_prefix() == COVER_TOKEN_ID.into()
-    }
-
     /// Returns the stored tombstone, or replaces one of version 1, whose target is only a token.
     fn build_tombstone(&self, plan: &Plan) -> Tombstone {
         let target = TombstoneTarget::new(self.tombstone.target.token_prefix(), self.envelope_id);
@@ -102,7 +62,7 @@ impl Acknowledgement {
     }
 }
 
-/// Sends stored acknowledgements during one session.
+/// Sends stored acknowledgements during one visit.
 #[derive(Default)]
 pub(crate) struct AcknowledgementQueue {
     waiting: VecDeque<(Acknowledgement, RequestForm)>,
@@ -137,7 +97,7 @@ impl AcknowledgementQueue {
 
     /// Separates later submissions by [`BATCH_INTERVAL`], unless the queue is full.
     pub(crate) fn start_batching(&mut self) {
-        self.next_batch_at = Some(Instant::now());
+        self.next_batch_at.get_or_insert_with(Instant::now);
     }
 
     /// Returns when the acknowledgements that are withheld at `now` are due, if there are any.
@@ -201,7 +161,7 @@ impl AcknowledgementQueue {
         Ok(())
     }
 
-    /// Leaves the unanswered acknowledgements to a later session.
+    /// Leaves the outstanding acknowledgements to a later visit.
     pub(crate) fn abandon_requests(&mut self) {
         self.waiting.clear();
         self.failed.extend(std::mem::take(&mut self.in_flight).into_values().map(|(entry, _)| entry));

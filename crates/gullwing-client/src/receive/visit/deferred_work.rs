@@ -1,16 +1,16 @@
-//! What a session leaves undone because some of its relays are deferred.
+//! What a visit leaves undone because some of its relays are deferred.
 
-use super::Session;
-use crate::receive::acknowledgements::Acknowledgement;
+use super::Visit;
+use super::source::Source;
+use crate::receive::acknowledgement::Acknowledgement;
 use crate::receive::assembler::Assembly;
 use crate::receive::deferral::DEFERRALS;
 use crate::receive::plan::Scope;
 use crate::receive::retry_schedule::RetrySchedule;
-use crate::receive::sources::Source;
 use crate::store::StoreError;
 
-impl Session<'_> {
-    /// Queues the acknowledgements of earlier sessions. The holders of one that was never sent are unknown.
+impl Visit<'_> {
+    /// Queues the acknowledgements of earlier visits. The holders of one that was never sent are unknown.
     pub(super) fn queue_stored_acknowledgements(&mut self) {
         let entries = std::mem::take(&mut self.plan.acknowledgements);
         let has_deferred_holder = self.sources.iter().any(|source| source.is_deferred() && source.is_first_choice);
@@ -26,7 +26,7 @@ impl Session<'_> {
         let fragment_count = usize::from(self.plan.coding().fragment_count);
         let may_have_deferred_holder = |assembly: &Assembly| {
             let lacks_holder = assembly.count_indexes() < fragment_count;
-            // A pending envelope keeps the fragments of an earlier session, which had other deferred relays.
+            // A pending envelope keeps the fragments of an earlier visit, which had other deferred relays.
             assembly.relays.iter().any(|relay| self.plan.is_deferred(*relay))
                 || (lacks_holder && self.count_unread_sources(|source| source.is_likely_holder) > 0)
         };
@@ -51,7 +51,7 @@ impl Session<'_> {
         self.acknowledgements.extend(entries);
     }
 
-    /// Counts the deferred sources without a final answer that satisfy `predicate`.
+    /// Counts the deferred sources without a final response that satisfy `predicate`.
     fn count_unread_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
         let final_relays = &self.plan.progress.final_relays;
         self.count_sources(|source| source.is_deferred() && !final_relays.contains(&source.relay) && predicate(source))
@@ -61,19 +61,19 @@ impl Session<'_> {
     pub(super) fn may_have_hidden_messages(&self) -> bool {
         let unread_count = self.count_unread_sources(|source| source.is_candidate);
         let required_count = usize::from(self.plan.coding().required_count);
-        let unanswered_count = match self.plan.scope {
+        let unlisted_count = match self.plan.scope {
             Scope::Top(0) => 0,
             Scope::Top(_) => self.count_unread_sources(|source| source.is_first_choice),
-            Scope::All => unread_count + self.count_unanswered_candidates(),
+            Scope::All => unread_count + self.count_unlisted_candidates(),
         };
         let can_be_completed = |assembly: &Assembly| {
             let is_searched = assembly.search_start.is_some() && !assembly.is_opened() && !assembly.is_cover();
             is_searched && assembly.count_indexes() + unread_count >= required_count
         };
-        unread_count > 0 && (unanswered_count >= required_count || self.assembler.iter().any(can_be_completed))
+        unread_count > 0 && (unlisted_count >= required_count || self.assembler.iter().any(can_be_completed))
     }
 
-    /// Stores what is left for the deferred visit, or deletes the deferral that this session has completed.
+    /// Stores what is left for the deferred visit, or deletes the deferral that this visit has completed.
     pub(super) fn save_deferral(&mut self) -> Result<(), StoreError> {
         let (may_hide_messages, address) = (self.may_have_hidden_messages(), self.plan.address);
         if let Some(deferral) = &mut self.plan.deferral {

@@ -1,0 +1,160 @@
+//! The visits that ask deferred relays.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use gullwing_protocol::directory::Direction;
+use gullwing_protocol::time::Epoch;
+use itertools::Itertools as _;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+
+use super::address::AddressId;
+use super::assignment::sort_plans;
+use super::deferral::{DEFERRALS, Deferral, draw_delay};
+use super::plan::{EXPIRY_MARGIN_EPOCHS, Purpose, list_addresses, load_plans};
+use super::report::{PollMode, PollReport};
+use super::round::Round;
+use super::time_limit::TimeLimit;
+use crate::Client;
+use crate::event::{Event, OverlapWait};
+use crate::mailboxes::MAILBOXES;
+use crate::store::StoreError;
+
+/// A timer that fires later than this was suspended with the process, and has fired together with all others.
+const MAX_TIMER_LATENESS: Duration = Duration::from_secs(5);
+
+/// Sleeps until `time`. After a suspension of the process, it sleeps again for `draw_delay()`, so that visits which were
+/// due at unrelated times do not start together.
+pub(super) async fn wait_for_start(mut time: Instant, draw_delay: impl Fn() -> Duration) {
+    sleep_until(time).await;
+    while time.elapsed() > MAX_TIMER_LATENESS {
+        time = Instant::now() + draw_delay();
+        sleep_until(time).await;
+    }
+}
+
+/// A deferral that needs a visit.
+pub(super) struct DeferredVisit {
+    pub address: AddressId,
+    /// The time until it is due, or a new random delay if that has passed: it must not coincide with another visit.
+    pub delay: Duration,
+    is_overdue: bool,
+    pub may_hide_messages: bool,
+}
+
+impl Client {
+    pub(super) fn list_deferred_visits(&self) -> Result<Vec<DeferredVisit>, StoreError> {
+        let mut deferrals = self.store().read(|transaction| DEFERRALS.list(transaction))?;
+        deferrals.retain(|(_, deferral)| deferral.needs_visit());
+        if !deferrals.is_empty() {
+            let (calendar, now) = (self.parameters().calendar, self.router().now());
+            let mailboxes = self.store().read(|transaction| MAILBOXES.list_values(transaction))?;
+            deferrals.retain(|(address, _)| {
+                mailboxes.iter().flat_map(|mailbox| list_addresses(mailbox, calendar, now)).contains(address)
+            });
+        }
+        let visits = deferrals.into_iter().map(|(address, deferral)| {
+            let remaining_delay = deferral.get_remaining_delay(self);
+            let is_overdue = remaining_delay.is_zero();
+            let delay = if is_overdue { draw_delay(self, address.epoch) } else { remaining_delay };
+            DeferredVisit { address, delay, is_overdue, may_hide_messages: deferral.may_hide_messages }
+        });
+        Ok(visits.collect())
+    }
+
+    /// Updates the clock and the directory within `max_duration`, through a guard that the next round will not ask as
+    /// storage. Returns whether that succeeded.
+    pub(super) async fn synchronize_router(&self, max_duration: Duration) -> bool {
+        // The round reports a failure of the store.
+        let due_epoch = self.find_due_epoch().unwrap_or_default();
+        let result = timeout(max_duration, self.router().synchronize_outside_storage(due_epoch)).await;
+        if let Ok(Err(error)) = &result {
+            tracing::debug!(%error, "polling with the cached directory");
+        }
+        matches!(result, Ok(Ok(())))
+    }
+
+    /// Returns the epoch of the deferred visit that a poll would make first now, if one is due.
+    fn find_due_epoch(&self) -> Result<Option<Epoch>, StoreError> {
+        let visits = self.list_deferred_visits()?;
+        let is_overdue = |address: &AddressId| visits.iter().any(|visit| visit.is_overdue && visit.address == *address);
+        let mut plans = load_plans(self, Purpose::Poll(PollMode::Full), is_overdue)?;
+        sort_plans(&mut plans);
+        Ok(plans.iter().find(|plan| !plan.is_idle()).map(|plan| plan.address.epoch))
+    }
+
+    /// Runs at once the visits that may hide a message near its expiry, and those of past epochs that satisfy
+    /// `is_urgent`. The device may not stay online, and losing a message is worse than an overlap.
+    pub(super) async fn run_urgent_visits(
+        &self,
+        is_urgent: impl Fn(&DeferredVisit) -> bool,
+        timeout: Duration,
+    ) -> Result<PollReport, StoreError> {
+        let (calendar, now) = (self.parameters().calendar, self.router().now());
+        let mut visits = self.list_deferred_visits()?;
+        visits.retain(|visit| {
+            let epoch = visit.address.epoch;
+            (is_urgent(visit) && epoch < calendar.get_epoch(now))
+                || (visit.may_hide_messages && calendar.expires_within(epoch, EXPIRY_MARGIN_EPOCHS, now))
+        });
+        visits.iter_mut().for_each(|visit| visit.delay = Duration::ZERO);
+        self.run_visits(&visits, PollMode::Routine, timeout).await
+    }
+
+    /// Runs each visit that is due within `max_delay`, at its own time and with `timeout`.
+    pub(super) async fn run_deferred_visits(
+        &self,
+        mode: PollMode,
+        max_delay: Duration,
+        timeout: Duration,
+    ) -> Result<PollReport, StoreError> {
+        let (visits, later_visits): (Vec<_>, Vec<_>) =
+            self.list_deferred_visits()?.into_iter().partition(|visit| visit.delay < max_delay);
+        if let Some(duration) = visits.iter().map(|visit| visit.delay).max() {
+            let may_deliver_messages = visits.iter().any(|visit| visit.may_hide_messages);
+            self.emit_event(|| Event::Waiting(OverlapWait { duration, may_deliver_messages }));
+            // A guard would otherwise see its link close when the last visit ends and the application suspends.
+            self.router().close_idle_links(|_| true);
+        }
+        let mut report = self.run_visits(&visits, mode, timeout).await?;
+        report.is_complete &= !later_visits.iter().any(|visit| visit.may_hide_messages);
+        Ok(report)
+    }
+
+    async fn run_visits(
+        &self,
+        visits: &[DeferredVisit],
+        mode: PollMode,
+        timeout: Duration,
+    ) -> Result<PollReport, StoreError> {
+        let reports = try_join_all(visits.iter().map(|visit| self.run_deferred_visit(visit, mode, timeout))).await?;
+        Ok(reports.into_iter().fold(PollReport::new_complete(), PollReport::merge))
+    }
+
+    pub(super) async fn run_deferred_visit(
+        &self,
+        visit: &DeferredVisit,
+        mode: PollMode,
+        timeout: Duration,
+    ) -> Result<PollReport, StoreError> {
+        let address = visit.address;
+        wait_for_start(Instant::now() + visit.delay, || draw_delay(self, address.epoch)).await;
+        let deferral = self.store().read(|transaction| DEFERRALS.get(transaction, &address))?;
+        // A concurrent poll may have made the visit. An explicit poll cannot know whether that succeeded.
+        let is_routine = mode == PollMode::Routine;
+        if !deferral.as_ref().is_some_and(Deferral::needs_visit) && (is_routine || !visit.may_hide_messages) {
+            return Ok(PollReport::new_complete());
+        }
+        let limit = TimeLimit::new(timeout, mode == PollMode::Full);
+        let mut report = Round::open_deferred(self, mode, address)?.fetch_messages(limit).await?;
+        report.is_complete |= is_routine && !visit.may_hide_messages;
+        timeout_at(limit.deadline, self.router().wait_for_synchronization()).await.ok();
+        // The user may reply when the poll returns, and one of the relays just asked may be a send guard.
+        if mode == PollMode::Full {
+            self.router().record_delivery(address.epoch)?;
+        }
+        let guard_class = self.router().select_class(address.epoch, Direction::Receive);
+        self.router().close_idle_links(|class| class == guard_class);
+        Ok(report)
+    }
+}

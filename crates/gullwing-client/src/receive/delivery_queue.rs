@@ -1,0 +1,70 @@
+//! The ordering of a backlog for a following client.
+//!
+//! Relays list a mailbox in token order, which is random. A follower has no report to sort, so its deliveries are
+//! withheld until no visit to their mailbox expects another page. They are committed to the history at once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::event::Delivery;
+use crate::mailboxes::MailboxId;
+
+/// Past either limit a backlog is released in several sorted batches, so that a flood cannot withhold a message for long.
+const MAX_DELAY: Duration = Duration::from_mins(2);
+const MAX_DELIVERY_COUNT: usize = 20_000;
+
+struct Backlog {
+    /// The number of visits that expect another page.
+    listing_count: usize,
+    started_at: Instant,
+    deliveries: Vec<Delivery>,
+}
+
+#[derive(Default)]
+pub(super) struct DeliveryQueue {
+    /// Has one more reference for each follower.
+    followers: Arc<()>,
+    backlogs: Mutex<BTreeMap<MailboxId, Backlog>>,
+}
+
+impl DeliveryQueue {
+    /// Enables the queue until the result is dropped.
+    pub(super) fn register_follower(&self) -> Arc<()> {
+        Arc::clone(&self.followers)
+    }
+
+    /// Withholds the deliveries of `mailbox_id` if the queue is enabled. Returns whether a listing must then be ended.
+    pub(super) fn start_listing(&self, mailbox_id: MailboxId) -> bool {
+        let is_enabled = Arc::strong_count(&self.followers) > 1;
+        if is_enabled {
+            let backlog = Backlog { listing_count: 0, started_at: Instant::now(), deliveries: Vec::new() };
+            self.backlogs.lock().entry(mailbox_id).or_insert(backlog).listing_count += 1;
+        }
+        is_enabled
+    }
+
+    /// Adds `deliveries`, and returns those to emit now.
+    pub(super) fn add_deliveries(
+        &self,
+        mailbox_id: MailboxId,
+        deliveries: Vec<Delivery>,
+        ends_listing: bool,
+    ) -> Vec<Delivery> {
+        let mut backlogs = self.backlogs.lock();
+        let Some(backlog) = backlogs.get_mut(&mailbox_id) else { return deliveries };
+        backlog.listing_count -= usize::from(ends_listing);
+        backlog.deliveries.extend(deliveries);
+        if backlog.listing_count == 0 {
+            backlogs.remove(&mailbox_id).map(|backlog| backlog.deliveries).unwrap_or_default()
+        } else if backlog.started_at.elapsed() >= MAX_DELAY || backlog.deliveries.len() >= MAX_DELIVERY_COUNT {
+            backlog.started_at = Instant::now();
+            std::mem::take(&mut backlog.deliveries)
+        } else {
+            Vec::new()
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! The end of an address: the report of what was lost with it, and the erasure of its records.
+
+use gullwing_protocol::time::Epoch;
+
+use super::{acknowledgement, cover, deferral, inbox, progress, superseded};
+use crate::event::{Event, MissingMessage};
+use crate::event_log::append_events;
+use crate::mailboxes::erase_expired_keys;
+use crate::store::{StoreError, Table};
+use crate::{Client, incoming};
+
+/// The epoch before which all receive state and keys have been erased.
+const OLDEST_EPOCH: Table<(), Epoch> = Table::new("oldest_epoch");
+
+impl Client {
+    /// Reports each envelope that was still pending when its address was closed or expired, except for
+    /// `attributed_count` of them, which sequence numbers have just revealed with their senders.
+    pub(super) fn report_lost_envelopes(&self, attributed_count: usize) -> Result<Vec<MissingMessage>, StoreError> {
+        let oldest_epoch = self.get_oldest_certified_epoch();
+        if self.store().read(|transaction| superseded::list_lost_envelopes(transaction, oldest_epoch))?.is_empty() {
+            return Ok(Vec::new());
+        }
+        let messages = self.store().write(|transaction| {
+            let messages: Vec<_> = superseded::take_lost_envelopes(transaction, oldest_epoch)?
+                .into_iter()
+                .skip(attributed_count)
+                .collect();
+            append_events(transaction, messages.iter().cloned().map(Event::Missing).collect()).map(|_| messages)
+        })?;
+        messages.iter().for_each(|message| self.emit_event(|| Event::Missing(message.clone())));
+        Ok(messages)
+    }
+
+    /// Returns the oldest epoch that is retained by the clock or by the certified time.
+    fn get_oldest_certified_epoch(&self) -> Epoch {
+        let time = self.router().now().min(self.router().get_directory().timestamp());
+        self.parameters().calendar.get_oldest_retained_epoch(time)
+    }
+
+    /// Erases the keys and records of expired epochs. Erasure is irreversible, so the certified time must agree.
+    /// Returns the long messages that expired incomplete.
+    pub(super) fn erase_expired_state(&self) -> Result<Vec<MissingMessage>, StoreError> {
+        let oldest_epoch = self.get_oldest_certified_epoch();
+        if self.store().read(|transaction| OLDEST_EPOCH.get(transaction, &()))?.unwrap_or_default() >= oldest_epoch {
+            // This covers spent tokens, and an erasure that a crash interrupted.
+            return match self.store().purge_deleted_records() {
+                Ok(()) | Err(StoreError::Busy) => Ok(Vec::new()),
+                Err(error) => Err(error),
+            };
+        }
+        let missing_messages = self.store().erase(|transaction| {
+            erase_expired_keys(transaction, oldest_epoch)?;
+            inbox::delete_expired_records(transaction, oldest_epoch)?;
+            cover::COVER_PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
+            deferral::DEFERRALS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
+            progress::PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
+            acknowledgement::ACKNOWLEDGEMENTS
+                .delete_matching(transaction, |_, entry| entry.address.epoch < oldest_epoch)?;
+            OLDEST_EPOCH.put(transaction, &(), &oldest_epoch)?;
+            incoming::delete_expired_records(transaction, oldest_epoch)
+        })?;
+        self.emit_events(missing_messages.iter().cloned().map(Event::Missing));
+        Ok(missing_messages)
+    }
+}

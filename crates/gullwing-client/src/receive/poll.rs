@@ -1,0 +1,152 @@
+//! One poll of all mailboxes.
+
+use std::time::Duration;
+
+use gullwing_protocol::time::{Epoch, Timestamp};
+use tokio::time::{Instant, timeout_at};
+
+use super::cover::draw_exponential_delay;
+use super::plan::{Plan, Purpose, list_addresses, load_plans};
+use super::progress::PROGRESS;
+use super::report::{PollMode, PollReport};
+use super::round::Round;
+use super::time_limit::TimeLimit;
+use super::{absence, inbox};
+use crate::client::compute_deadline;
+use crate::event::PendingMessage;
+use crate::mailboxes::MAILBOXES;
+use crate::store::StoreError;
+use crate::{Client, ClientError, incoming, sort_deliveries};
+
+impl Client {
+    /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once. The event handler
+    /// gets each message as soon as it is committed.
+    ///
+    /// After a gap of more than an epoch, or with several mailboxes, a relay that would meet the client in two roles is
+    /// *deferred*: it is asked after a random delay, if it is needed at all. `timeout` bounds the whole call, except
+    /// that [`PollMode::Full`] does not count that delay, and ends a visit only after `timeout` without a new envelope.
+    ///
+    /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
+    /// while a call waits. Dropping the future loses nothing, and the next poll continues.
+    pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
+        let deadline = compute_deadline(timeout);
+        let (report, outbox_result) = tokio::join!(self.receive_messages(mode, timeout), self.retry_outbox(timeout));
+        if let Err(error) = outbox_result.and(self.send_delayed_messages(deadline).await.map_err(Into::into)) {
+            tracing::warn!(%error, "the outbox was not retried");
+        }
+        let mut report = report?;
+        sort_deliveries(&mut report.delivered);
+        Ok(report)
+    }
+
+    /// Returns the time until the next background poll, exponentially distributed with mean `mean_interval`. With a
+    /// fixed period, a relay could recognize the client across days by the phase of its polls.
+    ///
+    /// The delay is shorter if a deferred relay is due earlier, so a catch-up ends within 10 minutes.
+    pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
+        let mut rng = self.router().fork_rng();
+        // The next poll reports a failure of the store.
+        let visit_delays = self.list_deferred_visits().unwrap_or_default().into_iter().map(|visit| visit.delay);
+        visit_delays.fold(draw_exponential_delay(&mut rng, mean_interval), Duration::min)
+    }
+
+    /// Returns when the oldest message expires that the polls so far may have missed. Poll again before then.
+    pub fn get_retry_deadline(&self) -> Result<Timestamp, ClientError> {
+        Ok(self.compute_retry_deadline()?)
+    }
+
+    /// Returns how many envelopes were deleted unread because they did not decrypt or authenticate.
+    pub fn count_discarded_envelopes(&self) -> Result<u64, ClientError> {
+        Ok(self.store().read(inbox::count_discarded_envelopes)?)
+    }
+
+    pub(crate) async fn receive_messages(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, StoreError> {
+        let (start_time, limit) = (Instant::now(), TimeLimit::new(timeout, mode == PollMode::Full));
+        let mut report = self.poll_through_gate(mode, limit).await?;
+        let (max_delay, visit_timeout) = match mode {
+            _ if report.answer_count == 0 && !report.is_complete => (Duration::ZERO, timeout),
+            PollMode::Routine => [limit.get_remaining_time() / 2; 2].into(),
+            PollMode::Full | PollMode::Immediate => (Duration::MAX, timeout),
+        };
+        report = report.merge(self.run_deferred_visits(mode, max_delay, visit_timeout).await?);
+        report.pending = self.list_pending_messages()?;
+        match report.is_complete {
+            true => self.record_complete_poll(start_time, &mut report)?,
+            false => report.retry_deadline = Some(self.compute_retry_deadline()?),
+        }
+        report.missing.extend(self.report_lost_envelopes(report.missing.len())?);
+        report.missing.extend(self.erase_expired_state()?);
+        Ok(report)
+    }
+
+    /// Asks the relays that are not deferred, unless a concurrent poll does.
+    async fn poll_through_gate(&self, mode: PollMode, mut limit: TimeLimit) -> Result<PollReport, StoreError> {
+        let permit = match timeout_at(limit.deadline, self.receive_state().poll_gate.acquire_permit(mode)).await {
+            Ok(Some(permit)) => permit,
+            Ok(None) => return Ok(PollReport::new_complete()),
+            Err(_elapsed) => return Ok(PollReport::default()),
+        };
+        let is_routine = mode == PollMode::Routine;
+        let is_polling_rarely = is_routine && absence::record_routine_poll(self)?;
+        let mut report = PollReport::default();
+        // A second round follows if the clock or the directory proves to be stale.
+        for needs_synchronization in [!is_routine, true] {
+            let is_synchronized =
+                !needs_synchronization || self.synchronize_router(limit.get_remaining_time() / 2).await;
+            report.is_complete = is_synchronized || is_routine;
+            let mut round = Round::open(self, Purpose::Poll(mode), |_| true)?;
+            report = report.merge(round.fetch_messages(limit).await?);
+            if report.answer_count > 0 {
+                limit.record_progress();
+            }
+            if !round.check_staleness(limit.deadline).await? && (is_synchronized || report.answer_count == 0) {
+                break;
+            }
+        }
+        if is_routine && report.answer_count > 0 {
+            report = report.merge(self.run_urgent_visits(|_| is_polling_rarely, limit.get_remaining_time()).await?);
+        }
+        report.is_complete &= is_routine || !self.has_skipped_address()?;
+        if report.is_complete {
+            permit.record_completion();
+        }
+        Ok(report)
+    }
+
+    /// Returns whether an address that was never fully polled has expired by the clock, but is retained by the certified
+    /// time. The clock may then be ahead, although the guards agree with it.
+    fn has_skipped_address(&self) -> Result<bool, StoreError> {
+        let calendar = self.parameters().calendar;
+        let oldest_epoch = calendar.get_oldest_retained_epoch(self.router().now());
+        let certified_time = self.router().get_directory().timestamp() + calendar.grace();
+        self.store().read(|transaction| {
+            for mailbox in MAILBOXES.list_values(transaction)? {
+                for address in
+                    list_addresses(&mailbox, calendar, certified_time).filter(|address| address.epoch < oldest_epoch)
+                {
+                    let progress = PROGRESS.get(transaction, &address)?.unwrap_or_default();
+                    if !progress.is_closed && progress.last_full_poll < Some(calendar.get_put_cutoff(address.epoch)) {
+                        return Ok(true);
+                    }
+                }
+            }
+            Ok(false)
+        })
+    }
+
+    fn compute_retry_deadline(&self) -> Result<Timestamp, StoreError> {
+        let plans = load_plans(self, Purpose::Poll(PollMode::Routine), |_| true)?.into_iter();
+        let epochs = plans.filter(Plan::may_have_unseen_messages).map(|plan| plan.address.epoch);
+        Ok(self.parameters().calendar.get_expiry(epochs.fold(self.router().get_current_epoch(), Epoch::min)))
+    }
+
+    fn list_pending_messages(&self) -> Result<Vec<PendingMessage>, StoreError> {
+        let oldest_epoch = self.parameters().calendar.get_oldest_retained_epoch(self.router().now());
+        self.store().read(|transaction| {
+            let mut pending = inbox::list_pending_envelopes(transaction, self.parameters().coding)?;
+            pending.extend(incoming::list_pending_messages(transaction)?);
+            pending.retain(|message| message.epoch >= oldest_epoch);
+            Ok(pending)
+        })
+    }
+}

@@ -1,0 +1,184 @@
+//! Visits that start together. Polls, subscriptions and deferred visits all run as a [`Round`].
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::time::Timestamp;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use super::address::AddressId;
+use super::assignment::{Contacts, Schedule, assign_relays, list_destinations, schedule_plans};
+use super::deferral::{DEFERRALS, Deferral, draw_delay};
+use super::plan::{Plan, Purpose, load_plans};
+use super::report::{PollMode, PollReport};
+use super::time_limit::TimeLimit;
+use super::visit::Visit;
+use crate::Client;
+use crate::store::StoreError;
+
+pub(super) struct Round<'a> {
+    client: &'a Client,
+    purpose: Purpose,
+    /// The directory and the time of the plans.
+    directory: Arc<DirectoryView>,
+    planned_at: Timestamp,
+    visits: Vec<Visit<'a>>,
+    /// Whether inactive relays may hide a message at one of the addresses, visited or not.
+    has_departed_holders: bool,
+}
+
+impl<'a> Round<'a> {
+    /// Plans the addresses that satisfy `is_selected`, and stores which relays each defers. Sends nothing yet.
+    pub(super) fn open(
+        client: &'a Client,
+        purpose: Purpose,
+        is_selected: impl Fn(&AddressId) -> bool,
+    ) -> Result<Self, StoreError> {
+        let (mut round, plans) = Self::load(client, purpose, is_selected)?;
+        let avoids_overlaps = client.router().options().avoids_overlaps;
+        let is_immediate = !avoids_overlaps || purpose == Purpose::Poll(PollMode::Immediate);
+        let Schedule { plans, due_epoch, needs_assignment } =
+            schedule_plans(plans, purpose, is_immediate, client.parameters().calendar, round.planned_at);
+        // Opening a visit records its guard and its middle as contacts.
+        for (plan, phase) in plans {
+            let phase = if avoids_overlaps { phase } else { Some((plan.address.epoch + 1).phase()) };
+            round.visits.push(Visit::open(client, plan, phase));
+        }
+        if needs_assignment {
+            let list_overlaps = |visit: &Visit<'_>| {
+                list_destinations(&visit.plan).filter_map(|relay| Some((relay, visit.get_overlap(relay)?))).collect()
+            };
+            let contacts = Contacts {
+                overlaps: round.visits.iter().map(list_overlaps).collect(),
+                reply_guard_operators: client.router().list_reply_guard_operators(due_epoch),
+            };
+            let plans: Vec<_> = round.visits.iter().map(|visit| &visit.plan).collect();
+            let deferred_relays = assign_relays(&plans, &contacts, due_epoch.is_some());
+            for (index, (visit, relays)) in round.visits.iter_mut().zip(deferred_relays).enumerate() {
+                let may_ask_reply_guards = (index == 0 && due_epoch.is_some()) || visit.plan.is_near_expiry();
+                visit.plan.avoids_reply_guards = !may_ask_reply_guards;
+                defer_relays(client, &mut visit.plan, relays)?;
+            }
+        }
+        Ok(round)
+    }
+
+    /// Plans a visit to `address` alone, which asks its deferred relays.
+    pub(super) fn open_deferred(client: &'a Client, mode: PollMode, address: AddressId) -> Result<Self, StoreError> {
+        let (mut round, plans) = Self::load(client, Purpose::Poll(mode), |other| *other == address)?;
+        for mut plan in plans {
+            plan.end_deferral();
+            round.visits.push(Visit::open(client, plan, None));
+        }
+        Ok(round)
+    }
+
+    /// Returns a round without visits, and the plans that have something to send.
+    fn load(
+        client: &'a Client,
+        purpose: Purpose,
+        is_selected: impl Fn(&AddressId) -> bool,
+    ) -> Result<(Self, Vec<Plan>), StoreError> {
+        let (directory, planned_at) = (client.router().get_directory(), client.router().now());
+        let mut plans = load_plans(client, purpose, is_selected)?;
+        let has_departed_holders = plans.iter().any(|plan| plan.departures.may_hide_messages);
+        for mut plan in plans.extract_if(.., |plan| plan.is_idle()) {
+            if plan.deferral.take().is_some() {
+                client.store().write(|transaction| DEFERRALS.delete(transaction, &plan.address))?;
+            }
+            // A newer directory may be all that closing the epoch was waiting for.
+            plan.save_progress(client, plan.progress.clone())?;
+        }
+        Ok((
+            Self {
+                client,
+                purpose,
+                directory,
+                planned_at,
+                visits: Vec::with_capacity(plans.len()),
+                has_departed_holders,
+            },
+            plans,
+        ))
+    }
+
+    /// Fetches, commits and acknowledges what the relays hold now. A subscription receives pushes while other visits
+    /// are still fetching.
+    pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<PollReport, StoreError> {
+        // Each visit holds a receiver until it has fetched.
+        let fetches = &watch::Sender::new(());
+        let visits = self.visits.iter_mut().map(|visit| {
+            let fetch = fetches.subscribe();
+            async move {
+                let report = visit.fetch_messages(limit).await?;
+                drop(fetch);
+                visit.receive_pushes(fetches.closed()).await.map(|()| report)
+            }
+        });
+        let report = PollReport { is_complete: !self.has_departed_holders, ..PollReport::default() };
+        Ok(try_join_all(visits).await?.into_iter().fold(report, PollReport::merge))
+    }
+
+    /// Receives pushes until `end` completes, or a subscription needs a new fetch.
+    pub(super) async fn receive_pushes(&mut self, end: impl Future<Output = ()>) -> Result<(), StoreError> {
+        let stop = &CancellationToken::new();
+        self.visits.retain(|visit| visit.plan.is_subscription());
+        let subscriptions = self.visits.iter_mut().map(|visit| async move {
+            let _stop_guard = stop.drop_guard_ref();
+            visit.receive_pushes(stop.cancelled()).await
+        });
+        let stop_at_end = async {
+            stop.run_until_cancelled(end).await;
+            stop.cancel();
+        };
+        tokio::join!(try_join_all(subscriptions), stop_at_end).0.map(drop)
+    }
+
+    /// Returns whether too few relays responded, or an envelope is pending.
+    pub(super) fn needs_retry(&self) -> bool {
+        self.visits.iter().any(|visit| !visit.is_complete() || !visit.plan.progress.pending.is_empty())
+    }
+
+    /// Waits until `deadline` for a running update of the clock and the directory, which a phone would otherwise abort by
+    /// suspending. Returns whether another round may then find more than this one did.
+    pub(super) async fn check_staleness(&self, deadline: Instant) -> Result<bool, StoreError> {
+        let (router, calendar) = (self.client.router(), self.client.parameters().calendar);
+        timeout_at(deadline, router.wait_for_synchronization()).await.ok();
+        let is_routine = self.purpose == Purpose::Poll(PollMode::Routine);
+        let get_newest_epoch =
+            |time| if is_routine { calendar.get_epoch(time) } else { calendar.get_newest_open_epoch(time) };
+        let now = router.now();
+        if get_newest_epoch(now) > get_newest_epoch(self.planned_at)
+            || calendar.get_oldest_retained_epoch(now) < calendar.get_oldest_retained_epoch(self.planned_at)
+            || self.visits.iter().any(Visit::is_stale)
+        {
+            return Ok(true);
+        }
+        let has_changed =
+            |plan: &Plan| plan.has_returned_candidate(&self.directory) || plan.departures.may_hide_messages;
+        Ok(router.get_directory().version() != self.directory.version()
+            && (self.has_departed_holders
+                || !self.visits.iter().all(Visit::is_complete)
+                || load_plans(self.client, self.purpose, |_| true)?.iter().any(has_changed)))
+    }
+}
+
+/// Adds `relays` to the deferral of `plan`. It is stored before anything is sent, so that a restart cannot lose it.
+fn defer_relays(client: &Client, plan: &mut Plan, relays: Vec<RelayIndex>) -> Result<(), StoreError> {
+    if relays.iter().all(|relay| plan.is_deferred(*relay)) {
+        return Ok(());
+    }
+    let has_holder = relays.iter().any(|relay| plan.is_first_choice(*relay));
+    let was_withholding = plan.ended_deferral.take().is_some_and(|deferral| deferral.withholds_acknowledgements);
+    let deferral = plan.deferral.get_or_insert_with(|| Deferral {
+        due_time: plan.now + draw_delay(client, plan.address.epoch),
+        relays: Default::default(),
+        may_hide_messages: false,
+        withholds_acknowledgements: was_withholding && has_holder,
+    });
+    deferral.relays.extend(relays);
+    client.store().write(|transaction| DEFERRALS.put(transaction, &plan.address, deferral))
+}
