@@ -50,3 +50,36 @@ reachability votes have a sequence.
 
 **Liveness.** A heartbeat transaction every 15 s from 3,000 relays would be 200 a second, and an outage of the validators would
 expire them all. Validators instead publish only changes of their own votes, which never expire.
+
+## Small sponsors
+
+One audit rate served all keys of an epoch, and a claim was paid at most its leaf count. A sponsor with 400 users gives each
+relay about 125 receipts per key. At 1/1024 one in nine of those claims has a sampled leaf, worth 922 units and capped at 125, so a
+receipt earned about 0.1.
+
+| Option | Result |
+| --- | --- |
+| Only remove the cap | The first plan, and not enough. The total is also limited by the key's escrow. With 24 sampled tokens that still loses 8% by calculation, and a key of 100 tokens loses 90%. |
+| Pay the excess from the treasury | Unbiased, but an issuer that signs beyond its escrow would then be paid by everyone. |
+| At least 1,024 sampled tokens per key, whatever the budget | Written first. It overrides the founders' `audit_budget` on a small network. |
+| No cap, and at least a 200th of the budget per key | Chosen. It adds at most 10,500 leaves per key, less than the spot checks of 1,000 claims. |
+
+The cap had been kept so that no lucky receipt earns 922 units. Nobody can know the bucket when it claims, so luck has no expected
+gain, and the coalition tests give the same returns without it.
+
+Pay per receipt in 400 sampled settlements of each size, with 1,000 relays, a fleet's escrow in the epoch, and every escrowed token
+delivered. That is the worst case, because unused escrow absorbs a sample above the mean.
+
+| Tokens of the key | 3 | 100 | 2,100 | 25,000 | 34,000 | 1,080,000 | 10,000,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Pay (nominal 0.9) | 0.900 | 0.900 | 0.893 | 0.892 | 0.889 | 0.889 | 0.896 |
+
+## One operator with all five indexes
+
+Duplicates were found by token and index. One operator's five relays could each claim another index of one token, under five
+manifests with five placement groups, and were paid 450 of 500 units. The state now keeps the token, a hash of the manifest and the
+index of each bucket leaf, in the same 32 bytes.
+
+- Failing the claims with a conflict would let any sender fail an honest relay's claim, and a restored phone would do it by accident.
+  Only the token is void.
+- The manifest's hash omits both signatures. A relay that found another valid encoding of one could otherwise void its peers' leaves.

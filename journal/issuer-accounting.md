@@ -26,3 +26,22 @@ keeps that floor from consuming a small sponsor's balance in its first epoch.
 No executor trait was needed. Each request is a tokio task, so the multi-thread runtime of the binary signs on every
 worker, and the simulator's current-thread runtime signs in a deterministic order. A semaphore with one permit per worker
 keeps waiting requests out of the scheduler's queue, where they would delay the replies to link probes.
+
+## An old or empty disk
+
+Quotas were in `vouchers/` and their use in `state/`, so losing `state/` gave every voucher its quota again. The first and the last
+of these options were built.
+
+| Option | Assessment |
+| --- | --- |
+| Keep the journal beside the vouchers | Exact for a lost or old `state/`. It does nothing when the whole disk is old. |
+| Keep every voucher's count on the ledger | Exact, but 48 MB of state at four million vouchers, in every snapshot. |
+| Commit a counter on the ledger before each signature | Issuance would stop with the validators, and the ledger would show the time of each redemption. |
+| Infer the loss from the escrow | Detects nothing below one reserve, which is 20,000 tokens. |
+| An encrypted total on the ledger every 30 s | Gives the number of missing debits, but not their vouchers. |
+
+Charging that number to every voucher for good would tell honest holders that their voucher is exhausted, and clients store that
+answer. The tokens are withheld with a retriable refusal instead, until the sponsor restores the file or writes them off.
+
+The issuer first refused to answer until it had seen the ledger. But a restart during an outage of the validators must still issue from
+the reserve, so it gives up waiting after 3 s of failures.

@@ -20,6 +20,8 @@ pub(crate) struct IntervalLoad {
     pub send_count: u64,
     pub poll_count: u64,
     pub relay_cpu_s: f64,
+    /// By the relay's index in the workload.
+    pub cpu_s_by_relay: BTreeMap<u32, f64>,
     pub service_cpu_s: f64,
     pub device_cpu_s: f64,
     /// The relays' open files at the end of the interval. Nearly all are connections.
@@ -31,6 +33,13 @@ pub(crate) struct IntervalLoad {
 }
 
 impl IntervalLoad {
+    /// Returns the index of the relay with the most CPU time, and that time divided by the relays' mean.
+    fn find_busiest_relay(&self) -> Option<(u32, f64)> {
+        let (&index, cpu_s) = self.cpu_s_by_relay.iter().max_by(|left, right| left.1.total_cmp(right.1))?;
+        let ratio = cpu_s * self.cpu_s_by_relay.len() as f64 / self.relay_cpu_s;
+        ratio.is_finite().then(|| (index, round_hundredths(ratio)))
+    }
+
     fn summarize_utilization(&self) -> Value {
         let mut fractions = self.machine_utilization.clone();
         fractions.sort_by(f64::total_cmp);
@@ -62,6 +71,7 @@ impl LoadSeries {
             load.send_count += other.send_count;
             load.poll_count += other.poll_count;
             load.relay_cpu_s += other.relay_cpu_s;
+            load.cpu_s_by_relay.extend(other.cpu_s_by_relay);
             load.service_cpu_s += other.service_cpu_s;
             load.device_cpu_s += other.device_cpu_s;
             load.relay_file_count += other.relay_file_count;
@@ -80,14 +90,23 @@ impl LoadSeries {
         self.0.values().map(|load| load.longest_stall_ms).max().unwrap_or_default()
     }
 
+    /// Returns the busiest relay's CPU time divided by the mean, in the interval in which all relays used the most.
+    pub(crate) fn get_peak_cpu_ratio(&self) -> Option<f64> {
+        let peak = self.0.values().max_by(|left, right| left.relay_cpu_s.total_cmp(&right.relay_cpu_s))?;
+        peak.find_busiest_relay().map(|(_, ratio)| ratio)
+    }
+
     /// Returns one JSON object per interval, in time order.
     pub(crate) fn list_rows(&self) -> impl Iterator<Item = Value> {
         self.0.iter().map(|(index, load)| {
+            let (busiest_relay, busiest_relay_cpu_ratio) = load.find_busiest_relay().unzip();
             json!({
                 "time_s": index * INTERVAL_DURATION.as_secs(),
                 "send_count": load.send_count,
                 "poll_count": load.poll_count,
                 "relay_cpu_s": round_hundredths(load.relay_cpu_s),
+                "busiest_relay": busiest_relay,
+                "busiest_relay_cpu_ratio": busiest_relay_cpu_ratio,
                 "service_cpu_s": round_hundredths(load.service_cpu_s),
                 "device_cpu_s": round_hundredths(load.device_cpu_s),
                 "relay_file_count": load.relay_file_count,

@@ -5,6 +5,7 @@ mod inspection;
 mod supervisor;
 mod workers;
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -128,27 +129,29 @@ impl MachineState {
     async fn observe_nodes(self: Arc<Self>) -> anyhow::Result<()> {
         let (clock, drain_end) = (&self.emulator.clock, self.emulator.plan.workload.get_drain_end());
         clock.wait_until(Time::ZERO).await;
-        let [mut relay_usage, mut service_usage] = self.read_usage();
         let mut core_usage = CoreUsage::read();
-        let initial_cpu_s: Vec<_> = self.nodes.iter().map(|(_, meter)| meter.read_usage().cpu_s).collect();
+        let mut node_usages: Vec<_> = self.nodes.iter().map(|(_, meter)| meter.read_usage()).collect();
         for interval in split_interval(clock.now()..drain_end, load_series::INTERVAL_DURATION) {
             let stall = measure_longest_stall(interval.end - clock.now()).await;
-            let [relays, services] = self.read_usage();
-            let (relays, services) = (relay_usage.advance_to(relays), service_usage.advance_to(services));
+            let (mut relays, mut services, mut cpu_s_by_relay) = (Usage::default(), Usage::default(), BTreeMap::new());
+            for ((node, meter), last_usage) in self.nodes.iter().zip(&mut node_usages) {
+                let usage = last_usage.advance_to(meter.read_usage());
+                if let Some(relay) = node.role.to_relay() {
+                    relays.merge(usage);
+                    *cpu_s_by_relay.entry(relay.index).or_default() += usage.cpu_s;
+                } else {
+                    services.merge(usage);
+                }
+            }
             let (utilization, file_count) = (core_usage.advance_to(CoreUsage::read()), self.count_relay_files());
             let mut records = self.records.lock();
             records.relay_usage.merge(relays);
             records.service_usage.merge(services);
             let load = records.load_series.get_interval(interval.start);
             (load.relay_cpu_s, load.service_cpu_s, load.relay_file_count) = (relays.cpu_s, services.cpu_s, file_count);
+            load.cpu_s_by_relay = cpu_s_by_relay;
             load.machine_utilization.push(utilization);
             load.longest_stall_ms = stall.as_millis() as u64;
-        }
-        for ((node, meter), initial_cpu_s) in self.nodes.iter().zip(initial_cpu_s) {
-            if let Some(relay) = node.role.to_relay() {
-                let cpu_s = meter.read_usage().cpu_s - initial_cpu_s;
-                *self.records.lock().cpu_s_by_relay.entry(relay.index).or_default() += cpu_s;
-            }
         }
         let state = Arc::clone(&self);
         let inventories = spawn_blocking(move || state.list_inventories()).await??;

@@ -35,8 +35,6 @@ pub(crate) struct Records {
     pub duplicate_receipt_count: u64,
     /// The resources of the relays.
     pub relay_usage: Usage,
-    /// The CPU seconds of each relay machine, by the relay's index in the workload.
-    pub cpu_s_by_relay: BTreeMap<u32, f64>,
     /// The resources of the validators and the issuer.
     pub service_usage: Usage,
     /// The resources of the device workers.
@@ -85,9 +83,6 @@ impl Records {
         self.unauthorized_fetch_count += batch.unauthorized_fetch_count;
         self.duplicate_receipt_count += batch.duplicate_receipt_count;
         self.relay_usage.merge(batch.relay_usage);
-        for (relay_index, cpu_s) in batch.cpu_s_by_relay {
-            *self.cpu_s_by_relay.entry(relay_index).or_default() += cpu_s;
-        }
         self.service_usage.merge(batch.service_usage);
         self.device_usage.merge(batch.device_usage);
         self.load_series.merge(batch.load_series);

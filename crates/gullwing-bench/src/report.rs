@@ -45,10 +45,8 @@ pub struct Details {
     pub longest_machine_stall_ms: u64,
     /// The messages excluded from the latencies because the machine of their sender had failed.
     pub ineligible_message_count: u64,
-    /// The CPU time of the busiest relay, divided by the mean of all relays.
+    /// The CPU time of the busiest relay divided by the mean, in the 5 s in which all relays used the most.
     pub busiest_relay_cpu_ratio: Option<f64>,
-    /// The same for the mean of each class: receive, then send, each for the phases 0, 1 and 2.
-    pub class_cpu_ratios: [Option<f64>; 6],
     /// The CPU seconds of the simulated devices.
     pub device_cpu_s: f64,
     /// The peak resident memory of the largest relay process.

@@ -50,6 +50,9 @@ pub enum TokenError {
     /// The directory lists no key of the issuer that is valid now.
     #[error("the voucher's issuer has no token key for epoch {0}")]
     NoIssuerKey(Epoch),
+    /// Relays refuse the issuer's tokens until the validators end the suspension.
+    #[error("the network has suspended the voucher's issuer: add a voucher of another issuer")]
+    IssuerSuspended,
     /// The issuer refused the request.
     #[error("the issuer refused the request: {0}")]
     Refused(Refusal),
@@ -73,7 +76,11 @@ impl TokenError {
         match self {
             Self::NoVoucher { .. } | Self::VoucherExhausted { .. } | Self::UnknownIssuer | Self::Store(_) => false,
             Self::Refused(refusal) => *refusal != Refusal::UnknownVoucher,
-            Self::NoIssuerKey(_) | Self::MalformedResponse | Self::Invalid(_) | Self::Routing(_) => true,
+            Self::NoIssuerKey(_)
+            | Self::IssuerSuspended
+            | Self::MalformedResponse
+            | Self::Invalid(_)
+            | Self::Routing(_) => true,
         }
     }
 }
@@ -262,14 +269,17 @@ fn put_tokens(transaction: &mut dyn Transaction, tokens: &[SpendableToken]) -> R
     tokens.iter().try_for_each(|token| TOKENS.put(transaction, &token.token().compute_id(), token))
 }
 
-/// Returns the oldest tokens that are valid for `epoch`, at most `limit`, without reading a large stock whole.
+/// Returns the oldest tokens that relays accept for `epoch`, at most `limit`, without reading a large stock whole.
 fn list_valid_tokens(
     transaction: &mut dyn Transaction,
     directory: &DirectoryView,
     epoch: Epoch,
     limit: usize,
 ) -> Result<Vec<SpendableToken>, StoreError> {
-    let is_valid = |token: &SpendableToken| is_token_valid(token.key_epoch(), epoch, directory.parameters());
+    let is_valid = |token: &SpendableToken| {
+        is_token_valid(token.key_epoch(), epoch, directory.parameters())
+            && !directory.get_issuer_key(&token.token().issuer_key_id).is_some_and(|key| key.is_suspended)
+    };
     let mut records = TOKENS.list_first(transaction, limit)?;
     if records.len() == limit && !records.iter().all(|(_, token)| is_valid(token)) {
         records = TOKENS.list(transaction)?;

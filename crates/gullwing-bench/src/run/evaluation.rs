@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::path::Path;
 use std::time::Duration;
 
-use gullwing_protocol::directory::{DirectoryView, OperatorClass};
+use gullwing_protocol::directory::DirectoryView;
 use gullwing_runtime::files::WithPath as _;
 
 use super::Coordinator;
@@ -48,10 +48,6 @@ fn list_slow_send_rows(messages: &[SentMessage], warmup_end: Time) -> impl Itera
             "storage_relays": relays,
         })
     })
-}
-
-fn compute_mean(values: impl Iterator<Item = f64> + Clone) -> f64 {
-    values.clone().sum::<f64>() / values.count() as f64
 }
 
 /// Writes `rows` as JSON lines, if there is a `path`.
@@ -120,14 +116,6 @@ impl Coordinator<'_> {
             let bytes_per_device = round_hundredths(byte_count as f64 / range.len() as f64);
             DeviceRangeReport { device_range: [range.start, range.end], bytes_per_device, latency_ms }
         });
-        let cpu_s_by_relay = &records.cpu_s_by_relay;
-        let mean_cpu_s = compute_mean(cpu_s_by_relay.values().copied());
-        let compare_to_mean = |cpu_s: f64| Some(round_hundredths(cpu_s / mean_cpu_s)).filter(|ratio| ratio.is_finite());
-        let class_cpu_ratios = OperatorClass::ALL.map(|class| {
-            let founders = self.access.genesis.directory.relays.iter().filter(|entry| entry.class == class);
-            let indexes = founders.map(|entry| self.access.relays[&entry.node.id].index);
-            compare_to_mean(compute_mean(indexes.filter_map(|index| cpu_s_by_relay.get(&index).copied())))
-        });
         Report {
             workload: self.options.workload.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
             seed: workload.seed,
@@ -150,8 +138,7 @@ impl Coordinator<'_> {
                 overloaded_machine_count,
                 longest_machine_stall_ms: records.load_series.get_longest_stall_ms(),
                 ineligible_message_count: verdict.ineligible_count,
-                busiest_relay_cpu_ratio: compare_to_mean(cpu_s_by_relay.values().copied().fold(0.0, f64::max)),
-                class_cpu_ratios,
+                busiest_relay_cpu_ratio: records.load_series.get_peak_cpu_ratio(),
                 device_cpu_s: round_hundredths(records.device_usage.cpu_s),
                 relay_peak_resident_mib: round_hundredths(records.relay_usage.peak_resident_mib),
                 service_peak_resident_mib: round_hundredths(records.service_usage.peak_resident_mib),

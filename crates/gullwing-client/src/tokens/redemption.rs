@@ -79,7 +79,8 @@ impl TokenWallet {
         let epoch = self.router.get_current_epoch();
         let key = issuer.keys.iter().rfind(|key| is_token_valid(key.epoch, epoch, directory.parameters()));
         let listed_key = key.and_then(|key| directory.get_issuer_key(&key.compute_id()));
-        Ok(listed_key.ok_or(TokenError::NoIssuerKey(epoch))?.verifier.clone())
+        let listed_key = listed_key.ok_or(TokenError::NoIssuerKey(epoch))?;
+        if listed_key.is_suspended { Err(TokenError::IssuerSuspended) } else { Ok(listed_key.verifier.clone()) }
     }
 
     /// Sends `batches` and stores their tokens. Returns the lowest quota that the issuer reported.

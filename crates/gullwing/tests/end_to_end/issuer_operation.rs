@@ -1,4 +1,4 @@
-//! An issuer that returns with old or missing files.
+//! An issuer that returns with old or missing files, and what a quorum can decide about issuers and relays.
 
 use std::fs;
 use std::process::Command;
@@ -10,7 +10,7 @@ use gullwing_ledger::report::Query;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
 
-use crate::harness::{TestClient, TestNetwork, build_command, parse_records, wait_until};
+use crate::harness::{TestClient, TestNetwork, build_command, parse_records, read_ledger, wait_until};
 
 /// Returns the number of tokens that `client` has after an attempt to redeem `voucher`.
 fn redeem_voucher(client: &TestClient, voucher: &str) -> u64 {
@@ -67,4 +67,31 @@ fn grants_no_spent_quota_again_after_losing_its_state_or_returning_with_an_old_d
     assert_eq!(parse_records(&output.unwrap(), 0)[0]["token_count"], 8);
     network.restart_nodes(&issuer);
     assert!(redeem_voucher(&carol, &small_voucher) > 0);
+}
+
+fn vote_with_quorum(network: &TestNetwork, arguments: &[&str]) {
+    for &id in &network.list_ids(Role::Validator)[..3] {
+        let mut command = build_command();
+        command.arg("--data-dir").arg(&network.get_node(id).node.data_directory).args(["--json", "validator"]);
+        parse_records(&command.args(arguments).output().unwrap(), 0);
+    }
+}
+
+#[test]
+fn a_quorum_suspends_and_resumes_an_issuer_and_ejects_a_relay_without_losing_a_message() {
+    let network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let ((alice, bob), issuer) = (network.create_contacts(), network.list_ids(Role::Issuer)[0].to_string());
+    let holder = alice.send_text("bob", "before")[0].to_string();
+    vote_with_quorum(&network, &["eject-relay", &holder]);
+    vote_with_quorum(&network, &["suspend-issuer", &issuer, "--nonce", "1"]);
+    wait_until("a send names the suspension", || {
+        let output = bob.get_output(&["send", "alice", "during", "--timeout", "3"]);
+        !output.status.success()
+            && String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).contains("suspended")
+    });
+    assert_eq!(read_ledger(&network.get_network_file(), &["relays", "--relay", &holder])[0]["state"], "retired");
+    assert_eq!(bob.receive_texts(), ["before"]);
+
+    vote_with_quorum(&network, &["resume-issuer", &issuer, "--nonce", "1"]);
+    alice.send_text("bob", "after");
 }
