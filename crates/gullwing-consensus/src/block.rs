@@ -23,8 +23,8 @@ pub(crate) struct Block {
 }
 
 impl Block {
-    pub(crate) fn build_genesis(network_id: [u8; 32]) -> Self {
-        Self { height: 0, view: 0, parent: network_id.into(), payload: Bytes::new() }
+    pub(crate) fn build_genesis(chain_id: [u8; 32]) -> Self {
+        Self { height: 0, view: 0, parent: chain_id.into(), payload: Bytes::new() }
     }
 
     pub(crate) fn into_digested(self) -> Digested<Self> {

@@ -36,13 +36,17 @@ use crate::scheme::GatedScheme;
 use crate::threshold::ThresholdSigner;
 use crate::{Application, Committee, SnapshotStore, Status, ThresholdSignature, ValidatorKey};
 
+/// Changes with the rules for blocks, so that no validator connects to one that would apply a block differently.
+const HANDSHAKE_NAMESPACE: &[u8] = b"gullwing/v2/consensus";
+/// Stored votes and certificates depend on it.
+const VOTE_NAMESPACE: &[u8] = b"gullwing/v1/consensus";
 const WORKER_THREAD_COUNT: usize = 4;
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The inputs of an [`Engine`].
 pub struct Config {
     /// Separates this chain's connections, votes and blocks from any other's.
-    pub network_id: [u8; 32],
+    pub chain_id: [u8; 32],
     /// The seed of this validator's Ed25519 identity key.
     pub identity_seed: Zeroizing<[u8; 32]>,
     /// This validator's share of the group key.
@@ -176,7 +180,7 @@ impl Engine {
             .map_err(|cause| EngineError::Listen { address: listen_address.clone(), cause })?;
         Ok(NetworkConfig {
             identity,
-            namespace: [b"gullwing/v1/consensus", &self.config.network_id[..]].concat(),
+            namespace: [HANDSHAKE_NAMESPACE, &self.config.chain_id[..]].concat(),
             listen_address,
             peers: Map::from_iter_dedup(peers),
             max_message_length: compute_max_message_length(key_share.output.public().total().get()),
@@ -190,10 +194,11 @@ impl Engine {
         application: Arc<dyn Application>,
     ) -> Result<(), EngineError> {
         let CommitteeHandle { signer, application_sender, progress } = &*self.committee;
-        let genesis = Block::build_genesis(self.config.network_id).into_digested();
+        let genesis = Block::build_genesis(self.config.chain_id).into_digested();
         progress.update(|progress| progress.applied = Position::from(&genesis));
         let gate = Arc::new(VotingGate::open(&self.config.storage_directory, progress.clone())?);
-        let scheme = GatedScheme::new(&network_config.namespace, &self.config.key_share, Arc::clone(&gate));
+        let namespace = [VOTE_NAMESPACE, &self.config.chain_id].concat();
+        let scheme = GatedScheme::new(&namespace, &self.config.key_share, Arc::clone(&gate));
         let (channels, oracle, network_task) = network::start_network(runtime.child("network"), network_config);
         let mut actors = Actors::new(runtime, network_task, oracle, scheme.clone(), genesis);
         let archive = actors.start_archive(channels.block_broadcast, channels.block_backfill, progress.clone()).await?;
@@ -213,11 +218,12 @@ impl Engine {
 
         let peers = Peers::new(scheme.clone(), recorder, archive.clone(), executor.latest_snapshot.subscribe());
         let (downloads, download_receiver) = mpsc::channel(1);
-        let recovery = Recovery { peers, scheme, gate, archive, progress: progress.clone(), downloads };
+        let key_share = self.config.key_share;
+        let recovery = Recovery { peers, key_share, scheme, gate, archive, progress: progress.clone(), downloads };
         tokio::select! {
-            result = executor.run(download_receiver) => result?,
+            result = executor.run(download_receiver, signer) => result?,
             () = recovery.peers.serve_channel(channels.recovery) => {}
-            _ = futures::future::join(recovery.open_gate(stored_view), recovery.transfer_snapshots()) => {}
+            _ = futures::future::join(recovery.open_gate(stored_view, &*application), recovery.transfer_snapshots()) => {}
             () = signer.receive_partials(signer.sender.attach_channel(channels.partial_signatures)) => {}
             () = deliver_messages(application_sender.attach_channel(channels.application), &*application) => {}
             _ = Handle::select(actors.take_tasks()) => {}

@@ -1,7 +1,8 @@
 //! Applies finalized blocks in order, takes snapshots and prunes the archive.
 //!
 //! The application's state is in memory. Its durable form is the last snapshot plus the archived blocks after it,
-//! so a restart and normal operation read blocks the same way.
+//! so a restart and normal operation read blocks the same way. A snapshot replaces the last only once a quorum has
+//! signed it, so that a single validator can restore all the others.
 
 use std::io;
 use std::sync::Arc;
@@ -15,12 +16,15 @@ use commonware_consensus::types::Height;
 use commonware_cryptography::Digested;
 use commonware_utils::Acknowledgement as _;
 use futures::executor::block_on;
+use futures::future::OptionFuture;
 use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
 
 use crate::block::Block;
 use crate::engine::Archive;
 use crate::progress::{Position, SharedProgress};
 use crate::snapshot::{SNAPSHOT_INTERVAL, Snapshot};
+use crate::threshold::ThresholdSigner;
 use crate::{Application, SnapshotStore};
 
 /// The blocks kept below the last snapshot, for validators that are slightly behind: at most 256 MiB.
@@ -59,7 +63,7 @@ impl Executor {
     /// Restores the stored snapshot. Without a valid one, recovery later downloads one.
     fn load_snapshot(&self) -> io::Result<()> {
         let Some(bytes) = self.store.load_snapshot()? else { return Ok(()) };
-        match Snapshot::decode(bytes.into()) {
+        match Snapshot::decode_file(bytes.into()) {
             Ok((snapshot, state)) => self.restore_snapshot(snapshot, &state)?,
             Err(error) => tracing::warn!(%error, "ignoring the stored snapshot"),
         }
@@ -67,18 +71,32 @@ impl Executor {
     }
 
     /// Applies each finalized block, and each snapshot from `downloads`, until a disk operation fails.
-    pub(crate) async fn run(self: Arc<Self>, mut downloads: mpsc::Receiver<(Snapshot, Bytes)>) -> io::Result<()> {
+    pub(crate) async fn run(
+        self: Arc<Self>,
+        mut downloads: mpsc::Receiver<(Snapshot, Bytes)>,
+        signer: &ThresholdSigner,
+    ) -> io::Result<()> {
         let executor = Arc::clone(&self);
-        tokio::task::spawn_blocking(move || executor.load_snapshot()).await??;
+        spawn_blocking(move || executor.load_snapshot()).await??;
+        let mut uncertified: Option<Snapshot> = None;
         loop {
             let executor = Arc::clone(&self);
-            let task = tokio::select! {
-                block = self.read_next_block() => tokio::task::spawn_blocking(move || executor.apply_block(&block)),
-                Some((snapshot, state)) = downloads.recv() => {
-                    tokio::task::spawn_blocking(move || executor.install_download(snapshot, &state))
+            let signing = OptionFuture::from(
+                uncertified.as_ref().map(|snapshot| signer.sign_message(snapshot.id.compute_message())),
+            );
+            tokio::select! {
+                block = self.read_next_block() => {
+                    uncertified = spawn_blocking(move || executor.apply_block(&block)).await??.or(uncertified);
                 }
-            };
-            task.await??;
+                Some(certificate) = signing => {
+                    let snapshot = Snapshot { certificate: Some(certificate), ..uncertified.take().expect("it was signed") };
+                    spawn_blocking(move || executor.save_snapshot(snapshot)).await??;
+                }
+                Some((snapshot, state)) = downloads.recv() => {
+                    uncertified.take_if(|own| own.id.position.height < snapshot.id.position.height);
+                    spawn_blocking(move || executor.install_download(snapshot, &state)).await??;
+                }
+            }
         }
     }
 
@@ -94,25 +112,30 @@ impl Executor {
         }
     }
 
-    fn apply_block(&self, block: &Digested<Block>) -> io::Result<()> {
+    /// Returns the snapshot after `block`, if one is due.
+    fn apply_block(&self, block: &Digested<Block>) -> io::Result<Option<Snapshot>> {
         let (position, block) = (Position::from(block), block.inner());
         if block.parent.0 != self.progress.get().applied.digest {
             return Err(io::Error::other(format!("block {} does not extend the applied chain", block.height)));
         }
         block_on(self.application.apply_block(block.height, &block.payload));
         self.progress.update(|progress| progress.applied = position);
-        if block.height.is_multiple_of(SNAPSHOT_INTERVAL) {
-            let snapshot = Snapshot::new(position, &block_on(self.application.encode_state()));
-            self.store.save_snapshot(&snapshot.bytes)?;
-            self.latest_snapshot.send_replace(Some(snapshot));
-            self.archive.prune(Height::new(block.height.saturating_sub(RETAINED_BLOCK_COUNT)));
-        }
+        let is_due = block.height.is_multiple_of(SNAPSHOT_INTERVAL);
+        let state = is_due.then(|| block_on(self.application.encode_state())).flatten();
+        Ok(state.map(|state| Snapshot::new(position, &state)))
+    }
+
+    fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
+        let height = snapshot.id.position.height;
+        self.store.save_snapshot(&snapshot.encode_file())?;
+        self.latest_snapshot.send_replace(Some(snapshot));
+        self.archive.prune(Height::new(height.saturating_sub(RETAINED_BLOCK_COUNT)));
         Ok(())
     }
 
     fn install_download(&self, snapshot: Snapshot, state: &[u8]) -> io::Result<()> {
         if snapshot.id.position.height > self.progress.get().applied.height {
-            self.store.save_snapshot(&snapshot.bytes)?;
+            self.store.save_snapshot(&snapshot.encode_file())?;
             self.restore_snapshot(snapshot, state)?;
             self.progress.update(|progress| progress.snapshot_transfer_count += 1);
         }
@@ -121,7 +144,7 @@ impl Executor {
 
     fn restore_snapshot(&self, snapshot: Snapshot, state: &[u8]) -> io::Result<()> {
         let position = snapshot.id.position;
-        block_on(self.application.restore_state(state))?;
+        block_on(self.application.restore_state(position.height, state))?;
         self.latest_snapshot.send_replace(Some(snapshot));
         self.progress.update(|progress| progress.applied = position);
         Ok(())

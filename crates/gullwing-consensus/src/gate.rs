@@ -3,6 +3,7 @@
 //! Simplex votes as soon as it starts, and trusts its journal to prevent a conflicting vote. The journal may be
 //! old or missing, so the gate stays closed until [`crate::recovery`] has consulted the other validators.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, Read as _, Write as _};
 use std::path::Path;
@@ -18,14 +19,14 @@ use crate::progress::SharedProgress;
 const NULLIFY_LOG_NAME: &str = "nullify-votes";
 
 /// A vote without its signature.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Ballot {
     view: u64,
     choice: Choice,
 }
 
 /// The kind of a vote, with the digest of its block.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 enum Choice {
     Notarize(Vec<u8>),
     Nullify,
@@ -63,7 +64,7 @@ pub(crate) struct VotingGate {
 #[derive(Debug)]
 struct History {
     /// Votes of earlier processes that Simplex's journal may lack.
-    earlier_ballots: Vec<Ballot>,
+    earlier_ballots: HashSet<Ballot>,
     /// The last view in which the gate refused a nullify vote.
     refused_nullify_view: Option<u64>,
     nullify_log: File,

@@ -8,10 +8,10 @@ use std::{fmt, io};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use commonware_codec::{Codec, Copying, DecodeExt as _};
+use commonware_codec::Codec;
 use commonware_cryptography::Signer as _;
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::{Dealer, Info, Logs, Player, Reveal, SignedDealerLog};
-use commonware_cryptography::bls12381::primitives::sharing::{Mode, ModeVersion};
+use commonware_cryptography::bls12381::primitives::sharing::Mode;
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_parallel::Sequential;
@@ -19,7 +19,9 @@ use commonware_utils::N3f1;
 use commonware_utils::ordered::Set;
 
 use crate::ValidatorKey;
-use crate::key_share::{KeyShare, MAX_COMMITTEE_SIZE, decode_identity, encode_validator_key};
+use crate::key_share::{
+    KeyShare, MAX_COMMITTEE_SIZE, OUTPUT_CODEC_CONFIG, decode_identity, decode_validator_keys, encode_validator_key,
+};
 
 const NAMESPACE: &[u8] = b"gullwing/v1/key-generation";
 
@@ -71,9 +73,7 @@ pub async fn generate_key_share(
     committee: &[ValidatorKey],
     exchange: &mut dyn RoundExchange,
 ) -> Result<KeyShare, KeyGenerationError> {
-    let members: Result<Vec<_>, _> = committee.iter().map(|key| PublicKey::decode(Copying(key))).collect();
-    let members = Set::try_from(members.map_err(KeyGenerationError::from_committee)?)
-        .map_err(KeyGenerationError::from_committee)?;
+    let members = decode_validator_keys(committee).map_err(KeyGenerationError::from_committee)?;
     let info =
         Info::new::<N3f1>(NAMESPACE, 0, None, Mode::NonZeroCounter, Reveal::V1, members.clone(), members.clone())
             .map_err(KeyGenerationError::from_committee)?;
@@ -89,11 +89,11 @@ pub async fn generate_key_share(
     if let Some(validator) = output.revealed().iter().next() {
         return Err(KeyGenerationError::Output(format!("the share of validator {validator} was revealed")));
     }
-    let outputs = session.broadcast_value(&output, &(MAX_COMMITTEE_SIZE, ModeVersion::v0())).await?;
+    let outputs = session.broadcast_value(&output, &OUTPUT_CODEC_CONFIG).await?;
     if let Some((validator, _)) = outputs.iter().find(|(_, other_output)| *other_output != output) {
         return Err(KeyGenerationError::from_message(validator, "it computed another group key"));
     }
-    Ok(KeyShare { output, share })
+    Ok(KeyShare { term: 0, output, share })
 }
 
 struct Session<'a> {

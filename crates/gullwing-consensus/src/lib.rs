@@ -2,7 +2,8 @@
 //!
 //! The founders run [`generate_key_share`] once. Each validator then runs an [`Engine`], which orders the opaque
 //! payloads of an [`Application`] with commonware's Simplex, and gives it a [`Committee`] for threshold signatures.
-//! No commonware type appears in this API, and nothing in it is generic.
+//! A [`ResharingRound`] deals the same group key to the next committee, which runs a new engine.
+//! No commonware type appears in this API.
 
 mod block;
 mod engine;
@@ -14,6 +15,7 @@ mod network;
 mod progress;
 mod proposal;
 mod recovery;
+mod resharing;
 mod scheme;
 mod snapshot;
 mod threshold;
@@ -26,6 +28,7 @@ use bytes::Bytes;
 pub use crate::engine::{Config, Engine, EngineError};
 pub use crate::key_generation::{KeyGenerationError, RoundExchange, generate_key_share};
 pub use crate::key_share::KeyShare;
+pub use crate::resharing::{Dealer, Dealing, ResharingRound};
 pub use crate::threshold::sign_with_shares;
 
 /// The length in bytes of the largest payload.
@@ -47,10 +50,14 @@ pub trait Application: Send + Sync + 'static {
     async fn verify_payload(&self, parent: &Bytes, payload: &Bytes) -> bool;
     /// Applies the next finalized block. It must be deterministic. This and the next two methods may block the thread.
     async fn apply_block(&self, height: u64, payload: &Bytes);
-    /// Returns the state, which must be the same bytes at every validator.
-    async fn encode_state(&self) -> Vec<u8>;
-    /// Replaces the state by the result of [`Application::encode_state`].
-    async fn restore_state(&self, state: &[u8]) -> io::Result<()>;
+    /// Returns the state, or `None` to skip this snapshot. The result must be the same at every validator.
+    async fn encode_state(&self) -> Option<Vec<u8>>;
+    /// Replaces the state by the result of [`Application::encode_state`] at `height`.
+    async fn restore_state(&self, height: u64, state: &[u8]) -> io::Result<()>;
+    /// Returns whether this validator once applied a block that its state now lacks. It then does not vote.
+    async fn has_lost_blocks(&self) -> bool {
+        false
+    }
     /// Handles a message that another validator passed to [`Committee::broadcast_message`].
     fn handle_message(&self, message: Bytes);
 }

@@ -16,9 +16,12 @@ use futures::StreamExt as _;
 use tokio::sync::mpsc;
 
 pub(crate) use self::evidence::EvidenceRecorder;
+use self::message::Report;
 pub(crate) use self::peers::Peers;
+use crate::Application;
 use crate::engine::Archive;
 use crate::gate::VotingGate;
+use crate::key_share::KeyShare;
 use crate::progress::SharedProgress;
 use crate::scheme::GatedScheme;
 use crate::snapshot::Snapshot;
@@ -29,9 +32,11 @@ const VOTE_LEAD: u64 = 2;
 /// The time without a finalization after which the others evidently lack a quorum. It exceeds the time that a
 /// view with a failed leader takes.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const LOST_BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Recovery {
     pub(crate) peers: Peers,
+    pub(crate) key_share: KeyShare,
     pub(crate) scheme: GatedScheme,
     pub(crate) gate: Arc<VotingGate>,
     pub(crate) archive: Archive,
@@ -48,8 +53,16 @@ struct CommitteeViews {
 
 impl Recovery {
     /// Waits until voting is safe, and opens the gate. `stored_view` is the last finalized view that was on disk.
-    pub(crate) async fn open_gate(&self, stored_view: u64) {
-        let views = self.query_quorum().await;
+    pub(crate) async fn open_gate(&self, stored_view: u64, application: &dyn Application) {
+        let mut views = CommitteeViews::default();
+        self.query_quorum(&mut views).await;
+        // A quorum that has lost the same blocks does not report them, so every peer is asked.
+        while application.has_lost_blocks().await {
+            if self.progress.get().applied.view >= views.finalized {
+                self.collect_reports().await.iter().for_each(|(_, report)| self.record_report(report, &mut views));
+            }
+            tokio::time::sleep(LOST_BLOCK_POLL_INTERVAL).await;
+        }
         tracing::info!(stored_view, finalized_view = views.finalized, "catching up with the committee");
         self.progress.wait_until(|progress| progress.applied.view >= views.finalized.max(stored_view)).await;
 
@@ -65,22 +78,24 @@ impl Recovery {
     }
 
     /// Asks enough peers to form a quorum with this validator for their certificates and for its earlier votes.
-    async fn query_quorum(&self) -> CommitteeViews {
+    async fn query_quorum(&self, views: &mut CommitteeViews) {
         let peer_count = self.scheme.participants().len() - self.get_fault_tolerance() - 1;
         let mut reports = self.peers.request_reports().take(peer_count);
-        let mut views = CommitteeViews::default();
         while let Some((_, report)) = reports.next().await {
-            self.gate.add_earlier_ballots(report.evidence.verify_own_votes(&self.scheme));
-            for certificate in report.evidence.verify_certificates(&self.scheme) {
-                views.certified = views.certified.max(certificate.view().get());
-                if let Certificate::Finalization(finalization) = certificate {
-                    views.finalized = views.finalized.max(finalization.view().get());
-                    self.archive.clone().report(Activity::Finalization(finalization));
-                }
+            self.record_report(&report, views);
+        }
+    }
+
+    fn record_report(&self, report: &Report, views: &mut CommitteeViews) {
+        self.gate.add_earlier_ballots(report.evidence.verify_own_votes(&self.scheme));
+        for certificate in report.evidence.verify_certificates(&self.scheme) {
+            views.certified = views.certified.max(certificate.view().get());
+            if let Certificate::Finalization(finalization) = certificate {
+                views.finalized = views.finalized.max(finalization.view().get());
+                self.archive.clone().report(Activity::Finalization(finalization));
             }
         }
         self.progress.update(|progress| progress.finalized_view = progress.finalized_view.max(views.finalized));
-        views
     }
 
     /// Waits until a block of `view` or later is applied. Returns false if the chain stalls before that.

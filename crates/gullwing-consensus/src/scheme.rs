@@ -32,7 +32,7 @@ pub(crate) struct GatedScheme {
 
 impl GatedScheme {
     pub(crate) fn new(namespace: &[u8], key_share: &KeyShare, gate: Arc<VotingGate>) -> Self {
-        let KeyShare { output, share } = key_share;
+        let KeyShare { output, share, .. } = key_share;
         let inner =
             ThresholdScheme::signer(namespace, output.players().clone(), output.public().clone(), share.clone());
         Self { inner: inner.expect("a key share matches its polynomial"), gate }

@@ -6,10 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_cryptography::{Hasher as _, Sha256};
 
+use crate::ThresholdSignature;
 use crate::progress::Position;
 
 /// Every validator takes a snapshot at each multiple of this height, which bounds the replay after a restart.
 pub(crate) const SNAPSHOT_INTERVAL: u64 = 64;
+/// Precedes the certificate in a stored snapshot. One without a certificate starts with its height instead.
+const CERTIFICATE_PREFIX: &[u8] = b"gullwing-certified-snapshot-v1:";
 
 /// What validators compare to agree on a snapshot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,11 +22,19 @@ pub(crate) struct SnapshotId {
     pub(crate) checksum: [u8; 32],
 }
 
-/// A snapshot in its stored and transferred form: position, state, and the SHA-256 of both.
+impl SnapshotId {
+    /// Returns the message whose threshold signature certifies the snapshot.
+    pub(crate) fn compute_message(&self) -> [u8; 32] {
+        Sha256::hash(&[b"gullwing/v1/snapshot-id", &borsh::to_vec(self).expect("a vector accepts every write")]).0
+    }
+}
+
 #[derive(Debug, Clone)]
 pub(crate) struct Snapshot {
     pub(crate) id: SnapshotId,
+    /// The position, the state, and the SHA-256 of both.
     pub(crate) bytes: Bytes,
+    pub(crate) certificate: Option<ThresholdSignature>,
 }
 
 fn compute_checksum(content: &[u8]) -> [u8; 32] {
@@ -36,7 +47,11 @@ impl Snapshot {
         bytes.extend_from_slice(state);
         let checksum = compute_checksum(&bytes);
         bytes.extend_from_slice(&checksum);
-        Self { id: SnapshotId { position, length: bytes.len() as u64, checksum }, bytes: bytes.into() }
+        Self {
+            id: SnapshotId { position, length: bytes.len() as u64, checksum },
+            bytes: bytes.into(),
+            certificate: None,
+        }
     }
 
     /// Verifies the checksum of `bytes`, and returns the snapshot and the state in it.
@@ -47,7 +62,27 @@ impl Snapshot {
             .ok_or_else(|| io::Error::other("the snapshot does not match its checksum"))?;
         let position = Position::deserialize(&mut content)?;
         let state = bytes.slice_ref(content);
-        Ok((Self { id: SnapshotId { position, length: bytes.len() as u64, checksum }, bytes }, state))
+        Ok((
+            Self { id: SnapshotId { position, length: bytes.len() as u64, checksum }, bytes, certificate: None },
+            state,
+        ))
+    }
+
+    pub(crate) fn encode_file(&self) -> Vec<u8> {
+        match &self.certificate {
+            Some(certificate) => [CERTIFICATE_PREFIX, certificate, &self.bytes].concat(),
+            None => self.bytes.to_vec(),
+        }
+    }
+
+    /// Like [`Self::decode`], for the result of [`Self::encode_file`].
+    pub(crate) fn decode_file(bytes: Bytes) -> io::Result<(Self, Bytes)> {
+        let Some((certificate, content)) = bytes.strip_prefix(CERTIFICATE_PREFIX).and_then(<[u8]>::split_first_chunk)
+        else {
+            return Self::decode(bytes);
+        };
+        let (snapshot, state) = Self::decode(bytes.slice_ref(content))?;
+        Ok((Self { certificate: Some(*certificate), ..snapshot }, state))
     }
 }
 

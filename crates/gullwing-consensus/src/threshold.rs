@@ -135,3 +135,10 @@ pub fn sign_with_shares(key_shares: &[KeyShare], message: [u8; 32]) -> Option<Th
     }
     session.signature.get().copied()
 }
+
+/// Returns whether `signature` is that of `message` under the group key of `key_share`.
+pub(crate) fn verify_signature(key_share: &KeyShare, message: &[u8; 32], signature: &ThresholdSignature) -> bool {
+    let group_key = key_share.output.public().public();
+    <_>::decode(Copying(signature))
+        .is_ok_and(|value| ops::verify::<MinSig>(group_key, MinSig::MESSAGE, message, &value).is_ok())
+}

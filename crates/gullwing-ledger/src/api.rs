@@ -57,6 +57,8 @@ pub enum Request {
     },
     /// Reads the validator's clock. It needs no quorum.
     GetTime,
+    /// A request of another validator, about a handover or a resharing.
+    Peer(Vec<u8>),
 }
 
 /// A validator's answer.
@@ -81,4 +83,6 @@ pub enum Response {
     Overloaded,
     /// The result of [`Request::GetTime`]. It is not certified.
     Time(Timestamp),
+    /// The result of [`Request::Peer`].
+    Peer(Result<Vec<u8>, String>),
 }

@@ -13,11 +13,12 @@ use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::TokenVerifier;
 
 use crate::executor::{Executor, map_items};
+use crate::membership::Membership;
 use crate::rejection::{Rejection, require_condition};
 use crate::report::StateReport;
 use crate::rules::Rules;
 use crate::state::{State, migration};
-use crate::transaction::{Action, MAX_TRANSACTION_LENGTH, Transaction};
+use crate::transaction::{Action, MAX_TRANSACTION_LENGTH, Proposal, Transaction};
 
 const SNAPSHOT_FORMAT_VERSION: u32 = 2;
 
@@ -131,6 +132,16 @@ impl Ledger {
             self.view = self.view.trust_successor(directory, None);
         }
         outcomes
+    }
+
+    /// Returns the current committee.
+    pub fn membership(&self) -> &Membership {
+        &self.state.membership
+    }
+
+    /// Returns whether a quorum has voted for `proposal`.
+    pub fn is_decided(&self, proposal: &Proposal) -> bool {
+        self.state.committee.is_decided(&proposal.compute_id())
     }
 
     /// Returns the open beacon rounds. Validators sign [`Statement::Beacon`] for these and for no others.

@@ -7,6 +7,7 @@ pub mod api;
 pub mod audit;
 pub mod executor;
 mod ledger;
+pub mod membership;
 mod rejection;
 pub mod report;
 mod rules;

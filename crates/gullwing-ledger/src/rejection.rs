@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::address_prefix::MAX_RELAYS_PER_PREFIX;
 use gullwing_protocol::time::Epoch;
 
+use crate::membership::MIN_START_INTERVAL;
 use crate::transaction::MAX_TRANSACTION_LENGTH;
 
 /// The reason that a transaction did not change the ledger.
@@ -66,6 +67,12 @@ pub enum Rejection {
     UnknownAccount,
     #[error("the issuer's checkpoint has changed since the issuer read it")]
     StaleCheckpoint,
+    #[error("invalid change of the committee: {0}")]
+    InvalidCommittee(String),
+    #[error("the step is for resharing round {round}, which is not in progress: the current number is {current_round}")]
+    WrongResharingRound { round: u64, current_round: u64 },
+    #[error("the validator already started a resharing in the last {MIN_START_INTERVAL:?}")]
+    ResharingTooSoon,
 }
 
 /// Returns `rejection` unless `condition` holds.

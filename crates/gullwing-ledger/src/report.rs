@@ -7,13 +7,14 @@ use gullwing_protocol::certificate::{CertificateError, Statement};
 use gullwing_protocol::directory::{IssuerIndex, NodeDescriptor, OperatorClass, RelayIndex};
 use gullwing_protocol::genesis::{GroupKey, GroupSignature, NetworkId};
 use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::IssuerKeyId;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{AuditFailure, Challenge};
-use crate::transaction::IssuerCheckpoint;
+use crate::membership::Membership;
+use crate::transaction::{IssuerCheckpoint, Proposal, ProposalId};
 use crate::trie::{Commitment, Key, KeyPrefix, Proof, ProofError, Trie, TrieBuilder, TrieLeaf};
 
 /// The stage of one issuer key's settlement.
@@ -211,6 +212,34 @@ pub struct StateSummary {
     pub settlements: Vec<SettlementReport>,
 }
 
+/// A proposal with too few votes.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenProposal {
+    /// Its hash.
+    pub id: ProposalId,
+    /// Its content, unless all its votes were cast under [`crate::Rules::V1`].
+    pub proposal: Option<Proposal>,
+    /// The validators that have voted for it.
+    pub voters: Vec<NodeId>,
+}
+
+/// The validators and their votes.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommitteeReport {
+    /// The members, and any resharing in progress.
+    pub membership: Membership,
+    /// In id order.
+    pub open_proposals: Vec<OpenProposal>,
+    /// The last 256 decided proposals, newest first.
+    pub recently_decided: Vec<ProposalId>,
+}
+
+impl CommitteeReport {
+    fn compute_hash(&self) -> [u8; 32] {
+        compute_hash("gullwing/v1/committee", self)
+    }
+}
+
 /// What an answer includes besides the summary.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
@@ -220,6 +249,8 @@ pub enum Query {
     Balances,
     /// The relays whose ids have the prefix.
     Relays(KeyPrefix),
+    /// The validators and their votes.
+    Committee,
 }
 
 /// The signed value, which commits to a whole [`StateReport`].
@@ -228,6 +259,7 @@ struct ReportHeader {
     summary: StateSummary,
     balances_hash: [u8; 32],
     relays_root: Commitment,
+    committee_hash: [u8; 32],
 }
 
 impl ReportHeader {
@@ -245,19 +277,36 @@ pub struct StateReport {
     header: ReportHeader,
     balances: Vec<BalanceReport>,
     relays: Trie<RelayReport>,
+    committee: CommitteeReport,
 }
 
 impl StateReport {
     pub(crate) fn new(
         summary: StateSummary,
         balances: Vec<BalanceReport>,
+        committee: CommitteeReport,
         relays: impl Iterator<Item = RelayReport>,
     ) -> Self {
         let mut builder = TrieBuilder::default();
         relays.for_each(|relay| builder.insert_leaf(relay.compute_key(), &relay, relay.clone()));
         let relays = builder.finish();
-        let header = ReportHeader { summary, balances_hash: hash_balances(&balances), relays_root: relays.root() };
-        Self { header, balances, relays }
+        let header = ReportHeader {
+            summary,
+            balances_hash: hash_balances(&balances),
+            relays_root: relays.root(),
+            committee_hash: committee.compute_hash(),
+        };
+        Self { header, balances, relays, committee }
+    }
+
+    /// Returns the summary.
+    pub fn summary(&self) -> &StateSummary {
+        &self.header.summary
+    }
+
+    /// Returns the validators and their votes.
+    pub fn committee(&self) -> &CommitteeReport {
+        &self.committee
     }
 
     /// Returns what the validators sign to certify this report.
@@ -272,9 +321,11 @@ impl StateReport {
             signature,
             balances: Vec::new(),
             relays: Proof::from_iter([]),
+            committee: None,
         };
         match query {
             Query::Summary => {}
+            Query::Committee => answer.committee = Some(self.committee.clone()),
             Query::Balances => answer.balances.clone_from(&self.balances),
             Query::Relays(prefix) => {
                 let ranks: Vec<_> = self.relays.find_ranks(prefix).collect();
@@ -293,6 +344,7 @@ pub struct CertifiedAnswer {
     signature: GroupSignature,
     balances: Vec<BalanceReport>,
     relays: Proof<RelayReport>,
+    committee: Option<CommitteeReport>,
 }
 
 /// The reason that an answer is not trusted.
@@ -305,6 +357,8 @@ pub enum AnswerError {
     WrongBalances,
     #[error("the relays do not match the certified summary: {0}")]
     WrongRelays(#[from] ProofError),
+    #[error("the committee does not match the certified summary")]
+    WrongCommittee,
 }
 
 /// The complete answer to a query at a finalized height, which need not be the newest.
@@ -316,19 +370,28 @@ pub struct Answer {
     pub balances: Vec<BalanceReport>,
     /// The result of [`Query::Relays`] in id order, or empty.
     pub relays: Vec<RelayReport>,
+    /// The result of [`Query::Committee`].
+    #[serde(skip)]
+    pub committee: Option<CommitteeReport>,
 }
 
 impl CertifiedAnswer {
     /// Verifies that this is the complete answer to `query`.
     pub fn verify(self, query: &Query, network_id: &NetworkId, group_key: &GroupKey) -> Result<Answer, AnswerError> {
         self.header.compute_statement().verify(network_id, group_key, &self.signature)?;
-        let mut answer = Answer { summary: self.header.summary, balances: Vec::new(), relays: Vec::new() };
+        let mut answer =
+            Answer { summary: self.header.summary, balances: Vec::new(), relays: Vec::new(), committee: None };
         match query {
             Query::Summary => {}
             Query::Balances if hash_balances(&self.balances) == self.header.balances_hash => {
                 answer.balances = self.balances
             }
             Query::Balances => return Err(AnswerError::WrongBalances),
+            Query::Committee => {
+                let committee =
+                    self.committee.filter(|committee| committee.compute_hash() == self.header.committee_hash);
+                answer.committee = Some(committee.ok_or(AnswerError::WrongCommittee)?);
+            }
             Query::Relays(prefix) => {
                 let opening = self.relays.verify(&self.header.relays_root, prefix)?;
                 opening.require_ranks(opening.prefix_ranks.clone())?;

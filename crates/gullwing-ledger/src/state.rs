@@ -5,6 +5,7 @@ mod actions;
 mod beacon;
 mod committee;
 mod decisions;
+mod governance;
 mod limits;
 pub(crate) mod migration;
 mod payout;
@@ -25,10 +26,12 @@ use gullwing_protocol::token::IssuerKeyId;
 use self::accounts::Accounts;
 use self::beacon::BeaconRounds;
 use self::committee::Committee;
+use self::governance::ProposalLog;
 use self::limits::Limits;
 use self::registry::Registry;
 use self::settlement::Settlement;
 use crate::audit::{compute_bucket_bit_count, compute_key_bit_count};
+use crate::membership::Membership;
 use crate::report::{ClaimState, Phase};
 use crate::rules::Rules;
 use crate::transaction::IssuerCheckpoint;
@@ -55,6 +58,10 @@ pub(crate) struct State {
     limits: Limits,
     suspended_issuers: BTreeSet<IssuerIndex>,
     issuer_checkpoints: BTreeMap<IssuerIndex, IssuerCheckpoint>,
+    pub membership: Membership,
+    proposals: ProposalLog,
+    /// The time of the last restart from an older state, or zero.
+    restarted_at: Timestamp,
 }
 
 impl State {
@@ -78,6 +85,9 @@ impl State {
             next_sequences: BTreeMap::new(),
             beacon: BeaconRounds::default(),
             settlements,
+            membership: Membership::new(genesis),
+            proposals: ProposalLog::default(),
+            restarted_at: Timestamp::default(),
             rules: Rules::V1,
             version_1_audits: BTreeSet::new(),
             limits: Limits::default(),
@@ -115,6 +125,7 @@ impl State {
         }
         self.close_claim_windows(parameters);
         self.limits.expire_address_changes(self.timestamp);
+        self.prune_proposals();
         self.beacon.finish_block();
     }
 

@@ -8,8 +8,10 @@ use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::signature::{AccountId, NodeId, Signature, SignatureError, SigningKey, verify_signature};
 use gullwing_protocol::token::{IssuerKey, IssuerKeyId, PossessionProof};
 use gullwing_protocol::token_signer::TokenSigner;
+use serde::Serialize;
 
 use crate::audit::AuditResponse;
+use crate::membership::{CommitteeChange, ResharingStep};
 use crate::trie::Commitment;
 
 /// The longest encoded transaction in bytes.
@@ -29,7 +31,8 @@ define_bytes_type!(
 );
 
 /// A change that needs a quorum of validators.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Decision {
     /// Lists a new issuer.
     AdmitIssuer(NodeDescriptor),
@@ -53,6 +56,10 @@ pub enum Decision {
         /// The limit.
         relay_count: u32,
     },
+    /// Starts a resharing to another committee. The proposal's nonce is the number of earlier changes.
+    ChangeCommittee(CommitteeChange),
+    /// Skips every height, directory version, beacon round and resharing round that lost blocks may have used.
+    Restart,
 }
 
 /// A decision on which validators vote. It takes effect at most once.
@@ -62,6 +69,18 @@ pub struct Proposal {
     pub nonce: u64,
     /// The change.
     pub decision: Decision,
+}
+
+define_bytes_type!(
+    /// The hash of a [`Proposal`].
+    public ProposalId, 32
+);
+
+impl Proposal {
+    /// Returns the proposal's id.
+    pub fn compute_id(&self) -> ProposalId {
+        ProposalId(compute_hash("gullwing/v1/proposal", self))
+    }
 }
 
 /// What a transaction does.
@@ -126,6 +145,13 @@ pub enum Action {
         previous: Option<IssuerCheckpoint>,
         /// The new value, which the issuer has not used before.
         checkpoint: IssuerCheckpoint,
+    },
+    /// A current or future validator takes part in a resharing.
+    Reshare {
+        /// The value of [`crate::membership::Membership::round`].
+        round: u64,
+        /// The contribution.
+        step: ResharingStep,
     },
 }
 

@@ -39,6 +39,15 @@ pub enum Statement {
         /// The hash of that state's summary.
         hash: [u8; 32],
     },
+    /// A term of the committee starts with a ledger snapshot.
+    Handover {
+        /// The term.
+        term: u64,
+        /// The snapshot's length in bytes.
+        length: u64,
+        /// The snapshot's hash.
+        hash: [u8; 32],
+    },
 }
 
 /// A signature that the validators did not make.

@@ -1,7 +1,9 @@
 //! Calls the validators' API, with failover and verification.
 
+mod committee;
 mod connection;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -13,13 +15,15 @@ use gullwing_ledger::report::{Answer, Query};
 use gullwing_ledger::transaction::Transaction;
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::{Genesis, NetworkId};
+use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
-use self::connection::ValidatorConnection;
+use self::committee::{Connections, KnownCommittee};
+pub use self::connection::ValidatorConnection;
 use crate::host::Host;
 use crate::link::Network;
 use crate::tls::TlsNetwork;
@@ -27,6 +31,10 @@ use crate::tls::TlsNetwork;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Covers a wait behind a full mempool of audit responses.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A call that has reached no validator after this long asks the relays for the committee meanwhile.
+const SEARCH_DELAY: Duration = Duration::from_secs(1);
+/// Validators whose state is older than this many directory intervals may have left the committee.
+const STALE_INTERVAL_COUNT: u64 = 4;
 
 /// The reason that a ledger call failed.
 #[derive(Debug, thiserror::Error)]
@@ -44,14 +52,15 @@ pub enum LedgerError {
     },
 }
 
-/// A handle to the committee, with at most one link per validator. Clones share the links.
+/// A handle to the committee, with at most one link per validator. It follows the committee's changes. Clones share
+/// the links.
 #[derive(Clone)]
 pub struct LedgerClient(Arc<Shared>);
 
 struct Shared {
     genesis: Arc<Genesis>,
     network_id: NetworkId,
-    validators: Vec<ValidatorConnection>,
+    committee: KnownCommittee,
     /// Each kind of call rotates by itself, so that no pattern of calls pins one kind to a faulty validator.
     submission_cursor: AtomicUsize,
     query_cursor: AtomicUsize,
@@ -63,13 +72,13 @@ struct Shared {
 }
 
 impl LedgerClient {
-    /// Returns a client of the validators in `genesis`. It connects on first use.
+    /// Returns a client that starts with the validators in `genesis`. It connects on first use.
     pub fn new(genesis: Arc<Genesis>, network: Arc<dyn Network>, rng: &mut StdRng) -> Self {
-        let entries = genesis.validators.iter().cloned();
+        let directory = DirectoryView::from_genesis(&genesis);
         let mut draw_cursor = || AtomicUsize::new(rng.random::<u16>().into());
         Self(Arc::new(Shared {
-            network_id: genesis.compute_network_id(),
-            validators: entries.map(|entry| ValidatorConnection::new(entry, Arc::clone(&network))).collect(),
+            network_id: *directory.network_id(),
+            committee: KnownCommittee::new(directory, network),
             genesis,
             submission_cursor: draw_cursor(),
             query_cursor: draw_cursor(),
@@ -89,22 +98,32 @@ impl LedgerClient {
         &self.0.network_id
     }
 
+    /// Uses the validators of the trusted `directory` from now on, unless a newer version is known.
+    pub fn adopt_directory(&self, directory: &Arc<DirectoryView>) {
+        self.0.committee.adopt_directory(directory);
+    }
+
+    fn get_stale_age(&self) -> Duration {
+        Duration::from_millis(self.0.genesis.parameters.directory_interval_ms * STALE_INTERVAL_COUNT)
+    }
+
     /// Returns once a validator reports that a finalized block, now or earlier, applied `transaction`. A faulty
     /// validator can report that falsely, so confirm an effect that matters with [`Self::query_state`].
     pub async fn submit_transaction(&self, transaction: &Transaction) -> Result<(), LedgerError> {
-        let fault_tolerance = self.0.validators.len().saturating_sub(1) / 3;
-        let mut rejection_count = 0;
+        let mut rejecting_validators = BTreeSet::new();
         let request = Request::Submit(Box::new(transaction.clone()));
-        let check_response = |response| match response {
+        let check_response = |validator, response| match response {
             Response::Outcome { height, result: Ok(()) | Err(Rejection::AlreadyApplied) } => {
                 self.0.submitted_height.fetch_max(height, Ordering::Relaxed);
                 Ok(Ok(()))
             }
-            Response::Outcome { result: Err(rejection), .. } if rejection_count < fault_tolerance => {
-                rejection_count += 1;
-                Err(io::Error::other(rejection))
+            Response::Outcome { result: Err(rejection), .. } => {
+                rejecting_validators.insert(validator);
+                match 3 * rejecting_validators.len() >= self.0.committee.get_connections().len() {
+                    true => Ok(Err(LedgerError::Rejected(rejection))),
+                    false => Err(io::Error::other(rejection)),
+                }
             }
-            Response::Outcome { result: Err(rejection), .. } => Ok(Err(LedgerError::Rejected(rejection))),
             response => Err(describe_refusal(&response)),
         };
         self.call_validators(&self.0.submission_cursor, &request, SUBMISSION_TIMEOUT, check_response).await?
@@ -116,7 +135,7 @@ impl LedgerClient {
         let (required_height, hint) =
             (certified_height.load(Ordering::Relaxed), submitted_height.load(Ordering::Relaxed));
         let request = Request::Query { query, min_height: required_height.max(hint) };
-        let check_response = |response| {
+        let check_response = |_, response| {
             let Response::Answer(answer) = response else { return Err(describe_refusal(&response)) };
             let answer = answer.verify(&query, network_id, &genesis.group_key).map_err(io::Error::other)?;
             let height = answer.summary.height;
@@ -135,18 +154,29 @@ impl LedgerClient {
         Ok(answer)
     }
 
+    /// Like [`Self::query_state`], but looks for another committee if the answer is much older than `now`. For a caller
+    /// that does not follow the directory.
+    pub async fn query_recent_state(&self, query: Query, now: Timestamp) -> Result<Answer, LedgerError> {
+        let (answer, connections) = (self.query_state(query).await?, self.0.committee.get_connections());
+        if answer.summary.timestamp + self.get_stale_age() < now {
+            self.0.committee.search_relays().await;
+        }
+        if self.0.committee.has_changed_since(&connections) { self.query_state(query).await } else { Ok(answer) }
+    }
+
     /// Waits for a verified directory that is newer than `current`. Returns `None` if the validator that was asked
     /// had none within its poll timeout. The next call asks another.
     pub async fn fetch_directory(&self, current: &DirectoryView) -> Result<Option<Arc<DirectoryView>>, LedgerError> {
         let timeout = get_directory_poll_timeout(current.parameters()) + REQUEST_TIMEOUT;
         let request = Request::GetDirectory { since: current.timestamp() };
-        let check_response = |response| match response {
+        let check_response = |_, response| match response {
             Response::Directory(update) => {
                 update.map(|update| current.apply_update(&update)).transpose().map_err(io::Error::other)
             }
             response => Err(describe_refusal(&response)),
         };
-        self.call_validators(&self.0.directory_cursor, &request, timeout, check_response).await
+        let newer = self.call_validators(&self.0.directory_cursor, &request, timeout, check_response).await?;
+        Ok(newer.inspect(|directory| self.adopt_directory(directory)))
     }
 
     /// Sends each newer certified version to `directory`, until the future is dropped.
@@ -156,10 +186,16 @@ impl LedgerClient {
         retry_delay: Duration,
         log_error: fn(LedgerError),
     ) {
+        let mut updated_at = Instant::now();
         loop {
             let current = Arc::clone(&directory.borrow());
+            self.adopt_directory(&current);
             match self.fetch_directory(&current).await {
-                Ok(Some(newer)) => drop(directory.send_replace(newer)),
+                Ok(Some(newer)) => {
+                    directory.send_replace(newer);
+                    updated_at = Instant::now();
+                }
+                Ok(None) if updated_at.elapsed() > self.get_stale_age() => self.0.committee.search_relays().await,
                 Ok(None) => {}
                 Err(error) => {
                     log_error(error);
@@ -171,57 +207,100 @@ impl LedgerClient {
 
     /// Sends a relay's heartbeats to every validator until the future is dropped.
     pub async fn send_heartbeats(&self) {
-        let loops = self.0.validators.iter().map(|validator| async {
-            let mut timer = tokio::time::interval(get_heartbeat_interval(&self.0.genesis.parameters));
-            timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-            loop {
-                timer.tick().await;
-                if let Err(error) = validator.send_request(&Request::Heartbeat, REQUEST_TIMEOUT).await {
-                    tracing::debug!(%error, validator = validator.address(), "a heartbeat failed");
-                }
+        let mut changes = self.0.committee.connections.subscribe();
+        loop {
+            let connections = Arc::clone(&changes.borrow_and_update());
+            let loops = futures::future::join_all(connections.iter().map(|validator| self.repeat_heartbeat(validator)));
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                _ = loops, if !connections.is_empty() => {}
             }
-        });
-        futures::future::join_all(loops).await;
-        std::future::pending().await
+        }
+    }
+
+    async fn repeat_heartbeat(&self, validator: &ValidatorConnection) {
+        let mut timer = tokio::time::interval(get_heartbeat_interval(&self.0.genesis.parameters));
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            timer.tick().await;
+            if let Err(error) = validator.send_request(&Request::Heartbeat, REQUEST_TIMEOUT).await {
+                tracing::debug!(%error, validator = validator.address(), "a heartbeat failed");
+            }
+        }
     }
 
     /// Returns one future per validator, which reads its clock.
     pub fn fetch_times(&self) -> Vec<impl Future<Output = Option<Timestamp>>> {
-        let requests = self.0.validators.iter().map(|validator| async {
-            match validator.send_request(&Request::GetTime, REQUEST_TIMEOUT).await {
-                Ok(Response::Time(time)) => Some(time),
-                _ => None,
-            }
-        });
-        requests.collect()
+        let fetch_time = async |validator: Arc<ValidatorConnection>| match validator
+            .send_request(&Request::GetTime, REQUEST_TIMEOUT)
+            .await
+        {
+            Ok(Response::Time(time)) => Some(time),
+            _ => None,
+        };
+        self.0.committee.get_connections().iter().cloned().map(fetch_time).collect()
     }
 
     /// Returns the number of validators to which a link is open.
     pub fn count_connected_validators(&self) -> usize {
-        self.0.validators.iter().filter(|validator| validator.is_connected()).count()
+        self.0.committee.get_connections().iter().filter(|validator| validator.is_connected()).count()
     }
 
-    /// Asks each validator in turn, those that recently failed last, until `check_response` accepts a response.
+    /// Asks the known committee, and then each newer one that the relays name, until `check_response` accepts a response.
     async fn call_validators<T>(
         &self,
         cursor: &AtomicUsize,
         request: &Request,
         timeout: Duration,
-        mut check_response: impl FnMut(Response) -> io::Result<T>,
+        mut check_response: impl FnMut(NodeId, Response) -> io::Result<T>,
     ) -> Result<T, LedgerError> {
-        let mut validators: Vec<_> = self.0.validators.iter().collect();
-        let validator_count = validators.len();
-        validators.rotate_left(cursor.fetch_add(1, Ordering::Relaxed) % validator_count.max(1));
-        validators.sort_by_cached_key(|validator| validator.has_failed_recently());
-        let mut last_failure = "the network has no validator".to_owned();
-        for validator in validators {
-            match validator.send_request(request, timeout).await.and_then(&mut check_response) {
-                Ok(value) => return Ok(value),
-                Err(error) => last_failure = format!("{}: {error}", validator.address()),
+        let committee = &self.0.committee;
+        loop {
+            let connections = committee.get_connections();
+            let search_early = async {
+                tokio::time::sleep(SEARCH_DELAY).await;
+                if self.count_connected_validators() == 0 {
+                    committee.search_relays().await;
+                }
+                committee.has_changed_since(&connections)
+            };
+            let error = tokio::select! {
+                biased;
+                result = call_in_turn(&connections, cursor, request, timeout, &mut check_response) => match result {
+                    Ok(value) => return Ok(value),
+                    Err(error) => error,
+                },
+                true = search_early => continue,
+            };
+            committee.search_relays().await;
+            if !committee.has_changed_since(&connections) {
+                return Err(error);
             }
         }
-        Err(LedgerError::Unavailable { validator_count, last_failure })
     }
+}
+
+/// Asks each validator, those that recently failed last, until `check_response` accepts a response.
+async fn call_in_turn<T>(
+    connections: &Connections,
+    cursor: &AtomicUsize,
+    request: &Request,
+    timeout: Duration,
+    check_response: &mut impl FnMut(NodeId, Response) -> io::Result<T>,
+) -> Result<T, LedgerError> {
+    let (mut validators, validator_count) = (connections.to_vec(), connections.len());
+    validators.rotate_left(cursor.fetch_add(1, Ordering::Relaxed) % validator_count.max(1));
+    validators.sort_by_cached_key(|validator| validator.has_failed_recently());
+    let mut last_failure = "the network has no validator".to_owned();
+    for validator in validators {
+        let response = validator.send_request(request, timeout).await;
+        match response.and_then(|response| check_response(validator.entry().id, response)) {
+            Ok(value) => return Ok(value),
+            Err(error) => last_failure = format!("{}: {error}", validator.address()),
+        }
+    }
+    Err(LedgerError::Unavailable { validator_count, last_failure })
 }
 
 impl fmt::Debug for LedgerClient {

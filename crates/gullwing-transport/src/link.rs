@@ -174,6 +174,11 @@ pub trait Network: Send + Sync + 'static {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    /// Returns a network on which this node appears as a client, if there is one.
+    fn without_identity(&self) -> Option<Arc<dyn Network>> {
+        None
+    }
+
     /// Listens on `address`, and yields each link whose handshake succeeds.
     async fn listen(
         &self,

@@ -122,6 +122,10 @@ impl Network for TlsNetwork {
         self.dialer.race_candidates(&peer.address, connect).await
     }
 
+    fn without_identity(&self) -> Option<Arc<dyn Network>> {
+        Some(Arc::new(Self::for_client(Arc::clone(&self.sockets))))
+    }
+
     async fn listen(
         &self,
         address: &str,

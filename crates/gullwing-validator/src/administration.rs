@@ -3,21 +3,130 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use gullwing_ledger::transaction::{Action, Proposal, Transaction};
+use gullwing_ledger::Rejection;
+use gullwing_ledger::membership::{CommitteeChange, Membership, ResharingStep};
+use gullwing_ledger::report::{CommitteeReport, Query};
+use gullwing_ledger::transaction::{Action, Decision, Proposal, Transaction};
 use gullwing_protocol::genesis::GroupSignature;
-use gullwing_runtime::files;
+use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_runtime::clock::Clock;
+use gullwing_runtime::files::{self, WithPath as _};
 use gullwing_transport::host::Host;
-use gullwing_transport::ledger_client::LedgerClient;
+use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
 
 use crate::ValidatorError;
 use crate::data_directory::read_key_share;
+use crate::node::Watermark;
 
-/// Records the vote of the validator in `data_directory`. The proposal takes effect once a quorum has voted.
-pub async fn cast_vote(data_directory: &Path, host: Host, proposal: Proposal) -> Result<(), ValidatorError> {
-    let genesis = files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?;
-    let ledger = LedgerClient::without_identity(Arc::new(genesis), host);
-    let vote = Transaction::sign(Action::Vote(proposal), &files::read_identity(data_directory)?, ledger.network_id());
-    Ok(ledger.submit_transaction(&vote).await?)
+/// The state of a proposal after a vote, according to certified state.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum VoteOutcome {
+    /// A quorum has voted for it, with this vote or earlier.
+    Decided,
+    /// It needs more votes.
+    Open {
+        /// Its votes, including this one.
+        vote_count: usize,
+        /// The number of votes that decides it.
+        quorum: usize,
+    },
+}
+
+/// Submits transactions with a validator's identity key.
+pub struct Administrator {
+    identity: SigningKey,
+    ledger: LedgerClient,
+    clock: Arc<dyn Clock>,
+}
+
+impl Administrator {
+    /// Reads the identity and the network file in `data_directory`.
+    pub fn open(data_directory: &Path, host: Host) -> Result<Self, ValidatorError> {
+        let genesis = Arc::new(files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?);
+        let (identity, clock) = (files::read_identity(data_directory)?, Arc::clone(&host.clock));
+        Ok(Self { identity, ledger: LedgerClient::without_identity(genesis, host), clock })
+    }
+
+    async fn fetch_committee(&self) -> Result<CommitteeReport, LedgerError> {
+        let answer = self.ledger.query_recent_state(Query::Committee, self.clock.now()).await?;
+        Ok(answer.committee.expect("a verified answer is complete"))
+    }
+
+    /// Returns the certified membership.
+    pub async fn fetch_membership(&self) -> Result<Membership, ValidatorError> {
+        Ok(self.fetch_committee().await?.membership)
+    }
+
+    async fn submit_action(&self, action: Action) -> Result<(), LedgerError> {
+        self.ledger.submit_transaction(&Transaction::sign(action, &self.identity, self.ledger.network_id())).await
+    }
+
+    /// Votes for `proposal`, which takes effect once a quorum has.
+    pub async fn cast_vote(&self, proposal: Proposal) -> Result<VoteOutcome, ValidatorError> {
+        let (id, voter) = (proposal.compute_id(), NodeId(self.identity.public_key()));
+        let mut submission_count = 0;
+        // A faulty validator can acknowledge a vote and drop it. Each submission starts with another validator.
+        loop {
+            self.submit_action(Action::Vote(proposal.clone())).await?;
+            submission_count += 1;
+            let CommitteeReport { membership, open_proposals, recently_decided } = self.fetch_committee().await?;
+            match open_proposals.iter().find(|open| open.id == id) {
+                Some(open) if open.voters.contains(&voter) => {
+                    return Ok(VoteOutcome::Open { vote_count: open.voters.len(), quorum: membership.count_quorum() });
+                }
+                None if recently_decided.contains(&id) => return Ok(VoteOutcome::Decided),
+                _ if submission_count < membership.members.len() => {}
+                Some(_) => return Err(ValidatorError::Unconfirmed),
+                // It was decided before those in `recently_decided`.
+                None => return Ok(VoteOutcome::Decided),
+            }
+        }
+    }
+
+    /// Votes for `change`.
+    pub async fn vote_for_change(&self, change: CommitteeChange) -> Result<VoteOutcome, ValidatorError> {
+        let CommitteeReport { membership, recently_decided, .. } = self.fetch_committee().await?;
+        let build_proposal = |nonce| Proposal { nonce, decision: Decision::ChangeCommittee(change.clone()) };
+        let was_decided = |nonce| recently_decided.contains(&build_proposal(nonce).compute_id());
+        let rejection = match membership.compute_players(&change) {
+            Ok(_) => return self.cast_vote(build_proposal(membership.change_count)).await,
+            Err(Rejection::AlreadyApplied) if (0..membership.change_count).any(was_decided) => {
+                return Ok(VoteOutcome::Decided);
+            }
+            Err(Rejection::AlreadyApplied) => Rejection::InvalidCommittee(match change.removed.first() {
+                Some(id) => format!("{id} is not a validator"),
+                None => "the validator is already a member with these addresses".to_owned(),
+            }),
+            Err(rejection) => rejection,
+        };
+        Err(LedgerError::Rejected(rejection).into())
+    }
+
+    /// Starts a resharing with new secrets, even if one is in progress. Returns the term that it ends.
+    pub async fn start_resharing(&self) -> Result<u64, ValidatorError> {
+        let Membership { term, round, .. } = self.fetch_membership().await?;
+        self.submit_action(Action::Reshare { round, step: ResharingStep::Start }).await?;
+        if self.fetch_membership().await?.round == round {
+            return Err(ValidatorError::Unconfirmed);
+        }
+        Ok(term)
+    }
+}
+
+/// Votes for `proposal` as the validator in `data_directory`.
+pub async fn cast_vote(data_directory: &Path, host: Host, proposal: Proposal) -> Result<VoteOutcome, ValidatorError> {
+    Administrator::open(data_directory, host)?.cast_vote(proposal).await
+}
+
+/// Lets the stopped validator in `data_directory` continue the ledger from `height`, although it may have applied
+/// later blocks. Returns the number of those blocks.
+pub fn prepare_restart(data_directory: &Path, height: u64) -> Result<u64, ValidatorError> {
+    let _lock = files::lock_directory(data_directory)?;
+    read_key_share(data_directory)?;
+    let mut watermark = Watermark::open(data_directory)?;
+    let lost_block_count = watermark.height.saturating_sub(height);
+    watermark.save_heights(height, Some(height)).with_path(data_directory)?;
+    Ok(lost_block_count)
 }
 
 /// Signs `message` offline with the key shares in `data_directories`, which must be a quorum.

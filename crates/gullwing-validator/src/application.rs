@@ -137,11 +137,11 @@ impl Application for Service {
         }
     }
 
-    async fn encode_state(&self) -> Vec<u8> {
-        self.ledger.read().await.encode_snapshot()
+    async fn encode_state(&self) -> Option<Vec<u8>> {
+        Some(self.ledger.read().await.encode_snapshot())
     }
 
-    async fn restore_state(&self, state: &[u8]) -> io::Result<()> {
+    async fn restore_state(&self, _: u64, state: &[u8]) -> io::Result<()> {
         *self.ledger.write().await = Ledger::decode_snapshot(&self.inputs.genesis, state).map_err(io::Error::other)?;
         Ok(())
     }

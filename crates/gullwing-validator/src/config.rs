@@ -1,12 +1,16 @@
 //! The operator's settings.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::time::Duration;
 
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::config::{
     ConfigError, NodeAddresses, check_address, check_advertised_address, check_node_addresses,
 };
 use serde::Deserialize;
+
+const DEFAULT_RESHARING_INTERVAL_S: u32 = 7 * 86_400;
 
 /// The addresses of a new validator, each a `host:port`.
 #[derive(Debug, Clone)]
@@ -28,8 +32,15 @@ pub(crate) struct ValidatorConfig {
     pub(crate) consensus_listen_address: String,
     pub(crate) consensus_advertised_address: String,
     pub(crate) metrics_address: String,
+    resharing_interval_s: Option<NonZeroU32>,
     #[serde(default)]
     pub(crate) peer_addresses: BTreeMap<NodeId, String>,
+}
+
+impl ValidatorConfig {
+    pub(crate) fn get_resharing_interval(&self) -> Duration {
+        Duration::from_secs(self.resharing_interval_s.map_or(DEFAULT_RESHARING_INTERVAL_S, NonZeroU32::get).into())
+    }
 }
 
 impl ValidatorAddresses {
@@ -48,7 +59,7 @@ listen_address = {listen:?}
 # The host:port on which it accepts the other validators, for key generation and consensus.
 consensus_listen_address = {consensus_listen:?}
 
-# The addresses that network.toml lists for the two above. They are fixed once the network is founded, so prefer
+# The addresses that this validator's description lists for the two above. Changing them needs a vote, so prefer
 # host names to IP addresses.
 advertised_address = {advertised:?}
 consensus_advertised_address = {consensus_advertised:?}
@@ -56,7 +67,10 @@ consensus_advertised_address = {consensus_advertised:?}
 # The host:port of /health, /metrics and /status, which are not authenticated.
 metrics_address = {metrics:?}
 
-# Consensus addresses that replace those in network.toml, for a validator that moved or is on a private network.
+# The age of the key shares, in seconds, at which this validator starts a resharing.
+resharing_interval_s = {DEFAULT_RESHARING_INTERVAL_S}
+
+# Consensus addresses that replace those on the ledger, for a validator that is on a private network.
 [peer_addresses]
 # VALIDATOR_ID = \"host:port\"
 "

@@ -1,4 +1,4 @@
-//! The files of a validator. `key-share.key` is outside `state/`, because no other validator can restore it.
+//! The files of a validator. Its keys, the handover and the watermark are outside `state/`, so they outlive its loss.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -10,9 +10,12 @@ use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, WithPath as _};
 use serde::{Deserialize, Serialize};
 
 use crate::config::ValidatorConfig;
+use crate::shares::KEY_SHARE_FILE_NAME;
 use crate::{ValidatorAddresses, ValidatorError};
 
-pub(crate) const KEY_SHARE_FILE_NAME: &str = "key-share.key";
+const CONSENSUS_DIRECTORY_NAME: &str = "consensus";
+const SNAPSHOT_FILE_NAME: &str = "snapshot";
+const TERM_PREFIX: &str = "term-";
 /// The version of everything in `state/`, and of the block payloads.
 const STATE_FORMAT_VERSION: u32 = 1;
 
@@ -75,7 +78,10 @@ fn check_state_header(path: &Path, network_id: NetworkId) -> Result<(), FileErro
 }
 
 /// The `state/` directory.
-pub(crate) struct StateDirectory {
+pub(crate) struct StateDirectory(PathBuf);
+
+/// The votes, blocks and snapshot of one term. Those of term 0 are directly in `state/`.
+pub(crate) struct TermDirectory {
     pub(crate) consensus_directory: PathBuf,
     snapshot_path: PathBuf,
 }
@@ -86,13 +92,34 @@ impl StateDirectory {
         let directory = data_directory.join(files::STATE_DIRECTORY_NAME);
         files::create_private_directory(&directory)?;
         check_state_header(&directory.join("format.toml"), network_id)?;
-        let consensus_directory = directory.join("consensus");
+        Ok(Self(directory))
+    }
+
+    pub(crate) fn open_term(&self, term: u64) -> Result<TermDirectory, FileError> {
+        let directory = if term == 0 { self.0.clone() } else { self.0.join(format!("{TERM_PREFIX}{term}")) };
+        files::create_private_directory(&directory)?;
+        let consensus_directory = directory.join(CONSENSUS_DIRECTORY_NAME);
         files::create_private_directory(&consensus_directory)?;
-        Ok(Self { consensus_directory, snapshot_path: directory.join("snapshot") })
+        Ok(TermDirectory { consensus_directory, snapshot_path: directory.join(SNAPSHOT_FILE_NAME) })
+    }
+
+    pub(crate) fn remove_earlier_terms(&self, current_term: u64) -> Result<(), FileError> {
+        let parse_term = |name: &str| match name {
+            CONSENSUS_DIRECTORY_NAME | SNAPSHOT_FILE_NAME => Some(0),
+            _ => name.strip_prefix(TERM_PREFIX)?.parse::<u64>().ok(),
+        };
+        for entry in self.0.read_dir().with_path(&self.0)? {
+            let entry = entry.with_path(&self.0)?;
+            if entry.file_name().to_str().and_then(parse_term).is_some_and(|term| term < current_term) {
+                let path = entry.path();
+                if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }.with_path(&path)?;
+            }
+        }
+        Ok(())
     }
 }
 
-impl SnapshotStore for StateDirectory {
+impl SnapshotStore for TermDirectory {
     fn load_snapshot(&self) -> io::Result<Option<Vec<u8>>> {
         self.snapshot_path.try_exists()?.then(|| fs::read(&self.snapshot_path)).transpose()
     }

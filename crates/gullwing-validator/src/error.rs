@@ -22,10 +22,10 @@ pub enum ValidatorError {
     Listen(io::Error),
     #[error("validator {0} is not a member of the committee")]
     NotMember(NodeId),
-    #[error("{} does not exist: run the key generation first, or restore the file from a backup", .0.display())]
+    #[error("{} does not exist: run the key generation first", .0.display())]
     MissingKeyShare(PathBuf),
-    #[error("the key share is not for the group key in the network file")]
-    WrongGroupKey,
+    #[error("the ledger does not show the submitted transaction: try again")]
+    Unconfirmed,
     #[error("{} exists, so the current key share belongs to a network and is not replaced", .0.display())]
     AlreadyFounded(PathBuf),
     #[error("key generation timed out after {timeout:?}; no link in both directions with: {}", addresses.join(", "))]

@@ -19,7 +19,8 @@ use gullwing_transport::tls::TlsNetwork;
 use tokio::time::timeout;
 
 use crate::ValidatorError;
-use crate::data_directory::{KEY_SHARE_FILE_NAME, read_config};
+use crate::data_directory::read_config;
+use crate::shares::KEY_SHARE_FILE_NAME;
 
 /// How long a founder waits for the others to start.
 const START_TIMEOUT: Duration = Duration::from_secs(600);

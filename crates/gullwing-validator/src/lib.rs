@@ -18,8 +18,9 @@ mod reachability;
 mod sequencer;
 mod server;
 mod service;
+mod shares;
 
-pub use self::administration::{cast_vote, sign_with_shares};
+pub use self::administration::{Administrator, VoteOutcome, cast_vote, prepare_restart, sign_with_shares};
 pub use self::config::ValidatorAddresses;
 pub use self::data_directory::{describe_validator, init_validator, read_group_key};
 pub use self::error::ValidatorError;

@@ -34,7 +34,7 @@ impl Class {
     fn from_action(action: &Action) -> Self {
         match action {
             Action::Beacon { .. } => Self::Beacon,
-            Action::Attest { .. } | Action::Vote(_) => Self::Committee,
+            Action::Attest { .. } | Action::Vote(_) | Action::Reshare { .. } => Self::Committee,
             Action::Audit(_) => Self::Audit,
             Action::Claim { .. } => Self::Claim,
             Action::RegisterRelay { .. }

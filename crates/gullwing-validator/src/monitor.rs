@@ -28,6 +28,8 @@ define_metrics! {
         block_bytes: Counter = "Payload bytes of applied blocks",
         links: Gauge = "Open API links",
         height: Gauge = "The last applied block",
+        term: Gauge = "Completed resharings",
+        resharing_pending_seconds: Gauge = "For how long a resharing has been in progress, or 0",
         voting: Gauge = "1 while the validator is caught up and votes",
         equivocations: Gauge = "Conflicting votes received since the start",
         misbehaviors: Gauge = "Validators disconnected for misbehavior since the start",
@@ -45,6 +47,7 @@ impl Metrics {
             Request::Ping => "ping",
             Request::GetDirectory { .. } => "get_directory",
             Request::Query { .. } => "query",
+            Request::Peer(_) => "peer",
         };
         self.requests.get_or_create(&[("kind", kind)]).inc();
     }
@@ -64,6 +67,23 @@ impl Service {
     pub(crate) fn get_current_state(&self) -> Option<Arc<CertifiedState>> {
         let state = self.certified_state.borrow().clone()?;
         (state.certified_at.elapsed() < self.max_block_delay + MAX_STATE_DELAY).then_some(state)
+    }
+
+    pub(crate) fn build_status(&self) -> serde_json::Value {
+        let status = self.committee.get_status();
+        serde_json::json!({
+            "id": self.get_id(),
+            "is_voting": status.is_voting,
+            "height": status.applied_height,
+            "block_digest": hex::encode(status.applied_digest),
+            "finalized_height": status.finalized_height,
+            "certified_height": self.certified_state.borrow().as_ref().map(|state| state.height),
+            "first_vote_height": status.first_vote_height,
+            "directory_version": self.certified_directory.borrow().version(),
+            "snapshot_transfer_count": status.snapshot_transfer_count,
+            "equivocation_count": status.equivocation_count,
+            "misbehavior_count": status.misbehavior_count,
+        })
     }
 }
 
@@ -89,20 +109,6 @@ impl Monitor for Service {
     }
 
     fn get_status_json(&self) -> String {
-        let status = self.committee.get_status();
-        serde_json::json!({
-            "id": self.get_id(),
-            "is_voting": status.is_voting,
-            "height": status.applied_height,
-            "block_digest": hex::encode(status.applied_digest),
-            "finalized_height": status.finalized_height,
-            "certified_height": self.certified_state.borrow().as_ref().map(|state| state.height),
-            "first_vote_height": status.first_vote_height,
-            "directory_version": self.certified_directory.borrow().version(),
-            "snapshot_transfer_count": status.snapshot_transfer_count,
-            "equivocation_count": status.equivocation_count,
-            "misbehavior_count": status.misbehavior_count,
-        })
-        .to_string()
+        self.build_status().to_string()
     }
 }

@@ -1,23 +1,56 @@
-//! Runs the service on the committee's consensus engine.
+//! Runs the service on the consensus engine of one term after another.
 
-use std::path::Path;
-use std::sync::Arc;
+mod handover;
+mod monitor;
+mod peers;
+mod resharing;
+mod term;
+mod watermark;
 
-use gullwing_consensus::{Config, Engine, MAX_PROPOSAL_DELAY};
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use gullwing_consensus::{Application as _, Config, Engine, KeyShare, MAX_PROPOSAL_DELAY};
 use gullwing_ledger::executor::ThreadExecutor;
-use gullwing_protocol::genesis::Genesis;
-use gullwing_protocol::signature::{NodeId, SigningKey};
-use gullwing_runtime::files;
+use gullwing_protocol::genesis::ValidatorEntry;
+use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::files::{self, WithPath as _};
 use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_transport::host::Host;
+use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::socket::bind_listener;
 use gullwing_transport::tls::TlsNetwork;
+use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use self::handover::Handover;
+use self::resharing::ResharingStatus;
+use self::term::{CurrentTerm, Term};
+pub(crate) use self::watermark::Watermark;
 use crate::config::ValidatorConfig;
-use crate::data_directory::{StateDirectory, read_config, read_key_share};
-use crate::service::Service;
+use crate::data_directory::{StateDirectory, read_config};
+use crate::service::{PeerHandler, Service};
+use crate::shares::{SecretFiles, ShareManager};
 use crate::{ServiceInputs, ValidatorError};
+
+/// The parts of a validator that outlive a term.
+struct Node {
+    data_directory: PathBuf,
+    config: ValidatorConfig,
+    service: Arc<Service>,
+    ledger: LedgerClient,
+    current_term: Arc<CurrentTerm>,
+    shares: Arc<Mutex<ShareManager>>,
+    watermark: Arc<Mutex<Watermark>>,
+    /// The durable handover of the newest term, or `None` in the founders' term.
+    handover: watch::Sender<Option<Handover>>,
+    /// The other members and players.
+    peers: watch::Sender<BTreeMap<NodeId, ValidatorEntry>>,
+    resharing_status: Mutex<Option<ResharingStatus>>,
+}
 
 /// Runs the validator in `data_directory` until `shutdown` is cancelled. Consensus traffic uses the operating
 /// system's sockets directly, not those of `host`.
@@ -29,51 +62,150 @@ pub async fn run_validator(
     let _lock = files::lock_directory(data_directory)?;
     let (identity, config) = (files::read_identity(data_directory)?, read_config(data_directory)?);
     let genesis = Arc::new(files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?);
-    let engine = create_engine(data_directory, &genesis, &identity, &config)?;
+    let (network_id, group_key) = (genesis.compute_network_id(), genesis.group_key);
+    let secret_files = Box::new(SecretFiles::open(data_directory)?);
+    let shares = ShareManager::open(
+        identity.clone(),
+        group_key,
+        config.get_resharing_interval(),
+        secret_files,
+        rand::make_rng(),
+    );
+    let shares = Arc::new(Mutex::new(shares.with_path(data_directory)?));
+    let state = StateDirectory::open(data_directory, network_id)?;
+    let handover = watch::Sender::new(Handover::load_file(data_directory, &network_id, &group_key)?);
+    let watermark = Arc::new(Mutex::new(Watermark::open(data_directory)?));
+
     let listener = bind_listener(&config.metrics_address).await.map_err(ValidatorError::Listen)?;
+    let network = Arc::new(TlsNetwork::for_node(host.sockets, &identity));
+    let ledger = LedgerClient::new(Arc::clone(&genesis), network.clone(), &mut rand::make_rng());
     let inputs = ServiceInputs {
         genesis,
-        network: Arc::new(TlsNetwork::for_node(host.sockets, &identity)),
+        network,
         identity,
-        listen_address: config.listen_address,
+        listen_address: config.listen_address.clone(),
         clock: host.clock,
         executor: Arc::new(ThreadExecutor::default()),
     };
-    let (service, mut tasks) = Service::start(inputs, engine.get_committee(), MAX_PROPOSAL_DELAY).await?;
-    tasks.spawn(serve_monitoring(listener, service.clone()));
-    let result = engine.run(service, shutdown).await;
+    let current_term = Arc::<CurrentTerm>::default();
+    let (service, mut tasks) = Service::start(inputs, current_term.clone(), MAX_PROPOSAL_DELAY).await?;
+    let node = Arc::new(Node {
+        data_directory: data_directory.to_owned(),
+        config,
+        service,
+        ledger,
+        current_term,
+        shares,
+        watermark,
+        handover,
+        peers: watch::Sender::default(),
+        resharing_status: Mutex::default(),
+    });
+    node.service.peer_handler.get_or_init(|| Arc::downgrade(&node) as Weak<dyn PeerHandler>);
+    tasks.spawn(serve_monitoring(listener, node.clone()));
+    let mut result = Ok(());
+    while result.is_ok() && !shutdown.is_cancelled() {
+        result = node.run_term(&state, shutdown.child_token()).await;
+    }
     tasks.shutdown().await;
-    Ok(result?)
+    result
 }
 
-fn create_engine(
-    data_directory: &Path,
-    genesis: &Genesis,
-    identity: &SigningKey,
-    config: &ValidatorConfig,
-) -> Result<Engine, ValidatorError> {
-    let is_member = |id: &NodeId| genesis.validators.iter().any(|validator| validator.id == *id);
-    if let Some(id) =
-        config.peer_addresses.keys().copied().chain([NodeId(identity.public_key())]).find(|id| !is_member(id))
-    {
-        return Err(ValidatorError::NotMember(id));
+impl Node {
+    /// Runs the newest known term, until the handover of a later one is durable or `stop` is cancelled.
+    async fn run_term(&self, state: &StateDirectory, stop: CancellationToken) -> Result<(), ValidatorError> {
+        let term = self.enter_term().await.with_path(&self.data_directory)?;
+        let membership = term.membership.clone();
+        let key_share =
+            self.use_shares(move |shares| shares.enter_term(&membership)).await.with_path(&self.data_directory)?;
+        let (number, height, has_key_share) = (term.membership.term, term.first_height, key_share.is_some());
+        tracing::info!(
+            term = number,
+            height,
+            validator_count = term.membership.members.len(),
+            has_key_share,
+            "entering a term"
+        );
+        state.remove_earlier_terms(number)?;
+        let engine = key_share.map(|key_share| self.create_engine(state, &term, key_share)).transpose()?;
+        self.current_term.set_term(&term);
+        let run_engine = async {
+            let Some(engine) = engine else { return Ok(()) };
+            let _stop_on_drop = stop.drop_guard_ref();
+            engine.run(term.clone(), stop.clone()).await
+        };
+        let finish_term = async {
+            let _stop_on_drop = stop.drop_guard_ref();
+            stop.run_until_cancelled(self.finish_term(&term)).await.unwrap_or(Ok(()))
+        };
+        let (engine_result, result) = tokio::join!(run_engine, finish_term);
+        engine_result?;
+        result
     }
-    let key_share = read_key_share(data_directory)?;
-    if key_share.get_group_key() != genesis.group_key.0 {
-        return Err(ValidatorError::WrongGroupKey);
+
+    /// Puts the service into the state with which the newest known term starts.
+    async fn enter_term(&self) -> io::Result<Arc<Term>> {
+        let handover = self.handover.borrow().clone();
+        if let Some(handover) = &handover {
+            self.service.restore_state(0, &handover.state).await?;
+            self.ledger.adopt_directory(self.service.ledger.read().await.directory());
+        }
+        let chain_id = handover.map_or(self.service.network_id.0, |handover| handover.certificate.header.hash);
+        let term = Term::new(Arc::clone(&self.service), chain_id, Arc::clone(&self.watermark)).await;
+        if !term.membership.is_member(&self.service.get_id()) {
+            self.service.certified_state.send_replace(None);
+        }
+        *self.resharing_status.lock() = None;
+        Ok(Arc::new(term))
     }
-    let addresses = genesis.validators.iter().map(|validator| {
-        (validator.id.0, config.peer_addresses.get(&validator.id).unwrap_or(&validator.consensus_address).clone())
-    });
-    let network_id = genesis.compute_network_id();
-    let state = StateDirectory::open(data_directory, network_id)?;
-    Ok(Engine::new(Config {
-        network_id: network_id.0,
-        identity_seed: identity.to_seed(),
-        key_share,
-        listen_address: config.consensus_listen_address.clone(),
-        addresses: addresses.collect(),
-        storage_directory: state.consensus_directory.clone(),
-        snapshot_store: Arc::new(state),
-    }))
+
+    /// Takes part in the resharing that ends `term`, and saves the next handover.
+    async fn finish_term(&self, term: &Term) -> Result<(), ValidatorError> {
+        self.publish_peers(term, &term.membership);
+        let participate = async {
+            term.vote_for_restart().await;
+            self.run_resharings(term).await
+        };
+        let handover = tokio::select! {
+            result = term.certify_handover() => result,
+            handover = self.fetch_handover(term.membership.term) => Ok(handover),
+            Err(error) = participate => Err(error),
+        };
+        let handover = handover.with_path(&self.data_directory)?;
+        handover.save_file(&self.data_directory)?;
+        self.handover.send_replace(Some(handover));
+        Ok(())
+    }
+
+    fn create_engine(
+        &self,
+        state: &StateDirectory,
+        term: &Term,
+        key_share: KeyShare,
+    ) -> Result<Engine, ValidatorError> {
+        let addresses = term.membership.members.iter().map(|member| {
+            (member.id.0, self.config.peer_addresses.get(&member.id).unwrap_or(&member.consensus_address).clone())
+        });
+        let directory = state.open_term(term.membership.term)?;
+        let engine = Engine::new(Config {
+            chain_id: term.chain_id,
+            identity_seed: self.service.inputs.identity.to_seed(),
+            key_share,
+            listen_address: self.config.consensus_listen_address.clone(),
+            addresses: addresses.collect(),
+            storage_directory: directory.consensus_directory.clone(),
+            snapshot_store: Arc::new(directory),
+        });
+        term.committee.get_or_init(|| engine.get_committee());
+        Ok(engine)
+    }
+
+    /// Runs `operation`, which verifies dealings and synchronizes files, on a blocking thread.
+    async fn use_shares<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut ShareManager) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let shares = Arc::clone(&self.shares);
+        tokio::task::spawn_blocking(move || operation(&mut shares.lock())).await?
+    }
 }

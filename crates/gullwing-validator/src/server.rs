@@ -36,6 +36,7 @@ enum Reply {
     Ready(Response),
     Directory(Arc<DirectoryView>, Timestamp),
     Answer(Arc<CertifiedState>, Query),
+    Peer(io::Result<bytes::Bytes>),
 }
 
 impl Reply {
@@ -43,6 +44,7 @@ impl Reply {
         match self {
             Self::Ready(response) => response,
             Self::Directory(view, since) => Response::Directory(view.encode_update(since)),
+            Self::Peer(result) => Response::Peer(result.map(Vec::from).map_err(|error| error.to_string())),
             Self::Answer(state, query) => {
                 Response::Answer(Box::new(state.report.answer_query(&query, state.signature)))
             }
@@ -92,7 +94,9 @@ async fn serve_link(service: Arc<Service>, mut link: Link) -> io::Result<()> {
 
 impl Service {
     fn is_registered(&self, id: &NodeId) -> bool {
-        self.relays.lock().contains_relay(id) || self.certified_directory.borrow().find_issuer(id).is_some()
+        self.relays.lock().contains_relay(id)
+            || self.certified_directory.borrow().find_issuer(id).is_some()
+            || self.get_peer_handler().is_some_and(|handler| handler.is_peer(id))
     }
 
     async fn handle_request(&self, peer: Option<NodeId>, request: Request) -> Reply {
@@ -102,6 +106,10 @@ impl Service {
                 self.relays.lock().record_heartbeat(&relay);
                 Reply::Ready(Response::Acknowledged)
             }
+            (Request::Peer(request), peer) => Reply::Peer(match self.get_peer_handler().zip(peer) {
+                Some((handler, peer)) => handler.handle_request(peer, request).await,
+                None => Err(io::ErrorKind::PermissionDenied.into()),
+            }),
             (Request::Heartbeat | Request::Ping, _) => Reply::Ready(Response::Acknowledged),
             (Request::GetTime, _) => Reply::Ready(Response::Time(self.inputs.clock.now())),
             _ if self.get_current_state().is_none() => Reply::Ready(Response::CatchingUp),

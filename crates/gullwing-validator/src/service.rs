@@ -1,9 +1,12 @@
 //! The state that a validator's tasks share, and the admission of transactions.
 
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use gullwing_consensus::Committee;
 use gullwing_ledger::Ledger;
 use gullwing_ledger::executor::Executor;
@@ -57,10 +60,19 @@ pub(crate) enum Gossip {
     Backlog,
 }
 
+/// Answers [`gullwing_ledger::api::Request::Peer`].
+#[async_trait]
+pub(crate) trait PeerHandler: Send + Sync {
+    /// Returns whether `id` is a current or future validator.
+    fn is_peer(&self, id: &NodeId) -> bool;
+    async fn handle_request(&self, peer: NodeId, request: Vec<u8>) -> io::Result<Bytes>;
+}
+
 pub(crate) struct Service {
     pub(crate) inputs: ServiceInputs,
     pub(crate) network_id: NetworkId,
     pub(crate) committee: Arc<dyn Committee>,
+    pub(crate) peer_handler: OnceLock<Weak<dyn PeerHandler>>,
     /// The longest that a leader waits for a reason to make a block.
     pub(crate) max_block_delay: Duration,
     pub(crate) ledger: RwLock<Ledger>,
@@ -96,6 +108,7 @@ impl Service {
         let service = Arc::new(Self {
             network_id: *ledger.directory().network_id(),
             committee,
+            peer_handler: OnceLock::new(),
             max_block_delay,
             mempool: Mutex::default(),
             last_backlog_at: Mutex::default(),
@@ -125,6 +138,10 @@ impl Service {
 
     pub(crate) fn get_id(&self) -> NodeId {
         NodeId(self.inputs.identity.public_key())
+    }
+
+    pub(crate) fn get_peer_handler(&self) -> Option<Arc<dyn PeerHandler>> {
+        self.peer_handler.get()?.upgrade()
     }
 
     pub(crate) fn sign_action(&self, action: Action) -> Transaction {

@@ -21,7 +21,7 @@ const MESSAGE: [u8; 32] = [7; 32];
 static SHARES: LazyLock<Vec<KeyShare>> = LazyLock::new(|| {
     let members = Set::from_iter_dedup((0..4).map(|seed| decode_identity(&[seed; 32]).public_key()));
     let (output, shares) = deal::<MinSig, _, N3f1>(create_rng(), Mode::NonZeroCounter, members).unwrap();
-    shares.values().iter().map(|share| KeyShare { output: output.clone(), share: share.clone() }).collect()
+    shares.values().iter().map(|share| KeyShare { term: 0, output: output.clone(), share: share.clone() }).collect()
 });
 
 static HONEST_MESSAGES: LazyLock<Vec<Vec<u8>>> =

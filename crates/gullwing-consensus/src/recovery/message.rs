@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::evidence::Evidence;
+use crate::ThresholdSignature;
 use crate::snapshot::SnapshotId;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -36,6 +37,7 @@ pub(super) enum Response {
 pub(super) struct Report {
     pub(super) evidence: Evidence,
     pub(super) snapshot: Option<SnapshotId>,
+    pub(super) snapshot_certificate: Option<ThresholdSignature>,
     /// The last finalization at or below `snapshot`, from which an archive can continue.
     pub(super) floor: Option<Bytes>,
 }

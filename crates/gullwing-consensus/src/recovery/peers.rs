@@ -127,9 +127,15 @@ impl Peers {
 
     async fn build_report(&self, peer: &PublicKey) -> Report {
         let peer_index = self.scheme.participants().position(peer).expect("the network admits validators only");
-        let snapshot = self.latest_snapshot.borrow().as_ref().map(|snapshot| snapshot.id);
+        let (snapshot, certificate) =
+            self.latest_snapshot.borrow().as_ref().map(|snapshot| (snapshot.id, snapshot.certificate)).unzip();
         let floor = self.find_floor(snapshot.map_or(0, |snapshot| snapshot.position.height)).await;
-        Report { evidence: self.recorder.get_evidence(peer_index), snapshot, floor }
+        Report {
+            evidence: self.recorder.get_evidence(peer_index),
+            snapshot,
+            snapshot_certificate: certificate.flatten(),
+            floor,
+        }
     }
 
     /// Searches downwards from `height`, because a block that was finalized through a descendant has no certificate.

@@ -14,6 +14,7 @@ use super::Recovery;
 use super::evidence::verify_certificate;
 use super::message::Report;
 use crate::snapshot::{Snapshot, SnapshotId};
+use crate::threshold::verify_signature;
 
 /// A validator that is behind, and applies no block for this long, looks for a snapshot.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,13 +36,24 @@ impl Recovery {
         }
     }
 
+    /// Returns the reports that arrive within `REPORT_TIMEOUT`.
+    pub(super) async fn collect_reports(&self) -> Vec<(&PublicKey, Report)> {
+        self.peers.request_reports().take_until(tokio::time::sleep(REPORT_TIMEOUT)).collect().await
+    }
+
+    fn verify_snapshot_certificate(&self, report: &Report) -> Option<SnapshotId> {
+        let id = report.snapshot?;
+        verify_signature(&self.key_share, &id.compute_message(), &report.snapshot_certificate?).then_some(id)
+    }
+
     async fn transfer_snapshot(&self) -> io::Result<()> {
-        let mut reports: Vec<_> =
-            self.peers.request_reports().take_until(tokio::time::sleep(REPORT_TIMEOUT)).collect().await;
+        let mut reports = self.collect_reports().await;
         // A random order prevents a faulty peer from being the source every time.
         reports.shuffle(&mut rand::rng());
         let offers: Vec<_> = reports.iter().filter_map(|(peer, report)| Some((*peer, report.snapshot?))).collect();
-        let Some(&(peer, id)) = select_offer(&offers, self.get_fault_tolerance()) else { return Ok(()) };
+        let certified: Vec<_> =
+            reports.iter().filter_map(|(_, report)| self.verify_snapshot_certificate(report)).collect();
+        let Some(&(peer, id)) = select_offer(&offers, &certified, self.get_fault_tolerance()) else { return Ok(()) };
         let height = id.position.height;
         if height > self.progress.get().applied.height {
             tracing::info!(height, length = id.length, "downloading a snapshot");
@@ -84,10 +96,15 @@ impl Recovery {
     }
 }
 
-/// Returns the newest snapshot that more than `fault_tolerance` peers offer, so that one of them is honest.
-fn select_offer<P>(offers: &[(P, SnapshotId)], fault_tolerance: usize) -> Option<&(P, SnapshotId)> {
+/// Returns the newest snapshot that is `certified`, or that more than `fault_tolerance` peers offer.
+fn select_offer<'a, P>(
+    offers: &'a [(P, SnapshotId)],
+    certified: &[SnapshotId],
+    fault_tolerance: usize,
+) -> Option<&'a (P, SnapshotId)> {
     let count_offers = |id| offers.iter().filter(|(_, other_id)| *other_id == id).count();
-    offers.iter().filter(|(_, id)| count_offers(*id) > fault_tolerance).max_by_key(|(_, id)| id.position.height)
+    let is_authentic = |id| certified.contains(&id) || count_offers(id) > fault_tolerance;
+    offers.iter().filter(|(_, id)| is_authentic(*id)).max_by_key(|(_, id)| id.position.height)
 }
 
 #[cfg(test)]
@@ -99,8 +116,9 @@ mod tests {
     fn ignores_a_snapshot_that_only_faulty_peers_could_have_offered() {
         let build_id = |height, state: &[u8]| Snapshot::new(Position { height, ..Position::default() }, state).id;
         let honest = build_id(64, b"honest");
-        assert_eq!(select_offer(&[(0, honest), (1, build_id(64, b"forged"))], 1), None);
+        assert_eq!(select_offer(&[(0, honest), (1, build_id(64, b"forged"))], &[], 1), None);
         let offers = [(0, honest), (1, build_id(128, b"forged")), (2, honest)];
-        assert_eq!(select_offer(&offers, 1).unwrap().1, honest);
+        assert_eq!(select_offer(&offers, &[], 1).unwrap().1, honest);
+        assert_eq!(select_offer(&offers[..2], &[honest], 1).unwrap().1, honest);
     }
 }

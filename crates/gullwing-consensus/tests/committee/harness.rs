@@ -41,11 +41,11 @@ impl Application for PayloadLog {
         assert_eq!(payloads.len() as u64, height);
     }
 
-    async fn encode_state(&self) -> Vec<u8> {
-        borsh::to_vec(&*self.0.lock()).unwrap()
+    async fn encode_state(&self) -> Option<Vec<u8>> {
+        borsh::to_vec(&*self.0.lock()).ok()
     }
 
-    async fn restore_state(&self, state: &[u8]) -> io::Result<()> {
+    async fn restore_state(&self, _: u64, state: &[u8]) -> io::Result<()> {
         *self.0.lock() = borsh::from_slice(state)?;
         Ok(())
     }
@@ -106,7 +106,7 @@ impl TestCommittee {
     pub fn start_validator(&mut self, index: usize) {
         fs::create_dir_all(self.get_storage_directory(index)).unwrap();
         let engine = Engine::new(Config {
-            network_id: [9; 32],
+            chain_id: [9; 32],
             identity_seed: get_identity_seed(index).into(),
             key_share: self.key_shares[index].clone(),
             listen_address: self.addresses[index].clone(),

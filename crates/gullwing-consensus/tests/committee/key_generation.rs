@@ -100,5 +100,5 @@ fn rejects_a_damaged_or_newer_key_share_file() {
     assert_eq!(KeyShare::decode_file(&bytes).unwrap().get_group_key(), share.get_group_key());
     *bytes.last_mut().unwrap() ^= 1;
     assert!(KeyShare::decode_file(&bytes).unwrap_err().to_string().contains("does not match"));
-    assert!(KeyShare::decode_file(b"gullwing-key-share-v2:").unwrap_err().to_string().contains("unsupported"));
+    assert!(KeyShare::decode_file(b"gullwing-key-share-v3:").unwrap_err().to_string().contains("unsupported"));
 }

@@ -3,3 +3,4 @@
 mod harness;
 mod key_generation;
 mod ordering;
+mod resharing;

@@ -40,10 +40,8 @@ impl State {
                 self.committee.find_index(&signer).ok_or(Rejection::Unauthorized)?;
                 self.check_sequence(&signer, *sequence)
             }
-            Action::Vote(proposal) => {
-                self.committee.check_vote(&signer, proposal)?;
-                self.check_decision(&proposal.decision)
-            }
+            Action::Vote(proposal) => self.check_vote(&signer, proposal),
+            Action::Reshare { round, step } => self.membership.check_step(&signer, *round, step, self.timestamp),
             Action::Beacon { round, .. } => self.beacon.check_round(*round),
             Action::FundKey { key, total_escrow, .. } => self.check_funding(&signer, key, *total_escrow, parameters),
             Action::Claim { key_id, root } => {
@@ -176,11 +174,8 @@ impl State {
                 let validator_index = self.committee.find_index(&signer).expect(CHECKED);
                 self.registry.record_attestations(validator_index, changes, &mut self.beacon);
             }
-            Action::Vote(proposal) => {
-                if self.committee.record_vote(&signer, proposal) {
-                    self.apply_decision(&proposal.decision);
-                }
-            }
+            Action::Vote(proposal) => self.apply_vote(&signer, proposal),
+            Action::Reshare { step, .. } => self.apply_resharing_step(signer, step),
             Action::Beacon { round, signature } => {
                 self.beacon.pending.remove(round);
                 self.registry.draw_salts(*round, signature);

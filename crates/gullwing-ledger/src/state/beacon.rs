@@ -20,6 +20,10 @@ impl BeaconRounds {
         self.next_round
     }
 
+    pub(crate) fn skip_rounds(&mut self, next_round: u64) {
+        self.next_round = self.next_round.max(next_round);
+    }
+
     pub(crate) fn finish_block(&mut self) {
         self.next_round += u64::from(self.pending.contains(&self.next_round));
     }

@@ -4,26 +4,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::genesis::Genesis;
-use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::signature::NodeId;
 
 use crate::rejection::{Rejection, require_condition};
-use crate::transaction::Proposal;
+use crate::transaction::ProposalId;
 
 /// The most undecided votes of one validator, of 32 bytes each. A further vote replaces the oldest.
 const MAX_OPEN_VOTES: usize = 4096;
 
-type ProposalHash = [u8; 32];
-
-fn hash_proposal(proposal: &Proposal) -> ProposalHash {
-    compute_hash("gullwing/v1/proposal", proposal)
-}
-
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Committee {
     /// One entry per validator, oldest vote first.
-    open_votes: BTreeMap<NodeId, VecDeque<ProposalHash>>,
-    decided: BTreeSet<ProposalHash>,
+    open_votes: BTreeMap<NodeId, VecDeque<ProposalId>>,
+    decided: BTreeSet<ProposalId>,
 }
 
 impl Committee {
@@ -34,7 +27,7 @@ impl Committee {
 
     /// Returns f, the most Byzantine validators that the committee tolerates.
     pub(crate) fn count_tolerated_faults(&self) -> usize {
-        self.open_votes.len().saturating_sub(1) / 3
+        crate::membership::count_tolerated_faults(self.open_votes.len())
     }
 
     /// Returns the position of `validator` in id order.
@@ -42,26 +35,46 @@ impl Committee {
         self.open_votes.keys().position(|id| id == validator)?.try_into().ok()
     }
 
-    pub(crate) fn check_vote(&self, validator: &NodeId, proposal: &Proposal) -> Result<(), Rejection> {
+    /// Replaces the validators. Every open vote lapses, since the quorum differs.
+    pub(crate) fn replace_validators(&mut self, ids: impl Iterator<Item = NodeId>) {
+        self.open_votes = ids.map(|id| (id, VecDeque::new())).collect();
+    }
+
+    pub(crate) fn check_vote(&self, validator: &NodeId, id: &ProposalId) -> Result<(), Rejection> {
         let votes = self.open_votes.get(validator).ok_or(Rejection::Unauthorized)?;
-        let hash = hash_proposal(proposal);
-        require_condition(!votes.contains(&hash) && !self.decided.contains(&hash), Rejection::AlreadyApplied)
+        require_condition(!votes.contains(id) && !self.is_decided(id), Rejection::AlreadyApplied)
     }
 
     /// Records a checked vote, and returns whether it completes the quorum.
-    pub(crate) fn record_vote(&mut self, validator: &NodeId, proposal: &Proposal) -> bool {
-        let hash = hash_proposal(proposal);
+    pub(crate) fn record_vote(&mut self, validator: &NodeId, id: ProposalId) -> bool {
         let votes = self.open_votes.get_mut(validator).expect("the vote's check found the validator");
         if votes.len() == MAX_OPEN_VOTES {
             votes.pop_front();
         }
-        votes.push_back(hash);
-        let missing_count = self.open_votes.values().filter(|votes| !votes.contains(&hash)).count();
+        votes.push_back(id);
+        let missing_count = self.open_votes.values().filter(|votes| !votes.contains(&id)).count();
         let is_decided = missing_count <= self.count_tolerated_faults();
         if is_decided {
-            self.open_votes.values_mut().for_each(|votes| votes.retain(|vote| *vote != hash));
-            self.decided.insert(hash);
+            self.remove_votes(&id);
+            self.decided.insert(id);
         }
         is_decided
+    }
+
+    pub(crate) fn remove_votes(&mut self, id: &ProposalId) {
+        self.open_votes.values_mut().for_each(|votes| votes.retain(|vote| vote != id));
+    }
+
+    pub(crate) fn is_decided(&self, id: &ProposalId) -> bool {
+        self.decided.contains(id)
+    }
+
+    /// Returns the voters of each undecided proposal.
+    pub(crate) fn list_voters(&self) -> BTreeMap<ProposalId, Vec<NodeId>> {
+        let mut voters = BTreeMap::<_, Vec<_>>::new();
+        for (validator, votes) in &self.open_votes {
+            votes.iter().for_each(|id| voters.entry(*id).or_default().push(*validator));
+        }
+        voters
     }
 }

@@ -16,6 +16,8 @@ impl State {
             Decision::SuspendIssuer(id) | Decision::ResumeIssuer(id) => {
                 self.find_issuer(id).map(drop).ok_or(Rejection::UnknownIssuer)
             }
+            Decision::ChangeCommittee(change) => self.check_committee_change(change),
+            Decision::Restart => Ok(()),
             Decision::EjectRelay(id) => self.registry.relays.get(id).map(drop).ok_or(Rejection::UnknownRelay),
             Decision::SetRelayLimit { operator, .. } => {
                 self.accounts.balances.get(operator).map(drop).ok_or(Rejection::UnknownAccount)
@@ -40,6 +42,8 @@ impl State {
             Decision::ResumeIssuer(id) => {
                 self.suspended_issuers.remove(&self.find_issuer(id).expect(CHECKED));
             }
+            Decision::ChangeCommittee(change) => self.membership.apply_change(change, self.timestamp),
+            Decision::Restart => self.apply_restart(),
             Decision::EjectRelay(id) => {
                 self.registry.relays.get_mut(id).expect(CHECKED).retired_at.get_or_insert(self.timestamp);
             }

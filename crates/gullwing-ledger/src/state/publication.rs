@@ -17,11 +17,15 @@ impl State {
     /// Returns the version that follows `current`, if one is due.
     pub(crate) fn publish_directory(&mut self, current: &Directory, parameters: &Parameters) -> Option<Directory> {
         let age_ms = self.timestamp.0 - current.timestamp.0;
-        if age_ms < MIN_INTERVAL_MS.max(parameters.directory_interval_ms / EARLY_PUBLICATION_DIVISOR) {
+        let settings = self.build_settings(&current.settings);
+        // Other nodes find a new committee through the directory, so it is published without delay.
+        let is_urgent = settings.validators != current.settings.validators;
+        if age_ms < MIN_INTERVAL_MS
+            || (age_ms < parameters.directory_interval_ms / EARLY_PUBLICATION_DIVISOR && !is_urgent)
+        {
             return None;
         }
         let issuers = self.list_issuer_entries(current, parameters);
-        let settings = self.build_settings(&current.settings);
         let is_due = age_ms >= parameters.directory_interval_ms
             || settings.updated_at == self.timestamp
             || issuers.iter().any(|issuer| issuer.updated_at == self.timestamp)
@@ -32,7 +36,7 @@ impl State {
         let key_epochs = self.settlements.values().map(|settlement| settlement.key.epoch);
         let oldest_epoch = key_epochs.fold(parameters.calendar.get_oldest_retained_epoch(self.timestamp), Ord::min);
         let mut directory = Directory {
-            version: current.version + 1,
+            version: (current.version + 1).max(self.restarted_at.0),
             timestamp: self.timestamp,
             history_start: get_history_start(parameters, oldest_epoch).min(self.timestamp),
             relays: current.relays.clone(),
@@ -48,7 +52,13 @@ impl State {
     }
 
     fn build_settings(&self, current: &NetworkSettings) -> NetworkSettings {
-        let mut settings = NetworkSettings { suspended_issuers: self.suspended_issuers.clone(), ..current.clone() };
+        let validators = if self.membership.change_count == 0 { Vec::new() } else { self.membership.members.clone() };
+        let mut settings = NetworkSettings {
+            validators,
+            restarted_at: self.restarted_at,
+            suspended_issuers: self.suspended_issuers.clone(),
+            ..current.clone()
+        };
         if settings != *current {
             settings.updated_at = self.timestamp;
         }

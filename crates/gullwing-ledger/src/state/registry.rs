@@ -142,6 +142,19 @@ impl Registry {
         }
     }
 
+    /// Moves each vote to its validator's new index. `former_indexes` has `None` for a new validator, which starts with
+    /// the committee's verdict, so that no relay becomes inactive before that validator has probed it.
+    pub(crate) fn renumber_votes(&mut self, former_indexes: &[Option<u16>], fault_count: usize) {
+        for votes in self.relays.values_mut().map(|relay| &mut relay.reachable_votes) {
+            let has_vote = |former_index: Option<u16>| {
+                former_index.map_or(votes.len() > self.fault_count, |index| votes.contains(&index))
+            };
+            *votes =
+                (0..).zip(former_indexes).filter(|(_, former)| has_vote(**former)).map(|(index, _)| index).collect();
+        }
+        self.fault_count = fault_count;
+    }
+
     pub(crate) fn draw_salts(&mut self, round: u64, beacon: &GroupSignature) {
         for relay in self.relays.values_mut().filter(|relay| relay.salt == SaltState::AwaitingBeacon(round)) {
             relay.salt = SaltState::Drawn(derive_salt(&beacon.0, &relay.node.id));

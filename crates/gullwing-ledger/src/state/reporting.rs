@@ -32,7 +32,7 @@ impl State {
             settlements: self.report_settlements(),
         };
         let relays = self.registry.relays.values().map(|relay| self.report_relay(relay, directory));
-        StateReport::new(summary, self.report_balances(view.parameters()), relays)
+        StateReport::new(summary, self.report_balances(view.parameters()), self.report_committee(), relays)
     }
 
     fn report_settlements(&self) -> Vec<SettlementReport> {

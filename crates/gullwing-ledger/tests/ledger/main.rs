@@ -5,6 +5,7 @@ mod coalition;
 mod directory;
 mod formats;
 mod limits;
+mod membership;
 mod migration;
 mod network;
 mod placement;

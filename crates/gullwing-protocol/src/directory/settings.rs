@@ -27,6 +27,8 @@ pub struct NetworkSettings {
     pub updated_at: Timestamp,
     /// The committee, or empty while it is that of the genesis.
     pub validators: Vec<ValidatorEntry>,
+    /// When the ledger last restarted from an older state, or zero. An earlier version may be of the lost history.
+    pub restarted_at: Timestamp,
     /// The mirrors besides the validators.
     pub mirrors: Vec<Mirror>,
     /// The issuers whose tokens pay for no new fragment.

@@ -27,7 +27,8 @@ const LIVENESS_TIMEOUT: Duration = Duration::from_secs(4);
 /// The slowest upload, in bytes per second, for which a liveness check allows.
 const MIN_UPLOAD_RATE: u64 = 32 << 10;
 
-pub(super) struct ValidatorConnection {
+/// At most one link to one validator, opened on demand.
+pub struct ValidatorConnection {
     entry: ValidatorEntry,
     network: Arc<dyn Network>,
     /// Locked while connecting, so that concurrent requests share one link.
@@ -36,11 +37,17 @@ pub(super) struct ValidatorConnection {
 }
 
 impl ValidatorConnection {
-    pub(super) fn new(entry: ValidatorEntry, network: Arc<dyn Network>) -> Self {
+    /// Returns a connection without a link.
+    pub fn new(entry: ValidatorEntry, network: Arc<dyn Network>) -> Self {
         Self { entry, network, session: tokio::sync::Mutex::default(), failed_at: Mutex::default() }
     }
 
-    pub(super) fn address(&self) -> &str {
+    pub(super) fn entry(&self) -> &ValidatorEntry {
+        &self.entry
+    }
+
+    /// Returns the `host:port` of the validator's API.
+    pub fn address(&self) -> &str {
         &self.entry.address
     }
 
@@ -52,7 +59,8 @@ impl ValidatorConnection {
         self.failed_at.lock().is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
     }
 
-    pub(super) async fn send_request(&self, request: &Request, timeout: Duration) -> io::Result<Response> {
+    /// Connects if necessary, and then waits up to `timeout` for the response, which is not verified.
+    pub async fn send_request(&self, request: &Request, timeout: Duration) -> io::Result<Response> {
         let result = async {
             let session = tokio::time::timeout(CONNECT_TIMEOUT, self.open_session()).await??;
             session.send_request(request, timeout).await

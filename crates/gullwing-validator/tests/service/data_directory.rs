@@ -66,7 +66,7 @@ async fn refuses_a_newer_state_format_and_changes_nothing() {
 }
 
 #[tokio::test]
-async fn names_an_occupied_port_a_foreign_state_a_foreign_key_and_a_missing_key() {
+async fn names_an_occupied_port_a_foreign_state_a_foreign_key_and_a_damaged_key() {
     let (directory, genesis) = found_single_validator().await;
     let network_path = directory.path().join(NETWORK_FILE_NAME);
     let _occupant = std::net::TcpListener::bind(&genesis.validators[0].consensus_address).unwrap();
@@ -75,8 +75,8 @@ async fn names_an_occupied_port_a_foreign_state_a_foreign_key_and_a_missing_key(
     assert_start_fails(&directory, "belongs to another network").await;
     write_toml(&network_path, &Genesis { group_key: GroupKey([1; 96]), ..genesis }).unwrap();
     assert_start_fails(&directory, "not for the group key").await;
-    fs::remove_file(directory.path().join("key-share.key")).unwrap();
-    assert_start_fails(&directory, "run the key generation").await;
+    fs::write(directory.path().join("key-share.key"), "damaged").unwrap();
+    assert_start_fails(&directory, "key-share.key: unsupported key share format").await;
 }
 
 /// Copies with mode 0600, which the key files need and Git does not record.

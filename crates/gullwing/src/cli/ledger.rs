@@ -1,5 +1,7 @@
 //! The `ledger` commands, which read state that the validators have certified.
 
+mod committee;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,6 +11,7 @@ use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::clock::{Clock as _, SystemClock};
 use gullwing_runtime::files::{read_genesis, replace_file};
 use gullwing_transport::ledger_client::LedgerClient;
 use serde_json::json;
@@ -29,6 +32,10 @@ pub(super) enum LedgerCommand {
     Claims(RelaySelection),
     /// List every balance. They sum to the genesis supply
     Balances(NetworkFile),
+    /// List the validators, and the progress of a change or resharing
+    Committee(NetworkFile),
+    /// List the proposals that wait for more votes
+    Votes(NetworkFile),
     /// Save the certified directory, for a client whose known relays are blocked or gone
     Directory {
         #[command(flatten)]
@@ -66,6 +73,8 @@ pub(super) async fn run_ledger_command(context: &Context, command: LedgerCommand
         LedgerCommand::Relays(selection) => open_reader(&selection.network)?.print_relays(selection.relay).await,
         LedgerCommand::Claims(selection) => open_reader(&selection.network)?.print_claims(selection.relay).await,
         LedgerCommand::Balances(network) => open_reader(&network)?.print_balances().await,
+        LedgerCommand::Committee(network) => open_reader(&network)?.print_committee().await,
+        LedgerCommand::Votes(network) => open_reader(&network)?.print_votes().await,
         LedgerCommand::Directory { network, output_path } => open_reader(&network)?.save_directory(&output_path).await,
     }
 }
@@ -79,7 +88,7 @@ struct LedgerReader {
 impl LedgerReader {
     async fn query_state(&self, query: Query) -> anyhow::Result<Answer> {
         let _progress = show_progress("Reading the ledger");
-        Ok(self.ledger.query_state(query).await?)
+        Ok(self.ledger.query_recent_state(query, SystemClock.now()).await?)
     }
 
     async fn fetch_relays(&self, id: Option<NodeId>) -> anyhow::Result<Vec<RelayReport>> {

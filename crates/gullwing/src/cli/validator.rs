@@ -1,19 +1,28 @@
 //! The `validator` commands.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
+use gullwing_ledger::membership::{CommitteeChange, count_tolerated_faults};
 use gullwing_ledger::transaction::{Decision, Proposal};
+use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_transport::host::Host;
-use gullwing_validator::{ValidatorAddresses, cast_vote, init_validator, run_key_generation, run_validator};
+use gullwing_validator::{
+    Administrator, ValidatorAddresses, VoteOutcome, cast_vote, init_validator, prepare_restart, run_key_generation,
+    run_validator,
+};
 use serde_json::json;
 use tokio::runtime::Builder;
 
 use super::context::{Context, block_on, run_server};
 use super::output::show_progress;
 use crate::founding::read_descriptions;
+
+const RESHARING_TIMEOUT: Duration = Duration::from_secs(90);
+const RESHARING_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum ValidatorCommand {
@@ -27,6 +36,34 @@ pub(super) enum ValidatorCommand {
     },
     /// Keep the ledger until SIGINT or SIGTERM
     Run,
+    /// Vote to add a validator, or to change a member's addresses
+    Add {
+        /// The validator's description
+        #[arg(value_name = "DESCRIPTION")]
+        description_path: PathBuf,
+    },
+    /// Vote to remove validators. They need not be running
+    Remove {
+        /// Their ids, as `ledger committee` lists them
+        #[arg(value_name = "ID", required = true)]
+        ids: Vec<NodeId>,
+    },
+    /// Vote to remove one validator and add another in one step
+    Replace {
+        /// The id of the validator that leaves. It need not be running
+        id: NodeId,
+        /// The description of the validator that joins
+        #[arg(value_name = "DESCRIPTION")]
+        description_path: PathBuf,
+    },
+    /// Replace every validator's key share now, and wait until that is complete
+    Reshare,
+    /// Agree to continue the ledger from an older state, because no validator has the later blocks. Stop the validator first
+    RestartLedger {
+        /// The greatest `height` in any validator's /status. A quorum must give the same value
+        #[arg(long, value_name = "N")]
+        height: u64,
+    },
     /// Vote to admit an issuer
     AdmitIssuer {
         /// The issuer's description
@@ -85,7 +122,7 @@ pub(super) struct InitArguments {
     /// The address on which to serve the ledger API
     #[arg(long, value_name = "HOST:PORT", default_value = "0.0.0.0:7410")]
     listen: String,
-    /// The address at which relays and issuers reach the ledger API. It cannot change, so prefer a host name
+    /// The address at which relays and issuers reach the ledger API. Changing it needs a vote, so prefer a host name
     #[arg(long = "advertise", value_name = "HOST:PORT")]
     advertised: String,
     /// The address on which to accept the other validators
@@ -109,6 +146,13 @@ impl From<InitArguments> for ValidatorAddresses {
 pub(super) fn run_validator_command(context: &Context, command: ValidatorCommand) -> anyhow::Result<()> {
     let data_directory = &context.get_data_directory("validator")?;
     let vote = |nonce, decision| block_on(submit_vote(context, data_directory, Proposal { nonce, decision }));
+    let change_committee = |removed: Vec<NodeId>, added| {
+        block_on(submit_change(
+            context,
+            data_directory,
+            CommitteeChange { removed: removed.into_iter().collect(), added },
+        ))
+    };
     match command {
         ValidatorCommand::Init(arguments) => {
             let entry = init_validator(data_directory, &arguments.into())?;
@@ -121,6 +165,20 @@ pub(super) fn run_validator_command(context: &Context, command: ValidatorCommand
         ValidatorCommand::Run => run_server(Builder::new_multi_thread(), async |shutdown| {
             run_validator(data_directory, Host::default(), shutdown).await
         }),
+        ValidatorCommand::Add { description_path } => change_committee(Vec::new(), read_validators(description_path)?),
+        ValidatorCommand::Remove { ids } => change_committee(ids, Vec::new()),
+        ValidatorCommand::Replace { id, description_path } => {
+            change_committee(vec![id], read_validators(description_path)?)
+        }
+        ValidatorCommand::Reshare => block_on(reshare_key(context, data_directory)),
+        ValidatorCommand::RestartLedger { height } => {
+            let lost_block_count = prepare_restart(data_directory, height)?;
+            let text = format!(
+                "This validator will continue from height {height}, without {lost_block_count} blocks that it had applied.\n\
+                 Start it. The ledger resumes once a quorum has done the same."
+            );
+            Ok(context.output.print_record(&json!({"height": height, "lost_block_count": lost_block_count}), text)?)
+        }
         ValidatorCommand::AdmitIssuer { description_path } => {
             let issuers = read_descriptions(std::slice::from_ref(&description_path))?.issuers;
             let [issuer] = issuers.try_into().map_err(|issuers: Vec<_>| {
@@ -159,9 +217,67 @@ async fn generate_key(context: &Context, data_directory: &Path, description_path
 
 async fn submit_vote(context: &Context, data_directory: &Path, proposal: Proposal) -> anyhow::Result<()> {
     let progress = show_progress("Submitting the vote");
-    cast_vote(data_directory, context.build_host(), proposal).await?;
+    let outcome = cast_vote(data_directory, context.build_host(), proposal).await?;
     drop(progress);
-    let text =
-        "The vote is recorded. It takes effect once more than two thirds of the validators have cast the same vote.";
-    Ok(context.output.print_record(&json!({"status": "recorded"}), text)?)
+    print_outcome(context, outcome, "")
+}
+
+/// Prints `outcome`, followed by `note` in the text form.
+fn print_outcome(context: &Context, outcome: VoteOutcome, note: &str) -> anyhow::Result<()> {
+    let (record, text) = match outcome {
+        VoteOutcome::Decided => {
+            (json!({"status": "recorded", "is_decided": true}), "The proposal is decided.".to_owned())
+        }
+        VoteOutcome::Open { vote_count, quorum } => (
+            json!({"status": "recorded", "is_decided": false, "vote_count": vote_count, "quorum": quorum}),
+            format!(
+                "The vote is recorded. The proposal is not decided yet: it has {vote_count} of the {quorum} votes that it needs."
+            ),
+        ),
+    };
+    Ok(context.output.print_record(&record, text + note)?)
+}
+
+fn read_validators(description_path: PathBuf) -> anyhow::Result<Vec<ValidatorEntry>> {
+    let validators = read_descriptions(std::slice::from_ref(&description_path))?.validators;
+    ensure!(!validators.is_empty(), "{} describes no validator", description_path.display());
+    Ok(validators.into_iter().map(|validator| validator.node).collect())
+}
+
+async fn submit_change(context: &Context, data_directory: &Path, change: CommitteeChange) -> anyhow::Result<()> {
+    let progress = show_progress("Submitting the vote");
+    let administrator = Administrator::open(data_directory, context.build_host())?;
+    let players = administrator.fetch_membership().await?.compute_players(&change);
+    let outcome = administrator.vote_for_change(change).await?;
+    drop(progress);
+    let mut note = String::new();
+    if outcome == VoteOutcome::Decided {
+        note += "\nThe change takes effect once every validator of the new committee is running. `gullwing ledger committee` shows its progress.";
+    }
+    if let Some(players) = players.ok().filter(|players| count_tolerated_faults(players.len()) == 0) {
+        note += &format!(
+            "\nA committee of {} tolerates no fault: one lost key share ends the ledger for good. Add a validator soon.",
+            players.len()
+        );
+    }
+    print_outcome(context, outcome, &note)
+}
+
+async fn reshare_key(context: &Context, data_directory: &Path) -> anyhow::Result<()> {
+    let progress = show_progress("Replacing the key shares");
+    let administrator = Administrator::open(data_directory, context.build_host())?;
+    let (former_term, deadline) = (administrator.start_resharing().await?, Instant::now() + RESHARING_TIMEOUT);
+    let term = loop {
+        match administrator.fetch_membership().await {
+            Ok(membership) if membership.term > former_term => break membership.term,
+            _ if Instant::now() < deadline => tokio::time::sleep(RESHARING_POLL_INTERVAL).await,
+            _ => bail!(
+                "the resharing is not complete after {RESHARING_TIMEOUT:?}, so the old shares are still valid. It continues \
+                 once every validator is running: start or remove the missing ones"
+            ),
+        }
+    };
+    drop(progress);
+    let text = format!("Term {term} has started. Its key shares do not combine with earlier ones.");
+    Ok(context.output.print_record(&json!({"term": term}), text)?)
 }

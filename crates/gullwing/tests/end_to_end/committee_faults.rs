@@ -1,5 +1,6 @@
 //! The ledger while validators fail.
 
+mod changes;
 mod observer;
 mod proxy;
 
@@ -65,6 +66,10 @@ impl TestCommittee {
 
     fn get_consensus_address(&self, index: usize) -> &str {
         &self.network.genesis.validators[index].consensus_address
+    }
+
+    fn create_port_allocator(&self) -> PortAllocator {
+        PortAllocator::new(self.get_consensus_address(0).parse::<SocketAddr>().unwrap().ip())
     }
 
     /// Kills validator 0, lets the others finalize `missed_count` blocks, applies `change_disk` to its `state/` and
@@ -151,7 +156,7 @@ fn twins_with_one_key_equivocate_without_forking_the_ledger() {
     committee.network.kill_nodes(&committee.ids);
     let (original, twin) = (committee.get_data_directory(0), committee.network.path().join("twin"));
     copy_directory(&original, &twin);
-    let mut ports = PortAllocator::new(committee.get_consensus_address(0).parse::<SocketAddr>().unwrap().ip());
+    let mut ports = committee.create_port_allocator();
     let [api_address, metrics_address, twin_address, closed_address] =
         [(); 4].map(|()| ports.allocate_address().unwrap());
     edit_config(&twin, |config| {

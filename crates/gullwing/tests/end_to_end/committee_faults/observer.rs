@@ -10,6 +10,7 @@ use crate::harness::wait_until;
 #[derive(Debug, Default, Deserialize)]
 pub struct ValidatorStatus {
     pub is_voting: bool,
+    pub term: u64,
     pub height: u64,
     pub block_digest: String,
     pub certified_height: Option<u64>,

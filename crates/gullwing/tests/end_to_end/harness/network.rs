@@ -172,6 +172,12 @@ impl TestNetwork {
         config.advertised_address
     }
 
+    /// Runs a node that the local network did not create.
+    pub fn add_node(&mut self, local: LocalNode) {
+        self.restarted.insert(local.node.id, local.build_command().unwrap().spawn().unwrap());
+        self.nodes.push(local);
+    }
+
     /// Runs the `argv` of killed nodes.
     pub fn spawn_nodes(&mut self, ids: &[NodeId]) {
         for &id in ids {

@@ -1,0 +1,98 @@
+//! The effects of the validators' votes and resharings on the rest of the state.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::signature::NodeId;
+
+use super::State;
+use crate::membership::{CommitteeChange, ResharingStep};
+use crate::rejection::{Rejection, require_condition};
+use crate::report::{CommitteeReport, OpenProposal};
+use crate::rules::Rules;
+use crate::transaction::{Decision, Proposal, ProposalId};
+
+const RECENT_DECISION_COUNT: usize = 256;
+
+/// What the committee's report needs besides the ids of the votes.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct ProposalLog {
+    open: BTreeMap<ProposalId, Proposal>,
+    /// Newest first.
+    recently_decided: VecDeque<ProposalId>,
+}
+
+impl State {
+    pub(super) fn check_vote(&self, signer: &NodeId, proposal: &Proposal) -> Result<(), Rejection> {
+        self.committee.check_vote(signer, &proposal.compute_id())?;
+        require_condition(
+            !self.has_lapsed(proposal),
+            Rejection::InvalidCommittee("another change was decided first".into()),
+        )?;
+        self.check_decision(&proposal.decision)
+    }
+
+    fn has_lapsed(&self, proposal: &Proposal) -> bool {
+        matches!(proposal.decision, Decision::ChangeCommittee(_)) && proposal.nonce != self.membership.change_count
+    }
+
+    pub(super) fn apply_vote(&mut self, signer: &NodeId, proposal: &Proposal) {
+        let id = proposal.compute_id();
+        let is_decided = self.committee.record_vote(signer, id);
+        if self.rules >= Rules::V2 {
+            self.proposals.open.insert(id, proposal.clone());
+            if is_decided {
+                self.proposals.recently_decided.push_front(id);
+                self.proposals.recently_decided.truncate(RECENT_DECISION_COUNT);
+            }
+        }
+        if is_decided {
+            self.apply_decision(&proposal.decision);
+        }
+    }
+
+    /// Forgets the proposals that have lapsed or have no vote left.
+    pub(super) fn prune_proposals(&mut self) {
+        for (id, proposal) in &self.proposals.open {
+            if self.has_lapsed(proposal) {
+                self.committee.remove_votes(id);
+            }
+        }
+        let voters = self.committee.list_voters();
+        self.proposals.open.retain(|id, _| voters.contains_key(id));
+    }
+
+    pub(super) fn check_committee_change(&self, change: &CommitteeChange) -> Result<(), Rejection> {
+        let is_used = |id| self.registry.is_id_used(id) || self.find_issuer(id).is_some();
+        require_condition(!change.added.iter().any(|entry| is_used(&entry.id)), Rejection::NodeIdInUse)?;
+        self.membership.compute_players(change).map(drop)
+    }
+
+    pub(super) fn apply_resharing_step(&mut self, signer: NodeId, step: &ResharingStep) {
+        let Some(former_members) = self.membership.apply_step(signer, step, self.timestamp) else { return };
+        let ids = self.membership.members.iter().map(|member| member.id);
+        if ids.clone().ne(former_members.iter().map(|member| member.id)) {
+            let former_indexes: Vec<_> = ids.clone().map(|id| self.committee.find_index(&id)).collect();
+            self.committee.replace_validators(ids);
+            self.registry.renumber_votes(&former_indexes, self.committee.count_tolerated_faults());
+        }
+    }
+
+    /// No counter increases as fast as the time in milliseconds, so that exceeds every number in a lost block.
+    pub(super) fn apply_restart(&mut self) {
+        self.restarted_at = self.timestamp;
+        self.height = self.height.max(self.timestamp.0);
+        self.beacon.skip_rounds(self.timestamp.0);
+        self.membership.skip_rounds(self.timestamp);
+    }
+
+    pub(super) fn report_committee(&self) -> CommitteeReport {
+        let report_proposal =
+            |(id, voters)| OpenProposal { id, proposal: self.proposals.open.get(&id).cloned(), voters };
+        CommitteeReport {
+            membership: self.membership.clone(),
+            open_proposals: self.committee.list_voters().into_iter().map(report_proposal).collect(),
+            recently_decided: self.proposals.recently_decided.iter().copied().collect(),
+        }
+    }
+}

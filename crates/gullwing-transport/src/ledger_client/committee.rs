@@ -1,0 +1,121 @@
+//! The validators that the newest known directory names.
+//!
+//! A node that was offline for long, or that has only the genesis, may know none of the current validators. Relays
+//! serve the certified directory to anyone, so it learns the committee from them.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt as _, stream};
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_runtime::backoff::Backoff;
+use rand::seq::SliceRandom as _;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+use super::connection::ValidatorConnection;
+use crate::directory_download::download_from_relay;
+use crate::link::{LinkProtocol, Network};
+
+/// While the ledger is stopped, every relay searches in vain, so the searches become rare.
+const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(4), Duration::from_secs(300));
+const MAX_ASKED_RELAY_COUNT: usize = 64;
+const CONCURRENT_REQUEST_COUNT: usize = 8;
+/// A search ends once this many relays have answered without naming another committee.
+const SUFFICIENT_ANSWER_COUNT: usize = 6;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub(super) type Connections = Arc<[Arc<ValidatorConnection>]>;
+
+pub(super) struct KnownCommittee {
+    network: Arc<dyn Network>,
+    directory: parking_lot::Mutex<Arc<DirectoryView>>,
+    pub(super) connections: watch::Sender<Connections>,
+    /// The earliest time of the next search. Locked during a search.
+    next_search: tokio::sync::Mutex<Instant>,
+    search_backoff: parking_lot::Mutex<Backoff>,
+}
+
+impl KnownCommittee {
+    pub(super) fn new(directory: Arc<DirectoryView>, network: Arc<dyn Network>) -> Self {
+        let committee = Self {
+            network,
+            directory: Arc::clone(&directory).into(),
+            connections: watch::Sender::default(),
+            next_search: Instant::now().into(),
+            search_backoff: SEARCH_BACKOFF.into(),
+        };
+        committee.update_connections(&directory);
+        committee
+    }
+
+    pub(super) fn get_connections(&self) -> Connections {
+        Arc::clone(&self.connections.borrow())
+    }
+
+    pub(super) fn has_changed_since(&self, connections: &Connections) -> bool {
+        !Arc::ptr_eq(connections, &self.connections.borrow())
+    }
+
+    pub(super) fn adopt_directory(&self, directory: &Arc<DirectoryView>) {
+        let mut known = self.directory.lock();
+        if directory.version() > known.version() {
+            *known = Arc::clone(directory);
+            self.search_backoff.lock().reset();
+            self.update_connections(directory);
+        }
+    }
+
+    /// Keeps the link to each validator that stays.
+    fn update_connections(&self, directory: &DirectoryView) {
+        let current = self.get_connections();
+        if current.iter().map(|connection| connection.entry()).ne(directory.validators()) {
+            let connections = directory.validators().iter().map(|entry| {
+                let existing = current.iter().find(|connection| connection.entry() == entry).cloned();
+                existing.unwrap_or_else(|| Arc::new(ValidatorConnection::new(entry.clone(), Arc::clone(&self.network))))
+            });
+            self.connections.send_replace(connections.collect());
+        }
+    }
+
+    /// Asks random relays for a directory with another committee, unless the last search was recent.
+    pub(super) async fn search_relays(&self) {
+        // A relay would route its cells for this node to a link that has the node's identity.
+        let Some(network) = self.network.without_identity() else { return };
+        let mut next_search = self.next_search.lock().await;
+        if Instant::now() < *next_search {
+            return;
+        }
+        let (base, connections) = (Arc::clone(&self.directory.lock()), self.get_connections());
+        let mut relays: Vec<_> = base.directory().relays.iter().collect();
+        relays.shuffle(&mut rand::rng());
+        relays.sort_by_key(|relay| !relay.is_active());
+        let requests: Vec<_> = relays
+            .iter()
+            .take(MAX_ASKED_RELAY_COUNT)
+            .map(|relay| self.ask_relay(&*network, &base, &relay.node))
+            .collect();
+        let search = async {
+            let (mut results, mut answer_count) =
+                (stream::iter(requests).buffer_unordered(CONCURRENT_REQUEST_COUNT), 0);
+            while answer_count < SUFFICIENT_ANSWER_COUNT
+                && !self.has_changed_since(&connections)
+                && let Some(result) = results.next().await
+            {
+                answer_count += usize::from(result.is_ok());
+            }
+        };
+        let _ = timeout(SEARCH_TIMEOUT, search).await;
+        *next_search = Instant::now() + self.search_backoff.lock().next_delay(&mut rand::rng());
+    }
+
+    async fn ask_relay(&self, network: &dyn Network, base: &DirectoryView, relay: &NodeDescriptor) -> io::Result<()> {
+        let link = timeout(CONNECT_TIMEOUT, network.connect(relay.id, &relay.address, LinkProtocol::Cells)).await??;
+        if let Some((_, update)) = download_from_relay(link, base.version(), base.timestamp()).await? {
+            self.adopt_directory(&base.apply_update(&update).map_err(io::Error::other)?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,240 @@
+//! Changes of the committee, resharings, and the loss of a quorum's ledger state, as operators handle them.
+
+use std::fs;
+use std::process::Output;
+
+use gullwing::localnet::LocalNode;
+use gullwing::monitoring_client::fetch_text;
+use gullwing::provision::{ProvisionedNode, Role};
+use gullwing_runtime::files::{NETWORK_FILE_NAME, STATE_DIRECTORY_NAME};
+use serde_json::{Value, json};
+
+use super::{ALL, HEALTHY, TestCommittee, copy_directory, edit_config};
+use crate::harness::{assert_error, build_command, parse_records, read_ledger, wait_until};
+
+const ACCOUNT: &str = "0707070707070707070707070707070707070707070707070707070707070707";
+const KEY_SHARE_FILE_NAME: &str = "key-share.key";
+
+impl TestCommittee {
+    fn run_command(&self, index: usize, arguments: &[&str]) -> Output {
+        let mut command = build_command();
+        command.arg("--data-dir").arg(self.get_data_directory(index)).args(["--json", "validator"]).args(arguments);
+        command.output().unwrap()
+    }
+
+    /// Asserts that exactly the last of the votes decides the proposal.
+    #[track_caller]
+    fn decide_proposal(&self, voter_indexes: &[usize], arguments: &[&str]) {
+        for index in voter_indexes {
+            let outcome = parse_records(&self.run_command(*index, arguments), 0).remove(0);
+            assert_eq!(outcome["is_decided"], voter_indexes.last() == Some(index), "{outcome}");
+        }
+    }
+
+    fn read_ledger(&self, command: &str) -> Vec<Value> {
+        read_ledger(&self.network.get_network_file(), &[command])
+    }
+
+    fn read_balance(&self) -> Value {
+        self.read_ledger("balances").into_iter().find(|entry| entry["account"] == ACCOUNT).unwrap()["balance"].take()
+    }
+
+    fn read_key_share(&self, index: usize) -> Option<Vec<u8>> {
+        fs::read(self.get_data_directory(index).join(KEY_SHARE_FILE_NAME)).ok()
+    }
+
+    fn erase_state(&self, index: usize) {
+        fs::remove_dir_all(self.get_data_directory(index).join(STATE_DIRECTORY_NAME)).unwrap();
+    }
+
+    fn wait_for_health_error(&self, index: usize, expected_text: &str) {
+        let node = self.network.get_node(self.ids[index]);
+        wait_until(expected_text, || {
+            node.check_health().is_err_and(|error| format!("{error:#}").contains(expected_text))
+        });
+    }
+
+    fn wait_for_term(&mut self, indexes: &[usize], term: u64) {
+        wait_until(&format!("validators {indexes:?} enter term {term}"), || {
+            indexes.iter().all(|&index| self.observer.fetch_status(index).is_some_and(|status| status.term >= term))
+        });
+        self.observer.wait_for_blocks(indexes, 2);
+    }
+
+    /// Creates and starts a validator that is not a member, and returns the path of its description.
+    fn start_candidate(&mut self) -> String {
+        let data_directory = self.network.path().join(format!("validator-{}", self.ids.len()));
+        let addresses = self.create_port_allocator().allocate_validator_addresses().unwrap();
+        let (api, consensus, metrics) = (addresses.node.listen, addresses.consensus_listen, addresses.node.metrics);
+        let run_command = |arguments: &str| {
+            build_command().arg("--data-dir").arg(&data_directory).args(arguments.split(' ')).output().unwrap()
+        };
+        let output = run_command(&format!(
+            "--json validator init --listen {api} --advertise {api} --consensus-listen {consensus} \
+             --consensus-advertise {consensus} --metrics {metrics}"
+        ));
+        let id = serde_json::from_value(parse_records(&output, 0)[0]["id"].take()).unwrap();
+        let description_path = data_directory.with_extension("toml");
+        fs::write(&description_path, run_command("network describe validator").stdout).unwrap();
+        fs::copy(self.network.get_network_file(), data_directory.join(NETWORK_FILE_NAME)).unwrap();
+
+        let mut argv = self.network.get_node(self.ids[0]).argv.clone();
+        argv[2].clone_from(&data_directory);
+        let node = ProvisionedNode { role: Role::Validator, id, data_directory };
+        self.network.add_node(LocalNode { node, pid: 0, argv, metrics_url: format!("http://{metrics}/metrics") });
+        self.observer.status_urls.push(format!("http://{metrics}/status"));
+        self.ids.push(id);
+        description_path.to_str().unwrap().to_owned()
+    }
+}
+
+#[test]
+fn every_founder_is_replaced_and_nodes_that_were_offline_follow() {
+    let mut committee = TestCommittee::start("2");
+    let (alice, bob) = committee.network.create_contacts();
+    let offline_ids = [Role::Relay, Role::Issuer].map(|role| committee.network.list_ids(role)[0]);
+    committee.network.kill_nodes(&offline_ids);
+    for index in 0..4 {
+        // The last founder still runs when it is replaced. The others are gone for good.
+        if index < 3 {
+            committee.network.kill_nodes(&[committee.ids[index]]);
+        }
+        let arguments = ["replace", &committee.ids[index].to_string(), &committee.start_candidate()];
+        committee.decide_proposal(&[index + 1, index + 2, index + 3], &arguments);
+        committee.wait_for_term(&[index + 1, index + 2, index + 3, index + 4], index as u64 + 1);
+        assert_eq!(parse_records(&committee.run_command(index + 4, &arguments), 0)[0]["is_decided"], true);
+    }
+    wait_until("the replaced validator erases its share", || committee.read_key_share(3).is_none());
+    committee.wait_for_health_error(3, "not a member of the committee");
+    assert_error(&committee.run_command(3, &["grant", ACCOUNT, "1", "--nonce", "0"]), "not authorized");
+    committee.network.kill_nodes(&[committee.ids[3]]);
+
+    let epoch = committee.network.get_epoch();
+    committee.network.restart_nodes(&offline_ids);
+    wait_until("the relay and the issuer reach the new committee", || {
+        let is_new_key = |key: &Value| key["epoch"].as_u64() > Some(u64::from(epoch.0) + 1);
+        committee.read_ledger("relays").iter().all(|relay| relay["reachable_vote_count"] == 4)
+            && committee.read_ledger("status")[0]["settlements"].as_array().unwrap().iter().any(is_new_key)
+    });
+    alice.send_text("bob", "after the change");
+    assert_eq!(bob.receive_texts(), ["after the change"]);
+    committee.assert_no_equivocation(&[4, 5, 6, 7]);
+    committee.assert_supply_is_conserved();
+}
+
+#[test]
+fn votes_are_listed_and_the_committee_grows_and_shrinks() {
+    let mut committee = TestCommittee::start("2");
+    let description_path = committee.start_candidate();
+    let outcome = parse_records(&committee.run_command(0, &["add", &description_path]), 0);
+    assert_eq!(outcome, [json!({"status": "recorded", "is_decided": false, "vote_count": 1, "quorum": 3})]);
+    let [vote] = &committee.read_ledger("votes")[..] else { panic!("expected one open vote") };
+    assert_eq!(vote["decision"]["change_committee"]["added"][0]["id"], json!(committee.ids[4]));
+    assert_eq!(vote["voters"], json!([committee.ids[0]]));
+    committee.decide_proposal(&[1, 2], &["add", &description_path]);
+    committee.wait_for_term(&[0, 1, 2, 3, 4], 1);
+    assert_eq!(committee.read_ledger("committee")[0]["quorum"], 4);
+    assert_eq!(committee.read_ledger("votes"), Vec::<Value>::new());
+
+    assert_error(&committee.run_command(0, &["remove", ACCOUNT]), "is not a validator");
+    committee.network.kill_nodes(&committee.ids[..1]);
+    committee.decide_proposal(&[1, 2, 3, 4], &["remove", &committee.ids[0].to_string()]);
+    committee.wait_for_term(&[1, 2, 3, 4], 2);
+}
+
+#[test]
+fn shares_are_replaced_on_request_after_a_restore_of_an_old_disk_and_on_a_schedule() {
+    let mut committee = TestCommittee::start("2");
+    let (data_directory, backup) = (committee.get_data_directory(0), committee.network.path().join("backup"));
+    committee.crash_validator(0, |_| copy_directory(&data_directory, &backup));
+    let leaked_share = committee.read_key_share(0);
+    assert_eq!(parse_records(&committee.run_command(1, &["reshare"]), 0), [json!({"term": 1})]);
+    committee.wait_for_term(ALL, 1);
+    assert_ne!(committee.read_key_share(0), leaked_share);
+    let sign_message = |first_directory| {
+        let directories = [first_directory, committee.get_data_directory(1), committee.get_data_directory(2)];
+        gullwing_validator::sign_with_shares(&directories, [1; 32])
+    };
+    assert!(sign_message(data_directory.clone()).is_ok() && sign_message(backup.clone()).is_err());
+
+    committee.network.kill_nodes(&committee.ids[..1]);
+    fs::remove_dir_all(&data_directory).and_then(|()| fs::rename(&backup, &data_directory)).unwrap();
+    committee.network.restart_nodes(&committee.ids[..1]);
+    committee.wait_for_term(ALL, 2);
+    committee.network.kill_nodes(&committee.ids[3..]);
+    committee.observer.wait_for_blocks(&ALL[..3], 2);
+
+    edit_config(&committee.get_data_directory(3), |config| config["resharing_interval_s"] = 1.into());
+    committee.network.restart_nodes(&committee.ids[3..]);
+    committee.wait_for_term(ALL, 3);
+}
+
+#[test]
+fn three_wiped_validators_wait_for_the_fourth_and_recover_from_it() {
+    let mut committee = TestCommittee::start("2");
+    committee.decide_proposal(HEALTHY, &["grant", ACCOUNT, "10", "--nonce", "0"]);
+    // After the second snapshot, the first blocks are pruned.
+    wait_until("the chain passes two snapshots", || committee.observer.wait_for_blocks(ALL, 1) > 130);
+    // Without validator 3, no block is final without validator 0. Without validator 2, no further one is.
+    committee.network.kill_nodes(&committee.ids[3..]);
+    committee.network.kill_nodes(&committee.ids[2..3]);
+    committee.network.kill_nodes(&committee.ids[..2]);
+    HEALTHY.iter().for_each(|&index| committee.erase_state(index));
+    committee.network.spawn_nodes(&committee.ids[1..]);
+    HEALTHY
+        .iter()
+        .for_each(|&index| committee.wait_for_health_error(index, "waiting for blocks that this validator has lost"));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(committee.observer.fetch_status(1).is_none(), "the wiped validators started a second history");
+
+    committee.network.spawn_nodes(&committee.ids[..1]);
+    committee.observer.wait_for_blocks(ALL, 5);
+    assert_eq!(committee.read_balance(), 10);
+    assert!(committee.observer.fetch_status(1).unwrap().snapshot_transfer_count >= 1);
+    committee.assert_no_equivocation(ALL);
+}
+
+#[test]
+fn the_ledger_restarts_from_a_backup_when_every_validator_has_lost_later_blocks() {
+    let mut committee = TestCommittee::start("2");
+    let (alice, bob) = committee.network.create_contacts();
+    parse_records(&committee.run_command(0, &["reshare"]), 0);
+    committee.decide_proposal(HEALTHY, &["grant", ACCOUNT, "10", "--nonce", "0"]);
+    committee.observer.wait_for_blocks(ALL, 1);
+    let backup = committee.network.path().join("backup");
+    committee.crash_validator(0, |state| copy_directory(state, &backup));
+    committee.decide_proposal(HEALTHY, &["grant", ACCOUNT, "5", "--nonce", "0"]);
+    let lost_version = committee.read_ledger("status")[0]["directory_version"].as_u64().unwrap();
+
+    committee.network.kill_nodes(&committee.ids);
+    ALL.iter().for_each(|&index| committee.erase_state(index));
+    fs::rename(&backup, committee.get_data_directory(0).join(STATE_DIRECTORY_NAME)).unwrap();
+    committee.network.spawn_nodes(&committee.ids);
+    let mut heights = Vec::new();
+    wait_until("every validator has the restored blocks", || {
+        heights = ALL.iter().map(|&index| committee.observer.fetch_status(index).map(|status| status.height)).collect();
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        heights == [committee.observer.fetch_status(0).map(|status| status.height); 4] && heights[0].is_some()
+    });
+    committee.wait_for_health_error(0, "waiting for blocks that this validator has lost");
+    let arguments = ["restart-ledger", "--height", &heights[0].unwrap().to_string()];
+    assert_error(&committee.run_command(0, &arguments), "another process is using this data directory");
+    committee.network.kill_nodes(&committee.ids);
+    for &index in ALL {
+        assert!(parse_records(&committee.run_command(index, &arguments), 0)[0]["lost_block_count"].as_u64() > Some(0));
+    }
+    committee.network.restart_nodes(&committee.ids);
+
+    assert_eq!(committee.read_balance(), 10);
+    committee.assert_supply_is_conserved();
+    let relays = committee.network.list_ids(Role::Relay);
+    wait_until("the relays follow the restarted ledger", || {
+        relays.iter().all(|&id| {
+            let status =
+                fetch_text(&committee.network.get_node(id).metrics_url.replace("/metrics", "/status")).unwrap();
+            serde_json::from_str::<Value>(&status).unwrap()["directory_version"].as_u64() > Some(1000 + lost_version)
+        })
+    });
+    alice.send_text("bob", "after the restart");
+    assert_eq!(bob.receive_texts(), ["after the restart"]);
+}
