@@ -46,7 +46,6 @@ mod names;
 mod options;
 mod outbox;
 mod receive;
-pub mod routing;
 pub mod send;
 mod status;
 pub mod store;
@@ -56,6 +55,7 @@ pub use gullwing_protocol::contact_link::ContactLink;
 pub use gullwing_protocol::genesis::{Genesis, NetworkId};
 pub use gullwing_protocol::message::MessageId;
 pub use gullwing_protocol::voucher::Voucher;
+pub use gullwing_routing as routing;
 
 pub use self::cipher::StoreKey;
 pub use self::client::Client;

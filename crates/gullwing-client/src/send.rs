@@ -4,6 +4,7 @@
 //! those fragments. A token therefore signs one manifest, whatever crashes. A store that was restored from a copy has
 //! tokens that are already spent, so a message whose token the relays have seen is sealed again.
 
+mod candidates;
 mod progress;
 mod upload;
 

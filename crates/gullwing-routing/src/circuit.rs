@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayIndex};
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::{CircuitTag, Destination, ForwardFailure};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -52,6 +52,13 @@ impl Circuit {
             self.middles_version = Some(directory.version());
         }
         &self.middles
+    }
+
+    /// Adds a middle if the rate limit allows, after none has reached a destination.
+    pub fn try_grow_middles(&mut self, device_time: Timestamp) {
+        if self.growth.try_grow(device_time) {
+            self.middles_version = None;
+        }
     }
 
     /// Returns the share of a request's timeout that is spent beyond the guard.

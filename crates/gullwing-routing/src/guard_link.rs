@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_transport::cell::{Cell, MAX_CELL_LENGTH, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::cell::{Cell, SESSION_IDLE_TIMEOUT};
 use gullwing_transport::link::LossMonitor;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -158,7 +158,9 @@ impl GuardLink {
 
     /// Returns for how long the link can be silent after a probe.
     pub fn get_probe_timeout(&self) -> Duration {
-        self.round_trip.get_timeout() + self.queueing_allowance + self.get_max_cell_gap()
+        let confirmed_count = self.confirmed_position.map_or(0, |position| position.index);
+        let is_first = self.probe_position.is_some_and(|probe| probe.index <= confirmed_count + 1);
+        self.round_trip.get_timeout() + self.queueing_allowance + self.get_max_gap(!is_first)
     }
 
     /// Returns when the guard becomes unresponsive, if nothing has arrived since a probe.
@@ -180,13 +182,13 @@ impl GuardLink {
         self.round_trip.smoothed() + self.queueing_allowance + self.get_jitter_allowance()
     }
 
-    pub fn get_jitter_allowance(&self) -> Duration {
+    fn get_jitter_allowance(&self) -> Duration {
         Timers::get_jitter_allowance(self.round_trip.smoothed())
     }
 
-    /// Returns the longest expected time between two cells of a full queue.
-    pub fn get_max_cell_gap(&self) -> Duration {
-        self.window.get_transfer_time(MAX_CELL_LENGTH) + self.get_jitter_allowance()
+    /// Returns the longest expected time between two arrivals. If `may_be_queued`, it includes a cell's transfer.
+    pub fn get_max_gap(&self, may_be_queued: bool) -> Duration {
+        self.window.get_cell_time() * may_be_queued.into() + self.get_jitter_allowance()
     }
 
     /// Returns whether the link is connecting, and the next guard should wait for it.

@@ -181,7 +181,11 @@ impl Context {
         let exponent = unanswered_count.saturating_sub(if follows_refusal { 0 } else { exempt_count });
         let factor = OVERLOAD_BACKOFF_FACTOR.saturating_pow(exponent as u32).clamp(min_factor, MAX_BACKOFF_FACTOR);
         let mut hedge_time = latest_step_time + self.links.transports.get_step_timeout() * factor;
-        if awaited_links().count() >= PRIMARY_GUARD_COUNT && !self.links.transports.is_round_trip_current(self.now) {
+        // The backoff already limits a routine poll to three hellos.
+        if query.priority == Priority::Foreground
+            && awaited_links().count() >= PRIMARY_GUARD_COUNT
+            && !self.links.transports.is_round_trip_current(self.now)
+        {
             hedge_time = hedge_time.max(links().map(|link| link.started_at).min()? + Timers::PRIMARY_GUARD_PERIOD);
         }
         (self.now < hedge_time).then_some(hedge_time)

@@ -108,8 +108,7 @@ impl RequestState {
         }
         let may_be_queued =
             link.confirmed_position < Some(attempt.position) || circuit.id.direction() == Direction::Receive;
-        let max_gap = if may_be_queued { link.get_max_cell_gap() } else { link.get_jitter_allowance() };
-        let idle_time = link.last_progress_at + max_gap + circuit.get_margin();
+        let idle_time = link.last_progress_at + link.get_max_gap(may_be_queued) + circuit.get_margin();
         idle_time.min(attempt.position.sent_at + Timers::MAX_ATTEMPT_DURATION).max(timeout_time)
     }
 
@@ -171,6 +170,11 @@ impl RequestState {
                 self.transmit_time = Some(now + link.get_request_timeout() + circuit.get_relay_timeout());
             }
             circuit.silent_hops.insert(destination_hop, now);
+            if !is_destination_reported
+                && circuit.get_path(attempt.id.path_id).is_some_and(|path| path.last_reply_at.is_none())
+            {
+                circuit.silent_hops.insert(Hop::Middle(attempt.id.path_id.middle), now);
+            }
             return Blame::Destination;
         }
         self.handle_path_failure(attempt_index, AttemptState::PathTimedOut, circuit, now);

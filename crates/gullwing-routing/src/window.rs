@@ -84,12 +84,11 @@ impl Window {
         }
     }
 
-    /// Returns the longest time that the link needs for `length` bytes. The rate excludes the round trip, so on a full
+    /// Returns the longest time that the link needs for one cell. The rate excludes the round trip, so on a full
     /// link it is up to three times the true one, and typically less than twice.
-    pub fn get_transfer_time(&self, length: usize) -> Duration {
+    pub fn get_cell_time(&self) -> Duration {
         let cell_time = self.rate.map_or(0.0, |(rate, _)| MAX_CELL_LENGTH as f64 / rate);
-        let cell_count = length as f64 / MAX_CELL_LENGTH as f64;
-        Duration::from_secs_f64(2.0 * cell_count * cell_time.min(Timers::MAX_CELL_TRANSFER.as_secs_f64()))
+        Duration::from_secs_f64(2.0 * cell_time.min(Timers::MAX_CELL_TRANSFER.as_secs_f64()))
     }
 
     fn get_period(&self) -> Duration {

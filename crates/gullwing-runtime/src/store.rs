@@ -46,6 +46,26 @@ pub enum StoreError {
     Backend(Box<dyn std::error::Error + Send + Sync>),
 }
 
+#[cfg(feature = "sqlite")]
+impl From<rusqlite::Error> for StoreError {
+    fn from(error: rusqlite::Error) -> Self {
+        use rusqlite::{ErrorCode, ffi};
+        let Some(&ffi::Error { code, extended_code }) = error.sqlite_error() else {
+            return Self::Backend(error.into());
+        };
+        match (code, extended_code.get()) {
+            (ErrorCode::DatabaseBusy, _) => Self::Busy,
+            // Even a reader must extend the index of the write-ahead log.
+            (ErrorCode::DiskFull, _)
+            | (_, ffi::SQLITE_IOERR_SHMSIZE | ffi::SQLITE_IOERR_SHMOPEN | ffi::SQLITE_IOERR_WRITE) => Self::Backend(
+                "cannot write client.db: the disk of the data directory is full or failing. Free 1 MB and try again"
+                    .into(),
+            ),
+            _ => Self::Backend(error.into()),
+        }
+    }
+}
+
 /// Whether a transaction modifies the store.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum AccessMode {

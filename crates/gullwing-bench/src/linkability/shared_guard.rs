@@ -37,9 +37,6 @@ pub struct SharedGuardOptions {
     /// The clients' habits.
     #[arg(long, default_value = "polling")]
     pub population: Population,
-    /// Adds disjoint send guards, which are off by default, to the defences.
-    #[arg(long)]
-    pub separate_send_guards: bool,
 }
 
 /// The success of the guards of one direction.
@@ -73,9 +70,7 @@ pub fn measure_shared_guards(options: SharedGuardOptions) -> anyhow::Result<Shar
 
 fn run_experiment(options: &SharedGuardOptions, has_defences: bool) -> anyhow::Result<[Finding; 2]> {
     let mut routing_options = RoutingOptions::default();
-    if has_defences {
-        routing_options.separates_send_guards = options.separate_send_guards;
-    } else {
+    if !has_defences {
         routing_options.mean_cover_interval = None;
     }
     let networks: Vec<_> = (0..options.seed_count)
@@ -133,14 +128,8 @@ mod tests {
     #[test]
     fn a_guard_cannot_tell_cover_from_real_deliveries() {
         for population in [Population::Polling, Population::Following] {
-            let options = SharedGuardOptions {
-                seed_count: 2,
-                relay_count: 24,
-                pair_count: 20,
-                epoch_count: 1,
-                population,
-                separate_send_guards: false,
-            };
+            let options =
+                SharedGuardOptions { seed_count: 2, relay_count: 24, pair_count: 20, epoch_count: 1, population };
             let [_, finding] = run_experiment(&options, true).unwrap();
             assert!(finding.cover_detection_rate.unwrap() < 0.6, "{population:?}: {finding:?}");
         }

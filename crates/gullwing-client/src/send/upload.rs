@@ -1,14 +1,16 @@
 //! The assignment of a sealed message's fragments to storage relays.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::request::{Refusal, Request, Response};
-use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::Destination;
+use tokio::time::{Instant, timeout_at};
 
+use super::candidates::{Candidate, rank_candidates};
 use super::progress::{PROGRESS, Progress, delete_progress};
 use super::{OutgoingMessage, PutError, Saved, SendError, is_accepting_puts};
 use crate::routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router};
@@ -17,17 +19,14 @@ use crate::store::{Store, StoreError};
 /// A preference list with more spare relays than this keeps the last one from hedges. A late put is often stored
 /// nonetheless, and only a relay without a fragment of the envelope can repair it.
 const MIN_HEDGE_COUNT: usize = 2;
+/// For how long after an attempt's last acknowledgement the last spare relay is kept. Puts that are this much slower
+/// than the others have probably failed.
+const RESERVE_DURATION: Duration = Duration::from_millis(1500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct FragmentPosition {
     envelope_index: usize,
     fragment_index: u8,
-}
-
-#[derive(Debug, Clone, Copy)]
-struct Candidate {
-    index: RelayIndex,
-    id: NodeId,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -58,6 +57,8 @@ pub(super) struct Upload<'a> {
     failures: BTreeSet<(usize, RelayIndex)>,
     relays_refusing_token: BTreeSet<RelayIndex>,
     last_error: PutError,
+    has_reserve: bool,
+    reserve_deadline: Option<Instant>,
 }
 
 impl<'a> Upload<'a> {
@@ -70,11 +71,8 @@ impl<'a> Upload<'a> {
         let (epoch, manifest, directory) = (progress.epoch, progress.get_first_manifest(), router.get_directory());
         let key = CircuitKey::Mailbox { epoch, direction: Direction::Send, address: manifest.private.address };
         let exchange = router.open_exchange_in_half(key, message.guard_half);
-        let candidates = exchange
-            .rank_relays(&directory.get_placement(epoch, manifest.public.group).preference_list)
-            .into_iter()
-            .filter_map(|index| Some(Candidate { index, id: directory.get_relay(index)?.node.id }))
-            .collect();
+        let placement = directory.get_placement(epoch, manifest.public.group);
+        let candidates = rank_candidates(&exchange, &directory, &placement.preference_list);
         Self {
             router,
             store,
@@ -82,6 +80,8 @@ impl<'a> Upload<'a> {
             progress,
             coding: directory.parameters().coding,
             exchange,
+            has_reserve: candidates.len() > usize::from(directory.parameters().coding.fragment_count) + MIN_HEDGE_COUNT,
+            reserve_deadline: None,
             candidates,
             puts: BTreeMap::new(),
             failures: BTreeSet::new(),
@@ -92,12 +92,10 @@ impl<'a> Upload<'a> {
 
     /// Returns [`UploadOutcome::TokenReused`] only if `allows_reseal`.
     pub(crate) async fn run(mut self, allows_reseal: bool) -> Result<UploadOutcome, SendError> {
-        for envelope_index in 0..self.progress.envelopes.len() {
-            self.submit_missing_fragments(envelope_index);
-        }
+        self.submit_envelopes();
         while !self.is_saved()
             && !self.is_epoch_closed()
-            && let Some(event) = self.exchange.next_event().await
+            && let Some(event) = self.wait_for_event().await
         {
             self.handle_event(event);
             if allows_reseal
@@ -116,6 +114,21 @@ impl<'a> Upload<'a> {
             fragment_count: self.coding.fragment_count,
             cause: self.last_error.clone(),
         })
+    }
+
+    async fn wait_for_event(&mut self) -> Option<Event> {
+        if let Some(deadline) = self.reserve_deadline.filter(|_| self.has_reserve) {
+            if let Ok(event) = timeout_at(deadline, self.exchange.next_event()).await {
+                return event;
+            }
+            self.has_reserve = false;
+            self.submit_envelopes();
+        }
+        self.exchange.next_event().await
+    }
+
+    fn submit_envelopes(&mut self) {
+        (0..self.progress.envelopes.len()).for_each(|envelope_index| self.submit_missing_fragments(envelope_index));
     }
 
     /// Returns whether a relay and the clock agree that only a new seal can be saved.
@@ -156,6 +169,7 @@ impl<'a> Upload<'a> {
 
     fn handle_acknowledgement(&mut self, request_id: RequestId, position: FragmentPosition, relay: Candidate) {
         self.puts.remove(&request_id);
+        self.reserve_deadline = Some(Instant::now() + RESERVE_DURATION);
         let envelope = &mut self.progress.envelopes[position.envelope_index];
         envelope.record_acknowledgement(position.fragment_index, relay.id);
         if envelope.is_acknowledged(position.fragment_index) {
@@ -205,8 +219,7 @@ impl<'a> Upload<'a> {
         let is_hedge = envelope_puts().any(|put| put.position == position);
         let unused_count =
             self.candidates.iter().filter(|relay| envelope.get_assignment(relay.index).is_none()).count();
-        let has_reserve = self.candidates.len() > usize::from(self.coding.fragment_count) + MIN_HEDGE_COUNT;
-        let allows_unused = unused_count > usize::from(is_hedge && has_reserve);
+        let allows_unused = unused_count > usize::from(is_hedge && self.has_reserve);
         let last_resort = idle_relays.clone().next().filter(|_| !is_hedge);
         idle_relays
             .find(|relay| envelope.get_assignment(relay.index).map_or(allows_unused, |index| index == fragment_index))

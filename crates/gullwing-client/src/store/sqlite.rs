@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use gullwing_protocol::hash::encode_value;
 use gullwing_runtime::files::{WithPath as _, create_file, create_private_directory};
 use parking_lot::{Mutex, MutexGuard};
-use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension as _, ffi};
+use rusqlite::{Connection, OpenFlags, OptionalExtension as _};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use zeroize::Zeroizing;
 
@@ -45,22 +45,6 @@ const SCHEMA: &str = "
         ciphertext BLOB NOT NULL
     ) STRICT;
     CREATE INDEX records_by_table ON records (table_tag);";
-
-impl From<rusqlite::Error> for StoreError {
-    fn from(error: rusqlite::Error) -> Self {
-        let Some(&ffi::Error { code, extended_code }) = error.sqlite_error() else {
-            return Self::Backend(error.into());
-        };
-        match (code, extended_code.get()) {
-            (ErrorCode::DatabaseBusy, _) => Self::Busy,
-            // Even a reader must extend the index of the write-ahead log.
-            (ErrorCode::DiskFull, _) | (_, ffi::SQLITE_IOERR_SHMSIZE | ffi::SQLITE_IOERR_SHMOPEN | ffi::SQLITE_IOERR_WRITE) => {
-                Self::Backend(format!("cannot write {FILE_NAME}: the disk of the data directory is full or failing. Free 1 MB and try again").into())
-            }
-            _ => Self::Backend(error.into()),
-        }
-    }
-}
 
 /// An SQLite database encrypted under a passphrase. Several processes may have it open.
 pub struct SqliteStore {

@@ -1,11 +1,9 @@
 //! The defences against a guard that two correspondents share.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::routing::RoutingOptions;
-use gullwing_client::store::MemoryStore;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::request::FragmentForm;
 use tokio::time::{sleep, timeout};
@@ -68,8 +66,7 @@ async fn list_send_guards(network: &TestNetwork, sender: &User, name: &str, reci
 #[tokio::test(start_paused = true)]
 async fn no_send_guard_carries_both_directions_even_if_it_is_connected() {
     let network = TestNetwork::new();
-    let options = RoutingOptions { separates_send_guards: true, ..RoutingOptions::default() };
-    let create_user = |seed| User::with_options(&network, Arc::new(MemoryStore::default()), seed, options.clone());
+    let create_user = |seed| User::new(&network, seed);
     let bob = create_user(2);
     let mut all_reply_guards = BTreeSet::new();
     for seed in 10..50 {

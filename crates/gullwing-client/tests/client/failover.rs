@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_client::PollMode;
-use gullwing_client::routing::{Backoff, CircuitKey, EventKind, Hedging, RoutingError, RoutingOptions};
+use gullwing_client::routing::{Backoff, CircuitKey, EventKind, RoutingError};
 use gullwing_client::send::{SendError, read_progress};
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::Direction;
@@ -59,19 +59,15 @@ async fn a_report_displaces_at_most_two_of_the_top_three_relays_and_two_of_the_r
 async fn saves_despite_every_combination_of_a_silent_guard_middle_and_storage_relays() {
     let route = find_route().await;
     let hops = [&[route.guard][..], &[route.middle], &route.preference_list[..2]];
-    for (hedging, is_silence_detected) in
-        [Hedging::Timer, Hedging::ImmediateDial, Hedging::ImmediateHandshake, Hedging::ImmediatePut]
-            .into_iter()
-            .flat_map(|hedging| [(hedging, false), (hedging, true)])
-    {
+    for is_silence_detected in [false, true] {
         for mask in 1..8 {
             let network = TestNetwork::new();
             let silent_hops = (0..3).filter(|bit| mask >> bit & 1 == 1);
             network.lock().faults.silent_relays.extend(silent_hops.flat_map(|bit| hops[bit]));
             network.lock().faults.is_silence_detected = is_silence_detected;
-            let device = Device::new(&network, 1).restart_with(RoutingOptions { hedging, ..RoutingOptions::default() });
+            let device = Device::new(&network, 1);
             let duration = device.save_message(0).await;
-            println!("{hedging:?} is_silence_detected={is_silence_detected} mask={mask:03b}: {duration:?}");
+            println!("is_silence_detected={is_silence_detected} mask={mask:03b}: {duration:?}");
             assert!(duration < Duration::from_millis(1700));
         }
     }
@@ -88,11 +84,12 @@ async fn each_silent_substitute_costs_one_hedge_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_last_spare_relay_replaces_only_failed_puts() {
+async fn the_last_spare_relay_is_reserved_only_briefly() {
     let (route, network) = (find_route().await, TestNetwork::new());
     let (_, other_spares) = route.preference_list[5..].split_last().unwrap();
     network.lock().faults.silent_relays.extend(other_spares.iter().chain(&route.preference_list[..1]));
-    assert_eq!(Device::new(&network, 1).save_message(0).await.as_millis(), 21_870);
+    let duration_ms = Device::new(&network, 1).save_message(0).await.as_millis();
+    assert!((2_000..2_600).contains(&duration_ms), "duration_ms={duration_ms}");
 }
 
 #[tokio::test(start_paused = true)]

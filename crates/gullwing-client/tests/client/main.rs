@@ -15,6 +15,7 @@ mod nodes;
 mod overload;
 mod privacy;
 mod receive;
+mod slow_links;
 mod storage;
 mod store;
 mod superseded;

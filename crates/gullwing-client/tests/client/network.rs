@@ -25,6 +25,7 @@ use gullwing_transport::link::{
     DatagramLink, Greeting, Handshake, Link, LinkProtocol, LossMonitor, LossStatus, Network,
 };
 use gullwing_transport::onion::OnionSecret;
+use gullwing_transport::socket::IsolationKey;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -77,6 +78,10 @@ pub struct Faults {
     /// Guards that answer every request with `Overloaded`.
     pub shedding_guards: BTreeSet<RelayIndex>,
     pub is_device_offline: bool,
+    /// Added to [`DEVICE_ROUND_TRIP_TIME`].
+    pub device_delay: Duration,
+    /// The time that the device's link needs for one byte, in each direction.
+    pub byte_duration: Duration,
     pub is_validator_running: bool,
     /// A guard whose directory updates do not verify.
     pub forging_guard: Option<RelayIndex>,
@@ -111,6 +116,9 @@ pub struct NetworkState {
     pub connections: Vec<RelayIndex>,
     pub hellos: Vec<RelayIndex>,
     pub handshake_count: usize,
+    /// The bytes of the cells that devices have sent.
+    pub uplink_length: usize,
+    pub isolation_keys: BTreeSet<IsolationKey>,
     pub open_link_count: usize,
     rng: StdRng,
 }
@@ -160,6 +168,8 @@ impl TestNetwork {
             connections: Vec::new(),
             hellos: Vec::new(),
             handshake_count: 0,
+            uplink_length: 0,
+            isolation_keys: BTreeSet::new(),
             open_link_count: 0,
             rng: StdRng::seed_from_u64(0),
         };
@@ -207,6 +217,17 @@ impl TestNetwork {
         responses
     }
 
+    fn get_round_trip_time(&self) -> Duration {
+        DEVICE_ROUND_TRIP_TIME + self.lock().faults.device_delay
+    }
+
+    async fn transfer_frame(&self, frame: &[u8]) {
+        let duration = self.lock().faults.byte_duration * frame.len() as u32;
+        if !duration.is_zero() {
+            sleep(duration).await;
+        }
+    }
+
     fn serve_link(&self, guard: RelayIndex, peer: NodeId) -> Link {
         let ((request_sender, mut requests), (response_sender, responses)) =
             (mpsc::unbounded::<bytes::Bytes>(), mpsc::unbounded());
@@ -217,11 +238,17 @@ impl TestNetwork {
             response_sender.unbounded_send(Ok(nodes.build_status(guard, faults, self.get_time()).encode())).unwrap();
         }
         tokio::spawn(async move {
+            let downlink = Arc::new(tokio::sync::Mutex::new(()));
             while let Some(frame) = requests.next().await {
+                network.lock().uplink_length += frame.len();
+                network.transfer_frame(&frame).await;
                 for (delay, cell) in network.exchange_cell(guard, Cell::decode(&frame).unwrap()) {
-                    let response_sender = response_sender.clone();
+                    let (network, response_sender, downlink) =
+                        (network.clone(), response_sender.clone(), downlink.clone());
                     tokio::spawn(async move {
-                        sleep(DEVICE_ROUND_TRIP_TIME + delay).await;
+                        sleep(network.get_round_trip_time() + delay).await;
+                        let _downlink_guard = downlink.lock().await;
+                        network.transfer_frame(&cell.encode()).await;
                         let _ = response_sender.unbounded_send(Ok(cell.encode()));
                     });
                 }
@@ -257,7 +284,7 @@ impl TestNetwork {
         if is_dropped(&self.lock().faults) {
             return std::future::pending().await;
         }
-        sleep(DEVICE_ROUND_TRIP_TIME).await;
+        sleep(self.get_round_trip_time()).await;
         if self.lock().faults.stopped_guards.contains(&guard) {
             Err(io::ErrorKind::ConnectionRefused.into())
         } else {
@@ -290,7 +317,18 @@ impl Network for TestNetwork {
             return std::future::pending().await;
         }
         self.wait_for_host(guard).await?;
-        Ok(Box::pin(self.clone().accept_link(peer, DEVICE_ROUND_TRIP_TIME)))
+        Ok(Box::pin(self.clone().accept_link(peer, self.get_round_trip_time())))
+    }
+
+    async fn dial_isolated(
+        &self,
+        peer: NodeId,
+        address: &str,
+        protocol: LinkProtocol,
+        key: IsolationKey,
+    ) -> io::Result<Handshake> {
+        self.lock().isolation_keys.insert(key);
+        self.dial(peer, address, protocol).await
     }
 
     async fn connect_datagrams(&self, peer: &NodeDescriptor, _: Duration) -> io::Result<DatagramLink> {
@@ -315,7 +353,7 @@ impl Network for TestNetwork {
         let last_loss_time =
             (delivery == DatagramDelivery::Retransmitted).then(|| Instant::now() + DEVICE_ROUND_TRIP_TIME);
         loss.set_status(LossStatus { last_loss_time, overdue_time: None });
-        Ok(DatagramLink { link, round_trip_time: DEVICE_ROUND_TRIP_TIME, loss })
+        Ok(DatagramLink { link, round_trip_time: self.get_round_trip_time(), loss })
     }
 
     async fn listen(&self, _: &str, _: LinkProtocol, _: Option<Greeting>) -> io::Result<BoxStream<'static, Link>> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use gullwing_client::PollMode;
 use gullwing_client::routing::{CircuitKey, Overlap};
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
@@ -12,6 +13,7 @@ use tokio::time::sleep;
 
 use crate::device::{Device, find_route};
 use crate::network::{FIRST_EPOCH, HOUR, TestNetwork};
+use crate::user::create_conversation;
 
 fn take_channel_ids(network: &TestNetwork) -> BTreeSet<ChannelId> {
     network.lock().nodes.observations.drain(..).flat_map(|observation| observation.channel_ids).collect()
@@ -101,4 +103,17 @@ async fn a_guard_that_was_only_asked_for_its_status_overlaps() {
         CircuitKey::Mailbox { epoch: FIRST_EPOCH - 2, direction: Direction::Receive, address: MailboxAddress([1; 32]) };
     let guard = network.lock().connections[0];
     assert_eq!(device.router.open_exchange(key).get_overlap(guard), Some(Overlap::Guard));
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_identity_and_guard_sample_has_its_own_proxy_credentials() {
+    let (network, alice, bob) = create_conversation();
+    for _ in 0..2 {
+        alice.save_text("bob", "text").await;
+        for user in [&alice, &bob] {
+            user.run_poll(PollMode::Routine).await;
+            user.suspend();
+        }
+        assert_eq!(network.lock().isolation_keys.len(), 3);
+    }
 }

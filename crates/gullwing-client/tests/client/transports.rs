@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gullwing_client::PollMode;
-use gullwing_client::routing::{Hedging, RoutingOptions};
+use gullwing_client::routing::RoutingOptions;
 use tokio::time::{sleep, timeout};
 
 use crate::device::{Device, find_route};
@@ -76,19 +76,16 @@ async fn fails_over_no_later_than_with_tcp_and_uses_datagrams_again() {
         |faults, guard| faults.guards_refusing_connections.insert(guard),
     ];
     for (index, add_fault) in faults.into_iter().enumerate() {
-        for hedging in [Hedging::Timer, Hedging::ImmediateDial, Hedging::ImmediateHandshake] {
-            let mut durations = Vec::new();
-            for datagrams in [DatagramDelivery::Unsupported, DatagramDelivery::Complete] {
-                let network = create_network(datagrams);
-                add_fault(&mut network.lock().faults, guard);
-                let device =
-                    Device::new(&network, 3).restart_with(RoutingOptions { hedging, ..RoutingOptions::default() });
-                durations.extend(save_messages(&device, 0..1).await);
-                network.lock().faults = Faults { datagrams: DatagramDelivery::Complete, ..Faults::default() };
-                assert_eq!(save_messages(&device, 1..3).await[1], 400, "fault {index}, {hedging:?}");
-            }
-            assert!(durations[1] <= durations[0], "fault {index}, {hedging:?}: {durations:?}");
+        let mut durations = Vec::new();
+        for datagrams in [DatagramDelivery::Unsupported, DatagramDelivery::Complete] {
+            let network = create_network(datagrams);
+            add_fault(&mut network.lock().faults, guard);
+            let device = Device::new(&network, 3);
+            durations.extend(save_messages(&device, 0..1).await);
+            network.lock().faults = Faults { datagrams: DatagramDelivery::Complete, ..Faults::default() };
+            assert_eq!(save_messages(&device, 1..3).await[1], 400, "fault {index}");
         }
+        assert!(durations[1] <= durations[0], "fault {index}: {durations:?}");
     }
 }
 

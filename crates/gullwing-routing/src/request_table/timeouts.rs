@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use gullwing_protocol::directory::Direction;
+use itertools::Itertools as _;
 
 use super::{RequestTable, release_reservation};
 use crate::context::Context;
@@ -66,6 +67,7 @@ impl RequestTable {
         let expired_ids: Vec<_> = self.requests.values().filter(is_expired).map(|request| request.id).collect();
         for request_id in expired_ids {
             self.fail_request(request_id, RoutingError::Timeout, context);
+            context.circuits[self.circuit_id].try_grow_middles(context.device_time);
         }
     }
 
@@ -82,7 +84,8 @@ impl RequestTable {
                 && (!request.is_stalled(circuit) || next_stalled.is_some_and(|other| other.id == request.id))
         });
         self.due_requests.clear();
-        self.due_requests.extend(due_requests.map(|request| request.id));
+        // The retry of a late request follows its substitute, which usually makes it unnecessary.
+        self.due_requests.extend(due_requests.sorted_by_key(|request| request.is_late).map(|request| request.id));
     }
 
     /// Returns whether so few destinations owe a response that the silence of a path may as well be theirs.

@@ -1,0 +1,94 @@
+//! Sends and polls on links with little bandwidth or a long round trip.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gullwing_client::PollMode;
+use tokio::time::{Instant, sleep};
+
+use crate::device::{Device, find_route};
+use crate::network::{DatagramDelivery, TestNetwork};
+use crate::user::create_conversation;
+
+fn limit_link(network: &TestNetwork, bit_rate: u32, delay_ms: u64) {
+    let faults = &mut network.lock().faults;
+    (faults.byte_duration, faults.device_delay) = (Duration::from_secs(8) / bit_rate, Duration::from_millis(delay_ms));
+}
+
+fn take_guard_count(network: &TestNetwork) -> usize {
+    let state = &mut *network.lock();
+    state.connections.drain(..).chain(state.hellos.drain(..)).collect::<BTreeSet<_>>().len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_send_fills_a_slow_link_without_repeating_puts_or_meeting_more_guards() {
+    let network = TestNetwork::new();
+    Device::new(&network, 30).send_bytes(0, 30_000).await.unwrap();
+    let min_length = network.lock().uplink_length;
+    for datagrams in [DatagramDelivery::Unsupported, DatagramDelivery::Complete] {
+        for (bit_rate, delay_ms) in [(32_000, 550), (32_000, 0), (64_000, 0), (256_000, 100)] {
+            let network = TestNetwork::new();
+            network.lock().faults.datagrams = datagrams;
+            limit_link(&network, bit_rate, delay_ms);
+            let (device, started_at) = (Device::new(&network, 30), Instant::now());
+            device.assert_stored(&device.send_bytes(0, 30_000).await.unwrap());
+            let (length, duration) = (network.lock().uplink_length, started_at.elapsed());
+            let transfer_time = Duration::from_secs(8) * min_length as u32 / bit_rate;
+            let case = format!(
+                "bit_rate={bit_rate}, delay_ms={delay_ms}: length={length} of {min_length}, duration={duration:?}"
+            );
+            assert!(length <= min_length * 105 / 100 && duration < transfer_time + Duration::from_secs(4), "{case}");
+            assert_eq!(take_guard_count(&network), 2, "{case}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_message_overtakes_a_long_one() {
+    let network = TestNetwork::new();
+    limit_link(&network, 32_000, 550);
+    let device = Device::new(&network, 60);
+    let save_short_message = async {
+        sleep(Duration::from_secs(10)).await;
+        device.save_message(1).await
+    };
+    let (result, duration) = tokio::join!(device.send_bytes(0, 50_000), save_short_message);
+    device.assert_stored(&result.unwrap());
+    assert!(duration < Duration::from_secs(7), "duration={duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_send_on_a_slow_link_replaces_a_silent_middle_and_a_silent_holder() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    limit_link(&network, 64_000, 100);
+    network.set_silent_relays(&[route.middle, route.preference_list[1]]);
+    let (device, started_at) = (Device::new(&network, 30), Instant::now());
+    device.assert_stored(&device.send_bytes(0, 30_000).await.unwrap());
+    assert!(started_at.elapsed() < Duration::from_secs(27), "duration={:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_client_remembers_a_long_round_trip() {
+    let network = TestNetwork::new();
+    limit_link(&network, 1_000_000, 1100);
+    let device = Device::new(&network, 2);
+    device.save_message(0).await;
+    take_guard_count(&network);
+    device.restart().save_message(1).await;
+    assert_eq!(take_guard_count(&network), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_on_a_slow_link_repeats_no_fetch() {
+    let mut fetch_counts = Vec::new();
+    for (bit_rate, delay_ms) in [(u32::MAX, 0), (32_000, 650)] {
+        let (network, alice, bob) = create_conversation();
+        for index in 0..40 {
+            alice.save_text("bob", &index.to_string()).await;
+        }
+        limit_link(&network, bit_rate, delay_ms);
+        assert_eq!(bob.receive_texts(PollMode::Full).await.len(), 40);
+        fetch_counts.push(network.lock().nodes.storage.fetch_count);
+    }
+    assert!(fetch_counts[1] <= fetch_counts[0], "{fetch_counts:?}");
+}
