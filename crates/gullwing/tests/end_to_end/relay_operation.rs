@@ -40,7 +40,7 @@ fn serves_its_fragments_at_a_new_address() {
     network.restart_nodes(&holders[..1]);
 
     wait_until("the directory lists the address", || get_status(&network, holders[0])["address"] == address);
-    wait_until("the message arrives", || bob.receive_texts() == ["text"]);
+    wait_until("the message arrives", || bob.receive_texts_in_outage() == ["text"]);
     assert_eq!(get_status(&network, holders[0])["storage"]["receipt_count"], 1);
 }
 

@@ -40,9 +40,9 @@ fn reports_four_acknowledgements_as_pending_until_a_fifth_relay_returns() {
     assert_eq!(alice.run_command(&["history"])[0]["status"], "pending");
 
     network.restart_nodes(&dead[..1]);
-    alice.run_command(&["receive"]);
+    alice.receive_texts_in_outage();
     assert!(alice.run_command(&["outbox"]).is_empty());
-    assert_eq!(bob.receive_texts(), ["hello"]);
+    assert_eq!(bob.receive_texts_in_outage(), ["hello"]);
 }
 
 #[test]

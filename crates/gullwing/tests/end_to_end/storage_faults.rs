@@ -89,7 +89,7 @@ fn delivers_after_every_original_holder_has_left_and_erases_their_copies_when_th
         wait_until("the fragment is repaired", || count_distinct_fragments(&network, &holders[..departed_count]) == 5);
     }
     assert!(network.sum_relay_metric("repaired_fragments_total") > 0);
-    assert_eq!(bob.receive_texts(), ["hello"]);
+    assert_eq!(bob.receive_texts_in_outage(), ["hello"]);
     wait_until("the running relays have erased the message", || count_distinct_fragments(&network, &holders) == 0);
 
     assert_eq!(count_distinct_fragments(&network, &[]), 5);
