@@ -40,7 +40,7 @@ fn serves_its_fragments_at_a_new_address() {
     network.restart_nodes(&holders[..1]);
 
     wait_until("the directory lists the address", || get_status(&network, holders[0])["address"] == address);
-    wait_until("the message arrives", || bob.receive_texts_in_outage() == ["text"]);
+    wait_until("the message arrives", || bob.receive_texts() == ["text"]);
     assert_eq!(get_status(&network, holders[0])["storage"]["receipt_count"], 1);
 }
 
@@ -54,7 +54,7 @@ fn keeps_a_message_whose_holders_all_retire() {
     }
     holders.iter().for_each(|&id| network.wait_for_exit(id));
     assert!(network.sum_relay_metric("stored_fragments") >= 5);
-    wait_until("the message arrives", || bob.receive_texts() == ["text"]);
+    wait_until("the message arrives", || bob.receive_texts_in_outage() == ["text"]);
     assert_eq!(parse_records(&run_relay_command(&network, holders[0], "claim"), 0)[0]["pending_credit"], 0);
 }
 
