@@ -10,6 +10,7 @@ use gullwing_client::{
 };
 use gullwing_protocol::time::Timestamp;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::contacts::print_contact_change;
@@ -21,8 +22,8 @@ use super::send::{PENDING_EXIT_CODE, describe_report};
 use crate::process::watch_termination_signals;
 use crate::records::{build_missing_record, build_pending_record};
 
-/// The longest wait during which messages are held back, so that all are printed in order.
-const MAX_SORTING_DELAY: Duration = Duration::from_secs(3);
+/// The longest time for which messages are withheld, so that they are printed in order.
+const MAX_SORTING_DELAY: Duration = Duration::from_secs(8);
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ReceiveArguments {
@@ -82,26 +83,40 @@ impl MessagePrinter {
         }
     }
 
-    /// Returns `None` after a signal. The messages that arrive before a long wait are printed together, oldest first.
+    /// Returns `None` after a signal. Messages are printed in sorted batches, of which a fast link has only one.
     async fn run_poll(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<Option<PollReport>> {
         let client = self.client.clone();
         let mut poll = std::pin::pin!(client.poll(mode, timeout));
-        let mut progress = Some(show_progress("Asking the relays"));
+        let (progress, mut print_time) = (show_progress("Asking the relays"), Instant::now() + MAX_SORTING_DELAY);
+        let (mut events, mut message_count, mut printed_count) = (Vec::new(), 0, 0);
         loop {
             tokio::select! {
                 report = &mut poll => return Ok(Some(report?)),
                 () = self.shutdown.cancelled() => return Ok(None),
-                _ = self.events.recv_many(&mut self.unprinted_events, usize::MAX) => {}
+                () = sleep_until(print_time), if message_count > printed_count => {
+                    progress.suspend(|| {
+                        self.print_events().map(|_| eprintln!("Received {message_count} so far; asking for more."))
+                    })?;
+                    (print_time, printed_count) = (Instant::now() + MAX_SORTING_DELAY, message_count);
+                }
+                _ = self.events.recv_many(&mut events, usize::MAX) => {}
             }
-            let is_short_wait =
-                |event: &mut Event| matches!(event, Event::Waiting(wait) if wait.duration <= MAX_SORTING_DELAY);
-            for event in self.unprinted_events.extract_if(.., is_short_wait) {
-                print_diagnostic(&event);
+            for event in events.drain(..) {
+                match &event {
+                    Event::Waiting(wait) => {
+                        if wait.duration > MAX_SORTING_DELAY / 2 {
+                            progress.suspend(|| self.print_events())?;
+                            printed_count = message_count;
+                        }
+                        progress.suspend(|| print_diagnostic(&event));
+                        continue;
+                    }
+                    Event::Delivered(_) => message_count += 1,
+                    _ => {}
+                }
+                self.unprinted_events.push(event);
             }
-            progress.take_if(|_| self.unprinted_events.iter().any(|event| matches!(event, Event::Waiting(_))));
-            if progress.is_none() {
-                self.print_events()?;
-            }
+            progress.set_message(format!("Asking the relays: {message_count} received"));
         }
     }
 
