@@ -52,6 +52,15 @@ pub struct ReceiptRecord {
     pub receipt: Receipt,
 }
 
+impl ReceiptRecord {
+    /// Checks the receipt's preimage and key against the manifest, but not its signature.
+    pub fn verify_preimage(&self) -> Result<(), VerifyError> {
+        let Receipt { index, preimage, key, .. } = &self.receipt;
+        let expected_hash = self.manifest.receipt_hashes.get(usize::from(*index)).ok_or(VerifyError::Shape)?;
+        check_condition(compute_receipt_hash(preimage, key) == *expected_hash, VerifyError::ReceiptPreimage)
+    }
+}
+
 define_verified_type!(
     /// A receipt that passes an audit of the relay given to [`verify_receipt`], if that relay is eligible.
     VerifiedReceipt, ReceiptRecord
@@ -130,9 +139,8 @@ pub fn prepare_stored_receipt(
     record: ReceiptRecord,
     relay_id: &NodeId,
 ) -> Result<Prepared<VerifiedReceipt>, VerifyError> {
-    let Receipt { index, preimage, key, signature } = record.receipt;
-    let expected_hash = record.manifest.receipt_hashes.get(usize::from(index)).ok_or(VerifyError::Shape)?;
-    check_condition(compute_receipt_hash(&preimage, &key) == *expected_hash, VerifyError::ReceiptPreimage)?;
+    record.verify_preimage()?;
+    let Receipt { index, key, signature, .. } = record.receipt;
     let statement = build_receipt_statement(record.manifest.token.compute_id(), index, *relay_id);
     Ok(Prepared::new(VerifiedReceipt(record), key.0, statement, signature, VerifyError::ReceiptSignature))
 }

@@ -203,4 +203,7 @@ pub enum Refusal {
     /// The voucher's remaining quota is below the requested count.
     #[error("the voucher is exhausted")]
     VoucherExhausted,
+    /// The validators have suspended the token's issuer.
+    #[error("the network has suspended the token's issuer")]
+    IssuerSuspended,
 }

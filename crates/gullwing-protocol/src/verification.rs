@@ -188,7 +188,7 @@ pub struct SignatureBatch<'a> {
 impl<'a> SignatureBatch<'a> {
     /// The most signatures in one equation. Larger equations gain little, and one invalid signature sends
     /// its whole equation to single verification.
-    const MAX_EQUATION_SIZE: usize = 64;
+    const MAX_EQUATION_SIZE: usize = 256;
 
     /// Adds the signatures of `prepared`.
     pub fn add<T>(&mut self, prepared: &'a mut Prepared<T>) {

@@ -5,6 +5,7 @@
 
 mod snapshot;
 mod status;
+mod verification;
 mod worker;
 
 use std::sync::Arc;
@@ -19,6 +20,8 @@ use tokio::sync::watch;
 
 pub use self::snapshot::ClaimSnapshot;
 pub use self::status::{ClaimsStatus, PendingReceipts};
+pub(crate) use self::verification::VerifyingStore;
+pub use self::verification::select_valid_receipts;
 use self::worker::ClaimWorker;
 use crate::store::Store;
 

@@ -156,6 +156,7 @@ impl EventLoop {
         let Self { mut context, mut mailboxes, sources, .. } = self;
         drop(sources);
         let flush = async {
+            mailboxes.flush_writes(&mut context);
             while mailboxes.is_committing() {
                 let result = mailboxes.wait_for_commit().await;
                 mailboxes.finish_commit(&mut context, result);

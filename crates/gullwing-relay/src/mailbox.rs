@@ -1,62 +1,46 @@
 //! The storage relay's end of a circuit: puts, fetches, pushes, deletions and receipts.
 
 mod commit;
-mod delayed_responses;
+mod cover_pushes;
+mod fetches;
 #[cfg(target_arch = "x86_64")]
 mod ifma_verifier;
 mod operation;
+mod put_batch;
 mod subscriptions;
+mod writes;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_protocol::compact::TokenPrefix;
-use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::PlacementGroup;
-use gullwing_protocol::fragment::VerifiedPut;
 use gullwing_protocol::mailbox::VerifiedAuthorization;
 use gullwing_protocol::placement::compute_placement_group;
-use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt};
 use gullwing_protocol::request::{FragmentForm, Refusal, Request, Response};
-use gullwing_protocol::token::TokenId;
-use gullwing_protocol::tombstone::Tombstone;
-use gullwing_protocol::verification::{BatchVerifier, Prepared, SignatureBatch, verify_portably};
+use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::verification::{BatchVerifier, SignatureBatch, verify_portably};
 use gullwing_transport::onion::{DestinationLayer, SequenceNumber};
 use rand::rngs::StdRng;
 use rand::{CryptoRng, SeedableRng as _};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use self::commit::{CommittedResponses, GroupCommit};
-use self::delayed_responses::{DelayedResponse, DelayedResponses};
-use self::operation::{Authorization, Operation, RequestChecker, prepare_acknowledged_receipt};
+use self::commit::{CommittedResponses, GroupCommit, WriteKind};
+use self::cover_pushes::CoverPushes;
+use self::operation::{Authorization, Operation, RequestChecker};
+use self::put_batch::PutBatch;
 use self::subscriptions::Subscriptions;
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
 use crate::replication::CatchUpStatus;
 use crate::request_queue::{Role, SealedRequest};
-use crate::store::{GroupId, PutOutcome, Store, TombstoneSource};
-
-/// The most fragments in a page. It bounds the time for which a flooded mailbox occupies the event loop.
-const MAX_PAGE_LENGTH: usize = 64;
-/// A page takes at most the free part of its link's send queue divided by this. Pages thus shrink under load,
-/// instead of displacing other mailboxes' responses.
-const PAGE_QUEUE_DIVISOR: usize = 48;
+use crate::store::Store;
 
 /// Names a request, for its responses.
 #[derive(Debug, Clone, Copy)]
 struct RequestId {
     channel: ChannelHandle,
     number: SequenceNumber,
-}
-
-/// The writes of a batch that wait for its signature equation.
-#[derive(Default)]
-struct UnverifiedWrites {
-    puts: Vec<(RequestId, Prepared<VerifiedPut>)>,
-    receipts: Vec<(RequestId, Prepared<VerifiedReceipt>)>,
-    /// The receipts of envelopes without a stored fragment. Each can only repeat an earlier one, maybe of this batch.
-    unmatched_receipts: Vec<(RequestId, TokenId)>,
 }
 
 /// Where the fragments of a fetch go, and in which form.
@@ -71,15 +55,17 @@ pub(crate) struct MailboxService {
     store: Arc<dyn Store>,
     catch_up: CatchUpStatus,
     retirement: CancellationToken,
-    /// For manifests and receipts.
+    /// For manifests.
     verifier: BatchVerifier,
     /// Verifiers draw different amounts, and a simulation's other random values must not depend on the processor.
     verifier_rng: StdRng,
-    writes: UnverifiedWrites,
+    put_batch: PutBatch,
+    /// Empty between batches, and kept for its allocation.
+    operations: Vec<(RequestId, Operation)>,
     channels: Channels<DestinationLayer, Option<Box<VerifiedAuthorization>>>,
     subscriptions: Subscriptions,
     commit: GroupCommit,
-    delayed_responses: DelayedResponses,
+    cover_pushes: CoverPushes,
 }
 
 impl MailboxService {
@@ -97,55 +83,40 @@ impl MailboxService {
             retirement,
             verifier,
             verifier_rng: StdRng::from_rng(rng),
-            writes: UnverifiedWrites::default(),
+            put_batch: PutBatch::new(),
+            operations: Vec::new(),
             channels: Channels::new(Role::Storage, rng),
             subscriptions: Subscriptions::new(),
-            delayed_responses: DelayedResponses::default(),
+            cover_pushes: CoverPushes::default(),
         }
     }
 
-    /// Opens `requests`, and applies first the fetches and deletions, then the puts and receipts. Each of the two
-    /// stages verifies its signatures together.
+    /// Opens `requests`, verifies their authorizations together, and applies them. Puts are only queued, so a call to
+    /// [`Self::send_delayed_responses`] must follow.
     pub(crate) fn serve_batch(&mut self, context: &mut RelayContext, requests: &[SealedRequest]) {
-        let mut operations = Vec::with_capacity(requests.len());
-        operations.extend(requests.iter().filter_map(|request| self.open_request(context, request)));
+        if requests.is_empty() {
+            return;
+        }
+        let (mut operations, time) = (std::mem::take(&mut self.operations), context.clock.now());
+        for request in requests {
+            match self.open_request(context, request, time) {
+                Some((id, Ok(operation))) => operations.push((id, operation)),
+                Some((id, Err(refusal))) => self.send_response(context, id, Response::Refused(refusal)),
+                None => {}
+            }
+        }
         let mut batch = SignatureBatch::default();
-        for operation in operations.iter_mut().flat_map(|(_, operation)| operation) {
+        for (_, operation) in &mut operations {
             operation.get_new_authorization().into_iter().for_each(|authorization| batch.add(authorization));
         }
         // Access to a mailbox never depends on another library than the portable one.
         batch.verify(verify_portably, &mut context.rng);
-        for (id, operation) in operations {
-            if let Err(refusal) = operation.and_then(|operation| self.apply_operation(context, id, operation)) {
+        for (id, operation) in operations.drain(..) {
+            if let Err(refusal) = self.apply_operation(context, id, operation) {
                 self.send_response(context, id, Response::Refused(refusal));
             }
         }
-        self.apply_writes(context);
-    }
-
-    fn apply_writes(&mut self, context: &mut RelayContext) {
-        let mut writes = std::mem::take(&mut self.writes);
-        let mut batch = SignatureBatch::default();
-        writes.puts.iter_mut().for_each(|(_, fragment)| batch.add(fragment));
-        writes.receipts.iter_mut().for_each(|(_, receipt)| batch.add(receipt));
-        batch.verify(self.verifier, &mut self.verifier_rng);
-        for (id, fragment) in writes.puts.drain(..) {
-            match fragment.finish().map_err(Refusal::from).and_then(|fragment| self.put_fragment(context, &fragment)) {
-                Ok(()) => self.commit.defer_response(id, Response::Saved),
-                Err(refusal) => self.send_response(context, id, Response::Refused(refusal)),
-            }
-        }
-        for (id, receipt) in writes.receipts.drain(..) {
-            // Even a refusal tells the client that the deletion is durable.
-            let result = self.store_receipt(context, receipt);
-            self.commit.defer_response(id, result.map_or_else(Response::Refused, |()| Response::Saved));
-        }
-        for (id, token_id) in writes.unmatched_receipts.drain(..) {
-            let is_stored = self.store.has_receipt(&token_id);
-            let response = if is_stored { Response::Saved } else { Response::Refused(Refusal::UnknownManifest) };
-            self.commit.defer_response(id, response);
-        }
-        self.writes = writes;
+        self.operations = operations;
     }
 
     /// Returns `None` for a request that cannot be answered because it does not open.
@@ -153,6 +124,7 @@ impl MailboxService {
         &mut self,
         context: &RelayContext,
         request: &SealedRequest,
+        time: Timestamp,
     ) -> Option<(RequestId, Result<Operation, Refusal>)> {
         let middle = context.directory.get_relay(request.peer)?;
         let (handle, number, request) = self.channels.open_request(context, middle.node.id, request)?;
@@ -163,7 +135,7 @@ impl MailboxService {
                 directory: &context.directory,
                 own_entry: context.get_own_entry().ok_or(Refusal::NotCandidate)?,
                 middle_class: middle.class,
-                time: context.clock.now(),
+                time,
                 binding: channel.binding(),
                 cached_authorization: channel.state.as_deref(),
             };
@@ -188,22 +160,13 @@ impl MailboxService {
         operation: Operation,
     ) -> Result<(), Refusal> {
         match operation {
-            Operation::Put(fragment) => self.writes.puts.push((id, fragment)),
+            Operation::Put(fragment) => self.put_batch.puts.push((id, fragment)),
             Operation::Fetch { authorization, start, limit, lease_s, cover, form } => {
                 let mailbox = self.finish_authorization(id, authorization)?;
                 let route = FragmentRoute { request: id, form };
                 self.send_page(context, route, &mailbox, start, limit, cover)?;
                 if lease_s > 0 {
-                    let (mailbox, duration) = ((mailbox.epoch, mailbox.address), Duration::from_secs(lease_s.into()));
-                    let channel = self.channels.get_mut(id.channel).ok_or(Refusal::Overloaded)?;
-                    let middle = context.directory.find_relay(channel.previous_hop()).ok_or(Refusal::NotCandidate)?;
-                    self.subscriptions.add_lease(middle.index, mailbox, route, duration, context.now);
-                    for (delay, envelope_index) in cover.list_pushes() {
-                        if self.delayed_responses.allows_push(id.channel, self.channels.is_protected(id.channel)) {
-                            let push = DelayedResponse::Push { mailbox, envelope_index };
-                            self.delayed_responses.insert(context.now + delay, id, push);
-                        }
-                    }
+                    self.add_lease(context, route, &mailbox, Duration::from_secs(lease_s.into()), cover)?;
                 }
             }
             Operation::Acknowledge { authorization, tombstone, receipt } => {
@@ -212,18 +175,12 @@ impl MailboxService {
             }
             Operation::AcknowledgeCover(authorization) => {
                 self.finish_authorization(id, authorization)?;
-                if self.commit.is_idle() {
-                    // A commit without a write would end at once, which the guard could measure.
-                    self.delayed_responses.insert(
-                        context.now + self.commit.last_duration(),
-                        id,
-                        DelayedResponse::Saved,
-                    );
-                } else {
-                    self.commit.defer_response(id, Response::Saved);
-                }
+                self.commit.defer_response(id, Response::Saved, WriteKind::Cover, context.now);
             }
-            Operation::SubmitReceipt(receipt) => self.writes.receipts.push((id, receipt)),
+            Operation::SubmitReceipt(receipt) => {
+                self.store_receipt(context, &receipt.finish()?.into_inner())?;
+                self.commit.defer_response(id, Response::Saved, WriteKind::Acknowledgement, context.now);
+            }
         }
         Ok(())
     }
@@ -245,94 +202,6 @@ impl MailboxService {
         }
     }
 
-    fn put_fragment(&mut self, context: &mut RelayContext, fragment: &VerifiedPut) -> Result<(), Refusal> {
-        let outcome = self.store.put_fragment(fragment).map_err(|error| error.to_refusal())?;
-        context.metrics.puts.inc();
-        if matches!(outcome, PutOutcome::Stored) {
-            let mailbox = (fragment.manifest.public.epoch, fragment.manifest.private.address);
-            for FragmentRoute { request, form } in self.subscriptions.get_subscribers(mailbox, context.now) {
-                let push = Response::Push(form.convert_fragment(fragment, context.directory.parameters().coding));
-                self.channels.send_response(context, request.channel, &(request.number, push));
-                context.metrics.served_fragments.inc();
-            }
-        }
-        Ok(())
-    }
-
-    fn send_page(
-        &mut self,
-        context: &mut RelayContext,
-        FragmentRoute { request: id, form }: FragmentRoute,
-        mailbox: &VerifiedAuthorization,
-        start: TokenPrefix,
-        limit: u16,
-        cover: CoverRequest,
-    ) -> Result<(), Refusal> {
-        let group = GroupId { epoch: mailbox.epoch, group: compute_group(context, mailbox) };
-        if !self.catch_up.is_caught_up(group.epoch, group.group) {
-            return Err(Refusal::CatchingUp);
-        }
-        let middle = self.channels.get_mut(id.channel).ok_or(Refusal::Overloaded)?.previous_hop();
-        let max_length = (context.links.get_queue_capacity(middle) / PAGE_QUEUE_DIVISOR).clamp(1, MAX_PAGE_LENGTH);
-        let page = self.store.read_page(
-            mailbox.epoch,
-            &mailbox.address,
-            &start.to_lower_bound(),
-            max_length.min(limit.into()),
-        );
-        let page = page.map_err(|error| error.to_refusal())?;
-        let fragment_count = page.fragments.len() as u16;
-        context.metrics.fetches.inc();
-        context.metrics.served_fragments.inc_by(fragment_count.into());
-        let coding = context.directory.parameters().coding;
-        for fragment in &page.fragments {
-            self.send_response(context, id, Response::Fragment(form.convert_fragment(fragment, coding)));
-        }
-        let padding = cover.list_page_padding(fragment_count.into());
-        let fragment_count = fragment_count + padding.len() as u16;
-        padding.for_each(|index| self.send_response(context, id, Response::Fragment(form.build_cover(index, coding))));
-        let next_start = page.next_start.map(TokenPrefix::from);
-        let hint_age_s = self.catch_up.hints().get_age_s(group, &mailbox.address, context.now);
-        let summary = Response::FetchEnd { fragment_count, next_start, is_final: page.is_final, hint_age_s };
-        self.send_response(context, id, summary);
-        Ok(())
-    }
-
-    /// Erases an envelope, whether or not its `receipt` is valid.
-    fn delete_envelope(
-        &mut self,
-        context: &RelayContext,
-        id: RequestId,
-        mailbox: &VerifiedAuthorization,
-        tombstone: &Tombstone,
-        receipt: Option<Box<Receipt>>,
-    ) -> Result<(), Refusal> {
-        let (group, source) = (compute_group(context, mailbox), TombstoneSource::Owner(mailbox.address));
-        let manifest =
-            self.store.add_tombstone(mailbox.epoch, group, tombstone, source).map_err(|error| error.to_refusal())?;
-        context.metrics.deletions.inc();
-        match (receipt, manifest) {
-            (Some(receipt), Some(manifest)) => {
-                match prepare_acknowledged_receipt(context, ReceiptRecord { manifest, receipt: *receipt }) {
-                    Ok(receipt) => self.writes.receipts.push((id, receipt)),
-                    Err(refusal) => self.commit.defer_response(id, Response::Refused(refusal)),
-                }
-            }
-            (Some(_), None) => {
-                self.writes.unmatched_receipts.push((id, tombstone.target.token_prefix().to_lower_bound()))
-            }
-            (None, _) => self.commit.defer_response(id, Response::Saved),
-        }
-        Ok(())
-    }
-
-    fn store_receipt(&self, context: &RelayContext, receipt: Prepared<VerifiedReceipt>) -> Result<(), Refusal> {
-        let receipt = receipt.finish()?;
-        let is_new = self.store.add_receipt(&receipt).map_err(|error| error.to_refusal())?;
-        context.metrics.accepted_receipts.inc_by(is_new.into());
-        Ok(())
-    }
-
     fn send_response(&mut self, context: &mut RelayContext, id: RequestId, response: Response) {
         if let Response::Refused(refusal) = response {
             context.metrics.count_refusal(refusal);
@@ -342,30 +211,35 @@ impl MailboxService {
 
     /// Returns when [`Self::send_delayed_responses`] must next be called.
     pub(crate) fn get_response_deadline(&self) -> Option<Instant> {
-        self.delayed_responses.get_deadline()
+        [self.put_batch.get_deadline(), self.commit.get_deadline(), self.cover_pushes.get_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
+    /// Applies the puts, schedules the commit and sends the cover pushes that are due.
     pub(crate) fn send_delayed_responses(&mut self, context: &mut RelayContext) {
-        while let Some((id, response)) = self.delayed_responses.pop_due_response(context.now) {
-            match response {
-                DelayedResponse::Saved => self.send_response(context, id, Response::Saved),
-                DelayedResponse::Push { mailbox, envelope_index } => {
-                    let is_own_route = |route: &FragmentRoute| route.request.channel == id.channel;
-                    let route = self.subscriptions.get_subscribers(mailbox, context.now).find(is_own_route);
-                    let Some(FragmentRoute { request, form }) = route else { continue };
-                    let fragment = form.build_cover(envelope_index, context.directory.parameters().coding);
-                    self.send_response(context, request, Response::Push(fragment));
-                }
-            }
+        if self.put_batch.start_batch_if_due(context.now) {
+            self.apply_puts(context);
         }
+        if self.commit.get_deadline().is_some_and(|deadline| deadline <= context.now) {
+            self.commit.schedule_commit();
+        }
+        self.send_due_cover_pushes(context);
     }
 
-    /// Returns whether a response waits for a commit.
+    /// Applies every waiting put and schedules every waiting response's commit, before the relay stops.
+    pub(crate) fn flush_writes(&mut self, context: &mut RelayContext) {
+        self.apply_puts(context);
+        self.commit.schedule_commit();
+    }
+
+    /// Returns whether a commit is running or scheduled.
     pub(crate) fn is_committing(&self) -> bool {
-        !self.commit.is_idle()
+        self.commit.is_committing()
     }
 
-    /// Makes the applied writes durable, and never completes while there are none. Cancel safe.
+    /// Makes the applied writes durable, and never completes unless [`Self::is_committing`]. Cancel safe.
     pub(crate) async fn wait_for_commit(&mut self) -> CommittedResponses {
         self.commit.wait_for_commit().await
     }

@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::AdmissionControl;
-use crate::claims::{ClaimsContext, ClaimsStatus, finish_claims, run_claims};
+use crate::claims::{ClaimsContext, ClaimsStatus, VerifyingStore, finish_claims, run_claims};
 use crate::config::RelayConfig;
 use crate::context::RelayContext;
 use crate::corrected_clock::CorrectedClock;
@@ -133,6 +133,12 @@ impl Node {
         let directory = load_directory(&inputs.genesis, &*inputs.disk)?;
         let limits = StoreLimits { capacity_bytes: inputs.config.disk_limit.as_u64() };
         let store = SlotStore::open(Arc::clone(&inputs.disk), &inputs.genesis.parameters, limits).await?;
+        let store = VerifyingStore {
+            store: Arc::new(store),
+            relay: NodeId(inputs.identity.public_key()),
+            verifier: select_verifier(inputs.config.ifma_signature_verification),
+            rng: StdRng::from_rng(&mut inputs.rng).into(),
+        };
         let wrap_store = std::mem::replace(&mut inputs.wrap_store, Box::new(|store| store));
         let directory = watch::Sender::new(directory);
         let ledger = LedgerClient::new(Arc::clone(&inputs.genesis), Arc::clone(&inputs.network), &mut inputs.rng);

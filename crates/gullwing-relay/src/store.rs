@@ -7,6 +7,7 @@ mod deletion;
 pub(crate) mod format;
 mod fragment_index;
 mod fragment_keys;
+mod free_slots;
 mod inspection;
 mod inventory;
 mod metadata;
@@ -201,7 +202,7 @@ pub trait Store: Send + Sync + 'static {
         source: TombstoneSource,
     ) -> Result<Option<PublicManifest>, StoreError>;
 
-    /// Stores a receipt that the caller has verified. Returns `false` if its token already has one. Fails unless the
+    /// Stores a receipt whose preimage the caller has verified. Returns `false` if its token already has one. Fails unless the
     /// store has, or has deleted, a fragment of its envelope.
     fn add_receipt(&self, record: &ReceiptRecord) -> Result<bool, StoreError>;
 

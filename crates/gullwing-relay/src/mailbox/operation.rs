@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
-use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayEntry};
+use gullwing_protocol::directory::{Direction, DirectoryView, ListedIssuerKey, OperatorClass, RelayEntry};
 use gullwing_protocol::fragment::{Fragment, PublicManifest, VerifiedPut, prepare_put};
 use gullwing_protocol::mailbox::{VerifiedAuthorization, prepare_authorization};
 use gullwing_protocol::placement::Placement;
-use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepare_receipt, prepare_stored_receipt};
+use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepare_receipt};
 use gullwing_protocol::request::{ChannelBinding, FragmentForm, MailboxAuthorization, Refusal, Request};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::TokenVerifier;
@@ -127,8 +127,11 @@ impl RequestChecker<'_> {
         if !get_placement(self.directory, manifest)?.put_candidates.contains(&self.own_entry.index) {
             return Err(Refusal::NotCandidate);
         }
-        let verifier = get_token_verifier(self.directory, manifest)?;
-        Ok(prepare_put(fragment, verifier, parameters)?)
+        let key = get_issuer_key(self.directory, manifest)?;
+        if key.is_suspended {
+            return Err(Refusal::IssuerSuspended);
+        }
+        Ok(prepare_put(fragment, &key.verifier, parameters)?)
     }
 
     fn prepare_authorization(&self, authorization: &MailboxAuthorization) -> Result<Authorization, Refusal> {
@@ -140,11 +143,8 @@ impl RequestChecker<'_> {
     }
 }
 
-fn get_token_verifier<'a>(
-    directory: &'a DirectoryView,
-    manifest: &PublicManifest,
-) -> Result<&'a TokenVerifier, Refusal> {
-    Ok(&directory.get_issuer_key(&manifest.token.issuer_key_id).ok_or(Refusal::UnknownIssuerKey)?.verifier)
+fn get_issuer_key<'a>(directory: &'a DirectoryView, manifest: &PublicManifest) -> Result<&'a ListedIssuerKey, Refusal> {
+    directory.get_issuer_key(&manifest.token.issuer_key_id).ok_or(Refusal::UnknownIssuerKey)
 }
 
 fn get_placement(directory: &DirectoryView, manifest: &PublicManifest) -> Result<Arc<Placement>, Refusal> {
@@ -163,15 +163,13 @@ fn check_eligibility<'a>(
     if !get_placement(directory, manifest)?.members.contains(&relay.index) {
         return Err(Refusal::NotCandidate);
     }
-    get_token_verifier(directory, manifest)
+    Ok(&get_issuer_key(directory, manifest)?.verifier)
 }
 
-/// Prepares the receipt of an acknowledgement. The record's manifest must be that of the fragment that it erased.
-pub(super) fn prepare_acknowledged_receipt(
-    context: &RelayContext,
-    record: ReceiptRecord,
-) -> Result<Prepared<VerifiedReceipt>, Refusal> {
+/// Checks all but the signature of an acknowledgement's receipt, whose manifest is that of the fragment that it erased.
+/// Only the mailbox's owner can send one, and an invalid signature has the same effect as a withheld receipt.
+pub(super) fn check_acknowledged_receipt(context: &RelayContext, record: &ReceiptRecord) -> Result<(), Refusal> {
     let own_entry = context.get_own_entry().ok_or(Refusal::NotCandidate)?;
     check_eligibility(&context.directory, own_entry, &record.manifest)?;
-    Ok(prepare_stored_receipt(record, &own_entry.node.id)?)
+    Ok(record.verify_preimage()?)
 }

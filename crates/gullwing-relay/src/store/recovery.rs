@@ -78,7 +78,7 @@ pub(super) async fn recover_state(
     let (file, slot_count) = open_slot_file(disk).await?;
     let mut state = State {
         parameters: parameters.clone(),
-        slots: SlotFile::new(file.clone(), slot_count),
+        slots: SlotFile::new(file.clone(), slot_count, limits.capacity_bytes),
         fragments: FragmentIndex::new(parameters.coding.fragment_count, slot_count),
         tombstones: BTreeMap::new(),
         receipts: BTreeMap::new(),

@@ -13,6 +13,7 @@ use gullwing_protocol::request::MAX_PAYLOAD_LENGTH;
 
 use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record, encode_record, verify_record};
 use super::fragment_keys::FragmentKeys;
+use super::free_slots::FreeSlots;
 use super::metadata::Metadata;
 use super::tombstone_table::TombstoneRecord;
 use super::{Grant, MAX_GRANT_COUNT, StoreError};
@@ -28,6 +29,8 @@ const RESERVED_SLOT_COUNT: usize = 16;
 /// The bounds of one extension of the file, in slots. The upper one bounds the delay that it adds to a commit.
 const MIN_GROWTH: u32 = 64;
 const MAX_GROWTH: u32 = 1024;
+/// The most committed slots that stay in memory, 2.7 MB.
+const RECENT_SLOT_COUNT: usize = 2048;
 /// The first byte of an encoded [`SlotRecord::Fragment`].
 const FRAGMENT_TAG: u8 = 0;
 
@@ -107,31 +110,45 @@ type SlotWrites = BTreeMap<u32, Option<Box<Slot>>>;
 pub(super) struct SlotFile {
     file: RecordFile,
     slot_count: u32,
-    /// Allocated lowest first, which keeps a batch's writes close together and lets the file shrink.
-    free_slots: BTreeSet<u32>,
+    /// The length up to which the file grows only to keep writes contiguous: half of the capacity.
+    max_sparse_slot_count: u64,
+    free_slots: FreeSlots,
     /// The free slots that still hold a journal record of the last checkpoint.
     stale_slots: BTreeSet<u32>,
     /// The writes since the last commit started.
     pending_writes: SlotWrites,
     /// The writes of a commit that is in progress, or that failed or was cancelled.
     unsynced_writes: SlotWrites,
+    /// Slots that were committed since the last checkpoint, by slot number modulo the length. A fragment is often
+    /// fetched and acknowledged within that time, and the checkpoint reads the journal records.
+    recent_slots: Vec<Option<(u32, Box<Slot>)>>,
 }
 
 impl SlotFile {
-    pub(crate) fn new(file: RecordFile, slot_count: u32) -> Self {
+    pub(crate) fn new(file: RecordFile, slot_count: u32, capacity_bytes: u64) -> Self {
         Self {
             file,
             slot_count,
-            free_slots: BTreeSet::new(),
+            max_sparse_slot_count: capacity_bytes / 2 / SLOT_LENGTH as u64,
+            free_slots: FreeSlots::default(),
             stale_slots: BTreeSet::new(),
             pending_writes: SlotWrites::new(),
             unsynced_writes: SlotWrites::new(),
+            recent_slots: vec![None; RECENT_SLOT_COUNT],
         }
     }
 
-    pub(crate) fn read_slot(&self, number: u32) -> io::Result<Slot> {
+    fn find_slot_in_memory(&self, number: u32) -> Option<&Slot> {
         if let Some(write) = self.pending_writes.get(&number).or_else(|| self.unsynced_writes.get(&number)) {
-            return Ok(write.as_deref().cloned().unwrap_or_else(Slot::new_empty));
+            return Some(write.as_deref().unwrap_or(&Slot([0; SLOT_LENGTH])));
+        }
+        let (recent_number, slot) = self.recent_slots[number as usize % RECENT_SLOT_COUNT].as_ref()?;
+        (*recent_number == number).then_some(slot)
+    }
+
+    pub(crate) fn read_slot(&self, number: u32) -> io::Result<Slot> {
+        if let Some(slot) = self.find_slot_in_memory(number) {
+            return Ok(slot.clone());
         }
         let mut slot = Slot::new_empty();
         self.file.read_records(slot.0.as_mut_slice(), number.into())?;
@@ -144,8 +161,7 @@ impl SlotFile {
         numbers: &[u32],
         mut visit_record: impl FnMut(Option<SlotRecord>),
     ) -> io::Result<()> {
-        let is_in_file =
-            |number| !self.pending_writes.contains_key(&number) && !self.unsynced_writes.contains_key(&number);
+        let is_in_file = |number| self.find_slot_in_memory(number).is_none();
         let mut numbers = numbers.to_vec();
         numbers.sort_unstable();
         for run in numbers.chunk_by(|&left, &right| left + 1 == right && is_in_file(left) && is_in_file(right)) {
@@ -176,14 +192,15 @@ impl SlotFile {
     /// Makes a zero-filled slot available for allocation, unless it is a metadata slot.
     pub(crate) fn release_slot(&mut self, number: u32) {
         if number >= METADATA_SLOT_COUNT {
-            self.free_slots.insert(number);
+            self.free_slots.set_free(number, true);
         }
     }
 
     /// Releases checkpointed journal slots without a write, since a busy relay soon reuses them. Their records hold
     /// nothing that the logs do not, and can be applied twice. Those of the previous call that remain are erased.
     pub(crate) fn replace_stale_slots(&mut self, numbers: BTreeSet<u32>) {
-        self.free_slots.extend(&numbers);
+        numbers.iter().for_each(|&number| self.release_slot(number));
+        self.recent_slots.fill(None);
         let unused_slots = std::mem::replace(&mut self.stale_slots, numbers);
         self.pending_writes.extend(unused_slots.into_iter().map(|number| (number, None)));
     }
@@ -191,13 +208,19 @@ impl SlotFile {
     pub(crate) fn allocate_slot(&mut self) -> io::Result<u32> {
         if self.free_slots.len() <= RESERVED_SLOT_COUNT {
             self.grow_file()?;
+        } else if self.free_slots.find_contiguous_slot().is_none()
+            && self.free_slots.len() < self.slot_count as usize / 2
+            && u64::from(self.slot_count) < self.max_sparse_slot_count
+            && self.grow_file().is_err()
+        {
+            self.max_sparse_slot_count = self.slot_count.into();
         }
-        Ok(self.free_slots.pop_first().expect("growth adds free slots"))
+        Ok(self.free_slots.allocate_slot().expect("growth adds free slots"))
     }
 
     /// Like [`Self::allocate_slot`], but takes a reserved slot if the file cannot grow.
     pub(crate) fn allocate_reserved_slot(&mut self) -> io::Result<u32> {
-        self.allocate_slot().or_else(|error| self.free_slots.pop_first().ok_or(error))
+        self.allocate_slot().or_else(|error| self.free_slots.allocate_slot().ok_or(error))
     }
 
     /// Extends the file by writing zeros: a sparse extension would defer a full disk's error to a commit.
@@ -208,7 +231,7 @@ impl SlotFile {
             self.file.truncate(self.slot_count.into())?;
             return Err(error);
         }
-        self.free_slots.extend(self.slot_count..slot_count);
+        (self.slot_count..slot_count).for_each(|number| self.release_slot(number));
         self.slot_count = slot_count;
         Ok(())
     }
@@ -216,13 +239,12 @@ impl SlotFile {
     /// Returns to the file system the end of a long run of durably erased slots.
     pub(crate) fn shrink_file(&mut self) -> io::Result<()> {
         let last_written = self.pending_writes.keys().next_back().max(self.unsynced_writes.keys().next_back());
-        let trailing_slots = self.free_slots.iter().rev().zip((0..self.slot_count).rev());
-        let free_count =
-            trailing_slots.take_while(|(free, number)| *free == number && Some(number) > last_written).count() as u32;
+        let is_unused = |number: &u32| self.free_slots.contains(*number) && Some(number) > last_written;
+        let free_count = (0..self.slot_count).rev().take_while(is_unused).count() as u32;
         if free_count > 4 * MAX_GROWTH {
             let slot_count = self.slot_count - free_count + MAX_GROWTH;
             self.file.truncate(slot_count.into())?;
-            self.free_slots.split_off(&slot_count);
+            (slot_count..self.slot_count).for_each(|number| self.free_slots.set_free(number, false));
             self.slot_count = slot_count;
         }
         Ok(())
@@ -247,6 +269,8 @@ impl SlotFile {
 
     /// Records that the file was synchronized after [`Self::start_commit`].
     pub(crate) fn finish_commit(&mut self) {
-        self.unsynced_writes.clear();
+        for (number, write) in std::mem::take(&mut self.unsynced_writes) {
+            self.recent_slots[number as usize % RECENT_SLOT_COUNT] = write.map(|slot| (number, slot));
+        }
     }
 }

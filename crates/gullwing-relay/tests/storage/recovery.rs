@@ -93,9 +93,11 @@ async fn refuses_a_newer_format_and_changes_nothing() {
 #[tokio::test]
 async fn erases_only_the_damaged_fragment_when_reading_and_when_opening() {
     let envelopes = seal_envelopes(1, 5);
-    let (disk, store) = create_store(&envelopes).await;
-    let file = disk.open_file("fragments.slots").unwrap();
-    file.write_all_at(&[0xff; 8], 64 + 2 * 1344 + 100).unwrap();
+    let (disk, _) = create_store(&envelopes).await;
+    let (store, file) = (open_store(&disk).await, disk.open_file("fragments.slots").unwrap());
+    let one_time_key = envelopes[0].token.token().one_time_key;
+    let offset = disk.read_files()["fragments.slots"].windows(32).position(|bytes| bytes == one_time_key).unwrap();
+    file.write_all_at(&[0xff; 8], offset as u64).unwrap();
     file.write_all_at(&[0xff; 8], 8).unwrap();
     let other_disk = disk.copy_disk();
     for (store, disk) in [(open_store(&other_disk).await, other_disk), (store, disk)] {

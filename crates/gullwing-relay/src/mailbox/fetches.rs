@@ -1,0 +1,90 @@
+//! Pages, leases and cover pushes.
+
+use std::time::Duration;
+
+use gullwing_protocol::compact::TokenPrefix;
+use gullwing_protocol::cover::CoverRequest;
+use gullwing_protocol::mailbox::VerifiedAuthorization;
+use gullwing_protocol::request::{Refusal, Response};
+
+use super::cover_pushes::CoverPush;
+use super::{FragmentRoute, MailboxService, compute_group};
+use crate::context::RelayContext;
+use crate::store::GroupId;
+
+/// The most fragments in a page. It bounds the time for which a flooded mailbox occupies the event loop.
+const MAX_PAGE_LENGTH: usize = 64;
+/// A page takes at most the free part of its link's send queue divided by this. Pages thus shrink under load,
+/// instead of displacing other mailboxes' responses.
+const PAGE_QUEUE_DIVISOR: usize = 48;
+
+impl MailboxService {
+    pub(super) fn send_page(
+        &mut self,
+        context: &mut RelayContext,
+        FragmentRoute { request: id, form }: FragmentRoute,
+        mailbox: &VerifiedAuthorization,
+        start: TokenPrefix,
+        limit: u16,
+        cover: CoverRequest,
+    ) -> Result<(), Refusal> {
+        let group = GroupId { epoch: mailbox.epoch, group: compute_group(context, mailbox) };
+        if !self.catch_up.is_caught_up(group.epoch, group.group) {
+            return Err(Refusal::CatchingUp);
+        }
+        let middle = self.channels.get_mut(id.channel).ok_or(Refusal::Overloaded)?.previous_hop();
+        let max_length = (context.links.get_queue_capacity(middle) / PAGE_QUEUE_DIVISOR).clamp(1, MAX_PAGE_LENGTH);
+        let page = self.store.read_page(
+            mailbox.epoch,
+            &mailbox.address,
+            &start.to_lower_bound(),
+            max_length.min(limit.into()),
+        );
+        let page = page.map_err(|error| error.to_refusal())?;
+        let fragment_count = page.fragments.len() as u16;
+        context.metrics.fetches.inc();
+        context.metrics.served_fragments.inc_by(fragment_count.into());
+        let coding = context.directory.parameters().coding;
+        for fragment in &page.fragments {
+            self.send_response(context, id, Response::Fragment(form.convert_fragment(fragment, coding)));
+        }
+        let padding = cover.list_page_padding(fragment_count.into());
+        let fragment_count = fragment_count + padding.len() as u16;
+        padding.for_each(|index| self.send_response(context, id, Response::Fragment(form.build_cover(index, coding))));
+        let next_start = page.next_start.map(TokenPrefix::from);
+        let hint_age_s = self.catch_up.hints().get_age_s(group, &mailbox.address, context.now);
+        let summary = Response::FetchEnd { fragment_count, next_start, is_final: page.is_final, hint_age_s };
+        self.send_response(context, id, summary);
+        Ok(())
+    }
+
+    /// Starts or renews a subscription, and schedules the pushes of `cover`.
+    pub(super) fn add_lease(
+        &mut self,
+        context: &RelayContext,
+        route: FragmentRoute,
+        mailbox: &VerifiedAuthorization,
+        duration: Duration,
+        cover: CoverRequest,
+    ) -> Result<(), Refusal> {
+        let (mailbox, channel) = ((mailbox.epoch, mailbox.address), route.request.channel);
+        let middle = self.channels.get_mut(channel).ok_or(Refusal::Overloaded)?.previous_hop();
+        let middle = context.directory.find_relay(middle).ok_or(Refusal::NotCandidate)?;
+        self.subscriptions.add_lease(middle.index, mailbox, route, duration, context.now);
+        for (delay, envelope_index) in cover.list_pushes() {
+            let push = CoverPush { channel, mailbox, envelope_index };
+            self.cover_pushes.add_push(context.now + delay, push, self.channels.is_protected(channel));
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_due_cover_pushes(&mut self, context: &mut RelayContext) {
+        while let Some(CoverPush { channel, mailbox, envelope_index }) = self.cover_pushes.pop_due_push(context.now) {
+            let is_own_route = |route: &FragmentRoute| route.request.channel == channel;
+            let route = self.subscriptions.get_subscribers(mailbox, context.now).find(is_own_route);
+            let Some(FragmentRoute { request, form }) = route else { continue };
+            let fragment = form.build_cover(envelope_index, context.directory.parameters().coding);
+            self.send_response(context, request, Response::Push(fragment));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Puts, deletions and receipts, whose responses wait for a commit.
+
+use gullwing_protocol::fragment::VerifiedPut;
+use gullwing_protocol::mailbox::VerifiedAuthorization;
+use gullwing_protocol::receipt::{Receipt, ReceiptRecord};
+use gullwing_protocol::request::{Refusal, Response};
+use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::verification::SignatureBatch;
+
+use super::commit::WriteKind;
+use super::operation::check_acknowledged_receipt;
+use super::{FragmentRoute, MailboxService, RequestId, compute_group};
+use crate::context::RelayContext;
+use crate::store::{PutOutcome, TombstoneSource};
+
+impl MailboxService {
+    /// Verifies the signatures of the waiting puts together, and stores the valid ones.
+    pub(super) fn apply_puts(&mut self, context: &mut RelayContext) {
+        let mut puts = std::mem::take(&mut self.put_batch.puts);
+        let mut batch = SignatureBatch::default();
+        puts.iter_mut().for_each(|(_, fragment)| batch.add(fragment));
+        batch.verify(self.verifier, &mut self.verifier_rng);
+        for (id, fragment) in puts.drain(..) {
+            match fragment.finish().map_err(Refusal::from).and_then(|fragment| self.put_fragment(context, &fragment)) {
+                Ok(()) => self.commit.defer_response(id, Response::Saved, WriteKind::Put, context.now),
+                Err(refusal) => self.send_response(context, id, Response::Refused(refusal)),
+            }
+        }
+        self.put_batch.puts = puts;
+    }
+
+    fn put_fragment(&mut self, context: &mut RelayContext, fragment: &VerifiedPut) -> Result<(), Refusal> {
+        let outcome = self.store.put_fragment(fragment).map_err(|error| error.to_refusal())?;
+        context.metrics.puts.inc();
+        if matches!(outcome, PutOutcome::Stored) {
+            let mailbox = (fragment.manifest.public.epoch, fragment.manifest.private.address);
+            for FragmentRoute { request, form } in self.subscriptions.get_subscribers(mailbox, context.now) {
+                let push = Response::Push(form.convert_fragment(fragment, context.directory.parameters().coding));
+                self.channels.send_response(context, request.channel, &(request.number, push));
+                context.metrics.served_fragments.inc();
+            }
+        }
+        Ok(())
+    }
+
+    /// Erases an envelope, whether or not its `receipt` is valid.
+    pub(super) fn delete_envelope(
+        &mut self,
+        context: &RelayContext,
+        id: RequestId,
+        mailbox: &VerifiedAuthorization,
+        tombstone: &Tombstone,
+        receipt: Option<Box<Receipt>>,
+    ) -> Result<(), Refusal> {
+        let (group, source) = (compute_group(context, mailbox), TombstoneSource::Owner(mailbox.address));
+        let manifest =
+            self.store.add_tombstone(mailbox.epoch, group, tombstone, source).map_err(|error| error.to_refusal())?;
+        let result = match (receipt, manifest) {
+            (Some(receipt), Some(manifest)) => {
+                let record = ReceiptRecord { manifest, receipt: *receipt };
+                check_acknowledged_receipt(context, &record).and_then(|()| self.store_receipt(context, &record))
+            }
+            (Some(_), None) if !self.store.has_receipt(&tombstone.target.token_prefix().to_lower_bound()) => {
+                Err(Refusal::UnknownManifest)
+            }
+            _ => Ok(()),
+        };
+        // Even a refusal tells the client that the deletion is durable.
+        let response = result.map_or_else(Response::Refused, |()| Response::Saved);
+        self.commit.defer_response(id, response, WriteKind::Acknowledgement, context.now);
+        Ok(())
+    }
+
+    pub(super) fn store_receipt(&self, context: &RelayContext, record: &ReceiptRecord) -> Result<(), Refusal> {
+        let is_new = self.store.add_receipt(record).map_err(|error| error.to_refusal())?;
+        context.metrics.accepted_receipts.inc_by(is_new.into());
+        Ok(())
+    }
+}
