@@ -4,6 +4,7 @@
 //! delivery, the receipts and the deletion, on every relay, validator and issuer.
 
 mod counters;
+mod deferred_work;
 mod population;
 mod traffic;
 
@@ -67,6 +68,9 @@ pub struct CapacityOptions {
     /// Fragments that are not erased after this many further seconds fail the run. The default is the deletion deadline.
     #[arg(long)]
     deletion_timeout_s: Option<u16>,
+    /// Also finds the fastest open loop whose p99 from send to saved is within each of these limits, such as 250,38.
+    #[arg(long, value_delimiter = ',')]
+    max_p99_ms: Vec<u32>,
     /// Relays exchange cells over TCP only.
     #[arg(long)]
     no_datagram_links: bool,
@@ -85,6 +89,10 @@ pub struct CapacityReport {
     pub saturated: TrafficResult,
     /// The open loop at half of the highest rate.
     pub half_rate: TrafficResult,
+    /// The open loops for `max_p99_ms`, from the fastest to the first that meets every limit.
+    pub open_loops: Vec<TrafficResult>,
+    /// For each of `max_p99_ms`, the highest `messages_per_core_second` of the `open_loops` within it.
+    pub messages_per_core_second_by_p99_ms: BTreeMap<u32, Option<f64>>,
     /// The cores that the servers use without traffic. The other figures include this.
     pub idle_server_cores: f64,
     /// A device's first empty poll, with a new connection and new circuits.
@@ -100,7 +108,7 @@ pub struct CapacityReport {
 impl CapacityReport {
     /// Returns the number of broken promises, unfinished messages and undeleted fragments.
     pub fn count_violations(&self) -> u64 {
-        self.saturated.count_violations() + self.half_rate.count_violations()
+        self.open_loops.iter().chain([&self.saturated, &self.half_rate]).map(TrafficResult::count_violations).sum()
     }
 }
 
@@ -156,11 +164,16 @@ async fn measure_population(population: Arc<Population>, options: &CapacityOptio
     let duration = Duration::from_secs(options.duration_s);
     let saturated = population.measure_traffic(0..options.max_message_count, Pacing::ClosedLoop { duration }).await?;
     tracing::info!(saturated.messages_per_s, saturated.messages_per_core_second);
-    let messages_per_s = saturated.messages_per_s / 2.0;
-    let message_count = ((messages_per_s * duration.as_secs_f64() / 2.0) as u32).min(options.max_message_count);
-    let indexes = options.max_message_count..options.max_message_count + message_count;
-    let half_rate = population.measure_traffic(indexes, Pacing::OpenLoop { messages_per_s }).await?;
+    let half_rate = measure_open_loop(&population, saturated.messages_per_s / 2.0, 1).await?;
+    let open_loops = sweep_open_loops(&population, saturated.messages_per_s).await?;
+    let find_best_efficiency = |&limit_ms: &u32| {
+        let results =
+            open_loops.iter().filter(|result| result.send_to_saved_ms.p99.is_some_and(|p99| p99 <= limit_ms.into()));
+        (limit_ms, results.map(|result| result.messages_per_core_second).reduce(f64::max))
+    };
     Ok(CapacityReport {
+        messages_per_core_second_by_p99_ms: options.max_p99_ms.iter().map(find_best_efficiency).collect(),
+        open_loops,
         idle_server_cores,
         first_empty_poll_cpu_us,
         empty_poll_cpu_us,
@@ -169,4 +182,31 @@ async fn measure_population(population: Arc<Population>, options: &CapacityOptio
         saturated,
         half_rate,
     })
+}
+
+/// Each `loop_number` has its own recipients and payloads. That of the closed loop is zero.
+async fn measure_open_loop(
+    population: &Arc<Population>,
+    messages_per_s: f64,
+    loop_number: u32,
+) -> anyhow::Result<TrafficResult> {
+    let CapacityOptions { duration_s, max_message_count, .. } = population.options;
+    let message_count = ((messages_per_s * duration_s as f64 / 2.0) as u32).min(max_message_count);
+    let first_index = loop_number * max_message_count;
+    population.measure_traffic(first_index..first_index + message_count, Pacing::OpenLoop { messages_per_s }).await
+}
+
+/// Lowers the rate of an open loop from `highest_rate` in steps of a tenth, until each of `max_p99_ms` is met.
+async fn sweep_open_loops(population: &Arc<Population>, highest_rate: f64) -> anyhow::Result<Vec<TrafficResult>> {
+    let (mut results, mut p99_ms) = (Vec::new(), f64::INFINITY);
+    for tenths in (1..=10).rev() {
+        if population.options.max_p99_ms.iter().all(|&limit_ms| p99_ms <= limit_ms.into()) {
+            break;
+        }
+        let result = measure_open_loop(population, highest_rate * f64::from(tenths) / 10.0, 1 + tenths).await?;
+        p99_ms = result.send_to_saved_ms.p99.unwrap_or(f64::INFINITY);
+        tracing::info!(result.messages_per_s, result.messages_per_core_second, p99_ms);
+        results.push(result);
+    }
+    Ok(results)
 }

@@ -18,11 +18,12 @@ use gullwing_transport::ledger_client::LedgerClient;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
 
-pub use self::snapshot::ClaimSnapshot;
+pub use self::snapshot::{ClaimSnapshot, RECORD_BATCH_LENGTH};
 pub use self::status::{ClaimsStatus, PendingReceipts};
 pub(crate) use self::verification::VerifyingStore;
 pub use self::verification::select_valid_receipts;
 use self::worker::ClaimWorker;
+pub use crate::mailbox::select_verifier;
 use crate::store::Store;
 
 const DIRECTORY_RETRY_DELAY: Duration = Duration::from_secs(1);

@@ -257,7 +257,7 @@ impl MailboxService {
 }
 
 /// Returns the portable verifier, unless `allows_ifma` and the processor supports it.
-pub(crate) fn select_verifier(allows_ifma: bool) -> BatchVerifier {
+pub fn select_verifier(allows_ifma: bool) -> BatchVerifier {
     match allows_ifma {
         #[cfg(target_arch = "x86_64")]
         true if ifma_verifier::is_accelerated() => ifma_verifier::verify_signatures,

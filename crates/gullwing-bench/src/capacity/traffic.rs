@@ -12,6 +12,7 @@ use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 use tokio::time::timeout;
 
 use super::counters::Counters;
+use super::deferred_work::DeferredWork;
 use super::population::{OPERATION_TIMEOUT, Population};
 use crate::checker::{Conditions, Rules, Verdict, check_history};
 use crate::devices::{TokenMint, send_payload};
@@ -60,8 +61,12 @@ pub struct TrafficResult {
     pub deletion_tail_cpu_s: f64,
     /// Delivered messages per second, up to the last delivery.
     pub messages_per_s: f64,
-    /// Delivered messages per second of server CPU, including the deletion tail.
+    /// Delivered messages per second of server CPU, including the deletion tail and the verification of receipts.
     pub messages_per_core_second: f64,
+    /// The CPU time per message outside the interval.
+    pub deferred_cpu_us: DeferredWork,
+    /// The server CPU time per message, including all of `deferred_cpu_us`.
+    pub life_cycle_cpu_us: f64,
 }
 
 impl TrafficResult {
@@ -104,13 +109,18 @@ impl Population {
 
         let end_counters = block_in_place(|| Counters::read(&self.machine))?;
         let Verdict { counts, latencies, violations, .. } = self.check_messages(schedule);
+        let deferred_cpu_us = block_in_place(|| self.measure_deferred_work())?;
+        let cpu_us =
+            (server_cpu_s + deletion_tail_cpu_s) * 1e6 / counts.delivered as f64 + deferred_cpu_us.receipt_verification;
         Ok(TrafficResult {
             send_to_saved_ms: latencies.send_to_saved,
             send_to_delivered_ms: latencies.send_to_delivered,
             server_cores: server_cpu_s / elapsed_s,
             device_cores: device_cpu_s / elapsed_s,
             messages_per_s: (counts.delivered as f64 / elapsed_s).round(),
-            messages_per_core_second: (counts.delivered as f64 / (server_cpu_s + deletion_tail_cpu_s)).round(),
+            messages_per_core_second: (1e6 / cpu_us).round(),
+            life_cycle_cpu_us: (cpu_us + deferred_cpu_us.claims + deferred_cpu_us.issuance).round(),
+            deferred_cpu_us,
             work_per_message: end_counters.compute_means(&start_counters, counts.delivered),
             deletion_tail_s,
             deletion_tail_cpu_s,

@@ -4,6 +4,8 @@ use std::io;
 use std::path::Path;
 use std::time::Instant;
 
+use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::token::IssuerKeyId;
 use gullwing_relay::store::{list_stored_receipts, list_stored_tokens};
 use gullwing_runtime::disk::SystemDisk;
@@ -38,16 +40,22 @@ impl MachineState {
         Ok(inventories)
     }
 
-    /// Lists each relay's receipts for `key_id` that have the recipient's preimage and signature. Blocks the thread.
-    pub fn list_receipts(&self, key_id: IssuerKeyId) -> anyhow::Result<Vec<HeldReceipts>> {
-        // Relays remove receipts at settlement, which can come before verification ends, so every file is read first.
-        let (start, mut lists) = (Instant::now(), Vec::new());
+    /// Reads each relay's stored receipts. Blocks the thread.
+    pub fn read_receipts(&self) -> anyhow::Result<Vec<(NodeId, Vec<ReceiptRecord>)>> {
+        let mut lists = Vec::new();
         for (&relay, &instance) in &self.assignment.access.relays {
             let role = NodeRole::Relay(instance);
             if self.nodes.iter().any(|(node, _)| node.role == role) {
                 lists.push((relay, list_stored_receipts(&open_state_directory(&self.run_directory, role)?)?));
             }
         }
+        Ok(lists)
+    }
+
+    /// Lists each relay's receipts for `key_id` that have the recipient's preimage and signature. Blocks the thread.
+    pub fn list_receipts(&self, key_id: IssuerKeyId) -> anyhow::Result<Vec<HeldReceipts>> {
+        // Relays remove receipts at settlement, which can come before verification ends, so every file is read first.
+        let (start, lists) = (Instant::now(), self.read_receipts()?);
         let read_duration = start.elapsed();
         let receipts = lists.into_iter().map(|(relay, records)| HeldReceipts::verify(records, relay, key_id)).collect();
         tracing::debug!(?read_duration, total_duration = ?start.elapsed(), "verified the relays' receipts");

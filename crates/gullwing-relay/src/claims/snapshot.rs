@@ -1,8 +1,8 @@
 //! The fixed set of receipts behind one claim.
 //!
 //! Before a claim is published, the receipt log is copied. The copy's length excludes receipts that arrive later,
-//! and it stores `None` for a record that was unreadable. A record that is damaged in the copy is read from the log.
-//! So the audit rebuilds the same trie.
+//! and it stores `None` for a record that was unreadable or invalid. A record that is damaged in the copy is read from
+//! the log. So the audit rebuilds the same trie.
 
 use std::io;
 use std::ops::Range;
@@ -21,9 +21,10 @@ use crate::store::format::{RecordFile, decode_record, encode_record, read_header
 use crate::store::record_log::get_receipt_record_length;
 use crate::store::{Store, StoreError};
 
-/// The number of records that are processed between yields, in about half a millisecond.
-const RECORD_BATCH_LENGTH: u64 = 256;
-/// The number of branches that are hashed between yields, in about the same time.
+/// The number of records that are processed between yields: in half a millisecond, or in 5 ms when their signatures
+/// are verified.
+pub const RECORD_BATCH_LENGTH: u64 = 256;
+/// The number of branches that are hashed between yields, in about half a millisecond.
 const BRANCH_BATCH_LENGTH: usize = 2048;
 /// The number of records between fsyncs of the copy, about 23 MB. A longer backlog would delay the store's commits.
 const SYNC_RECORD_COUNT: u64 = 128 * RECORD_BATCH_LENGTH;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use gullwing_protocol::receipt::{ReceiptRecord, prepare_stored_receipt};
 use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::token::IssuerKeyId;
 use gullwing_protocol::verification::{BatchVerifier, SignatureBatch};
 use parking_lot::Mutex;
 use rand::CryptoRng;

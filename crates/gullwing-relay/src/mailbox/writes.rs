@@ -55,6 +55,7 @@ impl MailboxService {
         let (group, source) = (compute_group(context, mailbox), TombstoneSource::Owner(mailbox.address));
         let manifest =
             self.store.add_tombstone(mailbox.epoch, group, tombstone, source).map_err(|error| error.to_refusal())?;
+        context.metrics.deletions.inc();
         let result = match (receipt, manifest) {
             (Some(receipt), Some(manifest)) => {
                 let record = ReceiptRecord { manifest, receipt: *receipt };

@@ -257,3 +257,47 @@ async fn answers_every_fetch_of_a_burst_by_shortening_its_pages() {
     let pages = futures::future::join_all(circuits.iter_mut().map(|circuit| circuit.fetch_fragments(&mailbox.key)));
     assert!(pages.await.iter().all(|fragments| !fragments.is_empty()));
 }
+
+#[tokio::test]
+async fn refuses_the_puts_of_a_suspended_issuer_and_still_delivers_its_fragments() {
+    let mut network = TestNetwork::start().await;
+    let mailbox = network.target.create_mailbox();
+    let envelope = network.target.store_envelope(&mailbox).await;
+    let issuer = network.target.directory.directory().issuers[0].index;
+    network
+        .certify_directory(&mailbox.storage, |directory| {
+            directory.settings.suspended_issuers.insert(issuer);
+            directory.settings.updated_at = directory.timestamp;
+        })
+        .await;
+    let mut owner = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    assert_eq!(owner.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
+    let receipt = envelope.receipt_signer.sign_receipt(0, &mailbox.storage.node.id);
+    assert_eq!(owner.acknowledge_envelope(&mailbox.key, envelope.target, Some(receipt)).await, Response::Saved);
+    let fragment = network.target.seal_envelope(&mailbox).fragments.remove(0);
+    let mut sender = network.target.open_circuit(Direction::Send, &mailbox.storage).await;
+    let response = wait_until(async || sender.put_fragment(&fragment).await.ok()).await;
+    assert_eq!(response, Response::Refused(Refusal::IssuerSuspended));
+}
+
+#[tokio::test]
+async fn gives_the_claim_worker_no_receipt_with_an_invalid_signature() {
+    let mut network = TestNetwork::start().await;
+    let (mailbox, (sender, receiver)) = (network.target.create_mailbox(), tokio::sync::oneshot::channel());
+    network
+        .restart_relay(&mailbox.storage, |inputs| {
+            inputs.wrap_store = Box::new(|store| sender.send(store.clone()).ok().map(|()| store).unwrap());
+        })
+        .await;
+    let mut owner = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    let mut receipts = Vec::new();
+    for payee in [owner.middle.node.id, mailbox.storage.node.id] {
+        let envelope = network.target.store_envelope(&mailbox).await;
+        receipts.push(envelope.receipt_signer.sign_receipt(0, &payee));
+        owner.acknowledge_envelope(&mailbox.key, envelope.target, receipts.last().cloned()).await;
+    }
+    let (store, key_id) = (receiver.await.unwrap(), network.target.signer.public_key().compute_id());
+    assert_eq!(store.flush_receipts(&key_id).await.unwrap(), 2);
+    let records = store.read_receipts(&key_id, 0..2).unwrap();
+    assert!(records.iter().map(|(_, record)| &record.receipt).eq(&receipts[1..]));
+}

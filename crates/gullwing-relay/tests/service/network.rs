@@ -163,8 +163,15 @@ impl TestNetwork {
 
     /// Restarts `relay` with a cached directory that certifies `time`.
     pub async fn certify_time(&mut self, relay: &RelayEntry, time: Timestamp) {
+        self.certify_directory(relay, |directory| directory.timestamp = time).await;
+    }
+
+    /// Restarts `relay` with a cached directory that `modify` has changed.
+    pub async fn certify_directory(&mut self, relay: &RelayEntry, modify: impl FnOnce(&mut Directory)) {
         let base = &self.target.directory;
-        let directory = Directory { version: 1, timestamp: time, ..base.directory().clone() };
+        let mut directory =
+            Directory { version: 1, timestamp: Timestamp(base.timestamp().0 + 1), ..base.directory().clone() };
+        modify(&mut directory);
         let message = directory.compute_statement().compute_message(base.network_id());
         let signature = GroupSignature(derive_group_secret().sign(&message, SIGNATURE_DOMAIN, &[]).to_bytes());
         let content = encode_directory_cache(&base.trust_successor(directory, Some(signature)));
