@@ -67,9 +67,9 @@ pub struct Page {
 pub struct Circuit {
     pub storage: RelayEntry,
     pub middle: RelayEntry,
-    link: Link,
-    middle_channel: ClientChannel<MiddleLayer>,
-    storage_channel: ClientChannel<DestinationLayer>,
+    pub link: Link,
+    pub middle_channel: ClientChannel<MiddleLayer>,
+    pub storage_channel: ClientChannel<DestinationLayer>,
     replies: VecDeque<Reply>,
     unread_cells: VecDeque<Cell>,
     last_request_at: Option<Instant>,
