@@ -102,6 +102,9 @@ async fn supervise_node(inputs: RelayInputs, shutdown: CancellationToken) -> Res
         }
     }
     node.tasks.shutdown().await;
+    if let Err(error) = node.store.replica().save_index().await {
+        tracing::warn!(%error, "cannot save the fragment index; the next start will read every slot");
+    }
     Ok(())
 }
 

@@ -8,6 +8,7 @@ pub(crate) mod format;
 mod fragment_index;
 mod fragment_keys;
 mod free_slots;
+mod index_file;
 mod inspection;
 mod inventory;
 mod metadata;

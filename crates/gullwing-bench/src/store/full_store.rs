@@ -24,6 +24,7 @@ use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, write_toml};
 use rand::rngs::StdRng;
 use rustix::fs::{Advice, fadvise};
+use rustix::process::Signal;
 use serde::Serialize;
 
 use super::synthetic::{acknowledge_fragment, generate_bytes, generate_fragment};
@@ -132,14 +133,18 @@ async fn fill_store(state_directory: &Path, genesis: &Genesis, options: &FullSto
 
 fn evict_page_cache(state_directory: &Path) -> anyhow::Result<()> {
     for entry in std::fs::read_dir(state_directory)? {
-        fadvise(std::fs::File::open(entry?.path())?, 0, None, Advice::DontNeed)?;
+        let file = std::fs::File::open(entry?.path())?;
+        // Dirty pages would stay.
+        file.sync_data()?;
+        fadvise(file, 0, None, Advice::DontNeed)?;
     }
     Ok(())
 }
 
-/// Starts the relay, measures it, and stops it.
+/// Starts the relay, measures it, and stops it with `stop_signal`.
 async fn measure_restart(
     case: &'static str,
+    stop_signal: Signal,
     data_directory: &Path,
     metrics_address: &str,
     options: &FullStoreOptions,
@@ -165,26 +170,32 @@ async fn measure_restart(
         tombstone_count: read_count("tombstones")?,
         receipt_count: read_count("receipts")?,
     };
-    crate::process::signal_child(&relay, rustix::process::Signal::TERM)?;
+    crate::process::signal_child(&relay, stop_signal)?;
     relay.wait().await?;
     Ok(restart)
 }
 
-/// Measures a relay process with an empty store, and with a full one that is and is not in the page cache.
+/// Measures a relay process with an empty store, and with a full one after a crash and after a shutdown.
 pub async fn measure_full_store(options: &FullStoreOptions) -> anyhow::Result<Vec<Restart>> {
     let (directory, silent_peer) = (tempfile::tempdir()?, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
     let addresses = PortAllocator::new(Ipv4Addr::LOCALHOST.into()).allocate_node_addresses()?;
     let (data_directory, metrics_address) = (directory.path().join("0"), addresses.metrics.clone());
     let state_directory = data_directory.join(STATE_DIRECTORY_NAME);
     let genesis = create_network(directory.path(), addresses, &silent_peer)?;
-    let mut restarts = vec![measure_restart("empty", &data_directory, &metrics_address, options).await?];
+    let mut restarts = vec![measure_restart("empty", Signal::TERM, &data_directory, &metrics_address, options).await?];
     // The first run has closed the past epochs.
     std::fs::remove_dir_all(&state_directory)?;
     fill_store(&state_directory, &genesis, options).await?;
     for _ in 0..3 {
-        evict_page_cache(&state_directory)?;
-        for case in ["full_uncached", "full_cached"] {
-            restarts.push(measure_restart(case, &data_directory, &metrics_address, options).await?);
+        for (case, is_cached, stop_signal) in [
+            ("full_uncached_after_crash", false, Signal::TERM),
+            ("full_uncached", false, Signal::TERM),
+            ("full_cached", true, Signal::KILL),
+        ] {
+            if !is_cached {
+                evict_page_cache(&state_directory)?;
+            }
+            restarts.push(measure_restart(case, stop_signal, &data_directory, &metrics_address, options).await?);
         }
     }
     Ok(restarts)

@@ -32,7 +32,7 @@ struct IssuerShare {
 pub(super) struct Admission {
     capacity_bytes: u64,
     issuer_shares: Vec<IssuerShare>,
-    fragment_counts: BTreeMap<(IssuerKeyId, Epoch), u64>,
+    pub fragment_counts: BTreeMap<(IssuerKeyId, Epoch), u64>,
 }
 
 impl Admission {

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher as _, RandomState};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::mailbox::MailboxAddress;
 use hashbrown::HashTable;
 use itertools::Itertools as _;
@@ -55,6 +56,24 @@ impl Element for Entry {
     }
 }
 
+/// What the index needs to know of a fragment besides its group.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct SavedEntry {
+    pub slot: u32,
+    prefix: TokenPrefix,
+    mailbox_tag: u32,
+    index: u8,
+}
+
+impl SavedEntry {
+    fn write_to(&self, entries: &mut Vec<Entry>, fragment_count: u8, flags: u8, stored_at_s: u16) {
+        let Self { slot, prefix, mailbox_tag, index } = *self;
+        let flags = flags | (index.wrapping_add(1) % fragment_count);
+        entries.resize(entries.len().max(slot as usize + 1), Entry::default());
+        entries[slot as usize] = Entry { prefix, mailbox_tag, stored_at_s, index, flags };
+    }
+}
+
 #[derive(Default)]
 struct GroupIndex {
     by_token: OrderedSet,
@@ -85,6 +104,8 @@ pub(super) struct FragmentIndex {
     groups: BTreeMap<GroupId, GroupIndex>,
     /// Keyed, because senders choose the hashed values.
     hasher: RandomState,
+    /// The key of the mailbox tags. It must not change once there is an entry.
+    pub mailbox_key: (u64, u64),
     fragment_count: u8,
     opened_at: Instant,
 }
@@ -97,6 +118,7 @@ impl FragmentIndex {
             slots_by_token: HashTable::with_capacity(slot_count as usize),
             groups: BTreeMap::new(),
             hasher: RandomState::new(),
+            mailbox_key: [0, 1].map(|half| RandomState::new().hash_one(half)).into(),
             fragment_count,
             opened_at: Instant::now(),
         }
@@ -111,17 +133,12 @@ impl FragmentIndex {
     }
 
     fn compute_mailbox_tag(&self, address: &MailboxAddress) -> u32 {
-        self.hasher.hash_one(address) as u32
+        SipHasher13::new_with_keys(self.mailbox_key.0, self.mailbox_key.1).hash(&address.0) as u32
     }
 
-    fn write_entry(&mut self, slot: u32, keys: &FragmentKeys, flags: u8, stored_at_s: u16) {
-        let prefix = TokenPrefix::from(&keys.token_id);
-        let flags = flags | (keys.index.wrapping_add(1) % self.fragment_count);
+    fn describe_fragment(&self, slot: u32, keys: &FragmentKeys) -> SavedEntry {
         let mailbox_tag = self.compute_mailbox_tag(&keys.address);
-        if self.entries.len() <= slot as usize {
-            self.entries.resize(slot as usize + 1, Entry::default());
-        }
-        self.entries[slot as usize] = Entry { prefix, mailbox_tag, stored_at_s, index: keys.index, flags };
+        SavedEntry { slot, prefix: (&keys.token_id).into(), mailbox_tag, index: keys.index }
     }
 
     /// Makes `slot` findable by its token's prefix, which has `hash`.
@@ -133,7 +150,8 @@ impl FragmentIndex {
         let prefix = TokenPrefix::from(&keys.token_id);
         // A relay counts for one index of a token.
         let flags = if self.list_token_slots(prefix).next().is_none() { 0 } else { SPARE };
-        self.write_entry(slot, keys, flags, self.get_uptime_s());
+        let uptime_s = self.get_uptime_s();
+        self.describe_fragment(slot, keys).write_to(&mut self.entries, self.fragment_count, flags, uptime_s);
         self.insert_token_entry(slot, self.hasher.hash_one(prefix));
         let group = self.groups.entry(keys.group).or_default();
         group.by_token.insert(&self.entries, slot);
@@ -143,8 +161,29 @@ impl FragmentIndex {
 
     /// Adds a fragment during recovery, which ends with [`Self::finish_loading`].
     pub(crate) fn load_fragment(&mut self, slot: u32, keys: &FragmentKeys) {
-        self.write_entry(slot, keys, RECOVERED, 0);
-        self.groups.entry(keys.group).or_default().by_token.push_unsorted(&self.entries, slot);
+        self.load_group(keys.group, [self.describe_fragment(slot, keys)]);
+    }
+
+    /// Like [`Self::load_fragment`], for a result of [`Self::save_group`].
+    pub(crate) fn load_group(&mut self, id: GroupId, entries: impl IntoIterator<Item = SavedEntry>) {
+        let group = self.groups.entry(id).or_default();
+        for entry in entries {
+            entry.write_to(&mut self.entries, self.fragment_count, RECOVERED, 0);
+            group.by_token.push_unsorted(&self.entries, entry.slot);
+        }
+    }
+
+    pub(crate) fn save_group(&self, id: GroupId) -> Vec<SavedEntry> {
+        let save_entry = |&slot: &u32| {
+            let Entry { prefix, mailbox_tag, index, .. } = self.entries[slot as usize];
+            SavedEntry { slot, prefix, mailbox_tag, index }
+        };
+        self.groups[&id].by_token.ids().iter().map(save_entry).collect()
+    }
+
+    /// Returns whether recovery has found a fragment in `slot`.
+    pub(crate) fn is_loaded(&self, slot: u32) -> bool {
+        self.entries.get(slot as usize).is_some_and(|entry| entry.flags & RECOVERED != 0)
     }
 
     pub(crate) fn finish_loading(&mut self) {
@@ -163,7 +202,7 @@ impl FragmentIndex {
         let slot_count = self.entries.len() as u32;
         for start in (0..slot_count).step_by(LOAD_BATCH_LENGTH) {
             let slots = (start..slot_count).take(LOAD_BATCH_LENGTH);
-            let slots = slots.filter(|&slot| self.entries[slot as usize].flags & RECOVERED != 0);
+            let slots = slots.filter(|&slot| self.is_loaded(slot));
             let batch: Vec<_> = slots.map(|slot| (slot, self.hasher.hash_one(self.get_prefix(slot)))).collect();
             prefetch_buckets(&self.slots_by_token, batch.iter().map(|&(_, hash)| hash));
             batch.into_iter().for_each(|(slot, hash)| self.insert_token_entry(slot, hash));

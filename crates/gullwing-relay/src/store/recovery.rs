@@ -90,7 +90,9 @@ pub(super) async fn recover_state(
         damaged_record_count: 0,
     };
     state.load_logs(disk)?;
-    scan_slots(&file, slot_count, |batch| state.load_batch(batch))?;
+    if !state.load_index_file(disk)? {
+        scan_slots(&file, slot_count, |batch| state.load_batch(batch))?;
+    }
     state.fragments.finish_loading();
     state.durable_metadata = state.metadata.clone();
     for slot_number in state.journal_slots.clone() {
@@ -155,12 +157,13 @@ impl State {
         Ok(table.find_records(prefix)?.iter().any(|record| record.is_deletion_of((&fragment.manifest.public).into())))
     }
 
-    fn load_other_slot(&mut self, slot_number: u32, bytes: &[u8]) {
+    pub(crate) fn load_other_slot(&mut self, slot_number: u32, bytes: &[u8]) {
         if bytes == [0; SLOT_LENGTH] {
             return self.slots.release_slot(slot_number);
         }
         match (decode_slot(bytes), slot_number < METADATA_SLOT_COUNT) {
             (Some(SlotRecord::Journal(_)), false) => self.journal_slots.push(slot_number),
+            (Some(SlotRecord::IndexMarker(_)), false) => self.slots.erase_slot(slot_number),
             (Some(SlotRecord::Metadata(metadata)), true) => {
                 if metadata.sequence_number > self.metadata.sequence_number {
                     self.metadata = metadata;

@@ -101,6 +101,9 @@ pub trait Replica: Send + Sync {
     /// Closes the epochs whose put cutoff has passed at `now`, erases the expired ones, writes a checkpoint if one is
     /// due, and commits, so that an erasure that no request waits for reaches the files. Calls must not overlap.
     async fn run_maintenance(&self, now: Timestamp) -> Result<(), StoreError>;
+
+    /// Commits, and saves the fragment index. That shortens the next start, unless the store changes before it.
+    async fn save_index(&self) -> Result<(), StoreError>;
 }
 
 impl State {
@@ -194,6 +197,13 @@ impl Replica for SlotStore {
         self.update_metadata(now).await?;
         self.erase_expired_epochs(now).await?;
         self.write_checkpoint_if_due().await?;
+        self.commit().await
+    }
+
+    async fn save_index(&self) -> Result<(), StoreError> {
+        // A power loss must not keep the marker and discard an earlier write.
+        self.commit().await?;
+        self.state.lock().write_index_file(self.disk.as_ref())?;
         self.commit().await
     }
 }

@@ -40,6 +40,8 @@ pub(super) enum SlotRecord<F = Fragment> {
     Fragment(F),
     Journal(Box<JournalRecord>),
     Metadata(Metadata),
+    /// The nonce of the index file that describes every other slot.
+    IndexMarker(u64),
 }
 
 /// A tombstone and a receipt that a checkpoint has not yet moved to their logs.
@@ -63,6 +65,10 @@ impl Slot {
         let mut slot = Self::new_empty();
         encode_record(record, &mut slot.0[..RECORD_LENGTH])?;
         Ok(slot)
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
     }
 
     pub(crate) fn decode(&self) -> Option<SlotRecord> {
@@ -122,6 +128,7 @@ pub(super) struct SlotFile {
     /// Slots that were committed since the last checkpoint, by slot number modulo the length. A fragment is often
     /// fetched and acknowledged within that time, and the checkpoint reads the journal records.
     recent_slots: Vec<Option<(u32, Box<Slot>)>>,
+    index_marker: Option<u32>,
 }
 
 impl SlotFile {
@@ -135,6 +142,28 @@ impl SlotFile {
             pending_writes: SlotWrites::new(),
             unsynced_writes: SlotWrites::new(),
             recent_slots: vec![None; RECENT_SLOT_COUNT],
+            index_marker: None,
+        }
+    }
+
+    pub(crate) fn slot_count(&self) -> u32 {
+        self.slot_count
+    }
+
+    pub(crate) fn list_stale_slots(&self) -> impl Iterator<Item = u32> {
+        self.stale_slots.iter().copied()
+    }
+
+    /// Writes a [`SlotRecord::IndexMarker`], which the next change of any slot erases. Returns its slot.
+    pub(crate) fn write_index_marker(&mut self, nonce: u64) -> Result<u32, StoreError> {
+        let number = self.allocate_slot()?;
+        self.write_slot(number, Slot::encode(&SlotRecord::IndexMarker(nonce))?);
+        Ok(*self.index_marker.insert(number))
+    }
+
+    fn erase_index_marker(&mut self) {
+        if let Some(number) = self.index_marker.take() {
+            self.erase_slot(number);
         }
     }
 
@@ -176,6 +205,7 @@ impl SlotFile {
     }
 
     pub(crate) fn write_slot(&mut self, number: u32, slot: Slot) {
+        self.erase_index_marker();
         self.stale_slots.remove(&number);
         match self.pending_writes.entry(number).or_default() {
             Some(pending_slot) => **pending_slot = slot,
@@ -185,6 +215,7 @@ impl SlotFile {
 
     /// Overwrites a slot with zeros, and releases it.
     pub(crate) fn erase_slot(&mut self, number: u32) {
+        self.erase_index_marker();
         self.pending_writes.insert(number, None);
         self.release_slot(number);
     }

@@ -1,7 +1,8 @@
 use std::path::{Path, PathBuf};
 
 use gullwing_protocol::time::Epoch;
-use gullwing_relay::store::{Grant, Inventory, KeyRange, PutOutcome, Replica as _, Store as _, StoreError};
+use gullwing_protocol::token::TokenId;
+use gullwing_relay::store::{Grant, Inventory, KeyRange, PutOutcome, Replica as _, SlotStore, Store as _, StoreError};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use rand::SeedableRng as _;
@@ -127,8 +128,8 @@ async fn rewrites_a_retried_request_after_a_failed_sync_and_a_process_restart() 
     assert!(store.has_receipt(&envelopes[0].id));
 }
 
-#[tokio::test]
-async fn recovers_every_fragment_of_a_store_that_is_read_concurrently() {
+/// Returns a store that is large enough for concurrent readers and an index file, with its token ids.
+async fn create_large_store() -> (MemoryDisk, SlotStore, Vec<TokenId>) {
     let (disk, mut fragment) = (MemoryDisk::default(), seal_envelopes(1, 1)[0].fragments[0].clone());
     let (store, mut token_ids) = (open_store(&disk).await, Vec::new());
     for number in 0..10_001_u32 {
@@ -137,6 +138,57 @@ async fn recovers_every_fragment_of_a_store_that_is_read_concurrently() {
         store.put_fragment(&fragment).unwrap();
     }
     store.commit().await.unwrap();
+    (disk, store, token_ids)
+}
+
+#[tokio::test]
+async fn an_index_file_gives_the_same_store_without_reading_its_fragments() {
+    let ((disk, store, token_ids), envelopes) = (create_large_store().await, seal_envelopes(2, 3));
+    envelopes[..2].iter().for_each(|envelope| _ = store.put_fragment(&envelope.fragments[0]).unwrap());
+    store.put_fragment(&envelopes[1].fragments[1]).unwrap();
+    envelopes[0].acknowledge_at(&store).unwrap();
+    store.save_index().await.unwrap();
+    let damaged_disk = disk.copy_disk();
+    damaged_disk.open_file("fragments.slots").unwrap().write_all_at(&[0xff; 8], 64 + 5000 * 1344).unwrap();
+    assert_eq!(open_store(&damaged_disk).await.get_statistics(), store.get_statistics());
+    assert_eq!(open_store(&damaged_disk).await.get_statistics().damaged_record_count, 1);
+
+    let reopened = open_store(&disk).await;
+    assert_eq!(disk.list_files().unwrap(), ["fragments.slots"]);
+    let describe_store = |store: &SlotStore| {
+        let digest = store.compute_digest(GROUP, Inventory::Fragments, KeyRange::ALL);
+        (digest, read_mailbox(store, &envelopes[1].address), store.has_receipt(&envelopes[0].id))
+    };
+    assert_eq!(describe_store(&reopened), describe_store(&store));
+    reopened.put_fragment(&envelopes[2].fragments[0]).unwrap();
+    assert!(token_ids.iter().all(|token_id| reopened.read_fragments(token_id).unwrap().len() == 1));
+}
+
+#[tokio::test]
+async fn ignores_an_index_file_that_is_stale_or_truncated() {
+    const NAME: &str = "fragments-v1.index";
+    let ((disk, mut store, _), envelopes) = (create_large_store().await, seal_envelopes(2, 2));
+    for (envelope, is_restarted) in envelopes.iter().zip([false, true]) {
+        store.save_index().await.unwrap();
+        let content = disk.read_files().remove(NAME).unwrap();
+        if is_restarted {
+            store = open_store(&disk).await;
+        }
+        store.put_fragment(&envelope.fragments[0]).unwrap();
+        store.commit().await.unwrap();
+        disk.open_file(NAME).unwrap().write_all_at(&content, 0).unwrap();
+        store = open_store(&disk).await;
+        assert_eq!(store.read_fragments(&envelope.id).unwrap().len(), 1, "is_restarted={is_restarted}");
+    }
+    store.save_index().await.unwrap();
+    disk.open_file(NAME).unwrap().set_length(100_000).unwrap();
+    let statistics = open_store(&disk).await.get_statistics();
+    assert_eq!((statistics.fragment_count, statistics.damaged_record_count), (10_003, 0));
+}
+
+#[tokio::test]
+async fn recovers_every_fragment_of_a_store_that_is_read_concurrently() {
+    let (disk, store, token_ids) = create_large_store().await;
     let reopened = open_store(&disk).await;
     assert_eq!(reopened.get_statistics(), store.get_statistics());
     assert!(token_ids.iter().all(|token_id| reopened.read_fragments(token_id).unwrap().len() == 1));
