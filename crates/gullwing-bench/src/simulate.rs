@@ -120,4 +120,6 @@ fn supervise_seed(seed: u64) -> SeedOutcome {
 }
 
 #[cfg(test)]
+mod probe_tests;
+#[cfg(test)]
 mod tests;

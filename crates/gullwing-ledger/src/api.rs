@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::address_prefix::MAX_RELAYS_PER_PREFIX;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::Timestamp;
 
@@ -83,6 +84,22 @@ pub enum Response {
     Overloaded,
     /// The result of [`Request::GetTime`]. It is not certified.
     Time(Timestamp),
+    /// The validator received the heartbeat, but does not vote for the relay.
+    Fault(RelayFault),
     /// The result of [`Request::Peer`].
     Peer(Result<Vec<u8>, String>),
+}
+
+/// The reason that a validator does not vote for a running relay.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant")]
+pub enum RelayFault {
+    #[error("the advertised address does not accept TCP connections for this relay over IPv4")]
+    Unreachable,
+    #[error("the advertised address has no IPv4 address, so peers without IPv6 cannot reach it")]
+    NoIpv4Address,
+    #[error("the address prefix already has {MAX_RELAYS_PER_PREFIX} relays")]
+    PrefixFull,
+    #[error("requests through this relay get no response: check that it reaches other relays, and that they reach it")]
+    NotForwarding,
 }

@@ -32,6 +32,7 @@ pub(crate) struct ValidatorConfig {
     pub(crate) consensus_listen_address: String,
     pub(crate) consensus_advertised_address: String,
     pub(crate) metrics_address: String,
+    pub(crate) probe_socks5_proxy: Option<String>,
     resharing_interval_s: Option<NonZeroU32>,
     #[serde(default)]
     pub(crate) peer_addresses: BTreeMap<NodeId, String>,
@@ -69,6 +70,10 @@ metrics_address = {metrics:?}
 
 # The age of the key shares, in seconds, at which this validator starts a resharing.
 resharing_interval_s = {DEFAULT_RESHARING_INTERVAL_S}
+
+# A SOCKS5 proxy, such as Tor, for the probes that test whether relays forward. Without one, a guard can recognize
+# them by this host's IP address, although a middle cannot. Set it if this host has a proxy.
+# probe_socks5_proxy = \"127.0.0.1:9050\"
 
 # Consensus addresses that replace those on the ledger, for a validator that is on a private network.
 [peer_addresses]

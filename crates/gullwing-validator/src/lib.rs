@@ -26,5 +26,6 @@ pub use self::data_directory::{describe_validator, init_validator, read_group_ke
 pub use self::error::ValidatorError;
 pub use self::key_generation::run_key_generation;
 pub use self::node::run_validator;
+pub use self::reachability::ProbeInputs;
 pub use self::sequencer::{Sequencer, SoloKey};
 pub use self::service::ServiceInputs;

@@ -24,6 +24,7 @@ define_metrics! {
     pub(crate) struct Metrics {
         requests: LabelledCounter = "API requests by kind",
         probes: LabelledCounter = "Reachability probes by result",
+        circuit_probes: LabelledCounter = "Probes through a guard and a middle by result",
         transactions: Counter = "Transactions in applied blocks, valid or not",
         block_bytes: Counter = "Payload bytes of applied blocks",
         links: Gauge = "Open API links",
@@ -50,6 +51,10 @@ impl Metrics {
             Request::Peer(_) => "peer",
         };
         self.requests.get_or_create(&[("kind", kind)]).inc();
+    }
+
+    pub(crate) fn count_circuit_probe(&self, is_answered: bool) {
+        self.circuit_probes.get_or_create(&[("result", if is_answered { "answered" } else { "failed" })]).inc();
     }
 
     pub(crate) fn count_probe(&self, is_reachable: bool) {

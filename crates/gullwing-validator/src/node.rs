@@ -16,11 +16,12 @@ use gullwing_consensus::{Application as _, Config, Engine, KeyShare, MAX_PROPOSA
 use gullwing_ledger::executor::ThreadExecutor;
 use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::config::check_address;
 use gullwing_runtime::files::{self, WithPath as _};
 use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
-use gullwing_transport::socket::bind_listener;
+use gullwing_transport::socket::{SystemSockets, bind_listener};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -34,7 +35,7 @@ use crate::config::ValidatorConfig;
 use crate::data_directory::{StateDirectory, read_config};
 use crate::service::{PeerHandler, Service};
 use crate::shares::{SecretFiles, ShareManager};
-use crate::{ServiceInputs, ValidatorError};
+use crate::{ProbeInputs, ServiceInputs, ValidatorError};
 
 /// The parts of a validator that outlive a term.
 struct Node {
@@ -77,6 +78,12 @@ pub async fn run_validator(
     let watermark = Arc::new(Mutex::new(Watermark::open(data_directory)?));
 
     let listener = bind_listener(&config.metrics_address).await.map_err(ValidatorError::Listen)?;
+    let mut probes = ProbeInputs::new(Arc::clone(&host.sockets));
+    if let Some(proxy) = &config.probe_socks5_proxy {
+        check_address("probe_socks5_proxy", proxy)?;
+        let sockets = SystemSockets { socks5_proxy: Some(proxy.clone()) };
+        probes.client_network = Arc::new(TlsNetwork::for_client(Arc::new(sockets)));
+    }
     let network = Arc::new(TlsNetwork::for_node(host.sockets, &identity));
     let ledger = LedgerClient::new(Arc::clone(&genesis), network.clone(), &mut rand::make_rng());
     let inputs = ServiceInputs {
@@ -85,6 +92,7 @@ pub async fn run_validator(
         identity,
         listen_address: config.listen_address.clone(),
         clock: host.clock,
+        probes,
         executor: Arc::new(ThreadExecutor::default()),
     };
     let current_term = Arc::<CurrentTerm>::default();

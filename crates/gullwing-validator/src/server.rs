@@ -1,5 +1,7 @@
 //! Serves the ledger API.
 
+mod work_limit;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,15 +13,18 @@ use gullwing_ledger::api::{
 };
 use gullwing_ledger::report::Query;
 use gullwing_ledger::transaction::Transaction;
-use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::directory::{DirectoryView, UpdateCache};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::link::Link;
 use gullwing_transport::link_tasks::LinkTasks;
+use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use self::work_limit::WorkLimit;
 use crate::certification::CertifiedState;
 use crate::mempool::Outcome;
 use crate::service::Service;
@@ -31,19 +36,35 @@ const QUERY_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_QUERY_WAIT_BLOCKS: u64 = 8;
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The bytes per second of one registered node's link, and of all other links together.
+const NODE_WORK_RATE: u64 = 2 << 20;
+const UNREGISTERED_WORK_RATE: u64 = 32 << 20;
+/// What a request counts as besides its response, for the signatures that it may have.
+const REQUEST_COST: usize = 32 << 10;
+
+/// What all links share.
+struct ServerState {
+    service: Arc<Service>,
+    updates: Mutex<UpdateCache>,
+    unregistered_limit: WorkLimit,
+}
+
 /// A response whose content is built only when the link can take it, so that a link holds one large response at most.
 enum Reply {
     Ready(Response),
-    Directory(Arc<DirectoryView>, Timestamp),
+    /// Always the newest version, because an older one would evict the cached updates.
+    Directory(watch::Receiver<Arc<DirectoryView>>, Timestamp),
     Answer(Arc<CertifiedState>, Query),
     Peer(io::Result<bytes::Bytes>),
 }
 
 impl Reply {
-    fn into_response(self) -> Response {
+    fn into_response(self, updates: &Mutex<UpdateCache>) -> Response {
         match self {
             Self::Ready(response) => response,
-            Self::Directory(view, since) => Response::Directory(view.encode_update(since)),
+            Self::Directory(view, since) => {
+                Response::Directory(updates.lock().get_update(&view.borrow(), since).map(|bytes| bytes.to_vec()))
+            }
             Self::Peer(result) => Response::Peer(result.map(Vec::from).map_err(|error| error.to_string())),
             Self::Answer(state, query) => {
                 Response::Answer(Box::new(state.report.answer_query(&query, state.signature)))
@@ -54,13 +75,15 @@ impl Reply {
 
 pub(crate) async fn serve_links(service: Arc<Service>, mut links: BoxStream<'static, Link>) {
     let mut tasks = LinkTasks::new(MAX_UNREGISTERED_LINK_COUNT);
+    let unregistered_limit = WorkLimit::new(UNREGISTERED_WORK_RATE);
+    let state = Arc::new(ServerState { service: Arc::clone(&service), updates: Mutex::default(), unregistered_limit });
     loop {
         tokio::select! {
             biased;
             Some(()) = tasks.join_next() => {}
             Some(link) = links.next() => {
                 let node = link.peer.filter(|id| service.is_registered(id));
-                tasks.spawn_task(node, serve_link(Arc::clone(&service), link).map(drop));
+                tasks.spawn_task(node, serve_link(Arc::clone(&state), link).map(drop));
             }
             else => return,
         }
@@ -68,7 +91,10 @@ pub(crate) async fn serve_links(service: Arc<Service>, mut links: BoxStream<'sta
     }
 }
 
-async fn serve_link(service: Arc<Service>, mut link: Link) -> io::Result<()> {
+async fn serve_link(state: Arc<ServerState>, mut link: Link) -> io::Result<()> {
+    let (service, peer, own_limit) = (&state.service, link.peer, WorkLimit::new(NODE_WORK_RATE));
+    let select_limit =
+        || if peer.is_some_and(|id| service.is_registered(&id)) { &own_limit } else { &state.unregistered_limit };
     // Each request is a task of its own. Otherwise a caller that stops reading could suspend a request that holds
     // the ledger's lock, and with it the execution of blocks.
     let mut requests = JoinSet::<(u64, Reply)>::new();
@@ -77,15 +103,17 @@ async fn serve_link(service: Arc<Service>, mut link: Link) -> io::Result<()> {
             biased;
             Some(result) = requests.join_next() => {
                 let (request_id, reply) = result?;
-                let frame = encode_value(&Frame { request_id, body: reply.into_response() });
+                let build_frame = || encode_value(&Frame { request_id, body: reply.into_response(&state.updates) });
+                let frame = select_limit().run_work(build_frame, Vec::len).await;
                 timeout(SEND_TIMEOUT, link.sink.send(frame.into())).await??;
             }
             frame = timeout(LINK_IDLE_TIMEOUT, link.stream.try_next()), if requests.len() < MAX_CONCURRENT_REQUESTS => {
                 let Some(bytes) = frame?? else { return Ok(()) };
+                select_limit().run_work(|| (), |()| REQUEST_COST).await;
                 // Reading pauses while a block is applied, so that unchecked transactions do not accumulate.
                 drop(service.ledger.read().await);
                 let Frame { request_id, body } = borsh::from_slice(&bytes)?;
-                let (service, peer) = (Arc::clone(&service), link.peer);
+                let service = Arc::clone(service);
                 requests.spawn(async move { (request_id, service.handle_request(peer, body).await) });
             }
         }
@@ -95,6 +123,7 @@ async fn serve_link(service: Arc<Service>, mut link: Link) -> io::Result<()> {
 impl Service {
     fn is_registered(&self, id: &NodeId) -> bool {
         self.relays.lock().contains_relay(id)
+            || self.certified_directory.borrow().find_relay(id).is_some()
             || self.certified_directory.borrow().find_issuer(id).is_some()
             || self.get_peer_handler().is_some_and(|handler| handler.is_peer(id))
     }
@@ -103,8 +132,9 @@ impl Service {
         self.metrics.count_request(&request);
         match (request, peer) {
             (Request::Heartbeat, Some(relay)) => {
-                self.relays.lock().record_heartbeat(&relay);
-                Reply::Ready(Response::Acknowledged)
+                let mut relays = self.relays.lock();
+                relays.record_heartbeat(&relay);
+                Reply::Ready(relays.find_fault(&relay).map_or(Response::Acknowledged, Response::Fault))
             }
             (Request::Peer(request), peer) => Reply::Peer(match self.get_peer_handler().zip(peer) {
                 Some((handler, peer)) => handler.handle_request(peer, request).await,
@@ -112,6 +142,10 @@ impl Service {
             }),
             (Request::Heartbeat | Request::Ping, _) => Reply::Ready(Response::Acknowledged),
             (Request::GetTime, _) => Reply::Ready(Response::Time(self.inputs.clock.now())),
+            // A certified version is valid whoever serves it, and a client may have no other source.
+            (Request::GetDirectory { since }, None) if self.certified_directory.borrow().version() > 0 => {
+                self.wait_for_directory(since).await
+            }
             _ if self.get_current_state().is_none() => Reply::Ready(Response::CatchingUp),
             (Request::Submit(transaction), _) => Reply::Ready(self.order_transaction(*transaction).await),
             (Request::GetDirectory { since }, _) => self.wait_for_directory(since).await,
@@ -132,10 +166,8 @@ impl Service {
     async fn wait_for_directory(&self, since: Timestamp) -> Reply {
         let mut directory = self.certified_directory.subscribe();
         let poll_timeout = get_directory_poll_timeout(&self.inputs.genesis.parameters);
-        match timeout(poll_timeout, directory.wait_for(|view| view.timestamp() > since)).await {
-            Ok(Ok(view)) => Reply::Directory(Arc::clone(&view), since),
-            _ => Reply::Ready(Response::Directory(None)),
-        }
+        let has_newer = timeout(poll_timeout, directory.wait_for(|view| view.timestamp() > since)).await.is_ok();
+        if has_newer { Reply::Directory(directory, since) } else { Reply::Ready(Response::Directory(None)) }
     }
 
     async fn wait_for_state(&self, query: Query, min_height: u64) -> Reply {

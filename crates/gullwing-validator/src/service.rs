@@ -26,7 +26,7 @@ use tokio::time::Instant;
 use crate::certification::{CertifiedState, Checkpoint, certify_checkpoints};
 use crate::mempool::{Candidate, Mempool, Outcome, PendingOutcome};
 use crate::monitor::Metrics;
-use crate::reachability::{RelayTable, attest_reachability};
+use crate::reachability::{ProbeInputs, RelayTable, attest_reachability, test_forwarding};
 use crate::{ValidatorError, server};
 
 /// At most 16 MiB. A forwarded transaction that does not fit is proposed by the validator that received it first.
@@ -46,6 +46,8 @@ pub struct ServiceInputs {
     pub clock: Arc<dyn Clock>,
     /// API links, and probes of relays.
     pub network: Arc<dyn Network>,
+    /// The rest of what probes of relays need.
+    pub probes: ProbeInputs,
     /// The parallelism of block verification.
     pub executor: Arc<dyn Executor>,
 }
@@ -127,6 +129,7 @@ impl Service {
         tasks.spawn(server::serve_links(Arc::clone(&service), links));
         tasks.spawn(certify_checkpoints(Arc::clone(&service), checkpoint_queue));
         tasks.spawn(attest_reachability(Arc::clone(&service)));
+        tasks.spawn(test_forwarding(Arc::clone(&service)));
         let recipient = Arc::clone(&service);
         tasks.spawn(async move {
             while let Some(transaction) = forwarded_queue.recv().await {

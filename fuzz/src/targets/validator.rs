@@ -11,6 +11,7 @@ use gullwing_protocol::signature::SigningKey;
 use gullwing_validator::SoloKey;
 
 use crate::environment::{OfflineNetwork, RuntimeClock};
+use crate::reachability::ProbeInputs;
 use crate::samples::{GENESIS, read_sample_file};
 use crate::service::{Gossip, Service, ServiceInputs};
 use crate::{create_rng, decode_canonical, run_future};
@@ -25,6 +26,7 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
             listen_address: String::new(),
             clock: Arc::new(RuntimeClock::new(GENESIS.directory.timestamp)),
             network: Arc::new(OfflineNetwork),
+            probes: ProbeInputs { resolver: None, client_network: Arc::new(OfflineNetwork), seed: [0; 32] },
             executor: Arc::new(SerialExecutor),
         };
         let (service, mut tasks) = Service::start(inputs, GROUP_KEY.clone(), Duration::from_secs(1)).await.unwrap();

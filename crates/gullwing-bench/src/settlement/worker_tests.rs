@@ -25,7 +25,7 @@ use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::socket::SystemSockets;
 use gullwing_transport::tls::TlsNetwork;
-use gullwing_validator::{Sequencer, ServiceInputs, SoloKey};
+use gullwing_validator::{ProbeInputs, Sequencer, ServiceInputs, SoloKey};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -103,6 +103,7 @@ impl Scenario {
             listen_address: address,
             clock: clock.clone(),
             network: Arc::new(TlsNetwork::for_node(sockets.clone(), &derive_key(VALIDATOR_SEED))),
+            probes: ProbeInputs::new(sockets.clone()),
             executor: Arc::new(SerialExecutor),
         };
         let mut scenario = Self {

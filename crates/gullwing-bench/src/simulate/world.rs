@@ -20,7 +20,7 @@ use gullwing_relay::store::{Store, StoreError};
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::Network;
-use gullwing_validator::{Sequencer, ServiceInputs};
+use gullwing_validator::{ProbeInputs, Sequencer, ServiceInputs};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -139,6 +139,8 @@ pub struct World {
     pub event_hook: EventHook,
     routing_options: RoutingOptions,
     hosts: BTreeMap<Machine, Host>,
+    /// Also carries the validator's probes, as a proxy would.
+    observer_network: Arc<dyn Network>,
     sequencer: Sequencer,
     credentials: Arc<MemoryCredentials>,
     directory_cache: Arc<DirectoryCache>,
@@ -169,6 +171,7 @@ impl World {
             let has_device = [route.source, route.destination].iter().any(|end| matches!(end, Machine::Client(_)));
             transit.delay += if has_device { device_rtt } else { relay_rtt } / 2;
         });
+        let observer_network = network.start_machine(Machine::Observer, None);
         let create_host = || Host {
             clock: Arc::new(MachineClock::new(Arc::clone(&clock))),
             tasks: JoinSet::new(),
@@ -178,7 +181,8 @@ impl World {
         Ok(Self {
             hosts: keys.list_machines().map(|machine| (machine, create_host())).collect(),
             disks: Arc::new(Mutex::new(keys.list_machines().map(|machine| (machine, create_disk())).collect())),
-            ledger: LedgerClient::new(Arc::clone(&genesis), network.start_machine(Machine::Observer, None), &mut rng),
+            ledger: LedgerClient::new(Arc::clone(&genesis), Arc::clone(&observer_network), &mut rng),
+            observer_network,
             store_hook: Arc::new(|_, store| store),
             replication_hook: Arc::new(|_, context| Box::pin(run_replication(context))),
             event_hook: Arc::new(|_, _| {}),
@@ -370,6 +374,11 @@ impl World {
             listen_address: Machine::Validator.get_address(),
             clock: self.get_clock(Machine::Validator),
             network,
+            probes: ProbeInputs {
+                resolver: None,
+                client_network: Arc::clone(&self.observer_network),
+                seed: self.rng.random(),
+            },
             executor: Arc::new(SerialExecutor),
         };
         let sequencer = self.sequencer.clone();

@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gullwing_ledger::api::get_heartbeat_interval;
+use gullwing_ledger::api::{RelayFault, get_heartbeat_interval};
+use gullwing_protocol::address_prefix::{AddressPrefix, MAX_RELAYS_PER_PREFIX};
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::signature::NodeId;
 use tokio::time::Instant;
+
+use super::record::ForwardingRecord;
 
 /// The consecutive missed heartbeats, or failed probes, after which a relay is unreachable.
 const MAX_FAILURE_COUNT: u32 = 3;
@@ -16,6 +19,7 @@ const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
 /// The time between probes of a reachable relay, in heartbeat intervals.
 const PROBE_PERIOD: u32 = 20;
 
+#[derive(Default)]
 struct Observation {
     address: String,
     /// This validator's vote in the ledger.
@@ -26,11 +30,21 @@ struct Observation {
     /// Whether the last probe succeeded, and the relay has not been silent since.
     is_probe_current: bool,
     failed_probe_count: u32,
+    /// The reason that the last probe failed.
+    probe_fault: Option<RelayFault>,
+    /// Where the last successful probe reached the relay. The inner value is `None` for a private address.
+    prefix: Option<Option<AddressPrefix>>,
+    forwarding: ForwardingRecord,
 }
 
 impl Observation {
     fn has_heartbeat_within(&self, duration: Duration, now: Instant) -> bool {
         self.last_heartbeat_at.is_some_and(|time| now - time < duration)
+    }
+
+    fn find_fault(&self) -> Option<RelayFault> {
+        let probe_fault = self.probe_fault.filter(|_| self.failed_probe_count >= MAX_FAILURE_COUNT);
+        probe_fault.or(self.forwarding.is_excluded().then_some(RelayFault::NotForwarding))
     }
 }
 
@@ -62,19 +76,14 @@ impl RelayTable {
     /// Adopts the ledger's relays, addresses and votes.
     pub(crate) fn update_registrations<'a>(&mut self, registrations: impl Iterator<Item = (&'a NodeDescriptor, bool)>) {
         let mut previous = std::mem::take(&mut self.relays);
-        let build_observation = |(node, is_attested): (&NodeDescriptor, bool)| match previous.remove(&node.id) {
-            Some(known) if known.address == node.address => (node.id, Observation { is_attested, ..known }),
-            known => {
-                let observation = Observation {
-                    address: node.address.clone(),
-                    is_attested,
-                    last_heartbeat_at: known.and_then(|known| known.last_heartbeat_at),
-                    next_probe_at: Some(Instant::now()),
-                    is_probe_current: false,
-                    failed_probe_count: 0,
-                };
-                (node.id, observation)
+        let build_observation = |(node, is_attested): (&NodeDescriptor, bool)| {
+            let mut observation = Observation { is_attested, ..previous.remove(&node.id).unwrap_or_default() };
+            // A new address is probed at once, and resets no failure.
+            if observation.address != node.address {
+                observation.address.clone_from(&node.address);
+                (observation.next_probe_at, observation.is_probe_current) = (Some(Instant::now()), false);
             }
+            (node.id, observation)
         };
         self.relays = registrations.map(build_observation).collect();
     }
@@ -105,15 +114,51 @@ impl RelayTable {
         due.into_iter().take(max_count).map(start_probe).collect()
     }
 
-    pub(super) fn record_probe(&mut self, relay: &NodeId, address: &str, is_reachable: bool) {
+    pub(super) fn record_probe(
+        &mut self,
+        relay: &NodeId,
+        address: &str,
+        result: Result<Option<AddressPrefix>, RelayFault>,
+    ) {
+        let result = result.and_then(|prefix| self.check_prefix(relay, prefix).map(|()| prefix));
         let Some(observation) = self.relays.get_mut(relay).filter(|observation| observation.address == address) else {
             return;
         };
+        let is_reachable = result.is_ok();
+        (observation.prefix, observation.probe_fault) = (result.ok().or(observation.prefix), result.err());
         observation.is_probe_current = is_reachable;
         observation.failed_probe_count =
             if is_reachable { 0 } else { observation.failed_probe_count.saturating_add(1) };
         observation.next_probe_at =
             Some(Instant::now() + self.heartbeat_interval * if is_reachable { PROBE_PERIOD } else { 1 });
+    }
+
+    /// Keeps a host name from moving `relay` into a full `prefix`. The ledger has checked a literal address, and a relay
+    /// that this validator voted for before its start stays where it is.
+    fn check_prefix(&self, relay: &NodeId, prefix: Option<AddressPrefix>) -> Result<(), RelayFault> {
+        let is_exempt = prefix.is_none()
+            || self.relays.get(relay).is_none_or(|observation| {
+                observation.prefix.map_or(observation.is_attested, |known| known == prefix)
+                    || AddressPrefix::from_address(&observation.address) == prefix
+            });
+        let occupants = self.relays.values().filter(|other| other.prefix == Some(prefix));
+        if is_exempt || occupants.count() < MAX_RELAYS_PER_PREFIX { Ok(()) } else { Err(RelayFault::PrefixFull) }
+    }
+
+    /// Returns whether `relay` sends heartbeats and accepts links.
+    pub(super) fn is_responsive(&self, relay: &NodeId) -> bool {
+        self.relays.get(relay).is_some_and(|observation| {
+            observation.is_probe_current && observation.has_heartbeat_within(self.silence_timeout, Instant::now())
+        })
+    }
+
+    pub(super) fn get_record(&mut self, relay: &NodeId) -> Option<&mut ForwardingRecord> {
+        self.relays.get_mut(relay).map(|observation| &mut observation.forwarding)
+    }
+
+    /// Returns what keeps this validator from voting for `relay` although it sends heartbeats.
+    pub(crate) fn find_fault(&self, relay: &NodeId) -> Option<RelayFault> {
+        self.relays.get(relay)?.find_fault()
     }
 
     /// Returns the votes that differ from this validator's votes in the ledger.
@@ -127,10 +172,11 @@ impl RelayTable {
         }
         let can_withdraw = now - self.observing_since >= self.silence_timeout;
         let review_vote = |(relay, observation): (&NodeId, &Observation)| {
-            let is_alive = observation.has_heartbeat_within(self.silence_timeout, now);
+            let is_working =
+                observation.has_heartbeat_within(self.silence_timeout, now) && observation.find_fault().is_none();
             let vote = match observation.is_attested {
-                true => !can_withdraw || (is_alive && observation.failed_probe_count < MAX_FAILURE_COUNT),
-                false => is_alive && observation.is_probe_current,
+                true => !can_withdraw || is_working,
+                false => is_working && observation.is_probe_current,
             };
             (vote != observation.is_attested).then_some((*relay, vote))
         };
@@ -164,7 +210,8 @@ mod tests {
                 senders.iter().for_each(|relay| table.record_heartbeat(relay));
             }
             for (relay, address) in table.start_probes(10) {
-                table.record_probe(&relay, &address, relay == OTHER || is_subject_reachable);
+                let is_reachable = relay == OTHER || is_subject_reachable;
+                table.record_probe(&relay, &address, is_reachable.then_some(None).ok_or(RelayFault::Unreachable));
             }
             if let Some(&(relay, _)) = table.review_votes().last() {
                 assert_eq!(relay, SUBJECT);
@@ -188,6 +235,37 @@ mod tests {
         [SUBJECT, OTHER].iter().for_each(|relay| table.record_heartbeat(relay));
         assert_eq!(find_vote_change(&mut table, &[OTHER], true).await, Some(45));
         assert!(find_vote_change(&mut build_table(true), &[SUBJECT, OTHER], false).await.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn counts_failed_probes_across_address_changes() {
+        let mut table = build_table(true);
+        for port in 1..=MAX_FAILURE_COUNT {
+            let node =
+                NodeDescriptor { id: SUBJECT, onion_key: OnionKey([0; 32]), address: format!("a.example:{port}") };
+            table.update_registrations([(&node, true)].into_iter());
+            assert_eq!(table.find_fault(&SUBJECT), None);
+            table.record_probe(&SUBJECT, &node.address, Err(RelayFault::Unreachable));
+        }
+        assert_eq!(table.find_fault(&SUBJECT), Some(RelayFault::Unreachable));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn limits_the_host_names_in_one_prefix_but_keeps_those_that_are_already_listed() {
+        let nodes = Vec::from_iter((0..12).map(|byte| NodeDescriptor {
+            id: NodeId([byte; 32]),
+            onion_key: OnionKey([0; 32]),
+            address: format!("relay-{byte}.example:1"),
+        }));
+        for (is_attested, expected_count) in [(false, MAX_RELAYS_PER_PREFIX), (true, nodes.len())] {
+            let mut table = build_table(false);
+            table.update_registrations(nodes.iter().map(|node| (node, is_attested)));
+            for node in &nodes {
+                table.record_heartbeat(&node.id);
+                table.record_probe(&node.id, &node.address, Ok(AddressPrefix::from_address("[2001:db8::1]:1")));
+            }
+            assert_eq!(nodes.iter().filter(|node| table.is_responsive(&node.id)).count(), expected_count);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -20,7 +20,7 @@ use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
 use gullwing_transport::link::{Link, LinkProtocol, Network as _};
 use gullwing_transport::tls::TlsNetwork;
-use gullwing_validator::{Sequencer, ServiceInputs, SoloKey};
+use gullwing_validator::{ProbeInputs, Sequencer, ServiceInputs, SoloKey};
 use tokio::task::JoinHandle;
 
 use crate::{allocate_address, build_test_genesis};
@@ -65,6 +65,7 @@ impl Fixture {
             listen_address: self.genesis.validators[0].address.clone(),
             clock: Host::default().clock,
             network: build_network(0),
+            probes: ProbeInputs::new(Host::default().sockets),
             executor: Arc::new(SerialExecutor),
         };
         let sequencer = self.sequencer.clone();

@@ -1,0 +1,85 @@
+//! Which relays the validator's forwarding probes remove from the directory.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use gullwing_ledger::report::{Query, RelayState};
+use gullwing_ledger::trie::KeyPrefix;
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::time::Calendar;
+use gullwing_transport::cell::Cell;
+use gullwing_transport::link::LinkProtocol;
+use rand::RngExt as _;
+
+use super::network::{Machine, Packet, Route, Transit};
+use super::scenario::ORIGIN;
+use super::world::{World, WorldPlan, run_simulation};
+
+fn start_world(seed: u64) -> World {
+    let parameters = Parameters { group_count: 36, ..Parameters::new(Calendar::new(ORIGIN, 86_400_000)) };
+    let mut world = World::new(&WorldPlan::new(seed, parameters, 36, 0)).unwrap();
+    world.start_all_machines();
+    world
+}
+
+/// Drops the requests between two relays that `is_dropped` selects.
+fn drop_requests(world: &World, mut is_dropped: impl FnMut(u32, u32, &Cell) -> bool + Send + 'static) {
+    world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+        let mut cells = packet.list_frames().iter().filter_map(|frame| Cell::decode(frame).ok());
+        if let Route {
+            protocol: LinkProtocol::Cells,
+            source: Machine::Relay(source),
+            destination: Machine::Relay(destination),
+            ..
+        } = route
+            && let Some(request) = cells.find(|cell| matches!(cell, Cell::ToMiddle { .. } | Cell::ToDestination { .. }))
+            && is_dropped(source, destination, &request)
+        {
+            transit.copy_count = 0;
+        }
+    });
+}
+
+async fn list_inactive_relays_after(world: &World, minute_count: u64) -> BTreeSet<u32> {
+    tokio::time::sleep(Duration::from_mins(minute_count)).await;
+    let relays = world.ledger.query_state(Query::Relays(KeyPrefix::ALL)).await.unwrap().relays;
+    relays.iter().filter(|relay| relay.state != RelayState::Active).map(|relay| relay.index.unwrap().0).collect()
+}
+
+#[test]
+fn unlists_exactly_the_relays_that_fail_in_a_role_until_they_are_repaired() {
+    for seed in 0..3 {
+        run_simulation(seed, async {
+            let (world, is_repaired) = (start_world(seed), Arc::new(AtomicBool::new(false)));
+            let is_repaired_in_tap = Arc::clone(&is_repaired);
+            // Relays 1 and 7 share a class. No guard reaches relay 5.
+            drop_requests(&world, move |source, destination, cell| {
+                let is_faulty = matches!(
+                    (source, destination, cell),
+                    (1 | 7, _, _)
+                        | (2, _, Cell::ToMiddle { .. })
+                        | (3, _, Cell::ToDestination { .. })
+                        | (_, 5, Cell::ToMiddle { .. })
+                );
+                is_faulty && !is_repaired_in_tap.load(Ordering::Relaxed)
+            });
+            assert_eq!(list_inactive_relays_after(&world, 9).await, [1, 2, 3, 5, 7].into(), "seed={seed}");
+            is_repaired.store(true, Ordering::Relaxed);
+            assert_eq!(list_inactive_relays_after(&world, 11).await, [].into(), "seed={seed}");
+        });
+    }
+}
+
+#[test]
+fn unlists_nobody_when_every_relay_loses_requests() {
+    run_simulation(0, async {
+        let mut world = start_world(0);
+        let mut rng = world.fork_rng();
+        drop_requests(&world, move |_, _, _| rng.random_bool(0.2));
+        for _ in 0..6 {
+            assert_eq!(list_inactive_relays_after(&world, 10).await, [].into());
+        }
+    });
+}

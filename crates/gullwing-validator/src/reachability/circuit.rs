@@ -1,0 +1,176 @@
+//! Sends what a client's first poll or send of an epoch sends, through a chosen guard and middle.
+//!
+//! The connection has no identity and the mailbox is new. Only the storage relays can seal the responses, so neither
+//! hop can answer without forwarding.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Duration;
+
+use futures::{SinkExt as _, TryStreamExt as _};
+use gullwing_protocol::compact::TokenPrefix;
+use gullwing_protocol::cover::CoverRequest;
+use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor, PlacementGroup, RelayEntry};
+use gullwing_protocol::fragment::{Fragment, FragmentHash, Manifest, PrivateManifest, PublicManifest};
+use gullwing_protocol::mailbox::{EpochKey, MailboxSecret};
+use gullwing_protocol::placement::compute_placement_group;
+use gullwing_protocol::receipt::ReceiptHash;
+use gullwing_protocol::request::{ChannelBinding, FragmentForm, Request};
+use gullwing_protocol::seal_tag::SealTag;
+use gullwing_protocol::signature::Signature;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::{IssuerKeyId, Token};
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, Reply};
+use gullwing_transport::link::{Link, LinkProtocol, Network};
+use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer, OnionError, RequestBatch, pack_entries};
+use rand::RngExt as _;
+use rand::rngs::StdRng;
+use tokio::time::timeout;
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(1);
+/// Applies to the TCP connection, and to each transmission of the requests.
+const STEP_TIMEOUT: Duration = Duration::from_secs(3);
+const TRANSMISSION_COUNT: usize = 2;
+/// The share of probes that use TCP, as followers and clients behind a proxy do.
+const TCP_PROBABILITY: f64 = 0.25;
+
+/// The requests of one probe. Every path that carries them has the same destinations.
+pub(super) struct CircuitProbe<'a> {
+    view: &'a DirectoryView,
+    direction: Direction,
+    key: EpochKey,
+    group: PlacementGroup,
+    destinations: Vec<&'a RelayEntry>,
+    uses_tcp: bool,
+}
+
+/// The client's end of one path.
+struct Circuit {
+    tag: CircuitTag,
+    middle: ClientChannel<MiddleLayer>,
+    destinations: Vec<(Destination, ClientChannel<DestinationLayer>)>,
+}
+
+impl Circuit {
+    /// Returns the destinations that have an authentic response in the middle's `layer`.
+    fn list_responders(&self, layer: &[u8]) -> impl Iterator<Item = Destination> {
+        self.middle.open_response(layer).into_iter().flatten().filter_map(|Reply { destination, layer }| {
+            let (_, channel) = self.destinations.iter().find(|(other, _)| *other == destination)?;
+            channel.open_response(&layer.ok()?).ok().map(|_| destination)
+        })
+    }
+}
+
+impl<'a> CircuitProbe<'a> {
+    pub(super) fn new(view: &'a DirectoryView, epoch: Epoch, direction: Direction, rng: &mut StdRng) -> Self {
+        let (key, parameters) =
+            (MailboxSecret::generate(rng).derive_epoch_key(view.network_id(), epoch), view.parameters());
+        let group = compute_placement_group(epoch, &key.address(), parameters.group_count);
+        let destination_count = match direction {
+            Direction::Send => parameters.coding.fragment_count,
+            Direction::Receive => parameters.coding.required_count,
+        };
+        let placement = view.get_placement(epoch, group);
+        let relays = placement.preference_list.iter().filter_map(|&index| view.get_relay(index));
+        let destinations = relays.take(destination_count.into()).collect();
+        Self { view, direction, key, group, destinations, uses_tcp: rng.random_bool(TCP_PROBABILITY) }
+    }
+
+    /// Succeeds if most destinations respond through `guard` and `middle`.
+    pub(super) async fn test_path(
+        &self,
+        network: &dyn Network,
+        [guard, middle]: [&RelayEntry; 2],
+        rng: &mut StdRng,
+    ) -> io::Result<()> {
+        let mut circuit = self.create_circuit(middle, rng).map_err(io::Error::other)?;
+        let (mut link, mut responders) = (self.connect_to_guard(network, &guard.node).await?, BTreeSet::new());
+        for _ in 0..TRANSMISSION_COUNT {
+            let cells = self.seal_requests(&mut circuit, middle).map_err(io::Error::other)?;
+            let exchange_cells = async {
+                link.sink.send_all(&mut futures::stream::iter(cells.iter().map(Cell::encode).map(Ok))).await?;
+                while 2 * responders.len() <= self.destinations.len() {
+                    let frame = link.stream.try_next().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+                    if let Cell::FromGuard { layer: Ok(layer), .. } = Cell::decode(&frame)? {
+                        responders.extend(circuit.list_responders(&layer));
+                    }
+                }
+                Ok(())
+            };
+            if let Ok(result) = timeout(STEP_TIMEOUT, exchange_cells).await {
+                return result;
+            }
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    async fn connect_to_guard(&self, network: &dyn Network, guard: &NodeDescriptor) -> io::Result<Link> {
+        if !self.uses_tcp
+            && let Ok(Ok(session)) = timeout(HELLO_TIMEOUT, network.connect_datagrams(guard, HELLO_TIMEOUT / 2)).await
+        {
+            return Ok(session.link);
+        }
+        timeout(STEP_TIMEOUT, network.connect(guard.id, &guard.address, LinkProtocol::Cells)).await?
+    }
+
+    fn create_circuit(&self, middle: &RelayEntry, rng: &mut StdRng) -> Result<Circuit, OnionError> {
+        let create_channel = |relay: &&RelayEntry| {
+            ClientChannel::new(&relay.node.onion_key, rng).map(|channel| (Destination::Relay(relay.index), channel))
+        };
+        let destinations = self.destinations.iter().map(create_channel).collect::<Result<_, _>>()?;
+        Ok(Circuit {
+            tag: CircuitTag(rng.random()),
+            middle: ClientChannel::new(&middle.node.onion_key, rng)?,
+            destinations,
+        })
+    }
+
+    fn seal_requests(&self, circuit: &mut Circuit, middle: &RelayEntry) -> Result<Vec<Cell>, OnionError> {
+        let (mut batch, mut forwards) = (RequestBatch::default(), Vec::new());
+        for (rank, (destination, channel)) in circuit.destinations.iter_mut().enumerate() {
+            let (_, layer) = channel.seal_batched_request(&self.build_request(rank, channel.binding()), &mut batch)?;
+            forwards.push(Forward { destination: *destination, layer });
+        }
+        let seal_cell = |entries| {
+            Ok(Cell::ToGuard {
+                tag: circuit.tag,
+                middle: middle.index,
+                layer: circuit.middle.seal_request(&entries)?.1,
+            })
+        };
+        pack_entries(forwards).map(seal_cell).collect()
+    }
+
+    fn build_request(&self, rank: usize, binding: ChannelBinding) -> Request {
+        match self.direction {
+            Direction::Send => Request::Put(Box::new(self.build_unpaid_fragment(rank as u8))),
+            Direction::Receive => Request::Fetch {
+                authorization: self.key.sign_authorization(&self.destinations[rank].node.id, &binding),
+                start: TokenPrefix::MIN,
+                limit: 1,
+                lease_s: 0,
+                cover: CoverRequest::default(),
+                form: FragmentForm::Compact,
+            },
+        }
+    }
+
+    /// A storage relay refuses it, and a sealed refusal has the length of an acknowledgement.
+    fn build_unpaid_fragment(&self, index: u8) -> Fragment {
+        let coding = self.view.parameters().coding;
+        let public = PublicManifest {
+            token: Token { issuer_key_id: IssuerKeyId([0; _]), one_time_key: [0; _], signature: [0; _] },
+            epoch: self.key.epoch(),
+            group: self.group,
+            receipt_hashes: vec![ReceiptHash([0; _]); coding.fragment_count.into()],
+            private_hash: [0; _],
+            signature: Signature([0; _]),
+        };
+        let private = PrivateManifest {
+            address: self.key.address(),
+            fragment_hashes: vec![FragmentHash([0; _]); coding.fragment_count.into()],
+            seal_tag: SealTag([0; _]),
+        };
+        Fragment { manifest: Manifest { public, private }, index, data: vec![0; coding.shard_length()] }
+    }
+}

@@ -1,0 +1,126 @@
+//! Tests whether each relay forwards as a guard and as a middle.
+//!
+//! A *trial* sends a probe through its subject and a random partner. If that fails, the same probe is sent with a
+//! substitute for the subject. Only if the substitute works does the failure count, so a dead partner or destination,
+//! or a fault of this validator's network, counts against nobody.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use gullwing_ledger::api::get_heartbeat_interval;
+use gullwing_protocol::directory::{DirectoryView, OperatorClass, RelayEntry};
+use gullwing_protocol::signature::NodeId;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom as _;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::circuit::CircuitProbe;
+use super::record::Role;
+use crate::service::Service;
+
+/// The time from a success to the next trial in that role, in heartbeat intervals: one to five minutes by default.
+const TRIAL_PERIOD: Range<f64> = 4.0..20.0;
+/// The same after a failure that has not yet excluded the relay.
+const RETRY_PERIOD: Range<f64> = 0.5..1.5;
+/// The same after any other result.
+const INCONCLUSIVE_PERIOD: Range<f64> = 1.0..4.0;
+const MAX_CONCURRENT_TRIALS: usize = 256;
+
+/// The start of each relay's next trial in each role.
+type Schedule = BTreeMap<NodeId, [Instant; 2]>;
+
+pub(crate) async fn test_forwarding(service: Arc<Service>) {
+    let heartbeat_interval = get_heartbeat_interval(&service.inputs.genesis.parameters);
+    let mut rng = StdRng::from_seed(service.inputs.probes.seed);
+    let draw_time = |period, rng: &mut StdRng| Instant::now() + heartbeat_interval.mul_f64(rng.random_range(period));
+    let (mut schedule, mut subjects) = (Schedule::new(), BTreeSet::new());
+    let mut trials = JoinSet::<(NodeId, Role, Option<[NodeId; 2]>)>::new();
+    loop {
+        tokio::time::sleep(heartbeat_interval.mul_f64(rng.random_range(0.0..0.25))).await;
+        while let Some(Ok((subject, role, working_path))) = trials.try_join_next() {
+            subjects.remove(&subject);
+            let is_failing = service.relays.lock().get_record(&subject).is_none_or(|record| record.is_failing(role));
+            let retry =
+                (subject, role, if is_failing || working_path.is_none() { INCONCLUSIVE_PERIOD } else { RETRY_PERIOD });
+            let successes =
+                working_path.into_iter().flatten().zip(Role::ALL).map(|(id, role)| (id, role, TRIAL_PERIOD));
+            for (id, role, period) in [retry].into_iter().chain(successes) {
+                schedule.entry(id).and_modify(|times| times[role as usize] = draw_time(period, &mut rng));
+            }
+        }
+        let view = Arc::clone(&service.certified_directory.borrow());
+        schedule.retain(|id, _| view.find_relay(id).is_some());
+        for id in view.directory().relays.iter().map(|relay| relay.node.id) {
+            let times = *schedule.entry(id).or_insert_with(|| Role::ALL.map(|_| draw_time(TRIAL_PERIOD, &mut rng)));
+            if let Some(role) = Role::ALL
+                .into_iter()
+                .filter(|&role| times[role as usize] <= Instant::now())
+                .min_by_key(|&role| times[role as usize])
+                && trials.len() < MAX_CONCURRENT_TRIALS
+                && service.relays.lock().is_responsive(&id)
+                && subjects.insert(id)
+            {
+                let (service, view, mut rng) = (Arc::clone(&service), Arc::clone(&view), StdRng::from_rng(&mut rng));
+                trials.spawn(async move { (id, role, service.run_trial(&view, id, role, &mut rng).await) });
+            }
+        }
+    }
+}
+
+impl Service {
+    /// Records the result of one trial of the relay `id`, and returns the guard and middle of the path that worked.
+    async fn run_trial(&self, view: &DirectoryView, id: NodeId, role: Role, rng: &mut StdRng) -> Option<[NodeId; 2]> {
+        let subject = view.find_relay(&id)?;
+        let current_epoch = view.parameters().calendar.get_epoch(self.inputs.clock.now());
+        let epochs = [current_epoch, current_epoch - 1, current_epoch + 1];
+        let epoch = epochs.into_iter().find(|epoch| epoch.phase() != subject.class.phase)?;
+        let failures = self.relays.lock().get_record(&id)?.list_failures(role).to_vec();
+        let partners =
+            self.list_usable_relays(view, subject.class, rng).filter(|relay| relay.operator != subject.operator);
+        let partner =
+            partners.min_by_key(|relay| failures.iter().filter(|operator| **operator == relay.operator).count())?;
+        let substitute = self
+            .list_usable_relays(view, subject.class, rng)
+            .find(|relay| ![subject.operator, partner.operator].contains(&relay.operator));
+        let probe = CircuitProbe::new(view, epoch, subject.class.direction, rng);
+        for relay in [subject].into_iter().chain(substitute) {
+            let path = if role == Role::Guard { [relay, partner] } else { [partner, relay] };
+            let result = probe.test_path(&*self.inputs.probes.client_network, path, rng).await;
+            self.metrics.count_circuit_probe(result.is_ok());
+            if result.is_ok() {
+                let (path, mut relays) = (path.map(|relay| relay.node.id), self.relays.lock());
+                for (id, role) in path.iter().zip(Role::ALL) {
+                    relays.get_record(id)?.record_success(role);
+                }
+                if relay != subject {
+                    relays.get_record(&id)?.record_failure(
+                        role,
+                        partner.operator,
+                        get_heartbeat_interval(view.parameters()),
+                    );
+                }
+                return Some(path);
+            }
+        }
+        None
+    }
+
+    /// Returns the active relays of `class` that this validator votes for, in a random order.
+    fn list_usable_relays<'a>(
+        &self,
+        view: &'a DirectoryView,
+        class: OperatorClass,
+        rng: &mut StdRng,
+    ) -> std::vec::IntoIter<&'a RelayEntry> {
+        let table = self.relays.lock();
+        let relays = view.get_active_relays(class).iter().filter_map(|&index| view.get_relay(index));
+        let mut relays: Vec<_> = relays
+            .filter(|relay| table.is_responsive(&relay.node.id) && table.find_fault(&relay.node.id).is_none())
+            .collect();
+        relays.shuffle(rng);
+        relays.into_iter()
+    }
+}
