@@ -63,7 +63,7 @@ impl EventLoop {
     pub(crate) fn new(mut context: RelayContext, sources: EventSources, mailboxes: MailboxService) -> Self {
         let epoch_duration = context.directory.parameters().calendar.epoch_duration();
         Self {
-            idle_tick_interval: MAX_IDLE_TICK_INTERVAL.min(epoch_duration / MIN_TICKS_PER_EPOCH),
+            idle_tick_interval: MAX_IDLE_TICK_INTERVAL.min(epoch_duration / MIN_TICKS_PER_EPOCH).max(TICK_INTERVAL),
             middle: Middle::new(context.directory.parameters().coding, &mut context.rng),
             context,
             sources,
@@ -86,9 +86,12 @@ impl EventLoop {
                 // Lets the other tasks run, and the runtime poll the sockets.
                 tokio::task::yield_now().await;
             }
-            let flush_deadline =
-                self.middle.get_flush_deadline().into_iter().chain(self.mailboxes.get_response_deadline()).min();
-            timer.schedule_wake_up(self.get_max_tick_interval(), flush_deadline);
+            let deadlines = [
+                self.middle.get_flush_deadline(),
+                self.mailboxes.get_response_deadline(),
+                self.context.links.get_flush_deadline(),
+            ];
+            timer.schedule_wake_up(self.get_max_tick_interval(), deadlines.into_iter().flatten().min());
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
@@ -125,7 +128,7 @@ impl EventLoop {
     }
 
     fn get_max_tick_interval(&self) -> Duration {
-        if self.context.links.needs_ticks() { TICK_INTERVAL } else { self.idle_tick_interval }
+        self.context.links.get_tick_interval().unwrap_or(self.idle_tick_interval)
     }
 
     fn has_backlog(&self) -> bool {
@@ -182,6 +185,7 @@ impl EventLoop {
         if let Some(entry) = directory.find_relay(id) {
             links.set_direction(entry.class.direction);
             links.warm_up_links(entry, directory, clock.now());
+            links.monitor_next_hops(entry, directory, clock.now());
             status_source.set_silent_relays(links.list_silent_relays(entry, directory, clock.now()));
         }
         self.remove_expired(now);

@@ -3,9 +3,11 @@
 //! Retries are end to end, so either may drop cells.
 
 mod connection;
+mod monitor;
 mod next_hops;
 mod peer;
 mod peer_table;
+mod probing;
 mod ready_queue;
 mod receive;
 mod send;
@@ -18,17 +20,18 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
 use gullwing_protocol::signature::NodeId;
-use gullwing_transport::cell::Cell;
-use gullwing_transport::datagram::DatagramEndpoint;
+use gullwing_transport::datagram::{DatagramEndpoint, Delivery};
 use gullwing_transport::link::{Link, LinkProtocol, Network};
 use hashlink::LinkedHashMap;
+use rand::rngs::StdRng;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::{Connection, ConnectionState};
+use self::monitor::Monitor;
 use self::next_hops::WarmUp;
-use self::peer::{Peer, PeerAction};
+use self::peer::Peer;
 use self::peer_table::PeerTable;
 use self::ready_queue::ReadyQueue;
 pub(crate) use self::receive::LinkEvent;
@@ -65,6 +68,8 @@ struct LinkEntry {
 
 /// The table of links. Dropping it closes them.
 pub(crate) struct Links {
+    own_id: NodeId,
+    direction: Direction,
     network: Arc<dyn Network>,
     datagrams: Option<DatagramEndpoint>,
     has_unread_datagrams: bool,
@@ -76,10 +81,14 @@ pub(crate) struct Links {
     /// The relays that have sent a replication message since the last tick.
     replicating_peers: BTreeSet<NodeId>,
     /// The cells for each node since the last flush, unless they are in its link's queue.
-    staged_frames: BTreeMap<NodeId, Vec<Bytes>>,
+    staged_frames: BTreeMap<NodeId, (Vec<Bytes>, Delivery)>,
     unflushed_links: Vec<LinkId>,
     closed_links: Vec<LinkId>,
     warm_up: WarmUp,
+    monitor: Monitor,
+    /// The time of the last tick, and by how much it advanced the peers' timeouts.
+    last_tick: (Instant, Duration),
+    rng: StdRng,
     next_id: u64,
     max_link_count: usize,
     /// The cells in all send queues beyond their reserves.
@@ -98,11 +107,13 @@ fn find_node<'a>(directory: &'a DirectoryView, id: &NodeId) -> Option<&'a NodeDe
 impl Links {
     /// Starts accepting the links of `incoming`.
     pub(crate) fn new(
+        own_id: NodeId,
         network: Arc<dyn Network>,
         incoming: BoxStream<'static, Link>,
         datagrams: Option<DatagramEndpoint>,
         config: &RelayConfig,
         metrics: Arc<Metrics>,
+        rng: StdRng,
     ) -> Self {
         let (link_sender, accepted_links) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
         let bytes_per_second = config.bandwidth_limit_per_second.as_u64();
@@ -120,6 +131,11 @@ impl Links {
             unflushed_links: Vec::new(),
             closed_links: Vec::new(),
             warm_up: WarmUp::default(),
+            own_id,
+            direction: Direction::Receive,
+            monitor: Monitor::default(),
+            last_tick: (Instant::now(), Duration::ZERO),
+            rng,
             next_id: 0,
             max_link_count: config.connection_limit,
             shared_cell_count: 0,
@@ -214,6 +230,7 @@ impl Links {
 
     /// Sets the relay's own direction. A receive-class relay forwards no sends, so it starts deferrable sessions.
     pub(crate) fn set_direction(&mut self, direction: Direction) {
+        self.direction = direction;
         self.datagrams
             .iter_mut()
             .for_each(|endpoint| endpoint.set_sessions_deferrable(direction == Direction::Receive));
@@ -266,39 +283,8 @@ impl Links {
         if let Some(endpoint) = &mut self.datagrams {
             endpoint.handle_tick(now);
         }
-        let extension = self.datagrams.as_ref().map_or(Duration::ZERO, DatagramEndpoint::get_timeout_extension);
-        let extension_ticks = extension.div_duration_f32(TICK_INTERVAL) as u32;
-        for (node, link, action) in self.peers.handle_tick(extension_ticks) {
-            match find_node(directory, &node).map(|descriptor| (descriptor, action)) {
-                Some((descriptor, PeerAction::Probe)) => self.probe_peer(descriptor, link),
-                Some((descriptor, PeerAction::Reconnect)) => {
-                    link.inspect(|&id| self.remove_entry(id));
-                    let id = self.open_link(descriptor);
-                    self.probe_peer(descriptor, Some(id));
-                }
-                _ => {
-                    link.inspect(|&id| self.remove_entry(id));
-                    self.peers.remove_peer(&node);
-                }
-            }
-        }
+        self.last_tick = (now, TICK_INTERVAL.min(now - self.last_tick.0));
+        self.check_silent_peers(directory);
         self.metrics.open_links.set(self.entries.len() as i64);
-    }
-
-    /// Asks `node` for its status. An answer on `link` says nothing about datagrams, so they are then suspended.
-    fn probe_peer(&mut self, node: &NodeDescriptor, link: Option<LinkId>) {
-        if let Some(id) = link {
-            self.suspend_sessions(&node.id);
-            self.send_on_link(id, Cell::StatusRequest);
-        } else if self.send_to_node(node, Cell::StatusRequest).is_err() {
-            self.metrics.dropped_cells.inc();
-        }
-    }
-
-    /// Sends no datagrams to `node` until one arrives from it.
-    pub(crate) fn suspend_sessions(&mut self, node: &NodeId) {
-        if let Some(endpoint) = &mut self.datagrams {
-            endpoint.suspend_sessions(node);
-        }
     }
 }

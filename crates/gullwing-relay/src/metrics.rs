@@ -25,6 +25,7 @@ define_metrics! {
         sent_bytes: Counter = "Bytes in sent cells",
         datagram_connections: Counter = "Clients that completed a handshake over UDP",
         datagram_cells: Counter = "Cells sent to relays over UDP",
+        sent_hints: Counter = "Failure hints sent to other relays",
         dropped_cells: Counter = "Cells dropped at a full queue or for lack of a route",
         invalid_cells: Counter = "Cells that were malformed, unauthentic or replayed",
         key_agreements: Counter = "Requests whose channel was not cached",

@@ -190,7 +190,9 @@ impl Node {
         if let Some(endpoint) = &mut datagrams {
             endpoint.accept_clients(greeting);
         }
-        let links = Links::new(network, incoming, datagrams, config, Arc::clone(&metrics));
+        let rng = self.derive_rng();
+        let links =
+            Links::new(self.get_id(), network, incoming, datagrams, &self.inputs.config, Arc::clone(&metrics), rng);
         let (to_replication, inbound) = mpsc::channel(REPLICATION_QUEUE_LENGTH);
         let (outbound, from_replication) = mpsc::channel(REPLICATION_QUEUE_LENGTH);
         self.spawn_replication(inbound, outbound, shutdown.clone());

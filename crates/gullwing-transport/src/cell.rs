@@ -17,7 +17,7 @@ use gullwing_protocol::time::Timestamp;
 
 pub use self::relay_set::RelaySet;
 
-/// The longest encoded [`Cell`]. With a link's own header it fits a 1,400-byte datagram.
+/// The longest encoded [`Cell`]. With a session's header it fits a 1,406-byte datagram.
 pub const MAX_CELL_LENGTH: usize = 1374;
 
 /// The offset of the onion layer in an encoded [`Cell::ToGuard`].
@@ -162,6 +162,8 @@ pub enum Cell {
     },
     /// Anti-entropy or repair between two storage relays. At most [`MAX_CHUNK_LENGTH`] bytes.
     Peer(Bytes),
+    /// Relays that did not respond to the sender's scheduled probes. The receiver probes them itself.
+    FailureHint(RelaySet),
 }
 
 impl Cell {

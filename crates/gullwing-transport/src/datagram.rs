@@ -4,8 +4,8 @@
 //! acknowledgement packets, file descriptor and buffers, and starts in one round trip. Its keys come from a
 //! mutually authenticated Noise handshake.
 //!
-//! Nothing is retransmitted, since requests are retried end to end. What exceeds a session's small window is left to
-//! the caller's TLS link, as is everything for a peer whose datagrams do not arrive.
+//! Requests are retried end to end, so only [`Delivery::Urgent`] cells are repeated. What exceeds a session's window
+//! is left to the caller's TLS link, as is everything for a peer whose datagrams do not arrive.
 //!
 //! A client's session with its guard has the same handshake and packet protection, without the client's identity.
 //! A phone's network loses packets, so that session carries a reliable [`stream`], and both ends use it as a link.
@@ -22,7 +22,7 @@ mod receive;
 mod session;
 pub mod stream;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -40,34 +40,46 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use self::client_listener::ClientListener;
-use self::handshake::Handshakes;
+use self::handshake::{Dial, Handshakes};
 use self::noise::RelayIdentity;
+use self::packet::{ControlMessage, SessionId, group_frames};
 pub use self::packet::{MAX_CLIENT_DATAGRAM_LENGTH, MAX_DATAGRAM_LENGTH};
-use self::packet::{SessionId, group_frames};
 use self::peer::Peer;
-pub use self::session::WINDOW_PACKET_COUNT;
-use self::session::{SESSION_LIFETIME, Session};
+use self::session::{LossRate, Output, SESSION_LIFETIME, Session};
+pub use self::session::{MAX_WINDOW_PACKET_COUNT, MIN_WINDOW_PACKET_COUNT};
 use crate::link::{Greeting, Link};
 use crate::socket::DatagramSocket;
 
 /// For how long frames wait for a handshake, and the most that this is extended.
 const FALLBACK_DELAY: Duration = Duration::from_millis(400);
 const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(4);
-/// A session that cannot send is replaced once it has received nothing for this long. Until then, answers may be
-/// in flight.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval between the removals of expired sessions.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 
+/// What a session does about the loss of a cell.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Delivery {
+    /// The cell is sent once.
+    #[default]
+    BestEffort,
+    /// While the endpoint observes packet loss, the cell is sent twice, and retransmitted if neither is acknowledged.
+    Urgent,
+}
+
 type SharedSocket = Arc<Mutex<Box<dyn DatagramSocket>>>;
 
-/// One relay's UDP socket and sessions. It has no task: its owner calls [`Self::poll_receive`] and
-/// [`Self::handle_tick`], and sends the frames of [`Self::take_returned_frames`] again.
+/// One relay's UDP socket and sessions. It has no task: its owner calls [`Self::poll_receive`], [`Self::flush`]
+/// and [`Self::handle_tick`], and sends the frames of [`Self::take_returned_frames`] again.
 pub struct DatagramEndpoint {
     socket: SharedSocket,
     clients: Option<ClientListener>,
     sessions: HashMap<SessionId, Box<Session>>,
     peers: HashMap<NodeId, Peer>,
+    /// The sessions that may have a deadline, and the earliest one at the last flush.
+    timed_sessions: BTreeSet<SessionId>,
+    deadline: Option<Instant>,
+    loss_rate: LossRate,
+    responsive_peers: Vec<NodeId>,
     handshakes: Handshakes,
     lookups: FuturesUnordered<BoxFuture<'static, (SessionId, io::Result<SocketAddr>)>>,
     returned_frames: Vec<(NodeId, Vec<Bytes>)>,
@@ -85,6 +97,10 @@ impl DatagramEndpoint {
             clients: None,
             sessions: HashMap::new(),
             peers: HashMap::new(),
+            timed_sessions: BTreeSet::new(),
+            deadline: None,
+            loss_rate: LossRate::default(),
+            responsive_peers: Vec::new(),
             handshakes: Handshakes::new(identity),
             lookups: FuturesUnordered::new(),
             returned_frames: Vec::new(),
@@ -111,25 +127,61 @@ impl DatagramEndpoint {
     }
 
     /// Sends the encoded cells `frames` to `relay`, or keeps them for its handshake. Returns false if the caller must
-    /// use a TLS link. If that link is open, it is preferred to a wait and to several packets.
-    pub fn try_send(&mut self, relay: &NodeDescriptor, frames: &[Bytes], has_open_link: bool, now: Instant) -> bool {
+    /// use a TLS link. If that link is open, it is preferred to a wait.
+    pub fn try_send(
+        &mut self,
+        relay: &NodeDescriptor,
+        frames: &[Bytes],
+        delivery: Delivery,
+        has_open_link: bool,
+        now: Instant,
+    ) -> bool {
         let packet_count = group_frames(frames).count();
-        if packet_count > if has_open_link { 1 } else { WINDOW_PACKET_COUNT } {
-            return false;
-        }
-        // An answer uses the session of its request, whose window it opens.
+        // A response uses the session of its request, whose window it opens.
         let usable_sessions = self.list_sessions(&relay.id).filter(|(_, session)| session.can_send(packet_count, now));
         if let Some((id, _)) = usable_sessions.max_by_key(|(_, session)| session.received_at) {
-            group_frames(frames).for_each(|group| self.send_packet(id, group));
+            self.send_frames(id, frames, delivery, now);
             return true;
         }
         self.dial_if_due(relay, now);
         let awaited_dial =
             self.peers.get(&relay.id).and_then(|peer| self.handshakes.dials.get_mut(&peer.awaited_dial?));
-        awaited_dial
-            .filter(|dial| !has_open_link && dial.frames.len() + frames.len() <= WINDOW_PACKET_COUNT)
-            .map(|dial| dial.frames.extend_from_slice(frames))
-            .is_some()
+        let has_room = |dial: &&mut Dial| group_frames(&dial.frames).count() + packet_count <= MIN_WINDOW_PACKET_COUNT;
+        let Some(dial) = awaited_dial.filter(|dial| !has_open_link && has_room(dial)) else { return false };
+        dial.frames.extend_from_slice(frames);
+        dial.delivery = dial.delivery.max(delivery);
+        true
+    }
+
+    /// Asks `relay` for an acknowledgement in each of its sessions, and returns whether one of them carries cells.
+    /// [`Self::drain_responsive_peers`] reports the response.
+    pub fn send_probe(&mut self, relay: &NodeId, now: Instant) -> bool {
+        let sessions: Vec<_> = self.list_sessions(relay).map(|(id, session)| (id, session.is_usable(now))).collect();
+        sessions.iter().for_each(|&(id, _)| self.update_session(id, now, Session::send_probe));
+        sessions.iter().any(|&(_, is_usable)| is_usable)
+    }
+
+    /// Returns the relays from which a datagram without new cells has arrived since the last call.
+    pub fn drain_responsive_peers(&mut self) -> impl Iterator<Item = NodeId> {
+        self.responsive_peers.drain(..)
+    }
+
+    /// Sends the acknowledgements and copies that are due. Call it after each batch, and at [`Self::get_deadline`].
+    pub fn flush(&mut self, now: Instant) {
+        let output = &mut Output { socket: &mut **self.socket.lock(), buffer: &mut self.send_buffer, now };
+        self.deadline = None;
+        self.timed_sessions.retain(|id| {
+            let Some(session) = self.sessions.get_mut(id) else { return false };
+            session.send_due_packets(output);
+            let deadline = session.get_deadline();
+            self.deadline = self.deadline.into_iter().chain(deadline).min();
+            deadline.is_some()
+        });
+    }
+
+    /// Returns when [`Self::flush`] must next be called if nothing arrives.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.deadline
     }
 
     fn list_sessions(&self, peer: &NodeId) -> impl Iterator<Item = (SessionId, &Session)> {
@@ -138,11 +190,21 @@ impl DatagramEndpoint {
         ids.filter_map(|id| Some((id, &**self.sessions.get(&id)?))).filter(move |(_, session)| session.peer == *peer)
     }
 
-    /// Sends `frames`, which fit one packet, in session `id`.
-    fn send_packet(&mut self, id: SessionId, frames: &[Bytes]) {
-        let Some(session) = self.sessions.get_mut(&id) else { return };
-        session.seal_packet(id, frames, &mut self.send_buffer);
-        self.socket.lock().send_frames_to(self.send_buffer.drain(..).as_slice(), frames, session.address);
+    fn send_frames(&mut self, id: SessionId, frames: &[Bytes], delivery: Delivery, now: Instant) {
+        // Slow handshakes indicate a lack of CPU time, which copies would make worse.
+        let is_protected = delivery == Delivery::Urgent
+            && self.loss_rate.is_significant()
+            && self.get_round_trip_time() < FALLBACK_DELAY;
+        self.update_session(id, now, |session, output| {
+            group_frames(frames).for_each(|group| session.send_packet(group, is_protected, output));
+        });
+        self.timed_sessions.extend(is_protected.then_some(id));
+    }
+
+    fn update_session(&mut self, id: SessionId, now: Instant, update: impl FnOnce(&mut Session, &mut Output<'_>)) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            update(session, &mut Output { socket: &mut **self.socket.lock(), buffer: &mut self.send_buffer, now });
+        }
     }
 
     fn is_id_used(&self, id: SessionId) -> bool {
@@ -160,13 +222,13 @@ impl DatagramEndpoint {
     }
 
     fn dial_if_due(&mut self, relay: &NodeDescriptor, now: Instant) {
-        if self.list_sessions(&relay.id).any(|(_, session)| now < session.received_at + STALL_TIMEOUT)
+        if self.list_sessions(&relay.id).any(|(_, session)| session.is_usable(now))
             || self.peers.get(&relay.id).is_some_and(|peer| now < peer.next_dial_at)
         {
             return;
         }
         let id = self.draw_session_id();
-        self.peers.entry(relay.id).or_insert_with(|| Peer::new(now)).record_dial(id, now);
+        self.peers.entry(relay.id).or_insert_with(|| Peer::new(now)).record_dial(id, now, &mut self.rng);
         self.handshakes.add_dial(id, relay.clone(), now);
         self.lookups.push(self.socket.lock().resolve_address(&relay.address).map(move |result| (id, result)).boxed());
     }
@@ -181,10 +243,10 @@ impl DatagramEndpoint {
         self.socket.lock().set_deferral_interval(interval);
     }
 
-    /// Stops sending datagrams to `peer` until one arrives from it, or a new handshake succeeds.
+    /// Stops sending cells in datagrams to `peer` until it acknowledges a later packet, or a new handshake succeeds.
     pub fn suspend_sessions(&mut self, peer: &NodeId) {
         for id in self.list_sessions(peer).map(|(id, _)| id).collect::<Vec<_>>() {
-            self.sessions.entry(id).and_modify(|session| session.is_suspended = true);
+            self.sessions.entry(id).and_modify(|session| session.suspend());
         }
         self.peers.entry(*peer).and_modify(Peer::record_failure);
     }
@@ -197,6 +259,11 @@ impl DatagramEndpoint {
     /// Returns the median duration of the latest handshakes, each of which is one round trip, or zero at first.
     pub fn get_round_trip_time(&self) -> Duration {
         self.handshakes.durations.compute_median()
+    }
+
+    /// Returns the round-trip time of a session with `relay`, if there is one.
+    pub fn get_session_round_trip_time(&self, relay: &NodeId) -> Option<Duration> {
+        self.list_sessions(relay).map(|(_, session)| session.get_round_trip_time()).min()
     }
 
     /// Returns how much longer to wait before datagrams count as blocked. While most handshakes are slow, the
@@ -221,6 +288,12 @@ impl DatagramEndpoint {
         for dial in self.handshakes.dials.values_mut().filter(|dial| now >= dial.started_at + fallback_delay) {
             self.peers.entry(dial.peer.id).and_modify(Peer::record_failure);
             self.returned_frames.push((dial.peer.id, std::mem::take(&mut dial.frames)));
+        }
+        let round_trip_time = self.get_round_trip_time();
+        for (&id, dial) in self.handshakes.dials.iter_mut().filter(|(_, dial)| now < dial.started_at + fallback_delay) {
+            if let Some((flight, address)) = dial.repeat_hello(round_trip_time, now) {
+                self.socket.lock().send_to(&ControlMessage::Hello(flight).encode(id), address);
+            }
         }
         self.handshakes.remove_expired(now);
         self.clients.iter_mut().for_each(|clients| clients.remove_expired(now));

@@ -128,6 +128,12 @@ impl EventLoop {
                 let is_dropped = self.sources.to_replication.try_send((peer, bytes)).is_err();
                 self.context.metrics.dropped_cells.inc_by(is_dropped.into());
             }
+            (Cell::FailureHint(relays), Some(Destination::Relay(index))) => {
+                let own_class = self.context.get_own_entry().map(|entry| entry.class);
+                if let Some(source) = directory.get_relay(index).filter(|source| Some(source.class) == own_class) {
+                    self.context.links.handle_hint(source, &relays, directory, self.context.now);
+                }
+            }
             _ => {}
         }
     }

@@ -13,24 +13,28 @@ use crate::links::TICK_INTERVAL;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum TimerEvent {
-    /// At least [`TICK_INTERVAL`] has passed since the last tick.
+    /// [`TICK_INTERVAL`], or a shorter maximum interval, has passed since the last tick.
     Tick,
     Deadline,
 }
 
 pub(super) struct LoopTimer {
     sleep: Pin<Box<Sleep>>,
+    last_tick_time: Option<Instant>,
     earliest_tick_time: Instant,
 }
 
 impl LoopTimer {
     pub(super) fn new() -> Self {
         let now = Instant::now();
-        Self { sleep: Box::pin(sleep_until(now)), earliest_tick_time: now }
+        Self { sleep: Box::pin(sleep_until(now)), last_tick_time: None, earliest_tick_time: now }
     }
 
     /// Schedules a wake-up `max_tick_interval` after the last tick, or at `deadline` if that is earlier.
     pub(super) fn schedule_wake_up(&mut self, max_tick_interval: Duration, deadline: Option<Instant>) {
+        if let Some(time) = self.last_tick_time {
+            self.earliest_tick_time = time + TICK_INTERVAL.min(max_tick_interval);
+        }
         let tick_time = self.earliest_tick_time + max_tick_interval.saturating_sub(TICK_INTERVAL);
         let time = deadline.map_or(tick_time, |deadline| deadline.min(tick_time));
         if time != self.sleep.deadline() {
@@ -42,7 +46,7 @@ impl LoopTimer {
     pub(super) fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<TimerEvent> {
         let now = Instant::now();
         if now >= self.earliest_tick_time {
-            self.earliest_tick_time = now + TICK_INTERVAL;
+            self.last_tick_time = Some(now);
             return Poll::Ready(TimerEvent::Tick);
         }
         self.sleep.as_mut().poll(context).map(|()| TimerEvent::Deadline)
@@ -63,7 +67,7 @@ mod tests {
             (3000, None, 100, (Tick, 3000)),
             (3000, Some(3025), 0, (Deadline, 3025)),
             (3000, None, 4000, (Tick, 4000)),
-            (0, Some(9000), 0, (Tick, 4250)),
+            (100, Some(9000), 0, (Tick, 4100)),
         ] {
             timer.schedule_wake_up(Duration::from_millis(max_tick_interval_ms), deadline_ms.map(get_time));
             sleep_until(get_time(input_ms)).await;

@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayEntry, RelayIndex};
 use gullwing_protocol::time::{Calendar, Phase, Timestamp};
-use gullwing_transport::cell::Cell;
-use gullwing_transport::datagram::DatagramEndpoint;
 
 use super::Links;
 
@@ -52,11 +50,8 @@ fn list_current_and_next_roles(directory: &DirectoryView, time: Timestamp) -> [P
 }
 
 impl Links {
-    /// Returns whether a peer's timeout or a warm-up is in progress.
-    pub(crate) fn needs_ticks(&self) -> bool {
+    pub(super) fn is_warming_up(&self) -> bool {
         !self.warm_up.relays.is_empty()
-            || self.datagrams.as_ref().is_some_and(DatagramEndpoint::is_dialing)
-            || self.peers.needs_ticks()
     }
 
     /// Returns the next hops of `relay` that have stopped answering it. A senders' guard adds those that became
@@ -98,8 +93,7 @@ impl Links {
                 next_hops.map(|other| other.index).take(PROBES_PER_PEER * self.count_peers()).collect();
         }
         for index in self.warm_up.relays.split_off(self.warm_up.relays.len().saturating_sub(PROBES_PER_TICK)) {
-            // A refusal means that the relay is already known to be unreachable.
-            let _ = directory.get_relay(index).map(|other| self.send_request(&other.node, Cell::StatusRequest));
+            directory.get_relay(index).into_iter().for_each(|other| self.check_peer(&other.node));
         }
     }
 }

@@ -1,35 +1,80 @@
-//! Failure detection for one relay or issuer.
+//! The failure detector's state for one relay or issuer.
 //!
-//! Timeouts count ticks of [`super::TICK_INTERVAL`] and not elapsed time, so a relay that was itself paused does
-//! not blame its peers.
+//! Its times advance with the event loop's ticks, by at most [`super::TICK_INTERVAL`] each, so a relay that was itself
+//! paused does not blame its peers.
+
+use std::time::Duration;
+
+use gullwing_runtime::backoff::Backoff;
+use rand::{Rng, RngExt as _};
+use tokio::time::Instant;
 
 use super::LinkId;
 
-/// Ticks without an answer before the link is probed.
-const PROBE_TICKS: u32 = 3;
-/// Ticks without an answer to datagrams before a link is opened.
-const DATAGRAM_TIMEOUT_TICKS: u32 = 5;
-/// Ticks without an answer before requests are refused, so that clients use another path at once.
-const UNREACHABLE_TICKS: u32 = 6;
-/// Ticks without an answer before a link, or the attempt to open one, is abandoned.
-const LINK_TIMEOUT_TICKS: u32 = 20;
+/// The silence after which datagrams count as blocked, and a link is tried.
+const DATAGRAM_TIMEOUT: Duration = Duration::from_millis(1100);
+/// The silence after which requests are refused, so that clients use another path at once.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The time between the probes of a peer that is reported as silent.
+const SILENT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The time after which a link to a silent peer, or the attempt to open one, is replaced.
+const REDIAL_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(8));
 /// A link's handshake takes this many round trips, and a session's takes one.
 const LINK_ROUND_TRIP_COUNT: u32 = 2;
-/// The longest delay after a refused connection. It also delays the first request to a restarted peer.
-const MAX_BACKOFF_TICKS: u32 = 3;
-/// Ticks after the last request for which a failure is remembered. It exceeds the time in which the directory
-/// marks a silent relay inactive.
-const DEMAND_TICKS: u32 = 480;
+/// The delay after repeatedly refused connections. It also delays the first request to a restarted peer.
+const REFUSAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_millis(750));
+/// For how long after the last request a failure is remembered. It exceeds the time in which the directory marks a
+/// silent relay inactive.
+const DEMAND_DURATION: Duration = Duration::from_secs(120);
+/// A peer that returns is still reported as silent for a random time of up to half its outage, and at most this. Each
+/// guard draws its own, so the peer's load returns gradually.
+const MAX_PROBATION: Duration = Duration::from_secs(10);
+
+/// The timeouts that depend on the round-trip time.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Timeouts {
+    /// The silence from which a peer is probed at every tick.
+    pub(super) probe: Duration,
+    /// The silence from which it is reported to clients.
+    pub(super) report: Duration,
+    /// Added for each round trip of a handshake, while those with other peers are slow too.
+    extension: Duration,
+}
+
+impl Timeouts {
+    /// A middle responds after two round trips. A recipient's request can also wait for batches and a shared commit.
+    pub(super) fn new(round_trip_time: Duration, forwards_sends: bool, extension: Duration) -> Self {
+        let probe = (3 * round_trip_time).max(Duration::from_millis(if forwards_sends { 200 } else { 700 }));
+        let report = probe + round_trip_time + Duration::from_millis(250);
+        Self { probe: probe.min(DATAGRAM_TIMEOUT), report: report.min(UNREACHABLE_TIMEOUT), extension }
+    }
+}
 
 /// What a tick requires of the link table.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum PeerAction {
-    /// Send a status request.
+    /// Probe in the peer's sessions, or else on its link.
     Probe,
-    /// Open a link, in place of the current one or of datagrams.
+    /// Probe in its sessions only.
+    RepeatProbe,
+    /// Probe on a link, which is opened if there is none, in place of datagrams.
+    FallBack,
+    /// Replace the link.
     Reconnect,
     /// Close the link, if there is one, and forget the peer.
     Remove,
+}
+
+/// The time since the oldest request after which nothing has arrived.
+#[derive(Debug)]
+struct Silence {
+    started_at: Instant,
+    duration: Duration,
+    is_reported: bool,
+    /// The values of `duration` at which the next probe and link are due, after the first.
+    next_probe: Option<Duration>,
+    next_link: Option<Duration>,
+    redial_backoff: Backoff,
 }
 
 /// The reachability of one node.
@@ -37,109 +82,162 @@ pub(super) enum PeerAction {
 pub(super) struct Peer {
     /// The link for outgoing cells: the one that last received a cell, or the one that is being opened.
     pub(super) link: Option<LinkId>,
-    /// Ticks since the oldest request after which nothing has arrived.
-    silent_ticks: Option<u32>,
-    /// The value of `silent_ticks` at the last timeout of a link.
-    link_timeout_tick: u32,
-    demand_ticks: u32,
-    backoff_ticks: u32,
+    silence: Option<Silence>,
+    /// The probation that would follow if the peer responded now.
+    next_probation: Duration,
+    remaining_probation: Duration,
+    remaining_demand: Duration,
+    remaining_backoff: Duration,
     failure_count: u32,
 }
 
 impl Peer {
     /// Records a request and returns whether it may be sent.
     pub(super) fn admit_request(&mut self) -> bool {
-        self.demand_ticks = DEMAND_TICKS;
-        self.backoff_ticks == 0 && *self.silent_ticks.get_or_insert(0) < UNREACHABLE_TICKS
+        self.remaining_demand = DEMAND_DURATION;
+        let start_silence = || Silence {
+            started_at: Instant::now(),
+            duration: Duration::ZERO,
+            is_reported: false,
+            next_probe: None,
+            next_link: None,
+            redial_backoff: REDIAL_BACKOFF,
+        };
+        self.remaining_backoff.is_zero()
+            && self.silence.get_or_insert_with(start_silence).duration < UNREACHABLE_TIMEOUT
     }
 
-    /// Returns whether a probe is unanswered after a tick, or the peer has refused a new connection.
+    /// Counts the current silence as at least `duration`.
+    pub(super) fn extend_silence(&mut self, duration: Duration) {
+        self.silence.iter_mut().for_each(|silence| silence.duration = silence.duration.max(duration));
+    }
+
+    pub(super) fn get_silence(&self) -> Option<Duration> {
+        self.silence.as_ref().map(|silence| silence.duration)
+    }
+
+    /// Returns whether clients should avoid the peer: its probes are unanswered, it has refused a new connection, or it
+    /// has only just returned.
     pub(super) fn is_silent(&self) -> bool {
-        self.silent_ticks.is_some_and(|ticks| ticks > PROBE_TICKS) || self.failure_count > 1
+        self.silence.as_ref().is_some_and(|silence| silence.is_reported)
+            || self.failure_count > 1
+            || !self.remaining_probation.is_zero()
     }
 
     /// Returns whether no timeout is running.
     pub(super) fn is_idle(&self) -> bool {
-        self.silent_ticks.is_none() && self.demand_ticks == 0 && self.backoff_ticks == 0
+        let timers = [self.remaining_demand, self.remaining_backoff, self.remaining_probation];
+        self.silence.is_none() && timers.iter().all(Duration::is_zero)
     }
 
-    /// Records a handshake or cell from the peer on `link`, or in a datagram.
+    /// Records a handshake or cell from the peer on `link`, or a datagram.
     pub(super) fn record_activity(&mut self, link: Option<LinkId>) {
-        *self = Self { link: link.or(self.link), ..Self::default() };
+        let remaining_probation = self.remaining_probation.max(self.next_probation);
+        *self = Self { link: link.or(self.link), remaining_probation, ..Self::default() };
     }
 
     /// Records that the link was refused or closed. The next attempt fails just as quickly, so it is made on demand.
     pub(super) fn record_disconnection(&mut self) {
-        self.link = None;
-        (self.silent_ticks, self.link_timeout_tick) = (None, 0);
-        self.backoff_ticks = self.failure_count.min(MAX_BACKOFF_TICKS);
+        (self.link, self.silence) = (None, None);
+        if let Some(retry_count) = self.failure_count.checked_sub(1) {
+            self.remaining_backoff = REFUSAL_BACKOFF.with_retry_count(retry_count).get_upper_bound();
+        }
         self.failure_count = self.failure_count.saturating_add(1);
     }
 
-    /// `extension_ticks` lengthens the wait for each round trip, while the handshakes with other peers are slow too.
-    pub(super) fn handle_tick(&mut self, extension_ticks: u32) -> Option<PeerAction> {
-        self.demand_ticks = self.demand_ticks.saturating_sub(1);
-        self.backoff_ticks = self.backoff_ticks.saturating_sub(1);
-        let datagram_timeout_ticks = DATAGRAM_TIMEOUT_TICKS + extension_ticks;
-        let Some(silent_ticks) = &mut self.silent_ticks else {
-            return (self.link.is_none() && self.demand_ticks == 0).then_some(PeerAction::Remove);
+    /// Advances the timeouts by `elapsed`.
+    pub(super) fn handle_tick(
+        &mut self,
+        (now, elapsed): (Instant, Duration),
+        get_timeouts: impl FnOnce() -> Timeouts,
+        rng: &mut impl Rng,
+    ) -> Option<PeerAction> {
+        for remaining in [&mut self.remaining_demand, &mut self.remaining_backoff, &mut self.remaining_probation] {
+            *remaining = remaining.saturating_sub(elapsed);
+        }
+        let Some(silence) = &mut self.silence else {
+            return (self.link.is_none() && self.is_idle()).then_some(PeerAction::Remove);
         };
-        *silent_ticks += 1;
-        let timeout_ticks = LINK_TIMEOUT_TICKS + LINK_ROUND_TRIP_COUNT * extension_ticks;
-        let has_link_timed_out = *silent_ticks >= self.link_timeout_tick + timeout_ticks;
-        if has_link_timed_out {
-            self.link_timeout_tick = *silent_ticks;
+        silence.duration += elapsed.min(now - silence.started_at);
+        let (duration, timeouts) = (silence.duration, get_timeouts());
+        silence.is_reported |= duration >= timeouts.report;
+        if duration >= silence.next_link.unwrap_or(DATAGRAM_TIMEOUT + timeouts.extension) {
+            let delay = silence.redial_backoff.next_delay(rng) + LINK_ROUND_TRIP_COUNT * timeouts.extension;
+            if silence.next_link.replace(duration + delay).is_none() {
+                return Some(PeerAction::FallBack);
+            }
+            self.next_probation = rng.random_range(Duration::ZERO..MAX_PROBATION.min(duration / 2));
+            return Some(if self.remaining_demand.is_zero() { PeerAction::Remove } else { PeerAction::Reconnect });
         }
-        if has_link_timed_out || (self.link.is_none() && *silent_ticks >= datagram_timeout_ticks) {
-            return Some(if self.demand_ticks > 0 { PeerAction::Reconnect } else { PeerAction::Remove });
+        if duration < silence.next_probe.unwrap_or(timeouts.probe) {
+            return None;
         }
-        (*silent_ticks == PROBE_TICKS).then_some(PeerAction::Probe)
+        let next_probe = duration + SILENT_PROBE_INTERVAL * silence.is_reported.into();
+        Some(if silence.next_probe.replace(next_probe).is_none() { PeerAction::Probe } else { PeerAction::RepeatProbe })
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
+    use super::PeerAction::{FallBack, Probe, Reconnect, Remove, RepeatProbe};
     use super::*;
 
+    pub(in crate::links) const TICK: Duration = Duration::from_millis(100);
+
+    pub(in crate::links) fn build_timeouts() -> Timeouts {
+        Timeouts::new(Duration::from_millis(50), true, Duration::ZERO)
+    }
+
+    fn run_tick(peer: &mut Peer, extension: Duration) -> Option<PeerAction> {
+        peer.handle_tick((Instant::now() + TICK, TICK), || Timeouts { extension, ..build_timeouts() }, &mut rand::rng())
+    }
+
     fn run_ticks(peer: &mut Peer, tick_count: u32) -> Vec<PeerAction> {
-        (0..tick_count).filter_map(|_| peer.handle_tick(0)).collect()
+        (0..tick_count).filter_map(|_| run_tick(peer, Duration::ZERO)).collect()
     }
 
     #[test]
-    fn refuses_requests_to_a_silent_peer_until_it_answers() {
-        let mut peer = Peer { link: Some(LinkId(0)), ..Peer::default() };
+    fn probes_then_reports_then_tries_a_link_and_then_refuses_requests_until_the_peer_responds() {
+        let mut peer = Peer::default();
         assert!(peer.admit_request());
-        assert_eq!(run_ticks(&mut peer, UNREACHABLE_TICKS), [PeerAction::Probe]);
-        assert!(!peer.admit_request());
-        assert_eq!(run_ticks(&mut peer, LINK_TIMEOUT_TICKS), [PeerAction::Reconnect]);
+        assert_eq!((run_ticks(&mut peer, 4), peer.is_silent()), (vec![Probe, RepeatProbe, RepeatProbe], false));
+        assert_eq!((run_ticks(&mut peer, 10), peer.is_silent()), (vec![RepeatProbe, FallBack], true));
+        assert!(peer.admit_request());
+        assert!(run_ticks(&mut peer, 50).contains(&Reconnect));
         assert!(!peer.admit_request());
         peer.record_activity(None);
         assert!(peer.admit_request());
     }
 
     #[test]
-    fn opens_a_link_before_it_refuses_requests_to_a_peer_whose_datagrams_are_lost() {
-        let mut peer = Peer::default();
-        peer.admit_request();
-        assert_eq!(run_ticks(&mut peer, UNREACHABLE_TICKS - 1), [PeerAction::Probe, PeerAction::Reconnect]);
-        assert!(peer.admit_request());
+    fn waits_longer_for_a_link_while_handshakes_are_slow() {
+        for (extension_s, expected_ticks) in [(0, 36..=62), (4, 156..=182)] {
+            let mut peer = Peer::default();
+            peer.admit_request();
+            let tick = (1..).find(|_| run_tick(&mut peer, Duration::from_secs(extension_s)) == Some(Reconnect));
+            assert!(expected_ticks.contains(&tick.unwrap()), "tick={tick:?}");
+        }
     }
 
     #[test]
-    fn waits_longer_for_a_link_while_handshakes_are_slow() {
-        for (extension_ticks, expected_ticks) in [(0, [20, 40]), (16, [52, 104])] {
-            let mut peer = Peer { link: Some(LinkId(0)), ..Peer::default() };
+    fn reports_a_returned_peer_for_a_random_time() {
+        let count_probation_ticks = |_| {
+            let mut peer = Peer::default();
             peer.admit_request();
-            let ticks = (1..200).filter(|_| peer.handle_tick(extension_ticks) == Some(PeerAction::Reconnect));
-            assert_eq!(ticks.take(2).collect::<Vec<_>>(), expected_ticks);
-        }
+            run_ticks(&mut peer, 300);
+            peer.record_activity(None);
+            std::iter::from_fn(|| peer.is_silent().then(|| run_ticks(&mut peer, 1))).count()
+        };
+        let tick_counts: std::collections::BTreeSet<_> = (0..200).map(count_probation_ticks).collect();
+        assert!(tick_counts.len() > 50 && tick_counts.last() <= Some(&100), "{tick_counts:?}");
     }
 
     #[test]
     fn stops_reconnecting_without_demand() {
         let mut peer = Peer::default();
         peer.admit_request();
-        assert_eq!(run_ticks(&mut peer, DEMAND_TICKS).last(), Some(&PeerAction::Remove));
+        assert!(!run_ticks(&mut peer, 1199).contains(&Remove));
+        assert!(run_ticks(&mut peer, 90).contains(&Remove));
     }
 
     #[test]
@@ -149,7 +247,7 @@ mod tests {
         assert!(peer.admit_request());
         (0..100).for_each(|_| peer.record_disconnection());
         assert!(!peer.admit_request());
-        run_ticks(&mut peer, MAX_BACKOFF_TICKS);
+        run_ticks(&mut peer, 8);
         assert!(peer.admit_request());
     }
 }

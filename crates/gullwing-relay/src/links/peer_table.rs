@@ -1,11 +1,14 @@
 //! The nodes that have a link, owe an answer or have failed.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use gullwing_protocol::signature::NodeId;
+use rand::Rng;
+use tokio::time::Instant;
 
 use super::LinkId;
-use super::peer::{Peer, PeerAction};
+use super::peer::{Peer, PeerAction, Timeouts};
 
 #[derive(Default)]
 pub(super) struct PeerTable {
@@ -23,6 +26,10 @@ impl PeerTable {
 
     pub(super) fn get_link(&self, node: &NodeId) -> Option<LinkId> {
         self.peers.get(node)?.link
+    }
+
+    pub(super) fn get_peer(&self, node: &NodeId) -> Option<&Peer> {
+        self.peers.get(node)
     }
 
     pub(super) fn list_silent_peers(&self) -> impl Iterator<Item = &NodeId> {
@@ -54,11 +61,16 @@ impl PeerTable {
     }
 
     /// Returns the nodes that need an action, each with its link.
-    pub(super) fn handle_tick(&mut self, extension_ticks: u32) -> Vec<(NodeId, Option<LinkId>, PeerAction)> {
+    pub(super) fn handle_tick(
+        &mut self,
+        tick: (Instant, Duration),
+        get_timeouts: impl Fn(&NodeId) -> Timeouts,
+        rng: &mut impl Rng,
+    ) -> Vec<(NodeId, Option<LinkId>, PeerAction)> {
         let mut actions = Vec::new();
         (self.timeout_count, self.had_silent_peer) = (0, false);
         for (&node, peer) in &mut self.peers {
-            actions.extend(peer.handle_tick(extension_ticks).map(|action| (node, peer.link, action)));
+            actions.extend(peer.handle_tick(tick, || get_timeouts(&node), rng).map(|action| (node, peer.link, action)));
             self.timeout_count += usize::from(!peer.is_idle());
             self.had_silent_peer |= peer.is_silent();
         }
@@ -69,6 +81,11 @@ impl PeerTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::links::peer::tests::{TICK, build_timeouts};
+
+    fn run_tick(table: &mut PeerTable) {
+        table.handle_tick((Instant::now() + TICK, TICK), |_| build_timeouts(), &mut rand::rng());
+    }
 
     const NODES: [NodeId; 2] = [NodeId([1; 32]), NodeId([2; 32])];
 
@@ -76,7 +93,7 @@ mod tests {
     fn needs_ticks_until_every_peer_has_answered() {
         let mut table = PeerTable::default();
         [0, 1, 1].into_iter().for_each(|index| assert!(table.update_peer(NODES[index], Peer::admit_request)));
-        table.handle_tick(0);
+        run_tick(&mut table);
         let results = [0, 0, 1].map(|index| {
             table.record_datagram(NODES[index]);
             table.needs_ticks()
@@ -89,11 +106,11 @@ mod tests {
         let mut table = PeerTable::default();
         table.update_peer(NODES[0], Peer::admit_request);
         while table.list_silent_peers().count() == 0 {
-            table.handle_tick(0);
+            run_tick(&mut table);
         }
         table.record_datagram(NODES[0]);
         assert!(table.needs_ticks());
-        table.handle_tick(0);
+        run_tick(&mut table);
         assert!(!table.needs_ticks());
     }
 }

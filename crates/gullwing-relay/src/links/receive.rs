@@ -72,6 +72,7 @@ impl Links {
         let mut add_event = |peer, cell, length| events.push(LinkEvent::Datagram(peer, cell, length));
         self.has_unread_datagrams =
             (0..MAX_DATAGRAM_COUNT).all(|_| endpoint.poll_receive(context, is_relay, &mut add_event).is_ready());
+        endpoint.drain_responsive_peers().for_each(|node| self.peers.record_datagram(node));
         for link in endpoint.take_client_links() {
             self.metrics.datagram_connections.inc();
             self.insert_link(None, ConnectionState::Open(link));

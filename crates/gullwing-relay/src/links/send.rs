@@ -6,10 +6,10 @@
 use std::task::Poll;
 
 use bytes::Bytes;
-use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor, RelayEntry};
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::{Cell, ForwardFailure, MAX_CELL_LENGTH};
-use gullwing_transport::datagram::{DatagramEndpoint, WINDOW_PACKET_COUNT};
+use gullwing_transport::datagram::{DatagramEndpoint, Delivery, MAX_WINDOW_PACKET_COUNT};
 use tokio::time::Instant;
 
 use super::connection::{Connection, ConnectionState, RESERVED_CELL_COUNT};
@@ -21,18 +21,27 @@ const SEND_QUEUE_LENGTH: usize = 4096;
 /// Cells in all send queues beyond their reserves, about 45 MB.
 const SHARED_CELL_COUNT: usize = 32_768;
 
+/// A user waits for each cell of a send. Polls are many and can wait, so they get no extra packets.
+fn select_delivery(is_send: bool) -> Delivery {
+    if is_send { Delivery::Urgent } else { Delivery::BestEffort }
+}
+
 impl Links {
     /// Sends `cell` to `node`, and expects some cell in return.
     pub(crate) fn send_request(&mut self, node: &NodeDescriptor, cell: Cell) -> Result<(), ForwardFailure> {
         if !self.peers.update_peer(node.id, Peer::admit_request) {
             return Err(ForwardFailure::Unreachable);
         }
-        self.send_to_node(node, cell)
+        let is_send = self.direction == Direction::Send && !matches!(cell, Cell::Peer(_));
+        self.send_to_node(node, cell, select_delivery(is_send))
     }
 
     /// Sends `cell` to the relay `node`, or drops it.
     pub(crate) fn send_response(&mut self, node: &NodeId, directory: &DirectoryView, cell: Cell) {
-        if find_node(directory, node).is_none_or(|node| self.send_to_node(node, cell).is_err()) {
+        let send_cell = |relay: &RelayEntry| {
+            self.send_to_node(&relay.node, cell, select_delivery(relay.class.direction == Direction::Send))
+        };
+        if directory.find_relay(node).map(send_cell) != Some(Ok(())) {
             self.metrics.dropped_cells.inc();
         }
     }
@@ -42,7 +51,7 @@ impl Links {
     pub(crate) fn send_replication(&mut self, node: &NodeDescriptor, message: Bytes) -> Result<(), ForwardFailure> {
         let cell = Cell::Peer(message);
         if self.replicating_peers.contains(&node.id) {
-            self.send_to_node(node, cell)
+            self.send_to_node(node, cell, Delivery::BestEffort)
         } else {
             self.send_request(node, cell)
         }
@@ -78,18 +87,25 @@ impl Links {
 
     /// Stages `cell` for the choice between datagrams and the link. A burst goes to the link, and later cells do
     /// not overtake it.
-    pub(super) fn send_to_node(&mut self, node: &NodeDescriptor, cell: Cell) -> Result<(), ForwardFailure> {
+    pub(super) fn send_to_node(
+        &mut self,
+        node: &NodeDescriptor,
+        cell: Cell,
+        delivery: Delivery,
+    ) -> Result<(), ForwardFailure> {
         let frame = cell.into_frame();
         let length = frame.len();
-        if self.staged_frames.get(&node.id).is_some_and(|frames| frames.len() >= WINDOW_PACKET_COUNT) {
-            let frames = self.staged_frames.remove(&node.id).unwrap_or_default();
+        if self.staged_frames.get(&node.id).is_some_and(|(frames, _)| frames.len() >= MAX_WINDOW_PACKET_COUNT) {
+            let (frames, _) = self.staged_frames.remove(&node.id).unwrap_or_default();
             self.move_to_link(node, frames);
         }
         if self.get_connection(&node.id).is_some_and(Connection::is_backlogged) {
             let id = self.get_or_open_link(node)?;
             self.enqueue_frame(id, frame)?;
         } else {
-            self.staged_frames.entry(node.id).or_default().push(frame);
+            let (frames, staged_delivery) = self.staged_frames.entry(node.id).or_default();
+            frames.push(frame);
+            *staged_delivery = delivery.max(*staged_delivery);
         }
         self.record_sent_bytes(length);
         Ok(())
@@ -98,7 +114,7 @@ impl Links {
     pub(super) fn stage_returned_frames(&mut self) {
         let returned_frames = self.datagrams.iter_mut().flat_map(DatagramEndpoint::take_returned_frames);
         for (node, frames) in returned_frames.filter(|(_, frames)| !frames.is_empty()) {
-            self.staged_frames.entry(node).or_default().extend(frames);
+            self.staged_frames.entry(node).or_default().0.extend(frames);
         }
     }
 
@@ -147,10 +163,10 @@ impl Links {
 
     /// Writes the cells that were sent since the last call.
     pub(crate) fn flush_cells(&mut self, directory: &DirectoryView, now: Instant) {
-        while let Some((id, frames)) = self.staged_frames.pop_first() {
+        while let Some((id, (frames, delivery))) = self.staged_frames.pop_first() {
             let is_open = self.get_connection(&id).is_some_and(|link| matches!(link.state, ConnectionState::Open(_)));
             if let Some((endpoint, relay)) = self.datagrams.as_mut().zip(directory.find_relay(&id))
-                && endpoint.try_send(&relay.node, &frames, is_open, now)
+                && endpoint.try_send(&relay.node, &frames, delivery, is_open, now)
             {
                 self.metrics.datagram_cells.inc_by(frames.len() as u64);
             } else if let Some(node) = find_node(directory, &id) {
@@ -160,6 +176,12 @@ impl Links {
         while let Some(id) = self.unflushed_links.pop() {
             self.update_connection(id, Connection::write_frames);
         }
+        self.datagrams.iter_mut().for_each(|endpoint| endpoint.flush(now));
+    }
+
+    /// Returns when [`Self::flush_cells`] must next be called if nothing arrives.
+    pub(crate) fn get_flush_deadline(&self) -> Option<Instant> {
+        self.datagrams.as_ref()?.get_deadline()
     }
 
     /// Closes the link with the longest queue if the shared budget is nearly spent. Peers that request pages and

@@ -1,4 +1,4 @@
-//! The handshakes in progress between relays. Each flight is one datagram, and none is retransmitted.
+//! The handshakes in progress between relays. Each flight is one datagram, and the initiator repeats its own.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
@@ -10,6 +10,7 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::median_filter::MedianFilter;
 use tokio::time::Instant;
 
+use super::Delivery;
 use super::noise::{Initiator, RelayIdentity};
 use super::packet::SessionId;
 use super::session::Session;
@@ -18,6 +19,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Handshakes that wait for their initiator or have failed. Forged source addresses thus cost at most 200 handshakes
 /// a second.
 const MAX_ACCEPTED_COUNT: usize = 1024;
+/// The most hellos that are sent, and that are answered, for one session.
+const MAX_HELLO_COUNT: u8 = 3;
+const MIN_HELLO_INTERVAL: Duration = Duration::from_millis(120);
 const DURATION_SAMPLE_COUNT: usize = 9;
 
 /// A handshake that this relay started.
@@ -26,21 +30,36 @@ pub(super) struct Dial {
     pub started_at: Instant,
     /// The frames that wait for the session.
     pub frames: Vec<Bytes>,
+    pub delivery: Delivery,
     /// Set once the peer's address is resolved.
     handshake: Option<(Initiator, SocketAddr)>,
+    flight: Vec<u8>,
+    hello_count: u8,
 }
 
 impl Dial {
     /// Reads the responder's flight.
-    pub(super) fn finish(&mut self, flight: &[u8], now: Instant) -> Option<Session> {
+    pub(super) fn finish(&mut self, id: SessionId, flight: &[u8], now: Instant) -> Option<Session> {
         let (initiator, address) = self.handshake.take()?;
-        Some(Session::new(self.peer.id, address, initiator.finish(flight)?.0, now))
+        let mut session = Session::new(id, self.peer.id, address, initiator.finish(flight)?.0, now);
+        session.record_handshake(now - self.started_at);
+        Some(session)
+    }
+
+    /// Returns the flight and its destination, if the previous hellos are unanswered for two `round_trip_time`s each.
+    pub(super) fn repeat_hello(&mut self, round_trip_time: Duration, now: Instant) -> Option<(Vec<u8>, SocketAddr)> {
+        let due_time = self.started_at + MIN_HELLO_INTERVAL.max(2 * round_trip_time) * self.hello_count.into();
+        let (_, address) = self.handshake.as_ref().filter(|_| self.hello_count < MAX_HELLO_COUNT && now >= due_time)?;
+        self.hello_count += 1;
+        Some((self.flight.clone(), *address))
     }
 }
 
 struct AcceptedHandshake {
     /// `None` if the hello was refused.
     session: Option<Box<Session>>,
+    flight: Vec<u8>,
+    hello_count: u8,
     started_at: Instant,
 }
 
@@ -61,7 +80,18 @@ impl Handshakes {
     }
 
     pub(super) fn add_dial(&mut self, id: SessionId, peer: NodeDescriptor, now: Instant) {
-        self.dials.insert(id, Dial { peer, started_at: now, frames: Vec::new(), handshake: None });
+        self.dials.insert(
+            id,
+            Dial {
+                peer,
+                started_at: now,
+                frames: Vec::new(),
+                delivery: Delivery::BestEffort,
+                handshake: None,
+                flight: Vec::new(),
+                hello_count: 1,
+            },
+        );
     }
 
     /// Returns the first flight of dial `id`, whose peer is at `address`.
@@ -69,6 +99,7 @@ impl Handshakes {
         let dial = self.dials.get_mut(&id)?;
         let (initiator, flight) = Initiator::start(Some(&self.identity), id, &dial.peer)?;
         dial.handshake = Some((initiator, address));
+        dial.flight.clone_from(&flight);
         Some(flight)
     }
 
@@ -83,16 +114,30 @@ impl Handshakes {
         if self.accepted.len() >= MAX_ACCEPTED_COUNT {
             return None;
         }
-        let accepted = self.accepted.entry(id).or_insert(AcceptedHandshake { session: None, started_at: now });
+        let accepted = self.accepted.entry(id).or_insert(AcceptedHandshake {
+            session: None,
+            flight: Vec::new(),
+            hello_count: 1,
+            started_at: now,
+        });
         let (peer, answer) = self.identity.answer_relay(id, flight, is_relay)?;
-        accepted.session = Some(Box::new(Session::new(peer, source, answer.cipher, now)));
+        accepted.session = Some(Box::new(Session::new(id, peer, source, answer.cipher, now)));
+        accepted.flight.clone_from(&answer.flight);
         Some(answer.flight)
+    }
+
+    /// Returns the answer to a repeated hello.
+    pub(super) fn repeat_accept(&mut self, id: SessionId) -> Option<Vec<u8>> {
+        let accepted = self.accepted.get_mut(&id).filter(|accepted| accepted.session.is_some())?;
+        accepted.hello_count = accepted.hello_count.saturating_add(1);
+        (accepted.hello_count <= MAX_HELLO_COUNT).then(|| accepted.flight.clone())
     }
 
     /// Returns the session of the accepted handshake `id`, if `body` is that of a data packet from its initiator.
     pub(super) fn finish_accepted(&mut self, id: SessionId, body: &[u8], now: Instant) -> Option<Box<Session>> {
-        let AcceptedHandshake { session, started_at } = self.accepted.get_mut(&id)?;
-        let session = session.take_if(|session| session.cipher.is_authentic(body))?;
+        let AcceptedHandshake { session, started_at, .. } = self.accepted.get_mut(&id)?;
+        let mut session = session.take_if(|session| session.cipher.is_authentic(body))?;
+        session.record_handshake(now - *started_at);
         self.durations.add_sample(now - *started_at);
         self.accepted.remove(&id);
         Some(session)

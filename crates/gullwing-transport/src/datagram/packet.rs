@@ -5,7 +5,7 @@
 //! control: zero (4) | session id (4) | message | zero padding, or a data packet after `ClientFinish`
 //! ```
 //!
-//! Between relays the content is the received count (2) and cells. With a client it is a [`super::stream`] packet.
+//! Between relays the content is a header (8) and cells. With a client it is a [`super::stream`] packet.
 
 use std::num::NonZeroU32;
 
@@ -17,7 +17,7 @@ use crate::cell::{Congestion, MAX_CELL_LENGTH};
 /// The session id, packet number and tag.
 pub(super) const SEALING_OVERHEAD_LENGTH: usize = 4 + 4 + 16;
 /// The length of a data packet with the longest cell.
-pub const MAX_DATAGRAM_LENGTH: usize = SEALING_OVERHEAD_LENGTH + size_of::<u16>() + MAX_CELL_LENGTH;
+pub const MAX_DATAGRAM_LENGTH: usize = SEALING_OVERHEAD_LENGTH + super::session::HEADER_LENGTH + MAX_CELL_LENGTH;
 /// The longest datagram to or from a client. It fits IPv6's minimum MTU, since a mobile network's is often lower than
 /// a cell needs.
 pub const MAX_CLIENT_DATAGRAM_LENGTH: usize = 1232;

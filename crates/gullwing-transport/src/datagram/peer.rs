@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use gullwing_runtime::backoff::Backoff;
+use rand::Rng;
 use tokio::time::Instant;
 
 use super::packet::SessionId;
@@ -18,7 +20,7 @@ pub(super) struct Peer {
     pub next_dial_at: Instant,
     /// Whether the last handshake or session timed out. Frames then use TCP instead of waiting for a handshake.
     has_failed: bool,
-    dial_interval: Duration,
+    dial_backoff: Backoff,
 }
 
 impl Peer {
@@ -28,18 +30,17 @@ impl Peer {
             awaited_dial: None,
             next_dial_at,
             has_failed: false,
-            dial_interval: MIN_DIAL_INTERVAL,
+            dial_backoff: Backoff::new(2 * MIN_DIAL_INTERVAL, MAX_DIAL_INTERVAL),
         }
     }
 
-    pub(super) fn record_dial(&mut self, id: SessionId, now: Instant) {
+    pub(super) fn record_dial(&mut self, id: SessionId, now: Instant, rng: &mut impl Rng) {
         self.awaited_dial = (!self.has_failed).then_some(id);
-        self.next_dial_at = now + self.dial_interval;
-        self.dial_interval = MAX_DIAL_INTERVAL.min(self.dial_interval * 2);
+        self.next_dial_at = now + self.dial_backoff.next_delay(rng);
     }
 
-    pub(super) fn record_success(&mut self, now: Instant) {
-        *self = Self { sessions: self.sessions, ..Self::new(now + MIN_DIAL_INTERVAL) };
+    pub(super) fn reset_backoff(&mut self, last_handshake_time: Instant) {
+        *self = Self { sessions: self.sessions, ..Self::new(last_handshake_time + MIN_DIAL_INTERVAL) };
     }
 
     pub(super) fn record_failure(&mut self) {

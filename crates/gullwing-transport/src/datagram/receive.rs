@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::DatagramEndpoint;
 use super::handshake::Dial;
-use super::packet::{ControlMessage, MAX_DATAGRAM_LENGTH, Packet, SessionId, group_frames};
+use super::packet::{ControlMessage, MAX_DATAGRAM_LENGTH, Packet, SessionId};
 use super::peer::Peer;
 use super::session::Session;
 use crate::cell::Cell;
@@ -72,6 +72,8 @@ impl DatagramEndpoint {
                     let answer = self.handshakes.accept_hello((id, source), &flight, is_relay, now);
                     let answer = answer.map_or(ControlMessage::Reset, ControlMessage::Accept);
                     self.socket.lock().send_to(&answer.encode(id), source);
+                } else if let Some(flight) = self.handshakes.repeat_accept(id) {
+                    self.socket.lock().send_to(&ControlMessage::Accept(flight).encode(id), source);
                 }
             }
             Packet::Control(id, ControlMessage::Accept(flight), _) => self.handle_accept(id, &flight, now),
@@ -109,7 +111,12 @@ impl DatagramEndpoint {
             self.insert_session(id, session);
         }
         if let Some(session) = self.sessions.get_mut(&id) {
-            return Some((session.peer, session.open_packet(body, source, now)?));
+            let cells = session.open_packet(body, source, now, &mut self.loss_rate)?;
+            if cells.is_empty() {
+                self.responsive_peers.push(session.peer);
+            }
+            self.timed_sessions.extend(session.get_deadline().map(|_| id));
+            return Some((session.peer, cells));
         }
         let reset = ControlMessage::Reset.encode(id);
         if reset.len() < body.len() && !self.handshakes.contains(id) {
@@ -120,14 +127,14 @@ impl DatagramEndpoint {
 
     fn handle_accept(&mut self, id: SessionId, flight: &[u8], now: Instant) {
         let Some(mut dial) = self.handshakes.dials.remove(&id) else { return };
-        let Some(session) = dial.finish(flight, now) else { return self.fail_dial(dial) };
+        let Some(session) = dial.finish(id, flight, now) else { return self.fail_dial(dial) };
         self.handshakes.durations.add_sample(now - dial.started_at);
-        self.insert_session(id, Box::new(session)).record_success(now);
+        self.insert_session(id, Box::new(session)).reset_backoff(now);
         // The responder completes the handshake with the first data packet.
         if dial.frames.is_empty() {
-            self.send_packet(id, &[]);
+            self.update_session(id, now, |session, output| session.send_packet(&[], false, output));
         }
-        group_frames(&dial.frames).for_each(|group| self.send_packet(id, group));
+        self.send_frames(id, &dial.frames, dial.delivery, now);
     }
 
     /// A reset is not authenticated. As with TCP's, a forged one costs a new handshake.
@@ -135,6 +142,9 @@ impl DatagramEndpoint {
         if let Some(dial) = self.handshakes.dials.remove(&id) {
             self.fail_dial(dial);
         } else if let Some(session) = self.sessions.remove(&id) {
+            // The peer has restarted, so earlier failures say nothing about the next handshake.
+            self.peers.entry(session.peer).and_modify(|peer| peer.reset_backoff(session.created_at));
+            self.responsive_peers.push(session.peer);
             self.returned_frames.push((session.peer, session.unanswered_frames));
         }
     }

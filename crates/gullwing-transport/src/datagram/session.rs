@@ -1,90 +1,232 @@
-//! The keys, packet numbers and send window that two relays share.
+//! The state that two relays share: keys, packet numbers, the send window, and the packets that are repeated.
+
+mod window;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::round_trip::RoundTripEstimator;
 use tokio::time::Instant;
 
+pub(super) use self::window::LossRate;
+use self::window::{Acknowledgement, SendWindow};
+pub use self::window::{MAX_WINDOW_PACKET_COUNT, MIN_WINDOW_PACKET_COUNT};
 use super::cipher::{PacketCipher, Side};
 use super::packet::SessionId;
+use crate::onion::replay::ReplayWindow;
+use crate::socket::DatagramSocket;
 
-/// The most packets that the peer has not reported as received. A lost packet counts for the rest of the session, so
-/// a congested path moves its traffic to TCP.
-pub const WINDOW_PACKET_COUNT: usize = 16;
 /// The age at which a session stops sending. It bounds the recorded traffic that a seized relay's memory reveals.
 pub(super) const SESSION_LIFETIME: Duration = Duration::from_secs(3600);
+/// The encoded length of a [`Header`].
+pub(super) const HEADER_LENGTH: usize = 8;
 /// For how long the responder may send after a packet. The initiator's firewall or NAT may drop later packets.
 const RESPONSE_PERIOD: Duration = Duration::from_secs(20);
+/// The received packets with cells after which an acknowledgement is sent without waiting for a cell.
+const MAX_UNACKNOWLEDGED_COUNT: u8 = MIN_WINDOW_PACKET_COUNT as u8 / 2;
+/// A protected packet is sent twice at once, and again after one and after two more retransmission timeouts.
+const TRANSMISSION_COUNT: usize = 4;
+
+/// Precedes the cells of a data packet.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    acknowledgement: Acknowledgement,
+    requests_acknowledgement: bool,
+    /// This packet's number minus that of the first packet with the same cells.
+    copy_distance: u8,
+}
+
+/// Cells that are repeated until one of their packets is acknowledged.
+struct ProtectedPacket {
+    frames: Vec<Bytes>,
+    /// Of each transmission so far.
+    numbers: Vec<u32>,
+    sent_at: Instant,
+    next_copy_time: Instant,
+}
+
+/// Where a session's packets go.
+pub(super) struct Output<'a> {
+    pub socket: &'a mut dyn DatagramSocket,
+    pub buffer: &'a mut Vec<u8>,
+    pub now: Instant,
+}
 
 pub(super) struct Session {
+    id: SessionId,
     pub peer: NodeId,
-    pub address: SocketAddr,
+    address: SocketAddr,
     pub cipher: PacketCipher,
     pub created_at: Instant,
     pub received_at: Instant,
-    /// Set if the peer does not answer, until its next packet.
-    pub is_suspended: bool,
+    /// While set, no cell is sent until the packet with this number, or a later one, is acknowledged.
+    suspension_number: Option<u32>,
     /// The frames sent since the last packet arrived. They are sent again if the peer has lost the session.
     pub unanswered_frames: Vec<Bytes>,
-    acknowledged_count: u32,
-    /// Modulo 2^16.
-    received_count: u16,
+    window: SendWindow,
+    protected_packets: Vec<ProtectedPacket>,
+    round_trip: RoundTripEstimator<10, 20>,
+    received_packets: Acknowledgement,
+    /// The numbers of the first transmissions whose cells were delivered.
+    delivered_packets: ReplayWindow,
+    unacknowledged_count: u8,
 }
 
 impl Session {
-    pub(super) fn new(peer: NodeId, address: SocketAddr, cipher: PacketCipher, now: Instant) -> Self {
+    pub(super) fn new(id: SessionId, peer: NodeId, address: SocketAddr, cipher: PacketCipher, now: Instant) -> Self {
         Self {
+            id,
             peer,
             address,
             cipher,
             created_at: now,
             received_at: now,
-            is_suspended: false,
+            suspension_number: None,
             unanswered_frames: Vec::new(),
-            acknowledged_count: 0,
-            received_count: 0,
+            window: SendWindow::new(),
+            protected_packets: Vec::new(),
+            round_trip: RoundTripEstimator::new(Duration::ZERO),
+            received_packets: Acknowledgement::default(),
+            delivered_packets: ReplayWindow::default(),
+            unacknowledged_count: 0,
         }
     }
 
-    pub(super) fn can_send(&self, packet_count: usize, now: Instant) -> bool {
-        (self.cipher.sent_count() - self.acknowledged_count) as usize + packet_count <= WINDOW_PACKET_COUNT
-            && !self.is_suspended
+    pub(super) fn record_handshake(&mut self, duration: Duration) {
+        self.round_trip = RoundTripEstimator::new(duration);
+    }
+
+    pub(super) fn get_round_trip_time(&self) -> Duration {
+        self.round_trip.smoothed()
+    }
+
+    pub(super) fn suspend(&mut self) {
+        self.suspension_number = Some(self.cipher.sent_count());
+    }
+
+    /// Returns whether the session carries cells.
+    pub(super) fn is_usable(&self, now: Instant) -> bool {
+        self.suspension_number.is_none()
             && !self.cipher.is_exhausted()
             && now < self.created_at + SESSION_LIFETIME
             && (self.cipher.side == Side::Initiator || now < self.received_at + RESPONSE_PERIOD)
     }
 
-    /// Appends the data packet with `frames` to `datagram`. The caller has checked [`Self::can_send`].
-    pub(super) fn seal_packet(&mut self, id: SessionId, frames: &[Bytes], datagram: &mut Vec<u8>) {
-        self.cipher.seal_packet(id, datagram, |content| {
-            content.extend(self.received_count.to_le_bytes());
+    pub(super) fn can_send(&self, packet_count: usize, now: Instant) -> bool {
+        self.is_usable(now) && self.window.has_room(packet_count, now)
+    }
+
+    /// Sends `frames`, which fit one packet. The caller has checked [`Self::can_send`].
+    pub(super) fn send_packet(&mut self, frames: &[Bytes], is_protected: bool, output: &mut Output<'_>) {
+        let (number, now) = (self.cipher.sent_count(), output.now);
+        self.transmit_packet(frames, is_protected, 0, output);
+        if self.unanswered_frames.len() < MAX_WINDOW_PACKET_COUNT {
+            self.unanswered_frames.extend_from_slice(frames);
+        }
+        if is_protected {
+            let packet =
+                ProtectedPacket { frames: frames.to_vec(), numbers: vec![number], sent_at: now, next_copy_time: now };
+            self.protected_packets.push(packet);
+        }
+    }
+
+    /// Sends a packet without cells, which the peer acknowledges at once even if the session is suspended.
+    pub(super) fn send_probe(&mut self, output: &mut Output<'_>) {
+        self.transmit_packet(&[], true, 0, output);
+    }
+
+    fn transmit_packet(
+        &mut self,
+        frames: &[Bytes],
+        requests_acknowledgement: bool,
+        copy_distance: u8,
+        output: &mut Output<'_>,
+    ) {
+        if self.cipher.is_exhausted() {
+            return;
+        }
+        if !frames.is_empty() {
+            self.window.add_packet(self.cipher.sent_count(), output.now);
+        }
+        let header = Header { acknowledgement: self.received_packets, requests_acknowledgement, copy_distance };
+        self.unacknowledged_count = 0;
+        output.buffer.clear();
+        self.cipher.seal_packet(self.id, output.buffer, |content| {
+            header.serialize(content).expect("a vector accepts every write");
             frames.iter().for_each(|frame| content.extend_from_slice(frame));
         });
-        self.unanswered_frames.extend_from_slice(frames);
+        output.socket.send_frames_to(output.buffer, frames, self.address);
     }
 
-    /// Opens the `body` that follows the session id, at most once, and returns its cells.
-    pub(super) fn open_packet<'a>(&mut self, body: &'a mut [u8], source: SocketAddr, now: Instant) -> Option<&'a [u8]> {
-        let (peer_count, cells) = self.cipher.open_packet(body)?.1.split_first_chunk()?;
-        self.record_packet(u16::from_le_bytes(*peer_count), source, now);
-        Some(cells)
-    }
-
-    fn record_packet(&mut self, peer_received_count: u16, source: SocketAddr, now: Instant) {
-        // The count in a reordered packet wraps around to more than was sent.
-        let count =
-            self.acknowledged_count + u32::from(peer_received_count.wrapping_sub(self.acknowledged_count as u16));
-        if count <= self.cipher.sent_count() {
-            self.acknowledged_count = count;
+    /// Returns when [`Self::send_due_packets`] must next be called.
+    pub(super) fn get_deadline(&self) -> Option<Instant> {
+        if self.unacknowledged_count >= MAX_UNACKNOWLEDGED_COUNT {
+            return Some(self.received_at);
         }
-        self.received_count = self.received_count.wrapping_add(1);
-        (self.received_at, self.is_suspended) = (now, false);
+        self.protected_packets.iter().map(|packet| packet.next_copy_time).min()
+    }
+
+    /// Sends the copies and the acknowledgement that are due. A copy that does not fit the window is skipped.
+    pub(super) fn send_due_packets(&mut self, output: &mut Output<'_>) {
+        let mut packets = std::mem::take(&mut self.protected_packets);
+        packets.retain_mut(|packet| {
+            if packet.next_copy_time > output.now {
+                return true;
+            }
+            let Ok(copy_distance) = u8::try_from(self.cipher.sent_count() - packet.numbers[0]) else { return false };
+            packet.next_copy_time = output.now + self.round_trip.get_timeout() * packet.numbers.len() as u32;
+            if self.window.has_room(1, output.now) {
+                packet.numbers.push(self.cipher.sent_count());
+                self.transmit_packet(&packet.frames, true, copy_distance, output);
+            } else {
+                packet.numbers.push(packet.numbers[0]);
+            }
+            packet.numbers.len() < TRANSMISSION_COUNT
+        });
+        self.protected_packets = packets;
+        if self.unacknowledged_count >= MAX_UNACKNOWLEDGED_COUNT {
+            self.unacknowledged_count = 0;
+            self.transmit_packet(&[], false, 0, output);
+        }
+    }
+
+    /// Opens the `body` that follows the session id, and returns its cells, or none if it is a copy of earlier ones.
+    pub(super) fn open_packet<'a>(
+        &mut self,
+        body: &'a mut [u8],
+        source: SocketAddr,
+        now: Instant,
+        loss_rate: &mut LossRate,
+    ) -> Option<&'a [u8]> {
+        let (number, mut cells) = self.cipher.open_packet(body)?;
+        let header = Header::deserialize(&mut cells).ok()?;
+        self.received_packets.add_packet(number);
+        self.apply_acknowledgement(header.acknowledgement, now, loss_rate);
+        let weight =
+            if header.requests_acknowledgement { MAX_UNACKNOWLEDGED_COUNT } else { (!cells.is_empty()).into() };
+        self.unacknowledged_count = self.unacknowledged_count.saturating_add(weight);
+        self.received_at = now;
         self.unanswered_frames.clear();
         // A NAT may change the initiator's port. Only the handshake validates an IP address.
         if self.cipher.side == Side::Responder && source.ip() == self.address.ip() {
             self.address = source;
+        }
+        let is_new = self.delivered_packets.insert(number.checked_sub(header.copy_distance.into())?);
+        Some(if is_new { cells } else { &[] })
+    }
+
+    fn apply_acknowledgement(&mut self, acknowledgement: Acknowledgement, now: Instant, loss_rate: &mut LossRate) {
+        let (sent_count, overdue_time) = (self.cipher.sent_count(), now.checked_sub(self.round_trip.get_timeout() * 2));
+        self.window.apply_acknowledgement(acknowledgement, sent_count, overdue_time, loss_rate);
+        self.suspension_number.take_if(|number| *number < acknowledgement.get_end(sent_count));
+        let has_arrived = |number: &u32| acknowledgement.has_packet(*number, sent_count) == Some(true);
+        for packet in self.protected_packets.extract_if(.., |packet| packet.numbers.iter().any(has_arrived)) {
+            if has_arrived(&packet.numbers[0]) {
+                self.round_trip.add_sample(now - packet.sent_at);
+            }
         }
     }
 }

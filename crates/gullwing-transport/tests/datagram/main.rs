@@ -5,7 +5,7 @@ mod node;
 mod path;
 
 use gullwing_transport::cell::MAX_CHUNK_LENGTH;
-use gullwing_transport::datagram::{MAX_DATAGRAM_LENGTH, WINDOW_PACKET_COUNT};
+use gullwing_transport::datagram::{Delivery, MAX_DATAGRAM_LENGTH, MIN_WINDOW_PACKET_COUNT};
 
 use crate::node::{Node, build_frames, connect_nodes};
 
@@ -16,8 +16,8 @@ async fn delivers_the_first_short_cells_in_the_third_datagram() {
     let [hello] = initiator.take_datagrams().try_into().unwrap();
     responder.receive_frames(vec![hello[..MAX_DATAGRAM_LENGTH - 1].to_vec()]);
     assert!(responder.take_datagrams().is_empty(), "an answer to a short hello would amplify");
-    responder.receive_frames(vec![hello; 2]);
-    let [accept] = responder.take_datagrams().try_into().unwrap();
+    responder.receive_frames(vec![hello; 9]);
+    let [accept, _, _] = responder.take_datagrams().try_into().unwrap();
     initiator.receive_frames(vec![accept; 2]);
     let [packet] = initiator.take_datagrams().try_into().unwrap();
     assert_eq!(responder.receive_frames(vec![packet; 2]), build_frames(4, 200));
@@ -108,29 +108,78 @@ async fn loses_nothing_to_a_restart_of_the_peer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reopens_the_window_for_received_packets_only() {
+async fn lost_packets_do_not_stay_in_the_window() {
     let ((mut initiator, mut responder), frames) = (connect_nodes().await, build_frames(1, 9));
-    for expected_count in (1..=WINDOW_PACKET_COUNT).rev() {
+    for _ in 0..100 {
         while initiator.try_send(&frames) {}
         let mut datagrams = initiator.take_datagrams();
-        assert_eq!(datagrams.len(), expected_count);
-        responder.receive_frames(datagrams.split_off(1));
-        assert!(responder.try_send(&frames));
+        assert!(datagrams.len().abs_diff(MIN_WINDOW_PACKET_COUNT) <= 1, "packet_count={}", datagrams.len());
+        assert_eq!(responder.receive_frames(datagrams.split_off(1))[..1], frames);
         responder.deliver_frames(&mut initiator);
+        initiator.advance_time(1).await;
     }
-    assert!(!initiator.try_send(&frames));
-    initiator.advance_time(10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn delivers_urgent_cells_once_whichever_of_their_copies_are_lost() {
+    for lost_count in 0..=4 {
+        let ((mut initiator, mut responder), frames) = (connect_nodes().await, build_frames(1, 9));
+        initiator.delivery = Delivery::Urgent;
+        assert!(initiator.try_send(&frames));
+        let (mut packet_count, mut received_frames) = (0, Vec::new());
+        for _ in 0..9 {
+            for datagram in initiator.take_datagrams() {
+                packet_count += 1;
+                received_frames
+                    .extend(responder.receive_frames(Vec::from_iter((packet_count > lost_count).then_some(datagram))));
+            }
+            initiator.receive_frames(responder.take_datagrams());
+            initiator.advance_time(1).await;
+        }
+        assert_eq!(packet_count, (lost_count + 1).clamp(2, 4));
+        assert_eq!(received_frames, frames[..usize::from(lost_count < 4)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_urgent_cells_only_while_packets_are_lost() {
+    let ((mut initiator, mut responder), frames) = (connect_nodes().await, build_frames(1, 9));
+    initiator.delivery = Delivery::Urgent;
+    for (loss_period, expected_count) in [(usize::MAX, 1), (100, 2)] {
+        let mut packet_count = 0;
+        for number in 1..1000 {
+            assert!(initiator.try_send(&frames));
+            let mut datagrams = initiator.take_datagrams();
+            packet_count = datagrams.len();
+            responder.receive_frames(datagrams.split_off((number % loss_period == 0).into()));
+            initiator.receive_frames(responder.take_datagrams());
+            initiator.advance_time(1).await;
+        }
+        assert_eq!(packet_count, expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_a_hello_whose_response_is_lost() {
+    let (mut initiator, mut responder, frames) = (Node::start(1, 2).await, Node::start(2, 1).await, build_frames(1, 9));
     assert!(initiator.try_send(&frames));
+    responder.receive_frames(initiator.take_datagrams());
+    responder.take_datagrams();
+    tokio::time::advance(std::time::Duration::from_millis(200)).await;
+    initiator.advance_time(0).await;
     assert_eq!(initiator.deliver_frames(&mut responder), frames);
 }
 
 #[tokio::test(start_paused = true)]
-async fn sends_nothing_in_a_suspended_session_until_the_peer_does() {
+async fn sends_no_cell_in_a_suspended_session_until_a_probe_is_acknowledged() {
     let ((mut initiator, mut responder), frames) = (connect_nodes().await, build_frames(1, 9));
     initiator.endpoint.suspend_sessions(&initiator.peer.id);
-    assert!(!initiator.try_send(&frames));
     responder.try_send(&frames);
     responder.deliver_frames(&mut initiator);
+    assert!(!initiator.try_send(&frames), "a packet from the peer proves only one direction");
+    assert!(!initiator.endpoint.send_probe(&initiator.peer.id, tokio::time::Instant::now()));
+    initiator.deliver_frames(&mut responder);
+    assert!(initiator.endpoint.drain_responsive_peers().eq([initiator.peer.id]));
     assert!(initiator.try_send(&frames));
 }
 

@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_transport::cell::{Cell, MAX_CHUNK_LENGTH};
-use gullwing_transport::datagram::{DatagramEndpoint, MAX_DATAGRAM_LENGTH};
+use gullwing_transport::datagram::{DatagramEndpoint, Delivery, MAX_DATAGRAM_LENGTH};
 use gullwing_transport::link::Network as _;
 use gullwing_transport::onion::build_descriptor;
 use gullwing_transport::socket::{DatagramSocket, Sockets};
@@ -59,6 +59,7 @@ pub struct Node {
     socket: MemorySocket,
     /// The only relay in this node's directory.
     pub peer: NodeDescriptor,
+    pub delivery: Delivery,
 }
 
 impl Node {
@@ -66,11 +67,16 @@ impl Node {
         let [identity, peer_identity] = [seed, peer_seed].map(|seed| SigningKey::from_seed(&[seed; 32]));
         let socket = MemorySocket::default();
         let endpoint = TlsNetwork::for_node(Arc::new(socket.clone()), &identity).bind_datagrams(ADDRESS).await;
-        Self { endpoint: endpoint.unwrap().unwrap(), socket, peer: build_descriptor(&peer_identity, ADDRESS) }
+        Self {
+            endpoint: endpoint.unwrap().unwrap(),
+            socket,
+            delivery: Delivery::BestEffort,
+            peer: build_descriptor(&peer_identity, ADDRESS),
+        }
     }
 
     pub fn try_send(&mut self, frames: &[Bytes]) -> bool {
-        self.endpoint.try_send(&self.peer, frames, false, Instant::now())
+        self.endpoint.try_send(&self.peer, frames, self.delivery, false, Instant::now())
     }
 
     /// Handles `datagrams`, and returns their frames.
@@ -88,6 +94,7 @@ impl Node {
 
     pub fn take_datagrams(&mut self) -> Vec<Vec<u8>> {
         self.receive_frames(Vec::new());
+        self.endpoint.flush(Instant::now());
         std::mem::take(&mut self.socket.sent.lock())
     }
 

@@ -1,0 +1,192 @@
+//! Scheduled probes and failure hints, by which one relay's discovery of a failure serves all senders' guards.
+//!
+//! Three of the relays that forward sends take turns to probe each of their next hops. One whose probe is unanswered
+//! tells the others, which then probe for themselves. A hint never results from a client's request, because it would
+//! tell a guard which storage relay its client uses.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use gullwing_protocol::directory::{Direction, DirectoryView, RelayEntry, RelayIndex};
+use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_transport::cell::{Cell, RelaySet};
+use gullwing_transport::datagram::Delivery;
+use siphasher::sip::SipHasher13;
+use tokio::time::Instant;
+
+use super::Links;
+use super::peer::Peer;
+use crate::rate_limit::TokenBucket;
+
+/// Each next hop is probed once per round, by one of its monitors.
+pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+const MONITOR_COUNT: usize = 3;
+/// The time between one monitor's hints about a relay that stays silent. Receivers remember a failure for longer.
+const HINT_INTERVAL: Duration = Duration::from_secs(60);
+/// The least time between the probes of one relay that hints cause.
+const HINTED_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// The sustained rate and the burst of the probes that one operator's hints cause.
+const HINTS_PER_SECOND: u64 = 1;
+const HINT_BURST_COUNT: u64 = 64;
+
+#[derive(Default)]
+pub(super) struct Monitor {
+    /// The directory version and epoch of `targets`, while the relay forwards sends.
+    assignment: Option<(u64, Epoch)>,
+    /// By round, modulo [`MONITOR_COUNT`].
+    targets: [Vec<RelayIndex>; MONITOR_COUNT],
+    round: u64,
+    /// For how long each scheduled probe has been unanswered.
+    pending_probes: BTreeMap<RelayIndex, Duration>,
+    /// When a hint about each relay was last sent, and last acted on.
+    sent_hints: HashMap<RelayIndex, Instant>,
+    received_hints: HashMap<RelayIndex, Instant>,
+    budgets: HashMap<AccountId, TokenBucket>,
+}
+
+impl Monitor {
+    pub(super) fn is_active(&self) -> bool {
+        self.assignment.is_some()
+    }
+
+    /// Returns whether a hint from `operator` may cause a probe of `target`.
+    fn admit_hint(&mut self, operator: AccountId, target: RelayIndex, now: Instant) -> bool {
+        let budget =
+            self.budgets.entry(operator).or_insert_with(|| TokenBucket::new(HINTS_PER_SECOND, HINT_BURST_COUNT));
+        let is_admitted = self.received_hints.get(&target).is_none_or(|&time| now >= time + HINTED_PROBE_INTERVAL)
+            && budget.try_spend_tokens(1, now);
+        self.received_hints.extend(is_admitted.then_some((target, now)));
+        is_admitted
+    }
+}
+
+/// Returns the relays that `relay` probes in each round of `epoch`.
+fn assign_targets(relay: &RelayEntry, directory: &DirectoryView, epoch: Epoch) -> [Vec<RelayIndex>; MONITOR_COUNT] {
+    let monitors = directory.get_active_relays(relay.class);
+    let Ok(position) = monitors.binary_search(&relay.index) else { return Default::default() };
+    let is_next_hop = |other: &&RelayEntry| {
+        other.is_active()
+            && other.index != relay.index
+            && (other.class == relay.class || other.class.phase == epoch.phase())
+    };
+    std::array::from_fn(|round| {
+        let is_assigned = |target: &RelayIndex| {
+            let hash = SipHasher13::new_with_keys(epoch.0.into(), 0).hash(&target.0.to_le_bytes());
+            let first_position = (hash % monitors.len() as u64) as usize;
+            (first_position + round * monitors.len() / MONITOR_COUNT) % monitors.len() == position
+        };
+        directory.directory().relays.iter().filter(is_next_hop).map(|other| other.index).filter(is_assigned).collect()
+    })
+}
+
+impl Links {
+    /// Sends the scheduled probes of `relay` and the hints that follow from them. Called after each tick.
+    pub(crate) fn monitor_next_hops(&mut self, relay: &RelayEntry, directory: &DirectoryView, time: Timestamp) {
+        let calendar = &directory.parameters().calendar;
+        if relay.class.direction != Direction::Send || relay.class.phase != calendar.get_forwarding_phase(time) {
+            self.monitor = Monitor::default();
+            return;
+        }
+        let assignment = (directory.version(), calendar.get_epoch(time));
+        if self.monitor.assignment.replace(assignment) != Some(assignment) {
+            self.monitor.targets = assign_targets(relay, directory, assignment.1);
+        }
+        self.send_hints(relay, directory);
+        let round = time.0 / ROUND_INTERVAL.as_millis() as u64;
+        if std::mem::replace(&mut self.monitor.round, round) != round {
+            for target in self.monitor.targets[(round % MONITOR_COUNT as u64) as usize].clone() {
+                self.monitor.pending_probes.entry(target).or_default();
+                directory.get_relay(target).into_iter().for_each(|target| self.check_peer(&target.node));
+            }
+        }
+    }
+
+    fn send_hints(&mut self, relay: &RelayEntry, directory: &DirectoryView) {
+        let ((now, elapsed), mut failed_relays) = (self.last_tick, Vec::new());
+        let mut probes = std::mem::take(&mut self.monitor.pending_probes);
+        probes.retain(|&target, waiting_time| {
+            let Some(RelayEntry { node, .. }) = directory.get_relay(target) else { return false };
+            *waiting_time += elapsed;
+            // The silence starts just after the tick that sent the probe, or earlier.
+            if self.peers.get_peer(&node.id).and_then(Peer::get_silence) < Some(*waiting_time - elapsed) {
+                self.monitor.sent_hints.remove(&target);
+                return false;
+            }
+            let has_failed = *waiting_time >= self.get_timeouts(&node.id).report;
+            if has_failed && self.monitor.sent_hints.get(&target).is_none_or(|&time| now >= time + HINT_INTERVAL) {
+                self.monitor.sent_hints.insert(target, now);
+                failed_relays.push(target);
+            }
+            !has_failed
+        });
+        self.monitor.pending_probes = probes;
+        if failed_relays.is_empty() {
+            return;
+        }
+        let hint = Cell::FailureHint(failed_relays.into_iter().collect());
+        for other in directory.get_active_relays(relay.class).iter().filter_map(|&index| directory.get_relay(index)) {
+            if other.index != relay.index && !self.peers.get_peer(&other.node.id).is_some_and(Peer::is_silent) {
+                let result = self.send_to_node(&other.node, hint.clone(), Delivery::Urgent);
+                self.metrics.sent_hints.inc_by(result.is_ok().into());
+            }
+        }
+    }
+
+    /// Probes the `relays` of a hint from `source`, within the budgets.
+    pub(crate) fn handle_hint(
+        &mut self,
+        source: &RelayEntry,
+        relays: &RelaySet,
+        directory: &DirectoryView,
+        now: Instant,
+    ) {
+        for target in relays.iter().take(HINT_BURST_COUNT as usize).filter_map(|index| directory.get_relay(index)) {
+            if self.monitor.is_active()
+                && target.node.id != self.own_id
+                && self.monitor.admit_hint(source.operator, target.index, now)
+            {
+                self.check_peer(&target.node);
+                let probe_timeout = self.get_timeouts(&target.node.id).probe;
+                self.peers.update_peer(target.node.id, |peer| peer.extend_silence(probe_timeout));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools as _;
+
+    use super::*;
+    use crate::test_fixture::build_test_genesis;
+
+    #[test]
+    fn assigns_each_storage_relay_another_monitor_in_each_round() {
+        let directory = DirectoryView::from_genesis(&build_test_genesis());
+        let relays = &directory.directory().relays;
+        let forwarders = relays
+            .iter()
+            .filter(|relay| relay.class.direction == Direction::Send && relay.class.phase == Epoch(1).phase());
+        let assignments: Vec<_> = forwarders.map(|relay| assign_targets(relay, &directory, Epoch(0))).collect();
+        for target in relays.iter().filter(|relay| relay.class.phase == Epoch(0).phase()) {
+            let find_monitor = |round: usize| {
+                assignments.iter().positions(|targets| targets[round].contains(&target.index)).exactly_one().ok()
+            };
+            assert_eq!((0..MONITOR_COUNT).filter_map(find_monitor).unique().count(), MONITOR_COUNT);
+        }
+    }
+
+    #[test]
+    fn limits_hints_per_operator_and_per_target() {
+        let (mut monitor, now) = (Monitor::default(), Instant::now());
+        let admitted_count =
+            (0..1000).filter(|&index| monitor.admit_hint(AccountId([1; 32]), RelayIndex(index), now)).count();
+        assert_eq!(admitted_count as u64, HINT_BURST_COUNT);
+        let hints = [(0, now), (999, now), (0, now + HINTED_PROBE_INTERVAL)];
+        assert_eq!(
+            hints.map(|(index, time)| monitor.admit_hint(AccountId([2; 32]), RelayIndex(index), time)),
+            [false, true, true]
+        );
+    }
+}

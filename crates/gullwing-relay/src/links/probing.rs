@@ -1,0 +1,97 @@
+//! Carries out the failure detector's probes and redials.
+
+use std::time::Duration;
+
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::signature::NodeId;
+use gullwing_transport::cell::Cell;
+use gullwing_transport::datagram::DatagramEndpoint;
+use tokio::time::Instant;
+
+use super::monitor::ROUND_INTERVAL;
+use super::peer::{Peer, PeerAction, Timeouts};
+use super::{LinkId, Links, TICK_INTERVAL, find_node};
+
+/// The time between the ticks of a relay that forwards sends, while it awaits a peer.
+const SEND_TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+fn compute_timeouts(endpoint: Option<&DatagramEndpoint>, node: &NodeId, forwards_sends: bool) -> Timeouts {
+    let Some(endpoint) = endpoint else { return Timeouts::new(Duration::ZERO, false, Duration::ZERO) };
+    // Without a session, a handshake precedes the request.
+    let round_trip_time =
+        endpoint.get_session_round_trip_time(node).unwrap_or_else(|| 2 * endpoint.get_round_trip_time());
+    Timeouts::new(round_trip_time, forwards_sends, endpoint.get_timeout_extension())
+}
+
+impl Links {
+    /// Returns the longest time until the next [`Self::handle_tick`], unless no timeout or probe is pending.
+    pub(crate) fn get_tick_interval(&self) -> Option<Duration> {
+        let is_waiting = self.is_warming_up()
+            || self.datagrams.as_ref().is_some_and(DatagramEndpoint::is_dialing)
+            || self.peers.needs_ticks();
+        match (self.monitor.is_active(), is_waiting) {
+            (true, true) => Some(SEND_TICK_INTERVAL),
+            (true, false) => Some(ROUND_INTERVAL),
+            (false, _) => is_waiting.then_some(TICK_INTERVAL),
+        }
+    }
+
+    pub(super) fn get_timeouts(&self, node: &NodeId) -> Timeouts {
+        compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active())
+    }
+
+    /// Asks `node` for a response, so that it becomes silent without one.
+    pub(super) fn check_peer(&mut self, node: &NodeDescriptor) {
+        if self.probe_sessions(&node.id) {
+            self.peers.update_peer(node.id, Peer::admit_request);
+        } else {
+            // A refusal means that the node is already known to be unreachable.
+            self.send_request(node, Cell::StatusRequest).ok();
+        }
+    }
+
+    /// Advances every peer's timeouts to the last tick.
+    pub(super) fn check_silent_peers(&mut self, directory: &DirectoryView) {
+        let get_timeouts = |node: &NodeId| compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active());
+        for (node, link, action) in self.peers.handle_tick(self.last_tick, get_timeouts, &mut self.rng) {
+            match (action, find_node(directory, &node)) {
+                (PeerAction::Remove, _) | (_, None) => {
+                    link.inspect(|&id| self.remove_entry(id));
+                    self.peers.remove_peer(&node);
+                }
+                (PeerAction::Probe, _) => {
+                    if let (false, Some(id)) = (self.probe_sessions(&node), link) {
+                        self.probe_link(&node, id);
+                    }
+                }
+                (PeerAction::RepeatProbe, _) => _ = self.probe_sessions(&node),
+                (PeerAction::FallBack, Some(descriptor)) => {
+                    let id = link.unwrap_or_else(|| self.open_link(descriptor));
+                    self.probe_link(&node, id);
+                }
+                (PeerAction::Reconnect, Some(descriptor)) => {
+                    link.inspect(|&id| self.remove_entry(id));
+                    let id = self.open_link(descriptor);
+                    self.probe_link(&node, id);
+                }
+            }
+        }
+    }
+
+    /// Returns whether one of the probed sessions carries cells.
+    fn probe_sessions(&mut self, node: &NodeId) -> bool {
+        self.datagrams.as_mut().is_some_and(|endpoint| endpoint.send_probe(node, Instant::now()))
+    }
+
+    /// A response on `link` says nothing about datagrams, so they are suspended.
+    fn probe_link(&mut self, node: &NodeId, link: LinkId) {
+        self.suspend_sessions(node);
+        self.send_on_link(link, Cell::StatusRequest);
+    }
+
+    /// Sends no cells in datagrams to `node` until it has acknowledged a probe.
+    pub(crate) fn suspend_sessions(&mut self, node: &NodeId) {
+        self.datagrams.iter_mut().for_each(|endpoint| endpoint.suspend_sessions(node));
+        self.probe_sessions(node);
+    }
+}
