@@ -273,7 +273,20 @@ impl LedgerClient {
                 },
                 true = search_early => continue,
             };
-            committee.search_relays().await;
+            // Slow relays must not delay a call to validators that were only briefly unavailable.
+            let repeat_call = async {
+                loop {
+                    tokio::time::sleep(SEARCH_DELAY).await;
+                    if let Ok(value) = call_in_turn(&connections, cursor, request, timeout, &mut check_response).await {
+                        return value;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                () = committee.search_relays() => {}
+                value = repeat_call => return Ok(value),
+            }
             if !committee.has_changed_since(&connections) {
                 return Err(error);
             }
