@@ -112,7 +112,7 @@ impl MachineState {
     pub async fn wait_until_healthy(&self) -> anyhow::Result<()> {
         let deadline = Instant::now() + HEALTH_TIMEOUT;
         let nodes = self.nodes.iter().map(|(node, _)| node);
-        for node in nodes.filter(|node| node.role.to_relay().is_none_or(|instance| instance.generation == 0)) {
+        for node in nodes.filter(|node| node.role.is_founder()) {
             let address = get_metrics_address(self.assignment.listen_ip, node);
             while let Err(error) = spawn_blocking(move || fetch_text(&format!("http://{address}/health"))).await? {
                 self.check_failures()?;

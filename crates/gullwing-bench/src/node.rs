@@ -4,6 +4,7 @@ pub(crate) mod dishonest_replication;
 pub(crate) mod dishonest_store;
 mod relay_faults;
 pub(crate) mod replication_lies;
+pub(crate) mod validator_votes;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -62,7 +63,13 @@ async fn run_role(emulator: &Arc<Emulator>, role: NodeRole, run_directory: &Path
             inputs.wrap_store = Box::new(|store| faults.wrap_store(store));
             gullwing_relay::run_node(inputs, shutdown).await?;
         }
-        NodeRole::Validator(_) => gullwing_validator::run_validator(&data_directory, host, shutdown).await?,
+        NodeRole::Validator(_) => {
+            let votes = validator_votes::vote_for_changes(emulator, &data_directory, host.clone());
+            tokio::try_join!(
+                async { Ok(gullwing_validator::run_validator(&data_directory, host, shutdown).await?) },
+                votes
+            )?;
+        }
         NodeRole::Issuer => gullwing_issuer::run_issuer(&data_directory, host, shutdown).await?,
     }
     Ok(())

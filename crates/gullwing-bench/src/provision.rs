@@ -2,18 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context as _;
-use gullwing::provision::{NetworkPlan, RelayPlan, provision_network};
+use gullwing::provision::{NetworkPlan, ProvisionedNetwork, ProvisionedNode, RelayPlan, Role, provision_network};
+use gullwing_ledger::membership::CommitteeChange;
 use gullwing_protocol::time::Epoch;
 use gullwing_runtime::config::NodeAddresses;
+use gullwing_validator::{ValidatorAddresses, init_validator};
 
 use crate::devices::NetworkAccess;
 use crate::emulation::Emulator;
 use crate::machine::{Assignment, NodeFiles, get_metrics_address};
+use crate::node::validator_votes::write_changes;
 use crate::plan::NodeRole;
 use crate::timeline::Endpoint;
+use crate::workload::VALIDATOR_COUNT;
 
 fn build_network_plan(emulator: &Emulator, listen_ips: &[IpAddr], escrowed_token_count: u64) -> NetworkPlan {
     let (mut relays, mut validators, mut issuer) = (Vec::new(), Vec::new(), None);
@@ -30,7 +35,7 @@ fn build_network_plan(emulator: &Emulator, listen_ips: &[IpAddr], escrowed_token
                 operator_index: emulator.layout.get_operator_index(node_index),
                 is_founder: instance.generation == 0,
             }),
-            NodeRole::Validator(_) => validators.push(gullwing_validator::ValidatorAddresses {
+            NodeRole::Validator(_) => validators.push(ValidatorAddresses {
                 node: addresses,
                 consensus_listen: SocketAddr::new(listen_ip, node.port + 1).to_string(),
                 consensus_advertised: host.format_address(node.port + 1),
@@ -42,6 +47,24 @@ fn build_network_plan(emulator: &Emulator, listen_ips: &[IpAddr], escrowed_token
     NetworkPlan { parameters: emulator.plan.build_parameters(), relays, validators, issuer, escrowed_token_count }
 }
 
+/// Initializes the validators that join later, and tells every validator's operator which founder each replaces.
+fn add_replacement_validators(
+    directory: &Path,
+    network: &mut ProvisionedNetwork,
+    replacements: &[ValidatorAddresses],
+) -> anyhow::Result<()> {
+    let mut changes = Vec::new();
+    for (founder, addresses) in network.genesis.validators.iter().zip(replacements) {
+        let data_directory = directory.join(format!("replacement-{}", changes.len()));
+        let entry = init_validator(&data_directory, addresses)?;
+        let issuer_index = network.nodes.len() - 1;
+        network.nodes.insert(issuer_index, ProvisionedNode { role: Role::Validator, id: entry.id, data_directory });
+        changes.push(CommitteeChange { removed: [founder.id].into(), added: vec![entry] });
+    }
+    let mut validators = network.nodes.iter().filter(|node| node.role == Role::Validator);
+    validators.try_for_each(|validator| write_changes(&validator.data_directory, &changes))
+}
+
 /// Returns the assignment of each machine. `token_counts` has the tokens that setup will sign with each key.
 pub(crate) async fn provision_machines(
     emulator: &Arc<Emulator>,
@@ -49,9 +72,12 @@ pub(crate) async fn provision_machines(
     token_counts: &BTreeMap<Epoch, usize>,
 ) -> anyhow::Result<Vec<Assignment>> {
     let directory = tempfile::tempdir()?;
-    let network_plan =
+    let mut network_plan =
         build_network_plan(emulator, listen_ips, token_counts.values().copied().max().unwrap_or(1) as u64);
-    let network = provision_network(directory.path(), &network_plan, &*emulator.build_clock(Endpoint::Service)).await?;
+    let replacements = network_plan.validators.split_off(VALIDATOR_COUNT as usize);
+    let mut network =
+        provision_network(directory.path(), &network_plan, &*emulator.build_clock(Endpoint::Service)).await?;
+    add_replacement_validators(directory.path(), &mut network, &replacements)?;
 
     let issuer_directory = &network.nodes.last().context("the network has no issuer")?.data_directory;
     let mut token_keys = BTreeMap::new();

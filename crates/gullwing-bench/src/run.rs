@@ -176,6 +176,11 @@ impl Coordinator<'_> {
         // From here on an error is listed in the report, so that it does not discard the run.
         let failures = &mut collection.records.failures;
         let credit = credit.inspect_err(|error| failures.push(format!("{error:#}"))).unwrap_or_default();
+        let mut replaced_founders =
+            self.access.genesis.validators.iter().zip(self.emulator.timeline.list_validator_replacements());
+        if let Some((founder, _)) = replaced_founders.find(|(founder, _)| directory.validators().contains(founder)) {
+            failures.push(format!("the destroyed validator {} is still in the committee", founder.id));
+        }
         let read_faults = |path: &Path| machine_faults::read_events(path, &self.emulator.layout, load_start_unix_us);
         let events = self.options.machine_faults.as_deref().map_or(Ok(Vec::new()), read_faults);
         collection.events.extend(events.inspect_err(|error| failures.push(format!("{error:#}"))).unwrap_or_default());

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::churn::{OfflineModel, draw_departures};
 use crate::time::{Time, has_overlap, merge_intervals};
-use crate::workload::{Event, EventKind, Workload};
+use crate::workload::{Event, EventKind, VALIDATOR_COUNT, Workload};
 
 /// A party that sends and receives traffic.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,13 +58,18 @@ pub struct Timeline {
     events_by_relay: Vec<Vec<Event>>,
     device_events: Vec<Event>,
     partitions: Vec<Event>,
+    validator_replacements: Vec<Time>,
     offline_model: Option<OfflineModel>,
 }
 
 impl Timeline {
     /// Returns the faults that `workload` determines.
     pub fn new(workload: &Workload) -> Self {
-        let mut timeline = Self { offline_model: OfflineModel::new(workload), ..Self::default() };
+        let mut timeline = Self {
+            offline_model: OfflineModel::new(workload),
+            validator_replacements: workload.list_validator_replacements(),
+            ..Self::default()
+        };
         timeline.add_events(workload.list_events());
         timeline.add_events(draw_departures(workload, &timeline));
         timeline
@@ -146,6 +151,18 @@ impl Timeline {
                 Outage { kind: causes.map(|event| event.kind).fold(EventKind::Crash, Ord::max), interval }
             })
             .collect()
+    }
+
+    /// Returns [`Workload::list_validator_replacements`].
+    pub fn list_validator_replacements(&self) -> &[Time] {
+        &self.validator_replacements
+    }
+
+    /// Returns the interval in which the validator with `index` runs.
+    pub fn get_validator_lifetime(&self, index: u32) -> Range<Time> {
+        let get_replacement_time = |index: u32| self.validator_replacements.get(index as usize).copied();
+        let start = index.checked_sub(VALIDATOR_COUNT).and_then(get_replacement_time);
+        start.unwrap_or(Time::ZERO)..get_replacement_time(index).unwrap_or(Time::MAX)
     }
 
     /// Returns the number of times that `relay` is replaced.

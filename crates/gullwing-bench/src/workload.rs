@@ -20,6 +20,8 @@ use crate::time::{Time, has_overlap};
 
 /// The bound on every number that has no other, which keeps times within 64 bits of microseconds.
 const MAX_VALUE: f64 = 1e9;
+/// The size of the committee.
+pub const VALIDATOR_COUNT: u32 = 4;
 /// The shortest duration or period in seconds.
 const MIN_PERIOD_S: f64 = 1e-3;
 const REQUIRED_KEYS: [&str; 4] = ["duration_s", "device_count", "relay_count", "messages_per_s"];
@@ -133,7 +135,11 @@ impl Workload {
         if hot_events.windows(2).any(|pair| has_overlap(&pair[0].interval, &pair[1].interval)) {
             return Err(WorkloadError::Invalid("two hot_recipient events overlap in time".to_owned()));
         }
-        Ok(())
+        check_range(
+            "the sum of the replace_validators values",
+            self.list_validator_replacements().len() as u32,
+            0..=VALIDATOR_COUNT,
+        )
     }
 
     fn validate_scalars(&self) -> Result<(), WorkloadError> {
@@ -187,6 +193,17 @@ impl Workload {
     /// Returns the distinct device ranges of the events, in file order.
     pub fn list_device_ranges(&self) -> Vec<Range<u32>> {
         self.list_events().into_iter().map(|event| event.devices).filter(|range| !range.is_empty()).unique().collect()
+    }
+
+    /// Returns the time at which each founding validator is replaced, in the order of their indexes.
+    pub fn list_validator_replacements(&self) -> Vec<Time> {
+        let events = self.list_events().into_iter().filter(|event| event.kind == EventKind::ReplaceValidators);
+        let list_times = |Event { interval, value, .. }| {
+            let (start_s, end_s) = (interval.start.as_seconds(), interval.end.as_seconds());
+            (0..value as u32)
+                .map(move |index| Time::from_seconds(start_s + (end_s - start_s) * f64::from(index) / value))
+        };
+        events.flat_map(list_times).sorted().collect()
     }
 
     /// Returns whether any event has `kind`.

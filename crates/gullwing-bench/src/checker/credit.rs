@@ -47,6 +47,8 @@ pub struct CreditTally {
     pub invalid_count: u64,
     /// The number of claims that failed their audit.
     pub failed_claim_count: u64,
+    /// The number of times that a relay held receipts for a key and published no claim.
+    pub missed_claim_count: u64,
     /// The number of paid claims whose relay's receipts could not be read.
     pub unchecked_claim_count: u64,
     credit_by_relay: BTreeMap<NodeId, u64>,
@@ -65,6 +67,9 @@ impl CreditTally {
                 self.failed_claim_count += 1;
             }
         }
+        let is_missed =
+            |held: &&HeldReceipts| !held.nullifiers.is_empty() && claims.iter().all(|(relay, _)| *relay != held.relay);
+        self.missed_claim_count += receipts.iter().filter(is_missed).count() as u64;
         self.unchecked_claim_count +=
             paid_counts.keys().filter(|relay| receipts.iter().all(|held| held.relay != **relay)).count() as u64;
         let (mut paid_count, mut held_count, mut nullifiers) = (0, 0, HashSet::<Digest>::new());
@@ -99,6 +104,14 @@ mod tests {
         let mut tally = CreditTally::default();
         tally.add_settlement(&[(RELAYS[0], states[0]), (RELAYS[1], states[1])], &receipts);
         tally
+    }
+
+    #[test]
+    fn counts_a_relay_with_receipts_and_no_claim() {
+        let mut tally = build_tally([1, 1]);
+        let receipts = [0, 1].map(|index| HeldReceipts { relay: RELAYS[index], nullifiers: vec![Digest(9); index] });
+        tally.add_settlement(&[], &receipts);
+        assert_eq!(tally.missed_claim_count, 1);
     }
 
     #[test]

@@ -40,6 +40,9 @@ pub(super) enum NodeState {
 }
 
 pub(super) fn get_node_state(timeline: &Timeline, role: NodeRole, time: Time) -> NodeState {
+    if matches!(role, NodeRole::Validator(index) if !timeline.get_validator_lifetime(index).contains(&time)) {
+        return NodeState::Down(EventKind::Destroy);
+    }
     let Some(instance) = role.to_relay() else { return NodeState::Running };
     match timeline.list_outages(instance.index).iter().find(|outage| outage.interval.contains(&time)) {
         _ if !timeline.get_lifetime(instance).contains(&time) => NodeState::Down(EventKind::Destroy),
@@ -102,14 +105,14 @@ impl Supervisor {
 
     async fn follow_timeline(&mut self) -> anyhow::Result<()> {
         let (emulator, mut stages) = (Arc::clone(&self.machine.emulator), self.stages.clone());
-        let is_founder = self.role.to_relay().is_none_or(|instance| instance.generation == 0);
-        if is_founder && stages.borrow().is_none() {
+        if self.role.is_founder() && stages.borrow().is_none() {
             tokio::time::sleep(self.get_start_delay()).await;
             self.enter_state(NodeState::Running).await?;
         }
         let (now, drain_end) = (emulator.clock.now(), emulator.plan.workload.get_drain_end());
         let events = emulator.timeline.list_events(self.role.to_endpoint());
         let mut changes: Vec<Time> = events.flat_map(|event| [event.interval.start, event.interval.end]).collect();
+        changes.extend(emulator.timeline.list_validator_replacements());
         changes.push(now);
         changes.retain(|time| (now..drain_end).contains(time));
         changes.sort();

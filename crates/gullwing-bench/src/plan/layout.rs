@@ -6,8 +6,8 @@ use anyhow::{Context as _, ensure};
 
 use super::{HostEntry, RunPlan};
 use crate::timeline::{Endpoint, RelayInstance, Timeline};
+use crate::workload::VALIDATOR_COUNT;
 
-const VALIDATOR_COUNT: u32 = 4;
 /// Genesis needs this many operators. With fewer relay machines, each relay is its own operator.
 const MIN_OPERATOR_COUNT: usize = 24;
 
@@ -16,7 +16,7 @@ const MIN_OPERATOR_COUNT: usize = 24;
 pub(crate) enum NodeRole {
     /// A founding or replacement relay.
     Relay(RelayInstance),
-    /// The validator with this index.
+    /// The validator with this index. Validator i + `VALIDATOR_COUNT` replaces validator i.
     Validator(u32),
     /// The issuer.
     Issuer,
@@ -31,6 +31,15 @@ impl NodeRole {
     /// Returns the relay, if the node is one.
     pub(crate) fn to_relay(self) -> Option<RelayInstance> {
         if let Self::Relay(instance) = self { Some(instance) } else { None }
+    }
+
+    /// Returns whether the genesis lists the node.
+    pub(crate) fn is_founder(self) -> bool {
+        match self {
+            Self::Relay(instance) => instance.generation == 0,
+            Self::Validator(index) => index < VALIDATOR_COUNT,
+            Self::Issuer => true,
+        }
     }
 
     /// Returns the name of the node's data directory, which also prefixes its log.
@@ -96,7 +105,8 @@ impl Layout {
                 roles.extend(instances.map(|instance| (NodeRole::Relay(instance), machine_index)));
             }
         }
-        let services = (0..VALIDATOR_COUNT).map(NodeRole::Validator).chain([NodeRole::Issuer]);
+        let validator_count = VALIDATOR_COUNT + timeline.list_validator_replacements().len() as u32;
+        let services = (0..validator_count).map(NodeRole::Validator).chain([NodeRole::Issuer]);
         roles.extend(services.zip(service_machines.into_iter().cycle()));
 
         let has_shared_operators = relay_machines.len() >= MIN_OPERATOR_COUNT;

@@ -1,10 +1,10 @@
 //! Follows the ledger until the run's receipts have settled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use gullwing_ledger::report::{Phase, Query, RelayReport};
 use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::directory::DirectoryView;
@@ -63,6 +63,8 @@ struct Settlements {
     /// The receipts of each key that is being claimed. Relays remove them once the key has settled.
     receipts_by_key: BTreeMap<IssuerKeyId, Vec<HeldReceipts>>,
     tally: CreditTally,
+    /// Every value that the ledger reported.
+    supplies: BTreeSet<u64>,
 }
 
 impl Coordinator<'_> {
@@ -72,6 +74,8 @@ impl Coordinator<'_> {
         loop {
             let result = self.update_settlements(ledger, &mut settlements).await;
             if matches!(result, Ok(true)) {
+                let (supplies, expected) = (settlements.supplies, self.access.genesis.compute_supply());
+                ensure!(supplies.iter().eq(&expected), "the ledger's supply was {supplies:?}, expected {expected:?}");
                 return Ok(settlements.tally);
             }
             if clock.get_settle_start().is_some_and(|start| clock.now() > start + SETTLE_TIMEOUT) {
@@ -84,8 +88,10 @@ impl Coordinator<'_> {
 
     /// Returns whether every key has settled.
     async fn update_settlements(&self, ledger: &Ledger, settlements: &mut Settlements) -> Result<bool, LedgerError> {
-        let Settlements { receipts_by_key, tally } = settlements;
-        let mut open_keys = ledger.client.query_state(Query::Summary).await?.summary.settlements;
+        let Settlements { receipts_by_key, tally, supplies } = settlements;
+        let summary = ledger.client.query_state(Query::Summary).await?.summary;
+        supplies.insert(summary.supply);
+        let mut open_keys = summary.settlements;
         open_keys.retain(|key| self.access.token_keys.contains_key(&key.epoch));
         for key in open_keys.iter().filter(|key| key.phase != Phase::Collecting) {
             if let std::collections::btree_map::Entry::Vacant(entry) = receipts_by_key.entry(key.key_id) {

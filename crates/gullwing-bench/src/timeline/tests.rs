@@ -9,6 +9,22 @@ fn build_interval(start_s: f64, end_s: f64) -> Range<Time> {
 }
 
 #[test]
+fn replaces_validators_at_equal_intervals() {
+    let parse_workload = |values: &[f64]| {
+        let format_event =
+            |value| format!("[[event]]\nkind = 'replace_validators'\nstart_s = 1\nend_s = 7\nvalue = {value}\n");
+        Workload::parse_partial(&values.iter().map(format_event).collect::<String>())
+    };
+    let timeline = Timeline::new(&parse_workload(&[2.0]).unwrap());
+    let [first, second] = [1.0, 4.0].map(Time::from_seconds);
+    assert_eq!(
+        [0, 1, 2, 4, 5].map(|index| timeline.get_validator_lifetime(index)),
+        [Time::ZERO..first, Time::ZERO..second, Time::ZERO..Time::MAX, first..Time::MAX, second..Time::MAX]
+    );
+    assert!([&[0.0][..], &[1.5], &[5.0], &[3.0, 2.0]].iter().all(|values| parse_workload(values).is_err()));
+}
+
+#[test]
 fn starts_churn_in_equilibrium() {
     let timeline = build_timeline("relay_count = 3000\nduration_s = 36000\nchurn_per_hour = 0.05");
     let outages: Vec<_> = (0..3000).flat_map(|relay| timeline.list_outages(relay)).collect();

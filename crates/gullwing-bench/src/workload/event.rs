@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 
-use super::{MAX_VALUE, Workload, WorkloadError, check_range};
+use super::{MAX_VALUE, VALIDATOR_COUNT, Workload, WorkloadError, check_range};
 use crate::time::Time;
 
 const MIN_KBIT_PER_S: f64 = 0.001;
@@ -44,6 +44,8 @@ pub enum EventKind {
     BlockUdp,
     /// Adds milliseconds to each sync of the relays, and runs a relay's syncs one at a time.
     SlowDisk,
+    /// Destroys a number of founding validators one after another. The others vote for a replacement of each.
+    ReplaceValidators,
     /// Adds simulated hours to the calendar clocks of the relays and devices.
     ClockSkew,
     /// The relays acknowledge fragments without storing them.
@@ -81,6 +83,7 @@ impl EventKind {
     fn get_arguments(self) -> (Targets, Option<RangeInclusive<f64>>) {
         match self {
             Self::Rate => (Targets::None, Some(0.0..=MAX_VALUE)),
+            Self::ReplaceValidators => (Targets::None, Some(1.0..=VALIDATOR_COUNT.into())),
             Self::HotRecipient => (Targets::Devices, Some(0.0..=1.0)),
             Self::Offline | Self::DuplicateReceipts => (Targets::Devices, None),
             Self::Partition | Self::Rollback | Self::BlockUdp => (Targets::RelaysOrDevices, None),
@@ -154,6 +157,9 @@ impl EventTable {
         let reject = |expected| Err(WorkloadError::Invalid(format!("this kind takes {expected}")));
         match (self.value, value_range) {
             _ if !has_expected_ranges => reject(expected),
+            (Some(value), _) if self.kind == EventKind::ReplaceValidators && value.fract() != 0.0 => {
+                reject("an integer value")
+            }
             (Some(value), Some(range)) => check_range("value", value, range),
             (Some(_), None) => reject("no value"),
             (None, Some(_)) => reject("a value"),
