@@ -1,5 +1,6 @@
 //! The ledger API, and a client's defences against a validator that lies.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -118,6 +119,27 @@ async fn names_the_reason_of_a_rejection_and_closes_a_link_with_a_malformed_fram
         result,
         Err(LedgerError::Rejected(Rejection::InsufficientBalance { balance: 1000, amount: 1001 }))
     ));
+}
+
+#[tokio::test]
+async fn answers_every_since_of_an_anonymous_link_from_a_few_cached_updates() {
+    let fixture = Fixture::new(1);
+    fixture.start_sequencer().await;
+    let (ValidatorEntry { id, address, .. }, initial) =
+        (&fixture.genesis.validators[0], DirectoryView::from_genesis(&fixture.genesis));
+    let network = TlsNetwork::for_client(Host::default().sockets);
+    let mut link = network.connect(*id, address, LinkProtocol::Ledger).await.unwrap();
+    let (mut updates, mut versions) = (BTreeSet::new(), BTreeSet::new());
+    for request_id in 0..200 {
+        let body = Request::GetDirectory { since: initial.timestamp() - Duration::from_millis(request_id) };
+        link.sink.send(encode_value(&Frame { request_id, body }).into()).await.unwrap();
+        let response: Frame<Response> = borsh::from_slice(&link.stream.next().await.unwrap().unwrap()).unwrap();
+        if let Response::Directory(Some(update)) = response.body {
+            versions.insert(initial.apply_update(&update).unwrap().version());
+            updates.insert(update);
+        }
+    }
+    assert!((1..=3 * versions.len()).contains(&updates.len()), "{} updates for {versions:?}", updates.len());
 }
 
 /// Rejects every transaction, and forges state and directories.

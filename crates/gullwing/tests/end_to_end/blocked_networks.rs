@@ -12,12 +12,15 @@ use crate::harness::{BackgroundProcess, TestNetwork, assert_error, wait_until};
 #[test]
 #[ignore = "needs the microsocks program; .ci/run installs it and runs this test"]
 fn uses_the_socks5_proxy_of_init_and_never_connects_directly_or_over_udp() {
-    let network = TestNetwork::start(&[]);
+    let mut network = TestNetwork::start(&[]);
+    // Relays count the validators' probes as clients.
+    network.kill_nodes(&network.list_ids(Role::Validator));
     let address = PortAllocator::new(Ipv4Addr::LOCALHOST.into()).allocate_address().unwrap();
     let (host, port) = address.split_once(':').unwrap();
     let proxy =
         BackgroundProcess::spawn(Command::new("microsocks").args(["-i", host, "-p", port]).stderr(Stdio::null()));
     wait_until("the proxy listens", || TcpStream::connect(&address).is_ok());
+    let probe_count = network.sum_relay_metric("datagram_connections_total");
     let alice =
         network.create_client_with_options("alice", &["--voucher", &network.read_voucher(), "--socks5", &address]);
     let bob = network.create_client_with_options("bob", &["--tcp-only"]);
@@ -27,9 +30,9 @@ fn uses_the_socks5_proxy_of_init_and_never_connects_directly_or_over_udp() {
 
     drop(proxy);
     assert_error(&alice.get_output(&["receive", "--timeout", "5"]), "no relay answered");
-    assert_eq!(network.sum_relay_metric("datagram_connections_total"), 0);
+    assert_eq!(network.sum_relay_metric("datagram_connections_total"), probe_count);
     network.create_client("carol").receive_texts();
-    assert!(network.sum_relay_metric("datagram_connections_total") > 0);
+    assert!(network.sum_relay_metric("datagram_connections_total") > probe_count);
 }
 
 #[test]
