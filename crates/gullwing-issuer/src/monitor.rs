@@ -5,6 +5,7 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::is_token_valid;
 use gullwing_runtime::define_metrics;
+use gullwing_runtime::ledger_health::LedgerHealth;
 use gullwing_runtime::monitoring::Monitor;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -53,6 +54,7 @@ struct Status {
     epoch: Epoch,
     balance: i64,
     lost_debit_count: u64,
+    ledger: LedgerHealth,
     keys: Vec<KeyStatus>,
 }
 
@@ -68,6 +70,7 @@ impl Service {
             epoch: self.genesis.parameters.calendar.get_epoch(self.clock.now()),
             balance: self.metrics.balance.get(),
             lost_debit_count: self.journal.lock_state().accounts().get_lost_count(),
+            ledger: LedgerHealth::new(&self.directory.borrow(), usage.keys().max().copied(), self.clock.now()),
             keys: usage.into_iter().map(|(epoch, usage)| KeyStatus { epoch, usage }).collect(),
         }
     }
@@ -94,7 +97,12 @@ impl Monitor for Service {
         }
     }
 
+    fn get_warning(&self) -> Option<String> {
+        self.get_status().ledger.describe_outage()
+    }
+
     fn collect_metrics(&self) -> &Registry {
+        self.ledger_metrics.record_health(&self.get_status().ledger);
         &self.registry
     }
 

@@ -4,7 +4,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use gullwing_ledger::api::get_heartbeat_interval;
-use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_runtime::clock::Clock;
@@ -20,7 +19,6 @@ use gullwing_transport::tls::TlsNetwork;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::net::TcpListener;
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -81,7 +79,7 @@ pub async fn run_node(mut inputs: IssuerInputs, shutdown: CancellationToken) -> 
     let links = inputs.network.listen(address, LinkProtocol::Cells, None).await.map_err(IssuerError::Listen)?;
     tracing::info!(address, "the issuer is listening");
 
-    let (directory_sender, directory) = watch::channel(DirectoryView::from_genesis(&inputs.genesis));
+    let (directory_sender, directory) = (service.directory.clone(), service.directory.subscribe());
     let retry_delay = get_heartbeat_interval(&inputs.genesis.parameters);
     let ledger = LedgerClient::new(inputs.genesis, inputs.network, &mut inputs.rng);
     let escrow_worker = EscrowWorker {

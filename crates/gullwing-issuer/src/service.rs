@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::request::{MAX_TOKENS_PER_REQUEST, Refusal, Request, Response};
@@ -11,9 +12,10 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::{BlindedToken, IssuerKeyId};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_runtime::clock::Clock;
+use gullwing_runtime::ledger_health::LedgerMetrics;
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::{Semaphore, SetOnce, watch};
 
 use crate::accounts::{Change, TokenDigest};
 use crate::journal::Journal;
@@ -27,6 +29,8 @@ pub(crate) struct Service {
     pub(crate) clock: Arc<dyn Clock>,
     pub(crate) credentials: Arc<dyn Credentials>,
     pub(crate) journal: Journal,
+    pub(crate) directory: watch::Sender<Arc<DirectoryView>>,
+    pub(crate) ledger_metrics: LedgerMetrics,
     pub(crate) metrics: Metrics,
     pub(crate) registry: Registry,
     /// Set once the accounts were compared with the ledger's checkpoint, or no validator could be asked for it.
@@ -47,6 +51,8 @@ impl Service {
             clock: Arc::clone(&inputs.clock),
             credentials: Arc::clone(&inputs.credentials),
             journal: Journal::open(Arc::clone(&inputs.disk)).map_err(IssuerError::Journal)?,
+            directory: watch::Sender::new(DirectoryView::from_genesis(&inputs.genesis)),
+            ledger_metrics: LedgerMetrics::register(&mut registry),
             metrics: Metrics::register(&mut registry),
             registry,
             caught_up: SetOnce::new(),

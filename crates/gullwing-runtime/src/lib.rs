@@ -8,6 +8,7 @@ pub mod clock;
 pub mod config;
 pub mod disk;
 pub mod files;
+pub mod ledger_health;
 pub mod median_filter;
 #[cfg(feature = "simulation")]
 pub mod memory_disk;

@@ -14,6 +14,10 @@ use tokio::net::TcpListener;
 pub trait Monitor: Send + Sync + 'static {
     /// Returns the reason that the node cannot serve, if there is one.
     fn check_health(&self) -> Result<(), String>;
+    /// Describes a condition that will keep the node from serving unless someone acts.
+    fn get_warning(&self) -> Option<String> {
+        None
+    }
     /// Updates and returns the node's metrics.
     fn collect_metrics(&self) -> &Registry;
     /// Returns the node's state as a JSON object.
@@ -59,7 +63,9 @@ pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) 
 
 async fn get_health(State(monitor): MonitorState) -> impl IntoResponse {
     match monitor.check_health() {
-        Ok(()) => (StatusCode::OK, "ok\n".to_owned()),
+        Ok(()) => {
+            (StatusCode::OK, monitor.get_warning().map_or("ok\n".to_owned(), |text| format!("ok\nwarning: {text}\n")))
+        }
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
     }
 }
