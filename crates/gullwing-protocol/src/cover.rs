@@ -15,6 +15,8 @@ use crate::tombstone::Tombstone;
 pub const MAX_PADDED_PAGE_LENGTH: u8 = 8;
 /// The most cover pushes of one fetch. More would not fit the shortest request layer.
 const MAX_PUSH_COUNT: usize = 4;
+/// With it a `u16` spans a lease.
+const DELAY_UNIT: Duration = Duration::from_millis(2);
 /// The length of a put without its variant number, its index and the length of its shard.
 const FULL_PADDING_LENGTH: usize = MAX_PAYLOAD_LENGTH - 2 * size_of::<u8>() - size_of::<u32>();
 
@@ -51,25 +53,26 @@ impl CoverFragment {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CoverRequest {
     min_page_length: u8,
-    /// Zero for no push.
-    push_delays_ms: [u16; MAX_PUSH_COUNT],
+    /// In multiples of [`DELAY_UNIT`]. Zero for no push.
+    push_delays: [u16; MAX_PUSH_COUNT],
 }
 
 impl CoverRequest {
     /// Asks for a page of at least `min_page_length` fragments, and for a push after each of `push_delays`. Whatever
     /// exceeds the limits of the encoding is omitted.
     pub fn new(min_page_length: usize, push_delays: impl IntoIterator<Item = Duration>) -> Self {
-        let mut delays_ms = push_delays.into_iter().flat_map(|delay| u16::try_from(delay.as_millis()));
+        let mut delays =
+            push_delays.into_iter().flat_map(|delay| u16::try_from(delay.as_millis() / DELAY_UNIT.as_millis()));
         Self {
             min_page_length: min_page_length.min(MAX_PADDED_PAGE_LENGTH.into()) as u8,
-            push_delays_ms: std::array::from_fn(|_| delays_ms.next().unwrap_or(0)),
+            push_delays: std::array::from_fn(|_| delays.next().unwrap_or(0)),
         }
     }
 
     /// Returns a request for only the padding of the page.
     #[must_use]
     pub fn without_pushes(self) -> Self {
-        Self { push_delays_ms: [0; _], ..self }
+        Self { push_delays: [0; _], ..self }
     }
 
     /// Returns the envelope indexes that pad a page with `fragment_count` real fragments.
@@ -79,9 +82,8 @@ impl CoverRequest {
 
     /// Returns the delay after the fetch and the envelope index of each push.
     pub fn list_pushes(self) -> impl Iterator<Item = (Duration, u8)> {
-        let pushes =
-            self.push_delays_ms.into_iter().zip(MAX_PADDED_PAGE_LENGTH..).filter(|&(delay_ms, _)| delay_ms > 0);
-        pushes.map(|(delay_ms, index)| (Duration::from_millis(delay_ms.into()), index))
+        let pushes = self.push_delays.into_iter().zip(MAX_PADDED_PAGE_LENGTH..).filter(|&(delay, _)| delay > 0);
+        pushes.map(|(delay, index)| (DELAY_UNIT * delay.into(), index))
     }
 
     /// Returns whether an honest relay can answer this request with `fragment`.

@@ -20,6 +20,9 @@ pub const MAX_PAYLOAD_LENGTH: usize = 1240;
 /// The most tokens in one [`Request::IssueTokens`].
 pub const MAX_TOKENS_PER_REQUEST: usize = 4;
 
+/// The number of fragments in the first page of a listing. It is small, so that a slow link delivers a message early.
+pub const FIRST_PAGE_LENGTH: u16 = 8;
+
 define_bytes_type!(
     /// A value exported from the keys of one end-to-end channel, known to its two ends only.
     redacted ChannelBinding, 32
@@ -47,6 +50,8 @@ pub enum Request {
         authorization: MailboxAuthorization,
         /// The inclusive lower bound of the page.
         start: TokenPrefix,
+        /// The greatest first byte of a token id in the page, so that ranges of a backlog can be fetched in parallel.
+        last_byte: u8,
         /// The most fragments in the page.
         limit: u16,
         /// For how long new fragments are sent as [`Response::Push`]. Zero does not subscribe.
@@ -82,6 +87,14 @@ pub enum Request {
     /// Has no effect. Authorized and answered like a [`Request::Acknowledge`], or without an authorization like a
     /// [`Request::AcknowledgeCompact`], so that a guard cannot recognize it by forcing a retry on another channel.
     AcknowledgeCover(Option<MailboxAuthorization>, Padding),
+    /// A [`Request::Fetch`] of the first [`FIRST_PAGE_LENGTH`] compact fragments, authorized like a
+    /// [`Request::AcknowledgeCompact`]. It halves the bytes that an idle subscriber sends.
+    RenewLease {
+        /// See [`Request::Fetch`].
+        lease_s: u16,
+        /// See [`Request::Fetch`].
+        cover: CoverRequest,
+    },
 }
 
 /// How a relay serves fragments.
@@ -135,7 +148,7 @@ pub enum Response {
         /// Whether the relay had durably stopped accepting puts for the epoch before it read the page.
         is_final: bool,
         /// The seconds since a relay outside the first n of the preference list last reported a fragment of the
-        /// mailbox, or since this relay started. It saturates.
+        /// mailbox, or since this relay started. It saturates, and is zero if this relay is not among the first n.
         hint_age_s: u16,
     },
     /// A fragment that arrived during a subscription's lease, or cover that the fetch scheduled.

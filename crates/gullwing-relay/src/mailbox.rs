@@ -161,10 +161,10 @@ impl MailboxService {
     ) -> Result<(), Refusal> {
         match operation {
             Operation::Put(fragment) => self.put_batch.puts.push((id, fragment)),
-            Operation::Fetch { authorization, start, limit, lease_s, cover, form } => {
+            Operation::Fetch { authorization, bounds, lease_s, cover, form } => {
                 let mailbox = self.finish_authorization(id, authorization)?;
                 let route = FragmentRoute { request: id, form };
-                self.send_page(context, route, &mailbox, start, limit, cover)?;
+                self.send_page(context, route, &mailbox, bounds, cover)?;
                 if lease_s > 0 {
                     self.add_lease(context, route, &mailbox, Duration::from_secs(lease_s.into()), cover)?;
                 }

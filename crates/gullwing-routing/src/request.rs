@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::request::{ChannelBinding, FragmentForm, Request, Response, ServedFragment};
+use gullwing_protocol::request::{ChannelBinding, FIRST_PAGE_LENGTH, FragmentForm, Request, Response, ServedFragment};
 use gullwing_transport::cell::{Destination, MAX_CELL_LENGTH};
 use tokio::time::Instant;
 
@@ -67,6 +67,12 @@ impl RequestKind {
             Request::Fetch { start, limit, form, lease_s, .. } => {
                 Self::Fetch { is_first_page: start == TokenPrefix::MIN, limit, form, is_subscription: lease_s > 0 }
             }
+            Request::RenewLease { .. } => Self::Fetch {
+                is_first_page: true,
+                limit: FIRST_PAGE_LENGTH,
+                form: FragmentForm::Compact,
+                is_subscription: true,
+            },
             _ => Self::Acknowledgement,
         }
     }

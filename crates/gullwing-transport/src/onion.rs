@@ -85,7 +85,7 @@ pub struct DestinationLayer;
 
 impl Layer for DestinationLayer {
     const LABEL: &'static str = "gullwing/v1/destination-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[184, 280, 416, LEADER_LENGTH, FOLLOWER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[88, 184, 280, 416, LEADER_LENGTH, FOLLOWER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[56, 648, 832, MAX_DESTINATION_LAYER_LENGTH];
     type Request = Request;
     type Response = (SequenceNumber, Response);

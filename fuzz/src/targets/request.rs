@@ -51,6 +51,7 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
         Request::Fetch {
             authorization: read_value("authorization"),
             start: tombstone.target.token_prefix(),
+            last_byte: u8::MAX,
             limit: 8,
             lease_s: 60,
             cover: Default::default(),

@@ -52,6 +52,7 @@ impl RawMailbox {
             exchange.submit(Destination::Relay(index), move |binding| Request::Fetch {
                 authorization: MailboxAuthorization { address, ..key.sign_authorization(&id, &binding) },
                 start: TokenPrefix::MIN,
+                last_byte: u8::MAX,
                 limit: PAGE_LIMIT,
                 lease_s: 0,
                 cover: Default::default(),

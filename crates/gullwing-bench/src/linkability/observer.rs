@@ -142,6 +142,8 @@ struct Operator {
     middle_channels: HashMap<ChannelId, ServerChannel<MiddleLayer>>,
     destination_channels: HashMap<ChannelId, ServerChannel<DestinationLayer>>,
     /// The address whose responses carry each tag.
+    /// The request for which a renewal on each channel stands.
+    last_fetches: HashMap<ChannelId, Request>,
     tag_addresses: HashMap<CircuitTag, Subject>,
     /// The address of each fragment that it was given, by the first bytes of the token id.
     token_addresses: HashMap<[u8; 8], Subject>,
@@ -197,6 +199,11 @@ impl Operator {
 
     fn observe_as_storage(&mut self, tag: CircuitTag, layer: &[u8], time_ms: u64, owners: &mut Owners) -> Option<()> {
         let (channel_id, mut request) = open_layer(&self.secret, &mut self.destination_channels, layer)?;
+        match request {
+            Request::Fetch { .. } => drop(self.last_fetches.insert(channel_id, request.clone())),
+            Request::RenewLease { .. } => request = self.last_fetches.get(&channel_id)?.clone(),
+            _ => {}
+        }
         let (epoch, address, token_id) = match &mut request {
             Request::Put(fragment) => {
                 let (public, private) = (&mut fragment.manifest.public, &fragment.manifest.private);
@@ -252,6 +259,7 @@ impl Observer {
             record: Record::new(),
             middle_channels: HashMap::new(),
             destination_channels: HashMap::new(),
+            last_fetches: HashMap::new(),
             tag_addresses: HashMap::new(),
             token_addresses: HashMap::new(),
         });

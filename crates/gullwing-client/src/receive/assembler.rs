@@ -15,7 +15,7 @@ use super::progress::{PendingEnvelope, count_distinct};
 
 /// The most verified envelopes in memory, at about 4 kB each. Past it unopened ones are dropped, and a later poll
 /// fetches them again.
-const MAX_ASSEMBLY_COUNT: usize = 1024;
+const MAX_ASSEMBLY_COUNT: usize = 2048;
 
 /// The id of an envelope whose manifest is unknown. No hash has this value.
 const UNVERIFIED_ID: EnvelopeId = EnvelopeId([0; 32]);

@@ -27,8 +27,12 @@ use crate::{Client, ClientError};
 /// How often the mailboxes and the calendar are checked. The calendar can jump, and another process can create a mailbox.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The time between two rounds of a mailbox.
-const ROUND_INTERVAL: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(51);
+/// The time between two rounds of a private mailbox. A subscription that a relay has lost is then restored, and a hint
+/// seen, within two minutes.
+const RENEWAL_INTERVAL: Range<Duration> = Duration::from_secs(80)..Duration::from_secs(105);
+
+/// The time between two rounds of a published mailbox.
+const POLL_INTERVAL: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(51);
 
 /// The delays before a round is repeated after a failure.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_mins(4));
@@ -112,15 +116,18 @@ impl Follower<'_> {
         let (mut rng, mut backoff) = (client.router().fork_rng(), RETRY_BACKOFF);
         // After an event that all mailboxes share, only one starts at once.
         let draw_start_delay = || if is_oldest { Duration::ZERO } else { self.draw_start_delay() };
-        let mut start_time = Instant::now() + draw_start_delay();
+        let (mut start_time, mut subscribed_epoch) = (Instant::now() + draw_start_delay(), None);
         self.incomplete_mailboxes.lock().insert(id);
         while let Some(mailbox) = client.store().read(|transaction| MAILBOXES.get(transaction, &id))? {
             wait_for_start(start_time, draw_start_delay).await;
             let (started_at, newest_epoch) = (Instant::now(), calendar.get_newest_open_epoch(client.router().now()));
             let max_interval = calendar.epoch_duration().mul_f64(rng.random_range(0.5..0.85));
-            let interval = rng.random_range(ROUND_INTERVAL).min(max_interval);
-            let mut round = Round::open(client, Purpose::Follow(interval), |address| address.mailbox_id == mailbox.id)?;
+            let interval =
+                rng.random_range(if mailbox.is_published { POLL_INTERVAL } else { RENEWAL_INTERVAL }).min(max_interval);
+            let purpose = Purpose::Follow { interval, is_renewal: subscribed_epoch == Some(newest_epoch) };
+            let mut round = Round::open(client, purpose, |address| address.mailbox_id == mailbox.id)?;
             let needs_retry = self.fetch_messages(&mut round, id, interval).await?;
+            subscribed_epoch = (!needs_retry).then_some(newest_epoch);
             if !needs_retry {
                 backoff.reset();
             }
@@ -149,6 +156,10 @@ impl Follower<'_> {
         let report = round.fetch_messages(TimeLimit::new(FETCH_TIMEOUT, true)).await?;
         if report.answer_count > 0 || round.needs_retry() {
             client.record_connection_state(report.answer_count > 0);
+        }
+        // A connection that stays open does not fetch every directory version.
+        if report.answer_count > 0 && round.needs_directory_update() {
+            client.synchronize_router(interval / 2).await;
         }
         let is_stale = round.check_staleness(Instant::now() + interval).await?;
         if is_stale {

@@ -30,8 +30,12 @@ pub(super) const EXPIRY_MARGIN_EPOCHS: u32 = 2;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Poll(PollMode),
-    /// With the time until the next round, for which pushes are received.
-    Follow(Duration),
+    Follow {
+        /// The time until the next round, for which pushes are received.
+        interval: Duration,
+        /// Whether the last round has subscribed to the same addresses.
+        is_renewal: bool,
+    },
 }
 
 /// Which relays are asked before any fragment is seen.
@@ -105,6 +109,8 @@ pub(crate) struct Plan {
     pub is_retrying_pending: bool,
     /// For how long a subscription receives pushes. Absent for a poll.
     pub push_duration: Option<Duration>,
+    /// Whether it is a subscription that the first choices already have.
+    pub is_renewal: bool,
     /// Whether the caller requested a full poll.
     pub is_explicit: bool,
     /// Whether the guards of a reply are deferred, so that it needs no others.
@@ -119,8 +125,9 @@ impl Plan {
     /// Decides what to ask. A routine poll becomes a full one `full_poll_interval` epochs after the last.
     fn select_requests(&mut self, purpose: Purpose, full_poll_interval: f64, is_deferral_due: bool) {
         self.is_explicit = matches!(purpose, Purpose::Poll(PollMode::Full | PollMode::Immediate));
-        if let Purpose::Follow(duration) = purpose {
-            self.push_duration = (!self.mailbox.is_published && !self.is_past_cutoff()).then_some(duration);
+        if let Purpose::Follow { interval, is_renewal } = purpose {
+            self.push_duration = (!self.mailbox.is_published && !self.is_past_cutoff()).then_some(interval);
+            self.is_renewal = is_renewal && self.is_subscription();
         }
         self.is_retrying_pending =
             !self.progress.pending.is_empty() && (self.is_explicit || self.progress.pending_retry.is_due(self.now));
@@ -194,6 +201,7 @@ impl Plan {
             departures,
             is_retrying_pending: false,
             push_duration: None,
+            is_renewal: false,
             is_explicit: false,
             ended_deferral: None,
             avoids_reply_guards: false,

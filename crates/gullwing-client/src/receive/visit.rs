@@ -3,6 +3,7 @@
 mod acknowledgement_queue;
 mod compact;
 mod deferred_work;
+mod paging;
 mod selection;
 mod source;
 
@@ -11,6 +12,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt as _;
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::{CoverFragment, CoverRequest};
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
@@ -21,7 +23,8 @@ use itertools::Itertools as _;
 use tokio::time::{Instant, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
-use self::source::{PAGE_LENGTH, Source, SourceState, list_sources};
+use self::paging::{PAGING_WINDOW, Pager};
+use self::source::{Source, list_sources};
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
 use super::inbox::{commit_assembly, discard_seals};
@@ -43,9 +46,6 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time without a new envelope after which the search that a push started ends.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// With this many envelopes in memory, only the relay that is furthest behind is asked for its next page.
-const PAGING_WINDOW: usize = 4 * PAGE_LENGTH as usize;
-
 /// The most events that share one transaction.
 const MAX_BATCH_LENGTH: usize = 512;
 
@@ -58,6 +58,7 @@ pub(crate) struct Visit<'a> {
     pub plan: Plan,
     exchange: Exchange,
     sources: Vec<Source>,
+    pager: Pager,
     assembler: Assembler,
     acknowledgements: AcknowledgementQueue,
     /// What was committed since the last call returned.
@@ -71,6 +72,8 @@ pub(crate) struct Visit<'a> {
     has_response: bool,
     /// Whether any request has failed or been late.
     has_failure: bool,
+    /// Whether a first choice has reported that other relays may have fragments.
+    has_new_hint: bool,
 }
 
 impl<'a> Visit<'a> {
@@ -96,6 +99,7 @@ impl<'a> Visit<'a> {
             plan,
             exchange: exchange.with_priority(priority),
             sources: Vec::new(),
+            pager: Pager::default(),
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementQueue::default(),
             report: PollReport::default(),
@@ -103,6 +107,7 @@ impl<'a> Visit<'a> {
             has_unknown_issuer_key: false,
             has_response: false,
             has_failure: false,
+            has_new_hint: false,
         }
     }
 
@@ -150,6 +155,11 @@ impl<'a> Visit<'a> {
             0
         };
         self.has_unknown_issuer_key || unknown_count > tolerated_count.into()
+    }
+
+    /// Returns whether the responses suggest that the preference list has changed.
+    pub(crate) fn needs_directory_update(&self) -> bool {
+        self.has_failure || self.has_new_hint
     }
 
     /// Handles the pushes of a subscription until `end` completes. Returns earlier if the link is lost or an envelope
@@ -225,7 +235,9 @@ impl<'a> Visit<'a> {
                 ServedFragment::Cover(fragment) => self.handle_cover_fragment(relay, &fragment),
             },
             (_, kind) => {
-                self.sources.iter_mut().for_each(|source| source.handle_event(request_id, &kind));
+                for source in self.sources.iter_mut().filter(|source| Destination::Relay(source.relay) == destination) {
+                    source.handle_event(&mut self.exchange, request_id, &kind);
+                }
                 self.acknowledgements.handle_event(request_id, &kind);
             }
         }
@@ -233,7 +245,7 @@ impl<'a> Visit<'a> {
 
     fn handle_fragment(&mut self, relay: RelayIndex, fragment: Fragment) {
         let Some(source) = self.sources.iter_mut().find(|source| source.relay == relay) else { return };
-        let search_start = get_search_start(&self.plan, source);
+        let search_start = get_search_start(&self.plan, source, fragment.manifest.public.token.compute_id().into());
         let result =
             self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, Some(search_start));
         source.record_fragment(result.ok().map(Into::into));
@@ -255,7 +267,7 @@ impl<'a> Visit<'a> {
             self.sources.iter().find(|source| source.relay == relay && source.cover.includes(fragment))
         {
             let id = cover::compute_envelope_id(&self.plan, fragment);
-            self.assembler.add_cover_fragment(relay, id, get_search_start(&self.plan, source));
+            self.assembler.add_cover_fragment(relay, id, get_search_start(&self.plan, source, TokenPrefix::MIN));
         }
     }
 
@@ -263,8 +275,9 @@ impl<'a> Visit<'a> {
     fn discard_incomplete_cover(&mut self, now: Instant) {
         self.assembler.discard_cover(|assembly| {
             let cover_sources = self.sources.iter().take(self.plan.coding().fragment_count.into());
-            let expected_count =
-                cover_sources.filter(|source| !source.has_responded && source.may_serve(assembly)).count();
+            let expected_count = cover_sources
+                .filter(|source| !source.has_responded && !assembly.relays.contains(&source.relay))
+                .count();
             assembly.search_start <= Some(now)
                 && assembly.count_indexes() + expected_count < self.plan.coding().required_count.into()
         });
@@ -339,19 +352,15 @@ impl<'a> Visit<'a> {
         if self.acknowledgements.is_full() {
             return;
         }
-        // A late relay with a backlog holds the others back too, or its envelopes would overflow the assembler.
-        let paging =
-            self.sources.iter().filter(|source| source.is_responsive() || (source.is_late() && source.has_backlog()));
-        let lowest_cursor = paging.map(|source| source.cursor).min();
         // An unverified envelope counts only for its holders, so invented ones pause no other relay.
-        let is_window_open = |relay| {
-            let is_counted = |assembly: &&Assembly| !assembly.is_unverified() || assembly.relays.contains(&relay);
+        let has_memory = |source: &Source| {
+            let is_counted =
+                |assembly: &&Assembly| !assembly.is_unverified() || assembly.relays.contains(&source.relay);
             self.assembler.iter().filter(is_counted).count() < PAGING_WINDOW
         };
-        for source in self.sources.iter_mut().filter(|source| source.state == SourceState::Paused) {
-            if Some(source.cursor) == lowest_cursor || is_window_open(source.relay) {
-                source.request_page(&mut self.exchange, &self.plan);
-            }
+        let required_count = self.plan.coding().required_count.into();
+        for (source_index, range_index) in self.pager.list_due_pages(&mut self.sources, required_count, has_memory) {
+            self.sources[source_index].request_page(&mut self.exchange, &self.plan, range_index);
         }
     }
 
@@ -456,8 +465,8 @@ impl Drop for Visit<'_> {
     }
 }
 
-/// Returns when to ask further relays for an envelope of which `source` has just sent a fragment.
-fn get_search_start(plan: &Plan, source: &Source) -> Instant {
-    let is_push = plan.is_subscription() && source.is_finished();
+/// Returns when to ask further relays for the envelope with `prefix`, of which `source` has just sent a fragment.
+fn get_search_start(plan: &Plan, source: &Source, prefix: TokenPrefix) -> Instant {
+    let is_push = plan.is_subscription() && source.find_range(prefix).is_none();
     Instant::now() + if is_push { PUSH_TIMEOUT } else { Duration::ZERO }
 }

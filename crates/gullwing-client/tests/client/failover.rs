@@ -214,6 +214,7 @@ async fn transfers_the_longest_message_despite_lost_repeated_and_reordered_cells
         exchange.submit(Destination::Relay(relay), move |binding| Request::Fetch {
             authorization: epoch_key.sign_authorization(&relay_id, &binding),
             start: TokenPrefix::MIN,
+            last_byte: u8::MAX,
             limit: 64,
             lease_s: 0,
             cover: Default::default(),

@@ -71,9 +71,11 @@ impl Nodes {
         self.storage.acknowledgement_count +=
             usize::from(matches!(request, Request::Acknowledge { .. } | Request::AcknowledgeCompact(..)));
         match request {
-            Request::Fetch { authorization, start, limit, cover, form, .. } => {
-                self.read_page(relay, &authorization, (start, limit.into()), cover, form, time)
+            Request::Fetch { authorization, start, last_byte, limit, cover, form, .. } => {
+                self.read_page(relay, &authorization, (start, last_byte, limit.into()), cover, form, time)
             }
+            // These relays keep no channels.
+            Request::RenewLease { .. } => vec![Response::Refused(Refusal::Unauthorized)],
             _ if self.storage.faults.get(&relay) == Some(&StorageFault::DropsAcknowledgements) => Vec::new(),
             _ if self.storage.faults.get(&relay) == Some(&StorageFault::RefusesAcknowledgements) => {
                 vec![Response::Refused(Refusal::Overloaded)]
@@ -125,7 +127,7 @@ impl Nodes {
         &mut self,
         relay: RelayIndex,
         mailbox: &MailboxAuthorization,
-        (start, limit): (TokenPrefix, usize),
+        (start, last_byte, limit): (TokenPrefix, u8, usize),
         cover: CoverRequest,
         form: FragmentForm,
         time: Timestamp,
@@ -144,6 +146,7 @@ impl Nodes {
             stored.map(|fragment| ((compute_token_id(fragment), fragment.index), fragment)).collect();
         let mut remainder = sorted.range((start.to_lower_bound(), 0)..).map(|(_, fragment)| *fragment);
         let mut page: Vec<_> = remainder.by_ref().take(limit).cloned().collect();
+        page.retain(|fragment| compute_token_id(fragment).0[0] <= last_byte);
         let mut next_start = remainder.next().map(compute_token_id).map(TokenPrefix::from);
         match self.storage.faults.get(&relay) {
             Some(StorageFault::AnswersEmpty) => (page, next_start) = (Vec::new(), None),

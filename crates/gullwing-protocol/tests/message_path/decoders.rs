@@ -42,6 +42,7 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
         build_sample(&Request::Fetch {
             authorization: authorization.clone(),
             start: token_id.into(),
+            last_byte: u8::MAX,
             limit: 8,
             lease_s: 60,
             cover: Default::default(),

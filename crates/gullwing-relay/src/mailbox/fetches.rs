@@ -8,6 +8,7 @@ use gullwing_protocol::mailbox::VerifiedAuthorization;
 use gullwing_protocol::request::{Refusal, Response};
 
 use super::cover_pushes::CoverPush;
+use super::operation::PageBounds;
 use super::{FragmentRoute, MailboxService, compute_group};
 use crate::context::RelayContext;
 use crate::store::GroupId;
@@ -24,8 +25,7 @@ impl MailboxService {
         context: &mut RelayContext,
         FragmentRoute { request: id, form }: FragmentRoute,
         mailbox: &VerifiedAuthorization,
-        start: TokenPrefix,
-        limit: u16,
+        PageBounds { start, last_byte, limit }: PageBounds,
         cover: CoverRequest,
     ) -> Result<(), Refusal> {
         let group = GroupId { epoch: mailbox.epoch, group: compute_group(context, mailbox) };
@@ -40,7 +40,9 @@ impl MailboxService {
             &start.to_lower_bound(),
             max_length.min(limit.into()),
         );
-        let page = page.map_err(|error| error.to_refusal())?;
+        let mut page = page.map_err(|error| error.to_refusal())?;
+        page.fragments
+            .retain(|fragment| last_byte == u8::MAX || fragment.manifest.public.token.compute_id().0[0] <= last_byte);
         let fragment_count = page.fragments.len() as u16;
         context.metrics.fetches.inc();
         context.metrics.served_fragments.inc_by(fragment_count.into());
@@ -52,7 +54,11 @@ impl MailboxService {
         let fragment_count = fragment_count + padding.len() as u16;
         padding.for_each(|index| self.send_response(context, id, Response::Fragment(form.build_cover(index, coding))));
         let next_start = page.next_start.map(TokenPrefix::from);
-        let hint_age_s = self.catch_up.hints().get_age_s(group, &mailbox.address, context.now);
+        // A client that takes this relay for one of the first n has an old directory, and must not rely on its hints.
+        let hint_age_s = match is_first_choice(context, group) {
+            true => self.catch_up.hints().get_age_s(group, &mailbox.address, context.now),
+            false => 0,
+        };
         let summary = Response::FetchEnd { fragment_count, next_start, is_final: page.is_final, hint_age_s };
         self.send_response(context, id, summary);
         Ok(())
@@ -87,4 +93,12 @@ impl MailboxService {
             self.send_response(context, request, Response::Push(fragment));
         }
     }
+}
+
+/// Returns whether this relay is among the first n of the preference list of `group`.
+fn is_first_choice(context: &RelayContext, group: GroupId) -> bool {
+    let placement = context.directory.get_placement(group.epoch, group.group);
+    let mut first_choices =
+        placement.preference_list.iter().take(context.directory.parameters().coding.fragment_count.into());
+    context.get_own_entry().is_some_and(|entry| first_choices.any(|&relay| relay == entry.index))
 }

@@ -9,7 +9,9 @@ use gullwing_protocol::fragment::{Fragment, PublicManifest, VerifiedPut, prepare
 use gullwing_protocol::mailbox::{VerifiedAuthorization, prepare_authorization};
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepare_receipt};
-use gullwing_protocol::request::{ChannelBinding, FragmentForm, MailboxAuthorization, Refusal, Request};
+use gullwing_protocol::request::{
+    ChannelBinding, FIRST_PAGE_LENGTH, FragmentForm, MailboxAuthorization, Refusal, Request,
+};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::TokenVerifier;
 use gullwing_protocol::tombstone::Tombstone;
@@ -23,22 +25,18 @@ pub(super) enum Authorization {
     New(Prepared<VerifiedAuthorization>),
 }
 
+/// The part of a mailbox that a page may contain. See [`Request::Fetch`].
+pub(super) struct PageBounds {
+    pub start: TokenPrefix,
+    pub last_byte: u8,
+    pub limit: u16,
+}
+
 /// A request that has passed every check except its Ed25519 equations.
 pub(super) enum Operation {
     Put(Prepared<VerifiedPut>),
-    Fetch {
-        authorization: Authorization,
-        start: TokenPrefix,
-        limit: u16,
-        lease_s: u16,
-        cover: CoverRequest,
-        form: FragmentForm,
-    },
-    Acknowledge {
-        authorization: Authorization,
-        tombstone: Tombstone,
-        receipt: Option<Box<Receipt>>,
-    },
+    Fetch { authorization: Authorization, bounds: PageBounds, lease_s: u16, cover: CoverRequest, form: FragmentForm },
+    Acknowledge { authorization: Authorization, tombstone: Tombstone, receipt: Option<Box<Receipt>> },
     SubmitReceipt(Prepared<VerifiedReceipt>),
     AcknowledgeCover(Authorization),
 }
@@ -70,10 +68,16 @@ impl RequestChecker<'_> {
     pub(super) fn prepare_operation(&self, request: Request) -> Result<Operation, Refusal> {
         match request {
             Request::Put(fragment) => self.prepare_put(*fragment).map(Operation::Put),
-            Request::Fetch { authorization, start, limit, lease_s, cover, form } => Ok(Operation::Fetch {
+            Request::RenewLease { lease_s, cover } => Ok(Operation::Fetch {
+                authorization: self.prepare_authorization(self.cached_authorization.ok_or(Refusal::Unauthorized)?)?,
+                bounds: PageBounds { start: TokenPrefix::MIN, last_byte: u8::MAX, limit: FIRST_PAGE_LENGTH },
+                lease_s,
+                cover,
+                form: FragmentForm::Compact,
+            }),
+            Request::Fetch { authorization, start, last_byte, limit, lease_s, cover, form } => Ok(Operation::Fetch {
                 authorization: self.prepare_authorization(&authorization)?,
-                start,
-                limit,
+                bounds: PageBounds { start, last_byte, limit },
                 lease_s,
                 cover,
                 form,

@@ -50,6 +50,7 @@ pub fn build_fetch(authorization: MailboxAuthorization) -> Request {
     Request::Fetch {
         authorization,
         start: TokenPrefix::MIN,
+        last_byte: u8::MAX,
         limit: u16::MAX,
         lease_s: 0,
         cover: Default::default(),
@@ -161,6 +162,7 @@ impl Circuit {
         let request = Request::Fetch {
             authorization: self.sign_authorization(key),
             start,
+            last_byte: u8::MAX,
             limit: u16::MAX,
             lease_s,
             cover: Default::default(),

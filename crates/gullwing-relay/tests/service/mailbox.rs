@@ -59,7 +59,15 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
         (circuit.sign_authorization(&mailbox.key), CoverRequest::new(2, [std::time::Duration::from_millis(50)]));
     let (form, coding) = (FragmentForm::Compact, Coding { required_count: 3, fragment_count: 5 });
     circuit
-        .send_request(&Request::Fetch { authorization, start: TokenPrefix::MIN, limit: 8, lease_s: 60, cover, form })
+        .send_request(&Request::Fetch {
+            authorization,
+            start: TokenPrefix::MIN,
+            last_byte: u8::MAX,
+            limit: 8,
+            lease_s: 60,
+            cover,
+            form,
+        })
         .await;
     let mut expected_responses = vec![
         Response::Fragment(form.convert_fragment(&fragment, coding)),
@@ -84,6 +92,18 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
 }
 
 #[tokio::test]
+async fn renews_a_lease_only_on_a_channel_that_the_mailbox_has_authorized() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    let renewal = Request::RenewLease { lease_s: 60, cover: CoverRequest::new(0, [std::time::Duration::from_secs(1)]) };
+    assert_eq!(circuit.exchange_request(&renewal).await, Ok(Response::Refused(Refusal::Unauthorized)));
+    circuit.fetch_fragments(&mailbox.key).await;
+    assert!(matches!(circuit.exchange_request(&renewal).await, Ok(Response::FetchEnd { fragment_count: 0, .. })));
+    assert!(circuit.receive_response().await.unwrap().is_push());
+}
+
+#[tokio::test]
 async fn pushes_cover_in_the_form_of_the_latest_lease() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     let mailbox = target.create_mailbox();
@@ -92,7 +112,17 @@ async fn pushes_cover_in_the_form_of_the_latest_lease() {
     let cover = CoverRequest::new(0, [std::time::Duration::from_secs(3)]);
     for (form, cover) in [(FragmentForm::Compact, cover), (FragmentForm::Full, cover.without_pushes())] {
         let (authorization, start) = (circuit.sign_authorization(&mailbox.key), TokenPrefix::MIN);
-        circuit.send_request(&Request::Fetch { authorization, start, limit: 8, lease_s: 60, cover, form }).await;
+        circuit
+            .send_request(&Request::Fetch {
+                authorization,
+                start,
+                last_byte: u8::MAX,
+                limit: 8,
+                lease_s: 60,
+                cover,
+                form,
+            })
+            .await;
     }
     for _ in 0..2 {
         assert!(matches!(circuit.receive_response().await, Ok(Response::FetchEnd { fragment_count: 0, .. })));

@@ -147,6 +147,7 @@ impl<'a> CircuitProbe<'a> {
             Direction::Receive => Request::Fetch {
                 authorization: self.key.sign_authorization(&self.destinations[rank].node.id, &binding),
                 start: TokenPrefix::MIN,
+                last_byte: u8::MAX,
                 limit: 1,
                 lease_s: 0,
                 cover: CoverRequest::default(),

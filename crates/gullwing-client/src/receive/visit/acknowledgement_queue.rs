@@ -17,7 +17,7 @@ use crate::routing::{EventKind, Exchange, RequestId};
 use crate::store::{StoreError, Transaction};
 
 /// The most acknowledgements that await a response on one circuit.
-const MAX_IN_FLIGHT_COUNT: usize = 192;
+const MAX_IN_FLIGHT_COUNT: usize = 2560;
 
 /// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);

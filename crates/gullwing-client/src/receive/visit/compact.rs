@@ -12,14 +12,15 @@ use gullwing_protocol::fragment::Manifest;
 use gullwing_protocol::request::FragmentForm;
 use tokio::time::Instant;
 
-use super::{PAGING_WINDOW, Visit, get_search_start};
+use super::paging::PAGING_WINDOW;
+use super::{Visit, get_search_start};
 use crate::receive::assembler::Assembly;
 use crate::receive::inbox::MANIFESTS;
 use crate::receive::plan::Plan;
 use crate::store::StoreError;
 
 /// With more unverified envelopes in memory, the relay that has served the most falls back to the full form.
-const MAX_UNVERIFIED_COUNT: usize = 4 * PAGING_WINDOW;
+const MAX_UNVERIFIED_COUNT: usize = 2 * PAGING_WINDOW;
 
 impl Visit<'_> {
     pub(super) fn handle_compact_fragment(&mut self, relay: RelayIndex, fragment: CompactFragment) {
@@ -28,7 +29,8 @@ impl Visit<'_> {
         let Some(source) = source.filter(|source| source.form == FragmentForm::Compact) else { return };
         if fragment.has_valid_shape(self.plan.coding()) {
             source.record_fragment(Some(fragment.token_prefix));
-            self.assembler.add_compact_fragment(relay, fragment, get_search_start(&self.plan, source));
+            let search_start = get_search_start(&self.plan, source, fragment.token_prefix);
+            self.assembler.add_compact_fragment(relay, fragment, search_start);
         } else {
             source.record_fragment(None);
         }
@@ -128,7 +130,8 @@ impl Visit<'_> {
     fn restart_sources(&mut self, relays: Vec<RelayIndex>) {
         for source in &mut self.sources {
             if source.form == FragmentForm::Compact && relays.contains(&source.relay) {
-                source.restart_in_full_form(&mut self.exchange);
+                source.form = FragmentForm::Full;
+                source.start_listing(&mut self.exchange);
                 self.assembler.discard_unverified_fragments(source.relay);
             }
         }

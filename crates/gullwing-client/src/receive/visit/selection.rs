@@ -20,7 +20,7 @@ impl Visit<'_> {
                 source.overlap = source.overlap.max(self.exchange.get_overlap(source.relay));
             }
         }
-        if matches!(self.plan.scope, Scope::Top(1..)) && self.may_have_displaced_fragments() {
+        if self.may_have_displaced_fragments() && matches!(self.plan.scope, Scope::Top(1..)) {
             self.plan.scope = Scope::All;
         }
         match self.plan.scope {
@@ -37,11 +37,13 @@ impl Visit<'_> {
 
     /// Returns whether a relay has sent a new hint, or has substituted for a first choice and gets no hints.
     fn may_have_displaced_fragments(&mut self) -> bool {
-        let hint_age = self.sources.iter_mut().filter_map(|source| source.hint_age.take()).min();
-        hint_age.is_some_and(|age| self.plan.is_hint_new(self.client.router().now() - age))
-            || self.sources.iter().any(|source| !source.is_first_choice && source.has_responded)
-                && self.count_sources(|source| source.is_first_choice && source.is_usable())
-                    <= usize::from(self.plan.coding().fragment_count - self.plan.coding().required_count)
+        let first_choices = self.sources.iter_mut().filter(|source| source.is_first_choice);
+        let hint_age = first_choices.filter_map(|source| source.hint_age.take()).min();
+        self.has_new_hint |= hint_age.is_some_and(|age| self.plan.is_hint_new(self.client.router().now() - age));
+        let coding = self.plan.coding();
+        let has_substitute = self.sources.iter().any(|source| !source.is_first_choice && source.has_responded);
+        let usable_count = self.count_sources(|source| source.is_first_choice && source.is_usable());
+        self.has_new_hint || (has_substitute && usable_count <= (coding.fragment_count - coding.required_count).into())
     }
 
     /// Reduces the `relay_count` of [`Scope::Top`] to the number of first choices that are not deferred.
@@ -89,7 +91,7 @@ impl Visit<'_> {
                 self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked && predicate(source));
             let best = unasked.min_by_key(|source| (source.is_silent, !source.is_first_choice, source.overlap));
             let Some(source) = best else { break };
-            source.request_page(&mut self.exchange, &self.plan);
+            source.start_listing(&mut self.exchange);
         }
     }
 

@@ -5,22 +5,23 @@ use std::time::Duration;
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::request::{FragmentForm, MailboxAuthorization, Refusal, Request, Response};
+use gullwing_protocol::request::{FIRST_PAGE_LENGTH, FragmentForm, MailboxAuthorization, Refusal, Request, Response};
 use gullwing_transport::cell::Destination;
 
 use crate::receive::assembler::Assembly;
 use crate::receive::plan::Plan;
 use crate::routing::{EventKind, Exchange, Overlap, RequestId};
 
-/// The number of fragments requested per page.
-pub(crate) const PAGE_LENGTH: u16 = 32;
+/// The number of fragments in each page after the first: 3 s of a 32 kbit/s link. It does not depend on the link, whose
+/// rate could otherwise mark a client.
+pub(crate) const PAGE_LENGTH: u16 = 16;
 
 /// For how long a relay pushes after a fetch. It is the same for all clients, so that it identifies none.
-const LEASE_S: u16 = 60;
+const LEASE_S: u16 = 120;
 
 /// How many pages without a valid fragment in their range a relay may send. Every other page advances past a
 /// paid token, so a lying relay cannot prolong a visit at no cost. A compact fragment counts as valid until it
-/// makes the visit [restart](Source::restart_in_full_form) the listing, which happens at most once.
+/// makes the visit restart the listing, which happens at most once.
 const MAX_INVALID_PAGE_COUNT: u8 = 3;
 
 /// How far past the first n relays the holders of an already opened envelope are searched for. A fragment lies
@@ -47,15 +48,29 @@ pub(crate) enum SourceState {
     Unasked,
     /// It is in the deferral of the address, so this visit never asks it.
     Deferred,
-    Fetching(RequestId),
-    /// The response is overdue, so other relays are asked as if it will not come.
-    Late(RequestId),
-    /// There is a next page, which has not been requested.
-    Paused,
-    Finished,
+    /// It has listed all but its remaining ranges.
+    Asked,
     /// It refused the fetch for lack of capacity. Asking a substitute in an empty poll would multiply the load.
     Overloaded,
     Failed,
+}
+
+/// Consecutive token ids that one relay has yet to list.
+pub(crate) struct TokenRange {
+    pub start: TokenPrefix,
+    /// The first byte of the last token id.
+    last_byte: u8,
+    pub request_id: Option<RequestId>,
+    /// Whether the response is overdue, so that other relays are asked as if it will not come.
+    is_late: bool,
+    /// The lowest valid token prefix in the range that the current page has contained.
+    lowest_prefix: Option<TokenPrefix>,
+}
+
+impl TokenRange {
+    fn new(start: TokenPrefix, last_byte: u8) -> Self {
+        Self { start, last_byte, request_id: None, is_late: false, lowest_prefix: None }
+    }
 }
 
 pub(crate) struct Source {
@@ -73,16 +88,19 @@ pub(crate) struct Source {
     pub is_likely_holder: bool,
     /// Whether it has sent a page or a refusal.
     pub has_responded: bool,
-    /// The least age in its pages of a hint that a relay outside the first n has a fragment.
+    /// The age in its last page of the newest hint that a relay outside the first n has a fragment.
     pub hint_age: Option<Duration>,
     /// The cover that its first page asks for.
     pub cover: CoverRequest,
     /// The form in which it is asked to serve fragments.
     pub form: FragmentForm,
-    /// All token ids below this one have been listed.
-    pub cursor: TokenPrefix,
-    /// The lowest valid token prefix from `cursor` that the current page has contained.
-    lowest_prefix: Option<TokenPrefix>,
+    /// Whether the relay is expected to have the authorization of this channel from an earlier subscription.
+    is_renewal: bool,
+    /// Ascending and disjoint. Empty unless it is [`SourceState::Asked`].
+    pub ranges: Vec<TokenRange>,
+    /// Whether it has announced a second page.
+    pub has_backlog: bool,
+    pub page_count: usize,
     invalid_page_count: u8,
     /// Whether every page was final and every fragment valid. A put can land behind the cursor until a page is
     /// final, and a fragment that was corrupted in one response may be intact in the next.
@@ -104,8 +122,10 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
         hint_age: None,
         cover: CoverRequest::default(),
         form: FragmentForm::Compact,
-        cursor: TokenPrefix::MIN,
-        lowest_prefix: None,
+        is_renewal: plan.is_renewal && rank < fragment_count,
+        ranges: Vec::new(),
+        has_backlog: false,
+        page_count: 0,
         invalid_page_count: 0,
         is_final: true,
     };
@@ -113,72 +133,120 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
 }
 
 impl Source {
-    pub(crate) fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan) {
-        let (start, form, lease_s) = (self.cursor, self.form, if plan.is_subscription() { LEASE_S } else { 0 });
-        let cover = match form {
-            _ if start != TokenPrefix::MIN => CoverRequest::default(),
-            FragmentForm::Compact => self.cover,
-            // The relay still has the pushes that the compact fetch requested.
-            FragmentForm::Full => self.cover.without_pushes(),
-        };
-        let build_request =
-            move |authorization| Request::Fetch { authorization, start, limit: PAGE_LENGTH, lease_s, cover, form };
-        let request_id = submit_authorized_request(exchange, plan, self.relay, build_request);
-        self.state = request_id.map_or(SourceState::Failed, SourceState::Fetching);
+    /// Starts or restarts the listing with its first page.
+    pub(crate) fn start_listing(&mut self, exchange: &mut Exchange) {
+        self.cancel_requests(exchange, SourceState::Asked);
+        (self.ranges, self.page_count) = (vec![TokenRange::new(TokenPrefix::MIN, u8::MAX)], 0);
     }
 
-    /// Discards the listing so far, so that the mailbox is listed again with manifests.
-    pub(crate) fn restart_in_full_form(&mut self, exchange: &mut Exchange) {
-        if let SourceState::Fetching(request_id) | SourceState::Late(request_id) = self.state {
-            exchange.cancel(request_id);
+    fn cancel_requests(&mut self, exchange: &mut Exchange, state: SourceState) {
+        self.ranges.drain(..).filter_map(|range| range.request_id).for_each(|id| exchange.cancel(id));
+        self.state = state;
+    }
+
+    /// Only the first page asks for cover and for a lease.
+    pub(crate) fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan, range_index: usize) {
+        let Some(range) = self.ranges.get_mut(range_index) else { return };
+        let (start, last_byte, form) = (range.start, range.last_byte, self.form);
+        let lease_s = if plan.is_subscription() { LEASE_S } else { 0 };
+        let (limit, lease_s, cover) = match form {
+            _ if start != TokenPrefix::MIN => (PAGE_LENGTH, 0, CoverRequest::default()),
+            FragmentForm::Compact => (FIRST_PAGE_LENGTH, lease_s, self.cover),
+            // The relay still has the pushes that the compact fetch requested.
+            FragmentForm::Full => (FIRST_PAGE_LENGTH, lease_s, self.cover.without_pushes()),
+        };
+        range.request_id = match self.is_renewal && form == FragmentForm::Compact {
+            true => {
+                Some(exchange.submit(Destination::Relay(self.relay), move |_| Request::RenewLease { lease_s, cover }))
+            }
+            false => submit_authorized_request(exchange, plan, self.relay, move |authorization| Request::Fetch {
+                authorization,
+                start,
+                last_byte,
+                limit,
+                lease_s,
+                cover,
+                form,
+            }),
+        };
+        if range.request_id.is_none() {
+            self.cancel_requests(exchange, SourceState::Failed);
         }
-        (self.form, self.state) = (FragmentForm::Full, SourceState::Paused);
-        (self.cursor, self.lowest_prefix) = (TokenPrefix::MIN, None);
+    }
+
+    /// Divides the last range, unless it is being fetched, so that each part ends at one of the ascending `last_bytes`.
+    pub(crate) fn split_last_range(&mut self, last_bytes: &[u8]) {
+        let Some(range) = self.ranges.pop_if(|range| range.request_id.is_none() && self.page_count > 0) else { return };
+        let mut start = range.start;
+        for &last_byte in last_bytes.iter().filter(|byte| (range.start.0[0]..range.last_byte).contains(byte)) {
+            self.ranges.push(TokenRange::new(start, last_byte));
+            start = TokenPrefix::MIN;
+            start.0[0] = last_byte + 1;
+        }
+        self.ranges.push(TokenRange::new(start, range.last_byte));
+    }
+
+    /// Returns the index of the range that contains `prefix`.
+    pub(crate) fn find_range(&self, prefix: TokenPrefix) -> Option<usize> {
+        let index = self.ranges.partition_point(|range| range.last_byte < prefix.0[0]);
+        self.ranges.get(index).is_some_and(|range| range.start <= prefix).then_some(index)
     }
 
     /// Records a fragment, with its token prefix if it is valid.
     pub(crate) fn record_fragment(&mut self, prefix: Option<TokenPrefix>) {
         self.is_final &= prefix.is_some();
-        let unlisted_prefix = prefix.filter(|prefix| *prefix >= self.cursor);
-        self.lowest_prefix = self.lowest_prefix.into_iter().chain(unlisted_prefix).min();
+        if let Some(index) = prefix.and_then(|prefix| self.find_range(prefix)) {
+            let lowest_prefix = &mut self.ranges[index].lowest_prefix;
+            *lowest_prefix = lowest_prefix.iter().copied().chain(prefix).min();
+        }
     }
 
-    /// Handles the event of a request, if it is this source's fetch.
-    pub(crate) fn handle_event(&mut self, request_id: RequestId, kind: &EventKind) {
-        if self.state != SourceState::Fetching(request_id) && self.state != SourceState::Late(request_id) {
+    /// Handles the event of a request, if it is one of this source's fetches.
+    pub(crate) fn handle_event(&mut self, exchange: &mut Exchange, request_id: RequestId, kind: &EventKind) {
+        let Some(index) = self.ranges.iter().position(|range| range.request_id == Some(request_id)) else { return };
+        let range = &mut self.ranges[index];
+        if matches!(kind, EventKind::Late) {
+            range.is_late = true;
+            return;
+        }
+        let lowest_prefix = std::mem::replace(range, TokenRange::new(range.start, range.last_byte)).lowest_prefix;
+        if std::mem::take(&mut self.is_renewal)
+            && matches!(kind, EventKind::Completed(Response::Refused(Refusal::Unauthorized)))
+        {
             return;
         }
         self.has_responded |= matches!(kind, EventKind::Completed(_));
-        self.state = match *kind {
-            EventKind::Fragment(_) => self.state,
-            EventKind::Late => SourceState::Late(request_id),
+        match *kind {
             EventKind::Completed(Response::FetchEnd { next_start, is_final, hint_age_s, .. }) => {
                 self.hint_age = (hint_age_s < u16::MAX).then(|| Duration::from_secs(hint_age_s.into()));
                 self.is_final &= is_final;
-                next_start.map_or(SourceState::Finished, |next_start| self.advance_cursor(next_start))
+                self.page_count += 1;
+                let Some(next_start) = next_start.filter(|start| start.0[0] <= range.last_byte) else {
+                    self.ranges.remove(index);
+                    return;
+                };
+                self.has_backlog = true;
+                self.invalid_page_count += u8::from(lowest_prefix.is_none_or(|prefix| prefix >= next_start));
+                if std::mem::replace(&mut range.start, next_start) >= next_start
+                    || self.invalid_page_count > MAX_INVALID_PAGE_COUNT
+                {
+                    self.cancel_requests(exchange, SourceState::Failed);
+                }
             }
-            EventKind::Completed(Response::Refused(Refusal::Overloaded)) => SourceState::Overloaded,
-            EventKind::Completed(_) | EventKind::Failed(_) => SourceState::Failed,
-        };
+            EventKind::Completed(Response::Refused(Refusal::Overloaded)) => {
+                self.cancel_requests(exchange, SourceState::Overloaded)
+            }
+            _ => self.cancel_requests(exchange, SourceState::Failed),
+        }
     }
 
-    fn advance_cursor(&mut self, next_start: TokenPrefix) -> SourceState {
-        if self.lowest_prefix.take().is_none_or(|prefix| prefix >= next_start) {
-            self.invalid_page_count += 1;
-        }
-        if next_start <= self.cursor || self.invalid_page_count > MAX_INVALID_PAGE_COUNT {
-            return SourceState::Failed;
-        }
-        self.cursor = next_start;
-        SourceState::Paused
-    }
-
-    /// Returns whether more of its response is expected soon.
+    /// Returns whether more of its listing is expected soon.
     pub(crate) fn is_responsive(&self) -> bool {
-        matches!(self.state, SourceState::Fetching(_) | SourceState::Paused)
+        self.ranges.iter().any(|range| !range.is_late && range.request_id.is_some())
+            || (!self.ranges.is_empty() && self.ranges.iter().all(|range| !range.is_late))
     }
 
-    /// Returns whether it has responded in full or is expected to.
+    /// Returns whether it has listed everything or is expected to.
     pub(crate) fn is_usable(&self) -> bool {
         self.is_responsive() || self.is_finished()
     }
@@ -187,25 +255,21 @@ impl Source {
         self.state == SourceState::Deferred
     }
 
+    /// Returns whether all its outstanding fetches are overdue.
     pub(crate) fn is_late(&self) -> bool {
-        matches!(self.state, SourceState::Late(_))
+        !self.ranges.is_empty() && !self.is_responsive()
     }
 
     pub(crate) fn is_finished(&self) -> bool {
-        self.state == SourceState::Finished
+        self.state == SourceState::Asked && self.ranges.is_empty()
     }
 
     pub(crate) fn has_final_response(&self) -> bool {
         self.is_finished() && self.is_final
     }
 
-    /// Returns whether it has sent only valid pages and has more.
-    pub(crate) fn has_backlog(&self) -> bool {
-        self.cursor != TokenPrefix::MIN && self.invalid_page_count == 0 && !self.is_finished()
-    }
-
     /// Returns whether its remaining pages may add a fragment to `assembly`.
     pub(crate) fn may_serve(&self, assembly: &Assembly) -> bool {
-        self.cursor <= assembly.token_id.into() && !assembly.relays.contains(&self.relay)
+        self.find_range(assembly.token_id.into()).is_some() && !assembly.relays.contains(&self.relay)
     }
 }
