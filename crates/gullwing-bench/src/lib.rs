@@ -10,6 +10,7 @@ pub mod bandwidth;
 pub mod capacity;
 mod channel;
 pub mod checker;
+pub mod daemon;
 mod devices;
 mod emulation;
 pub mod histogram;

@@ -9,6 +9,7 @@ use gullwing::process::{init_logging, raise_file_limit};
 use gullwing_bench::agent::{DEFAULT_PORT, serve_agent};
 use gullwing_bench::bandwidth::{BandwidthOptions, measure_bandwidth, measure_follower};
 use gullwing_bench::capacity::{CapacityOptions, measure_capacity};
+use gullwing_bench::daemon::{DaemonOptions, measure_daemon};
 use gullwing_bench::linkability::shared_guard::{SharedGuardOptions, measure_shared_guards};
 use gullwing_bench::linkability::{LinkabilityOptions, measure_linkability};
 use gullwing_bench::process::{ChildKind, run_child, run_until_signal};
@@ -43,6 +44,8 @@ enum Command {
     Run(RunOptions),
     /// Saturate a local network, and measure the server CPU per delivered message and per empty poll.
     Capacity(CapacityOptions),
+    /// Measure the rate and latency of sends through `gullwing daemon` with its SQLite store.
+    Daemon(DaemonOptions),
     /// Measure the resident memory and the restart time of a relay process with a full store.
     FullStore(FullStoreOptions),
     /// Compare the CPU time, commit latency and erasure of the slot file and SQLite.
@@ -104,6 +107,10 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Capacity(options) => {
             let report = run_until_signal(measure_capacity(&options))?;
             print_report(&report, report.count_violations())
+        }
+        Command::Daemon(options) => {
+            let report = run_until_signal(measure_daemon(&options))?;
+            print_report(&report, report.violation_count)
         }
         Command::Agent { listen, work_directory } => {
             run_until_signal(async { serve_agent(bind_listener(&listen.to_string()).await?, &work_directory).await })

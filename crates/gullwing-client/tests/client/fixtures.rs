@@ -59,3 +59,20 @@ async fn opens_the_version_1_store_and_backup() {
         assert_eq!(alice.receive_texts(Full).await, ["answer"]);
     }
 }
+
+/// The fixture has the NFD passphrase "contraseña", the NFD mailbox "buzón", and a contact "José" in each form.
+#[tokio::test]
+async fn opens_a_version_1_backup_with_an_nfd_passphrase_and_names() {
+    for passphrase in ["contrase\u{f1}a", "contrasen\u{303}a"] {
+        let (directory, backup) = (tempfile::tempdir().unwrap(), fs::read(get_fixture_path("backup-v1-nfd")).unwrap());
+        let client =
+            Client::restore_backup(directory.path(), passphrase, backup, ClientOptions::default()).await.unwrap();
+        let names = client.list_contacts().unwrap().into_iter().map(|contact| contact.name);
+        assert_eq!(Vec::from_iter(names), ["Jos\u{e9}-2", "Jos\u{e9}"]);
+        assert_eq!(
+            client.list_recipients("Jos\u{e9}-2").unwrap()[0].link,
+            client.get_link(Some("buz\u{f3}n")).unwrap()
+        );
+        SqliteStore::open(directory.path(), "contrase\u{f1}a").unwrap();
+    }
+}

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt as _;
 use std::path::Path;
 
 use gullwing_client::store::{AccessMode, MemoryStore, SqliteStore, Store, StoreError};
-use gullwing_client::{Client, ClientError, ClientOptions};
+use gullwing_client::{Client, ClientError, ClientOptions, StoreKey};
 
 use crate::network::TestNetwork;
 
@@ -134,4 +134,26 @@ async fn rejects_a_damaged_backup_and_creates_nothing() {
     }
     assert!(restore_backup(directory.path(), &backup[..30]).await.is_err());
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_new_passphrase_replaces_the_old_one_and_keeps_the_store_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let link = create_client(directory.path()).await.unwrap().get_link(None).unwrap();
+    let key = Client::export_store_key(directory.path(), PASSPHRASE).await.unwrap();
+    let query = "SELECT substr(content, 1, 16) FROM key_header";
+    let salt: Vec<u8> = open_database(directory.path()).query_row(query, [], |row| row.get(0)).unwrap();
+    for [passphrase, new_passphrase] in [[PASSPHRASE, "second"], ["second", "third"]] {
+        Client::change_passphrase(directory.path(), passphrase, new_passphrase).await.unwrap();
+        assert!(matches!(SqliteStore::open(directory.path(), passphrase), Err(StoreError::IncorrectPassphrase)));
+    }
+    assert!(Client::change_passphrase(directory.path(), "third", "").await.is_err());
+    assert!(!contains_bytes(&read_all_files(directory.path()), &salt));
+    SqliteStore::open(directory.path(), "third").unwrap();
+    let open_client = |key| Client::open_with_key(directory.path(), &key, ClientOptions::default());
+    assert_eq!(open_client(key).unwrap().get_link(None).unwrap(), link);
+    assert!(matches!(
+        open_client(StoreKey::from_bytes([0; 32])),
+        Err(ClientError::Store(StoreError::IncorrectPassphrase))
+    ));
 }

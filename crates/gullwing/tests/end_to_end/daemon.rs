@@ -7,9 +7,11 @@ use std::os::unix::fs::PermissionsExt as _;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 
+use gullwing::provision::Role;
+use gullwing_client::store::{AccessMode, SqliteStore, Store as _};
 use serde_json::{Value, json};
 
-use crate::harness::{BackgroundProcess, TestNetwork, WAIT_TIMEOUT, assert_error};
+use crate::harness::{BackgroundProcess, PASSPHRASE, TestClient, TestNetwork, WAIT_TIMEOUT, assert_error};
 
 struct Connection {
     reader: BufReader<UnixStream>,
@@ -49,13 +51,25 @@ impl Connection {
     }
 
     fn wait_for_delivery(&mut self) -> Value {
+        std::iter::repeat_with(|| self.wait_for_notification("receive"))
+            .find(|record| record["status"] == "delivered")
+            .unwrap()
+    }
+
+    fn wait_for_notification(&mut self, method: &str) -> Value {
         loop {
             let mut notification = self.notifications.pop_front().unwrap_or_else(|| self.read_value());
-            if notification["method"] == "receive" && notification["params"]["status"] == "delivered" {
+            if notification["method"] == method {
                 return notification["params"].take();
             }
         }
     }
+}
+
+fn start_daemon(client: &TestClient) -> (BackgroundProcess, Connection) {
+    let daemon = BackgroundProcess::spawn(&mut client.build_command(&["daemon"]));
+    let connection = Connection::open(Path::new(daemon.read_record()["socket"].as_str().unwrap()));
+    (daemon, connection)
 }
 
 #[test]
@@ -111,9 +125,56 @@ fn check_error_codes(connection: &mut Connection) {
         ("send", json!({"name": "alice"}), -32602),
         ("send", json!({"name": "alice", "text": "", "timeout": -1}), -32602),
         ("send", json!({"name": "carol", "text": ""}), -32000),
+        ("list.create", json!({"name": "alice", "contacts": ["alice"]}), -32001),
+        ("mailbox.create", json!({"name": ""}), -32002),
+        ("mailbox.retire", json!({"name": "default"}), -32003),
     ] {
         assert_eq!(connection.get_response(method, parameters)["error"]["code"], expected_code, "{method}");
     }
     connection.reader.get_mut().write_all(&vec![b' '; (1 << 20) + 1]).unwrap();
     assert_eq!(connection.read_value()["error"]["code"], -32700);
+}
+
+#[test]
+fn resumes_notifications_and_idempotent_sends_after_a_restart_and_reports_an_outage() {
+    let mut network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    let request = json!({"name": "alice", "text": "once", "idempotency_key": "key"});
+    let (daemon, mut connection) = start_daemon(&bob);
+    let result = connection.call_method("send", request.clone());
+    let cursor = connection.wait_for_notification("saved")["cursor"].take();
+    drop(daemon);
+    alice.send_text("bob", "fetched by another process");
+    bob.receive_texts();
+
+    let (_daemon, mut connection) = start_daemon(&bob);
+    assert_eq!(connection.get_response("subscribe", json!({"cursor": 99}))["error"]["code"], -32000);
+    connection.call_method("subscribe", json!({"cursor": cursor}));
+    assert_eq!(connection.wait_for_delivery()["text"], "fetched by another process");
+    assert_eq!(connection.call_method("send", request), result);
+    assert_eq!(alice.receive_texts(), ["once"]);
+
+    let relays = network.list_ids(Role::Relay);
+    network.kill_nodes(&relays);
+    assert_eq!(connection.wait_for_notification("connection")["is_connected"], false);
+    assert_eq!(connection.call_method("status", json!({}))["is_connected"], false);
+    network.spawn_nodes(&relays);
+    assert_eq!(connection.wait_for_notification("connection")["is_connected"], true);
+}
+
+#[test]
+fn outlasts_a_process_that_holds_the_lock_of_the_store() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    let (mut daemon, mut connection) = start_daemon(&bob);
+    connection.call_method("status", json!({}));
+    let store = SqliteStore::open(&bob.data_directory, PASSPHRASE).unwrap();
+    let transaction = store.begin_transaction(AccessMode::Write).unwrap();
+    alice.send_text("bob", "during the lock");
+    let error = connection.get_response("mailbox.create", json!({"name": "new"}))["error"].take();
+    assert!(error["code"] == -32006 && error["message"].as_str().unwrap().contains("locked"), "{error}");
+    assert_eq!(connection.call_method("history", json!({})), json!(bob.run_command(&["history"])));
+    drop(transaction);
+    assert_eq!(connection.wait_for_delivery()["text"], "during the lock");
+    assert_eq!(daemon.terminate(), Some(0));
 }

@@ -3,6 +3,7 @@
 mod bad_input;
 mod blocked_networks;
 mod committee_faults;
+mod conversations;
 mod daemon;
 mod founding;
 mod harness;
