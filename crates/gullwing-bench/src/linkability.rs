@@ -47,6 +47,9 @@ pub struct LinkabilityOptions {
     /// Run only these populations [default: all].
     #[arg(long = "population")]
     pub populations: Vec<Population>,
+    /// Every message requests a confirmation.
+    #[arg(long)]
+    pub confirm: bool,
     /// Omit the experiments that remove a rule.
     #[arg(long)]
     pub skip_controls: bool,

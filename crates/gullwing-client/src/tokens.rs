@@ -1,6 +1,7 @@
 //! The client's stock of blind tokens, and the vouchers that refill it.
 
 mod redemption;
+mod refill;
 
 use std::sync::Arc;
 
@@ -9,7 +10,11 @@ use gullwing_protocol::request::Refusal;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{self, SpendableToken, TokenId, is_token_valid};
 use gullwing_protocol::voucher::{IssuerFingerprint, Voucher};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
+pub(crate) use self::refill::MAX_PREFETCH_COUNT;
+use self::refill::Refill;
 use crate::routing::{Router, RoutingError};
 use crate::store::{Store, StoreError, Table, Transaction};
 
@@ -20,10 +25,6 @@ const VOUCHERS: Table<Voucher, Option<u64>> = Table::new("vouchers");
 /// The tables that a backup includes. Tokens are excluded, because a restored one may have been spent.
 pub(crate) const BACKUP_TABLES: &[&str] = &[VOUCHERS.name()];
 
-/// The number of tokens that a refill provides: about half a day of typical use.
-pub(crate) const MAX_PREFETCH_COUNT: u64 = 32;
-/// A refill takes at most the remaining quota divided by this, because tokens expire and a quota does not.
-const PREFETCH_QUOTA_DIVISOR: u64 = 8;
 /// The most rounds of one redemption. Another is needed if the quota or the issuer's key changes during one.
 const MAX_ROUND_COUNT: usize = 3;
 
@@ -99,13 +100,21 @@ pub struct VoucherStatus {
 pub struct TokenWallet {
     router: Router,
     store: Arc<dyn Store>,
-    redemption_lock: Arc<tokio::sync::Mutex<()>>,
+    shared: Arc<SharedState>,
+}
+
+#[derive(Default)]
+struct SharedState {
+    redemption_lock: tokio::sync::Mutex<()>,
+    /// Signals that a redemption has stored tokens.
+    token_arrivals: Notify,
+    last_refill: Mutex<Option<Refill>>,
 }
 
 impl TokenWallet {
     /// Returns the wallet whose records are in `store`.
     pub fn open(router: Router, store: Arc<dyn Store>) -> Self {
-        Self { router, store, redemption_lock: Arc::default() }
+        Self { router, store, shared: Arc::default() }
     }
 
     /// Stores a voucher. Vouchers are redeemed in the order in which they were added.
@@ -143,7 +152,7 @@ impl TokenWallet {
 
     /// Stores `voucher` unless its issuer reports that it is unusable.
     pub(crate) async fn check_and_add_voucher(&self, voucher: Voucher) -> Result<(), TokenError> {
-        let _redemption_guard = self.redemption_lock.lock().await;
+        let _redemption_guard = self.shared.redemption_lock.lock().await;
         let result = async {
             self.synchronize_router().await?;
             match self.fetch_quota(voucher).await? {
@@ -161,14 +170,6 @@ impl TokenWallet {
             Err(TokenError::Refused(Refusal::UnknownIssuerKey | Refusal::TokenExpired)) => Ok(()),
             result => result.map(drop),
         }
-    }
-
-    /// Prefetches tokens if few are left. Otherwise it sends nothing.
-    pub async fn refill(&self) -> Result<(), TokenError> {
-        let get_target_count = |quota: u64| MAX_PREFETCH_COUNT.min(quota / PREFETCH_QUOTA_DIVISOR) as usize;
-        let vouchers = self.store.read(|transaction| VOUCHERS.list(transaction))?;
-        let max_quota = vouchers.iter().map(|(_, quota)| quota.unwrap_or(u64::MAX)).fold(0, u64::saturating_add);
-        self.redeem_vouchers(&vouchers, get_target_count(max_quota).div_ceil(2), get_target_count).await
     }
 
     /// Removes and returns the `token_count` oldest tokens that are valid for `epoch`, or none if fewer are held.
@@ -203,10 +204,18 @@ impl TokenWallet {
         sufficient_count: usize,
         get_target_count: impl Fn(u64) -> usize,
     ) -> Result<(), TokenError> {
-        if self.count_tokens(sufficient_count)? == sufficient_count {
-            return Ok(());
-        }
-        let _redemption_guard = self.redemption_lock.lock().await;
+        let mut lock_request = std::pin::pin!(self.shared.redemption_lock.lock());
+        let _redemption_guard = loop {
+            let token_arrival = self.shared.token_arrivals.notified();
+            if self.count_tokens(sufficient_count)? == sufficient_count {
+                return Ok(());
+            }
+            tokio::select! {
+                biased;
+                guard = &mut lock_request => break guard,
+                () = token_arrival => {}
+            }
+        };
         for round_number in 1.. {
             let missing_count = sufficient_count - self.count_tokens(sufficient_count)?;
             if missing_count == 0 {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use futures::future::OptionFuture;
-use gullwing_client::{Client, Event, PollMode, RoutingOptions};
+use gullwing_client::{Client, Event, PollMode, RoutingOptions, SendOptions};
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
@@ -146,7 +146,7 @@ pub(super) async fn record_population(
     tokio::select! {
         biased;
         Some(error) = OptionFuture::from(key_rotation) => return Err(error),
-        result = run_users(&mut world, experiment.population, plan.client_count, options.epoch_count) => result?,
+        result = run_users(&mut world, experiment.population, plan.client_count, options.epoch_count, options.confirm) => result?,
     };
     Ok(observer.lock().take_records())
 }
@@ -203,11 +203,13 @@ pub(super) async fn run_users(
     population: Population,
     client_count: u32,
     epoch_count: u32,
+    requests_confirmation: bool,
 ) -> anyhow::Result<Vec<MessageEvent>> {
     let run_end = Instant::now() + population.get_epoch_duration() * epoch_count;
     let events = Arc::default();
     for index in 0..client_count {
         let mut user = User::new(world, index, population, run_end, Arc::clone(&events))?;
+        user.send_options.requests_confirmation = requests_confirmation;
         let offline_periods = population.draw_offline_periods(epoch_count, &mut user.rng);
         world.spawn_task(Machine::Client(index), user.run(offline_periods));
     }
@@ -224,6 +226,7 @@ pub(super) async fn run_users(
 struct User {
     client: Client,
     population: Population,
+    send_options: SendOptions,
     deliveries: Arc<Notify>,
     run_end: Instant,
     rng: StdRng,
@@ -251,7 +254,14 @@ impl User {
             };
             events.lock().push(MessageEvent { client: index, direction, time: Instant::now() });
         });
-        Ok(Self { client, population, deliveries, run_end, rng: world.fork_rng() })
+        Ok(Self {
+            client,
+            population,
+            send_options: SendOptions::default(),
+            deliveries,
+            run_end,
+            rng: world.fork_rng(),
+        })
     }
 
     async fn run(mut self, offline_periods: Vec<Range<f64>>) {
@@ -315,7 +325,8 @@ impl User {
 
     async fn send_message(&mut self) {
         let is_second = self.population.has_second_mailbox() && self.rng.random();
-        let _report = self.client.send(if is_second { SECOND_NAME } else { PARTNER_NAME }, b"message", TIMEOUT).await;
+        let contact = if is_second { SECOND_NAME } else { PARTNER_NAME };
+        let _reports = self.client.send_message(contact, b"message", &self.send_options, TIMEOUT).await;
     }
 
     fn get_absence(&self) -> Option<Range<Instant>> {

@@ -37,6 +37,9 @@ pub struct SharedGuardOptions {
     /// The clients' habits.
     #[arg(long, default_value = "polling")]
     pub population: Population,
+    /// Every message requests a confirmation.
+    #[arg(long)]
+    pub confirm: bool,
 }
 
 /// The success of the guards of one direction.

@@ -2,6 +2,7 @@ use super::*;
 
 fn build_small_options(population: Population, relay_count: u32) -> LinkabilityOptions {
     LinkabilityOptions {
+        confirm: false,
         seed: 1,
         seed_count: 1,
         relay_count,

@@ -1,5 +1,7 @@
 //! The messages that a client queues by itself: notices of moves, confirmations and repeats of missing messages.
 
+use std::time::Duration;
+
 use gullwing_protocol::message::{MessageId, MessageSeed};
 use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
@@ -14,10 +16,13 @@ use crate::{Client, receive};
 /// Bounds the tokens that a contact can make a sender spend by reporting one message as missing.
 const MAX_AUTOMATIC_RESEND_COUNT: u8 = 3;
 
-/// Returns a random time for a reaction to a delivery. An immediate one would relate the two by their timing.
+/// Returns a random delay, below `limit`, for a reaction to a delivery. Without one their timing would relate the two.
+pub(super) fn draw_reaction_delay(client: &Client, limit: Duration) -> Duration {
+    receive::get_max_delay(client).min(limit).mul_f64(client.router().fork_rng().random_range(0.1..1.0))
+}
+
 fn draw_due_time(client: &Client) -> Timestamp {
-    let fraction = client.router().fork_rng().random_range(0.1..1.0);
-    client.router().now() + receive::get_max_delay(client).mul_f64(fraction)
+    client.router().now() + draw_reaction_delay(client, Duration::MAX)
 }
 
 fn build_control_record(client: &Client, contact: &ContactRecord, conversation: &Conversation) -> OutboxRecord {

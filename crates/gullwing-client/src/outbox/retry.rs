@@ -15,6 +15,7 @@ use rand::RngExt as _;
 use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::automatic::draw_reaction_delay;
 use super::{OUTBOX, OutboxRecord, SendReport, SendStatus};
 use crate::client::compute_deadline;
 use crate::send::read_progress;
@@ -85,10 +86,11 @@ impl Client {
         self.run_attempts(id, RetryPolicy::Send, Duration::ZERO, compute_deadline(timeout)).await
     }
 
-    /// Makes one attempt, within `timeout`, for each pending message that is due and that no other call is sending.
-    /// Returns the state of every message that was due.
+    /// Makes one attempt, within `timeout`, for each pending message that no other call is sending, and returns the
+    /// state of every one. Confirmations and automatic repeats are left to polls.
     pub async fn retry_outbox(&self, timeout: Duration) -> Result<Vec<SendReport>, ClientError> {
-        Ok(self.attempt_messages(|_, delay| delay.is_zero(), compute_deadline(timeout)).await?)
+        let select_delay = |record: &OutboxRecord| record.due_at.is_none().then_some(Duration::ZERO);
+        Ok(self.attempt_messages(select_delay, compute_deadline(timeout)).await?)
     }
 
     /// Makes the running sends return as if their timeouts had passed.
@@ -97,20 +99,28 @@ impl Client {
     }
 
     /// Sends the confirmations and repeats that become due in the first half of the time until `deadline`.
+    /// An overdue one gets a new random delay, because its put would otherwise coincide with the poll.
     pub(crate) async fn send_delayed_messages(&self, deadline: Instant) -> Result<(), StoreError> {
         let max_delay = deadline.saturating_duration_since(Instant::now()) / 2;
-        self.attempt_messages(|record, delay| record.due_at.is_some() && delay < max_delay, deadline).await.map(drop)
+        let select_delay = |record: &OutboxRecord| {
+            let delay = match record.due_at.map(|_| self.get_send_delay(record))? {
+                Duration::ZERO => draw_reaction_delay(self, max_delay),
+                delay => delay,
+            };
+            (delay < max_delay).then_some(delay)
+        };
+        self.attempt_messages(select_delay, deadline).await.map(drop)
     }
 
+    /// Makes one attempt for each message for which `select_delay` returns a delay.
     async fn attempt_messages(
         &self,
-        is_selected: impl Fn(&OutboxRecord, Duration) -> bool,
+        select_delay: impl Fn(&OutboxRecord) -> Option<Duration>,
         deadline: Instant,
     ) -> Result<Vec<SendReport>, StoreError> {
         let mut attempts = Vec::new();
         for (id, record) in self.store().read(|transaction| OUTBOX.list(transaction))? {
-            let delay = self.get_send_delay(&record);
-            if is_selected(&record, delay) {
+            if let Some(delay) = select_delay(&record) {
                 attempts.push(async move {
                     let result = self.run_attempts(id, RetryPolicy::Poll, delay, deadline).await;
                     result.or_else(|error| self.build_pending_report(id, Some(error)))

@@ -30,11 +30,16 @@ impl Client {
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
         let deadline = compute_deadline(timeout);
-        let (report, outbox_result) = tokio::join!(self.receive_messages(mode, timeout), self.retry_outbox(timeout));
-        if let Err(error) = outbox_result.and(self.send_delayed_messages(deadline).await.map_err(Into::into)) {
+        let (report, mut outbox_result) =
+            tokio::join!(self.receive_messages(mode, timeout), self.retry_outbox(timeout));
+        let mut report = report?;
+        if report.answer_count > 0 {
+            let deadline = if mode == PollMode::Full { compute_deadline(timeout) } else { deadline };
+            outbox_result = self.send_delayed_messages(deadline).await.map_err(Into::into).and(outbox_result);
+        }
+        if let Err(error) = outbox_result {
             tracing::warn!(%error, "the outbox was not retried");
         }
-        let mut report = report?;
         sort_deliveries(&mut report.delivered);
         Ok(report)
     }

@@ -3,18 +3,20 @@
 //! A row holds keyed hashes of its table name and key, and its encrypted key and value. Without the passphrase
 //! the file shows only the number, order and padded size of the rows of unnamed tables.
 
+mod writer;
+
 use std::io;
+use std::ops::Deref;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use gullwing_protocol::hash::encode_value;
 use gullwing_runtime::files::{WithPath as _, create_file, create_private_directory};
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::{Connection, OpenFlags, OptionalExtension as _};
-use tokio::runtime::{Handle, RuntimeFlavor};
 use zeroize::Zeroizing;
 
+use self::writer::{Savepoint, Writer};
 use super::{AccessMode, Store, StoreError, Transaction, Value};
 use crate::cipher::{Cipher, KeyRecord, StoreKey};
 
@@ -23,9 +25,6 @@ const FORMAT_VERSION: u32 = 2;
 
 /// How long a transaction waits for one in another process.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long an erasure waits for the transactions of other processes.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
-const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 /// `secure_delete` zeroes the space that a row occupied. Older versions of its page last until
 /// [`Store::purge_deleted_records`] or the close of the last connection.
@@ -48,11 +47,9 @@ const SCHEMA: &str = "
 
 /// An SQLite database encrypted under a passphrase. Several processes may have it open.
 pub struct SqliteStore {
-    write_connection: Mutex<Connection>,
+    writer: Writer,
     /// Reads proceed while a write waits for the disk or for another process.
     read_connection: Mutex<Connection>,
-    /// Whether another process prevented the last erasure. Until one succeeds, the next does not wait again.
-    is_checkpoint_blocked: AtomicBool,
     cipher: Cipher,
 }
 
@@ -117,9 +114,8 @@ impl SqliteStore {
 
     fn new(write_connection: Connection, data_directory: &Path, cipher: Cipher) -> Result<Self, StoreError> {
         Ok(Self {
-            write_connection: Mutex::new(write_connection),
+            writer: Writer::new(write_connection),
             read_connection: Mutex::new(open_connection(&data_directory.join(FILE_NAME))?),
-            is_checkpoint_blocked: AtomicBool::new(false),
             cipher,
         })
     }
@@ -131,44 +127,23 @@ impl SqliteStore {
     /// Erases the salt of the current passphrase, and stores the key under `passphrase`.
     pub(crate) fn change_passphrase(&self, passphrase: &str) -> Result<(), StoreError> {
         let key_record = KeyRecord::wrap_key(self.key(), passphrase)?;
-        self.write_connection.lock().execute("UPDATE key_header SET content = ?1", [key_record])?;
+        let savepoint = self.writer.begin_savepoint()?;
+        savepoint.connection().execute("UPDATE key_header SET content = ?1", [key_record])?;
+        savepoint.commit()?;
         self.purge_deleted_records()
     }
 
     fn start_transaction(&self, mode: AccessMode) -> Result<Box<SqliteTransaction<'_>>, StoreError> {
         let connection = match mode {
-            AccessMode::Read => lock_and_execute(&self.read_connection, "BEGIN")?,
-            AccessMode::Write => run_blocking(|| lock_and_execute(&self.write_connection, "BEGIN IMMEDIATE"))?,
+            AccessMode::Read => Access::Read(Snapshot::begin(self.read_connection.lock())?),
+            AccessMode::Write => Access::Write(self.writer.begin_savepoint()?),
         };
         Ok(Box::new(SqliteTransaction { connection, cipher: &self.cipher }))
     }
-
-    /// Empties the write-ahead log, unless another connection is using it.
-    fn try_checkpoint(&self) -> Result<bool, StoreError> {
-        let connection = self.write_connection.lock();
-        connection.busy_timeout(Duration::ZERO)?;
-        let is_busy = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get::<_, bool>("busy"));
-        connection.busy_timeout(BUSY_TIMEOUT)?;
-        Ok(!is_busy?)
-    }
 }
 
-fn lock_and_execute<'a>(
-    connection: &'a Mutex<Connection>,
-    statement: &str,
-) -> rusqlite::Result<MutexGuard<'a, Connection>> {
-    let connection = connection.lock();
-    connection.prepare_cached(statement)?.execute([])?;
-    Ok(connection)
-}
-
-/// Runs `operation`, which waits for the disk or for a lock. The other tasks of this worker thread, such as those
-/// of the links, move to another thread meanwhile.
-fn run_blocking<T>(operation: impl FnOnce() -> T) -> T {
-    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
-        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(operation),
-        _ => operation(),
-    }
+fn execute_statement(connection: &Connection, statement: &str) -> rusqlite::Result<()> {
+    connection.prepare_cached(statement)?.execute([]).map(drop)
 }
 
 fn open_existing_database(data_directory: &Path) -> Result<Option<Connection>, StoreError> {
@@ -202,25 +177,51 @@ impl Store for SqliteStore {
     }
 
     fn purge_deleted_records(&self) -> Result<(), StoreError> {
-        let timeout =
-            if self.is_checkpoint_blocked.load(Ordering::Relaxed) { Duration::ZERO } else { CHECKPOINT_TIMEOUT };
-        let deadline = Instant::now() + timeout;
-        run_blocking(|| {
-            while !self.try_checkpoint()? {
-                if Instant::now() >= deadline {
-                    self.is_checkpoint_blocked.store(true, Ordering::Relaxed);
-                    return Err(StoreError::Busy);
-                }
-                std::thread::sleep(CHECKPOINT_RETRY_DELAY);
-            }
-            self.is_checkpoint_blocked.store(false, Ordering::Relaxed);
-            Ok(())
-        })
+        self.writer.run_checkpoint()
+    }
+}
+
+/// A read transaction, which ends on drop.
+struct Snapshot<'a>(MutexGuard<'a, Connection>);
+
+impl<'a> Snapshot<'a> {
+    fn begin(connection: MutexGuard<'a, Connection>) -> rusqlite::Result<Self> {
+        execute_statement(&connection, "BEGIN").map(|()| Self(connection))
+    }
+}
+
+impl Drop for Snapshot<'_> {
+    fn drop(&mut self) {
+        roll_back_transaction(&self.0);
+    }
+}
+
+fn roll_back_transaction(connection: &Connection) {
+    if !connection.is_autocommit()
+        && let Err(error) = execute_statement(connection, "ROLLBACK")
+    {
+        tracing::warn!(%error, "the rollback of a store transaction failed");
+    }
+}
+
+enum Access<'a> {
+    Read(Snapshot<'a>),
+    Write(Savepoint<'a>),
+}
+
+impl Deref for Access<'_> {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        match self {
+            Self::Read(snapshot) => &snapshot.0,
+            Self::Write(savepoint) => savepoint.connection(),
+        }
     }
 }
 
 struct SqliteTransaction<'a> {
-    connection: MutexGuard<'a, Connection>,
+    connection: Access<'a>,
     cipher: &'a Cipher,
 }
 
@@ -275,16 +276,9 @@ impl Transaction for SqliteTransaction<'_> {
     }
 
     fn commit(self: Box<Self>) -> Result<(), StoreError> {
-        Ok(run_blocking(|| self.connection.execute_batch("COMMIT"))?)
-    }
-}
-
-impl Drop for SqliteTransaction<'_> {
-    fn drop(&mut self) {
-        if !self.connection.is_autocommit()
-            && let Err(error) = self.connection.execute_batch("ROLLBACK")
-        {
-            tracing::warn!(%error, "the rollback of a store transaction failed");
+        match self.connection {
+            Access::Read(_) => Ok(()),
+            Access::Write(savepoint) => savepoint.commit(),
         }
     }
 }

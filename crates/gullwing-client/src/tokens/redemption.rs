@@ -7,17 +7,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{FutureExt as _, StreamExt as _, stream};
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::request::{MAX_TOKENS_PER_REQUEST, Refusal, Request, Response};
-use gullwing_protocol::token::{BlindSignature, IssuerKeyId, PendingToken, TokenVerifier, is_token_valid};
+use gullwing_protocol::token::{
+    BlindSignature, IssuerKeyId, PendingToken, SpendableToken, TokenVerifier, is_token_valid,
+};
 use gullwing_protocol::voucher::Voucher;
 use gullwing_transport::cell::Destination;
 use rand::RngExt as _;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{TokenError, TokenWallet, VOUCHERS, put_tokens};
 use crate::routing::{CircuitKey, EventKind};
-use crate::store::Table;
+use crate::store::{StoreError, Table};
 
 /// The unanswered batches, by a random id.
 const BATCHES: Table<BatchId, Batch> = Table::new("token_batches");
@@ -26,14 +30,24 @@ type BatchId = u128;
 
 /// The id of the empty batch that reads a quota. It is never stored.
 const QUOTA_BATCH_ID: BatchId = 0;
-/// The most batches in flight. More would only queue at the issuer, and be retransmitted as late.
+/// The most batches in flight per task. More would only queue at the issuer, and be retransmitted as late.
 const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
+/// The most tasks of one redemption. Each blinds its own tokens, at half a millisecond per token.
+const MAX_TASK_COUNT: usize = 4;
+const TOKENS_PER_TASK: usize = MAX_CONCURRENT_BATCH_COUNT * MAX_TOKENS_PER_REQUEST;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Batch {
     voucher: Voucher,
     issuer_key_id: IssuerKeyId,
     tokens: Vec<PendingToken>,
+}
+
+/// The issuer's final answer to a batch.
+struct Answer {
+    batch_id: BatchId,
+    tokens: Vec<SpendableToken>,
+    remaining_count: Option<u64>,
 }
 
 impl Batch {
@@ -58,9 +72,26 @@ impl TokenWallet {
 
     /// Redeems `voucher` for `token_count` more tokens.
     pub(super) async fn fetch_tokens(&self, voucher: Voucher, token_count: usize) -> Result<(), TokenError> {
-        if token_count == 0 {
-            return Ok(());
+        let spawn_task = |first_index: usize| {
+            let (wallet, task_token_count) = (self.clone(), TOKENS_PER_TASK.min(token_count - first_index));
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                wallet.blind_and_submit_tokens(voucher, task_token_count).await
+            }))
+        };
+        let mut results =
+            stream::iter((0..token_count).step_by(TOKENS_PER_TASK)).map(spawn_task).buffer_unordered(MAX_TASK_COUNT);
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(result) => result?,
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // Only the shutdown of the runtime cancels the task, and it drops this future too.
+                Err(_cancellation) => std::future::pending().await,
+            }
         }
+        Ok(())
+    }
+
+    async fn blind_and_submit_tokens(&self, voucher: Voucher, token_count: usize) -> Result<(), TokenError> {
         let key = self.select_key(&self.router.get_directory(), voucher)?;
         let mut rng = self.router.fork_rng();
         let tokens: Vec<_> = (0..token_count).map(|_| key.blind_token(&mut rng)).collect::<Result<_, _>>()?;
@@ -100,29 +131,44 @@ impl TokenWallet {
                 let request_id = exchange.submit(Destination::Issuer(issuer_index), move |_| request.clone());
                 submitted_batches.insert(request_id, (batch_id, batch));
             }
-            let Some(event) = exchange.next_event().await else { return result };
-            match event.kind {
-                EventKind::Completed(response) => {
-                    let (batch_id, batch) = submitted_batches.remove(&event.request_id).expect("a request ends once");
-                    let batch_result = self.handle_response(batch_id, &batch, response);
-                    result = result.and_then(|quota| Ok(quota.min(batch_result?)));
+            let Some(first_event) = exchange.next_event().await else { return result };
+            let ready_events = std::iter::from_fn(|| exchange.next_event().now_or_never().flatten());
+            let (mut answers, mut failure) = (Vec::new(), None);
+            for event in std::iter::once(first_event).chain(ready_events) {
+                match event.kind {
+                    EventKind::Completed(response) => {
+                        let (batch_id, batch) =
+                            submitted_batches.remove(&event.request_id).expect("a request ends once");
+                        let batch_result = self.handle_response(batch_id, &batch, response, &mut answers);
+                        result = result.and_then(|quota| Ok(quota.min(batch_result?)));
+                    }
+                    EventKind::Failed(error) => failure = Some(error),
+                    EventKind::Late | EventKind::Fragment(_) => {}
                 }
-                EventKind::Failed(error) => return Err(error.into()),
-                EventKind::Late | EventKind::Fragment(_) => {}
             }
+            self.commit_answers(voucher, &answers)?;
+            failure.map_or(Ok(()), Err)?;
         }
     }
 
-    fn handle_response(&self, batch_id: BatchId, batch: &Batch, response: Response) -> Result<u64, TokenError> {
+    /// Returns the remaining quota. Adds `response` to `answers` if the batch is not to be repeated.
+    fn handle_response(
+        &self,
+        batch_id: BatchId,
+        batch: &Batch,
+        response: Response,
+        answers: &mut Vec<Answer>,
+    ) -> Result<u64, TokenError> {
         match response {
             Response::Tokens { signatures, remaining_count } if signatures.len() == batch.tokens.len() => {
-                self.commit_batch(batch_id, batch, &signatures, remaining_count)?;
+                let tokens = self.finalize_tokens(batch, &signatures)?;
+                answers.push(Answer { batch_id, tokens, remaining_count: Some(remaining_count) });
                 Ok(remaining_count)
             }
             Response::Refused(refusal) => {
                 // Only an overloaded issuer can have debited a batch that it may still sign.
                 if refusal != Refusal::Overloaded {
-                    self.store.write(|transaction| BATCHES.delete(transaction, &batch_id))?;
+                    answers.push(Answer { batch_id, tokens: Vec::new(), remaining_count: None });
                 }
                 Err(TokenError::Refused(refusal))
             }
@@ -130,31 +176,30 @@ impl TokenWallet {
         }
     }
 
-    fn commit_batch(
-        &self,
-        batch_id: BatchId,
-        batch: &Batch,
-        signatures: &[BlindSignature],
-        remaining_count: u64,
-    ) -> Result<(), TokenError> {
+    fn finalize_tokens(&self, batch: &Batch, signatures: &[BlindSignature]) -> Result<Vec<SpendableToken>, TokenError> {
+        let directory = self.router.get_directory();
         // A key leaves the directory long after its tokens have expired.
-        let tokens: Vec<_> = match self.router.get_directory().get_issuer_key(&batch.issuer_key_id) {
-            Some(key) => std::iter::zip(&batch.tokens, signatures)
-                .map(|(token, signature)| key.verifier.finalize_token(token, signature))
-                .collect::<Result<_, _>>()?,
-            None => Vec::new(),
-        };
+        let Some(key) = directory.get_issuer_key(&batch.issuer_key_id) else { return Ok(Vec::new()) };
+        let finalize_token = |(token, signature)| Ok(key.verifier.finalize_token(token, signature)?);
+        std::iter::zip(&batch.tokens, signatures).map(finalize_token).collect()
+    }
+
+    fn commit_answers(&self, voucher: Voucher, answers: &[Answer]) -> Result<(), StoreError> {
+        if answers.is_empty() {
+            return Ok(());
+        }
         self.store.write(|transaction| {
-            // Another process may have completed the batch, and spent its tokens.
-            if BATCHES.delete(transaction, &batch_id)? {
-                put_tokens(transaction, &tokens)?;
+            for Answer { batch_id, tokens, .. } in answers {
+                // Another process may have completed the batch, and spent its tokens.
+                if BATCHES.delete(transaction, batch_id)? {
+                    put_tokens(transaction, tokens)?;
+                }
             }
-            if let Some(quota) = VOUCHERS.get(transaction, &batch.voucher)?
-                && quota.is_none_or(|quota| remaining_count < quota)
-            {
-                VOUCHERS.put(transaction, &batch.voucher, &Some(remaining_count))?;
-            }
-            Ok(())
-        })
+            let Some(quota) = VOUCHERS.get(transaction, &voucher)? else { return Ok(()) };
+            let lowest_quota = answers.iter().filter_map(|answer| answer.remaining_count).chain(quota).min();
+            if lowest_quota == quota { Ok(()) } else { VOUCHERS.put(transaction, &voucher, &lowest_quota) }
+        })?;
+        self.shared.token_arrivals.notify_waiters();
+        Ok(())
     }
 }

@@ -157,3 +157,26 @@ async fn a_new_passphrase_replaces_the_old_one_and_keeps_the_store_key() {
         Err(ClientError::Store(StoreError::IncorrectPassphrase))
     ));
 }
+
+#[test]
+fn a_shared_commit_keeps_only_the_successful_transactions_and_precedes_their_return() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = create_store(directory.path());
+    let write_record = |key: [u8; 2]| {
+        let result = store.write(|transaction| {
+            transaction.put_record("records", &key, &[])?;
+            if key[1].is_multiple_of(2) { Ok(()) } else { Err(StoreError::Backend("interrupted".into())) }
+        });
+        assert_eq!(
+            store.read(|transaction| transaction.get_record("records", &key)).unwrap().is_some(),
+            result.is_ok()
+        );
+    };
+    std::thread::scope(|scope| {
+        for thread_index in 0..40 {
+            scope.spawn(move || (0..20).for_each(|index| write_record([thread_index, index])));
+        }
+        store.purge_deleted_records().unwrap();
+    });
+    assert_eq!(store.read(|transaction| transaction.count_records("records")).unwrap(), 400);
+}

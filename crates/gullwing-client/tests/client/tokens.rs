@@ -58,3 +58,17 @@ async fn a_message_that_exceeds_the_quota_spends_nothing() {
     tokio::join!(device.save_message(1), device.save_message(2), device.save_message(3));
     assert_eq!(get_counts(&network, &device), (0, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn refills_grow_only_while_they_follow_each_other_closely() {
+    let (_network, device) = create_device_with_voucher(100_000);
+    for (pause_s, expected_count) in [(0, 32), (0, 64), (0, 128), (2, 32)] {
+        tokio::time::sleep(Duration::from_secs(pause_s)).await;
+        device.wallet.refill().await.unwrap();
+        let tokens = device.store.read(|transaction| transaction.list_records("tokens", usize::MAX)).unwrap();
+        assert_eq!(tokens.len(), expected_count);
+        for (key, _) in tokens {
+            device.store.write(|transaction| transaction.delete_record("tokens", &key)).unwrap();
+        }
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use directories::ProjectDirs;
@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use super::output::Output;
 use crate::process::{raise_file_limit, watch_termination_signals};
 
-const WORKER_COUNT: usize = 4;
+const WORKER_COUNT: usize = 8;
 /// Bounds the wait for a task that is blocked on another process's lock of the store.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -53,7 +53,15 @@ impl Context {
 pub(super) fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = Builder::new_multi_thread().worker_threads(WORKER_COUNT).enable_all().build()?;
     let result = runtime.block_on(future);
-    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    let deadline = Instant::now() + SHUTDOWN_TIMEOUT;
+    while runtime.metrics().num_alive_tasks() > 0 {
+        if Instant::now() >= deadline {
+            // A task that returns from a transaction into a stopped runtime would panic at its next timer.
+            std::mem::forget(runtime);
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
     result
 }
 

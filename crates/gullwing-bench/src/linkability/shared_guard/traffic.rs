@@ -111,7 +111,8 @@ pub(super) async fn record_guards(
         record_packet(&mut tap.lock(), route, packet, start.elapsed())
     });
     start_clients(&mut world, options.population, plan.client_count)?;
-    let events = run_users(&mut world, options.population, plan.client_count, options.epoch_count).await?;
+    let events =
+        run_users(&mut world, options.population, plan.client_count, options.epoch_count, options.confirm).await?;
 
     let mut records = std::mem::take(&mut *records.lock());
     for event in events {

@@ -1,0 +1,138 @@
+//! The connection for writes. Concurrent transactions are savepoints of one SQLite transaction, and share its commit.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use rusqlite::Connection;
+use tokio::runtime::{Handle, RuntimeFlavor};
+
+use super::{BUSY_TIMEOUT, execute_statement, roll_back_transaction};
+use crate::store::StoreError;
+
+/// The most transactions per commit. It bounds the wait of the first one.
+const MAX_GROUP_SIZE: usize = 32;
+/// How long an erasure waits for the transactions of other connections.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
+const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(5);
+
+pub(super) struct Writer {
+    state: Mutex<WriterState>,
+    /// The transactions that wait for `state`. Each of them ends the open group or leaves it to a later one.
+    waiting_count: AtomicUsize,
+}
+
+struct WriterState {
+    connection: Connection,
+    /// Set when the open SQLite transaction has been committed or has failed.
+    group_result: Option<Arc<OnceLock<Result<(), String>>>>,
+    group_size: usize,
+    /// Whether another process prevented the last erasure. Until one succeeds, the next does not wait again.
+    is_checkpoint_blocked: bool,
+}
+
+impl WriterState {
+    /// Commits the open group, or rolls it back if `result` is an error.
+    fn end_group(&mut self, result: rusqlite::Result<()>) {
+        let Some(group_result) = self.group_result.take() else { return };
+        self.group_size = 0;
+        let result = result.and_then(|()| execute_statement(&self.connection, "COMMIT"));
+        roll_back_transaction(&self.connection);
+        group_result.get_or_init(|| {
+            result.map_err(|error| match error.into() {
+                StoreError::Backend(cause) => cause.to_string(),
+                error => error.to_string(),
+            })
+        });
+    }
+}
+
+impl Writer {
+    pub(super) fn new(connection: Connection) -> Self {
+        let state = WriterState { connection, group_result: None, group_size: 0, is_checkpoint_blocked: false };
+        Self { state: Mutex::new(state), waiting_count: AtomicUsize::new(0) }
+    }
+
+    pub(super) fn begin_savepoint(&self) -> Result<Savepoint<'_>, StoreError> {
+        let deadline = Instant::now() + BUSY_TIMEOUT;
+        self.waiting_count.fetch_add(1, Ordering::Relaxed);
+        run_blocking(|| {
+            let mut state = self.state.lock();
+            self.waiting_count.fetch_sub(1, Ordering::Relaxed);
+            if state.group_result.is_none() {
+                state.connection.busy_timeout(deadline.saturating_duration_since(Instant::now()))?;
+                execute_statement(&state.connection, "BEGIN IMMEDIATE")?;
+                state.group_result = Some(Arc::default());
+            }
+            let savepoint = Savepoint { writer: self, state, is_committed: false };
+            execute_statement(savepoint.connection(), "SAVEPOINT member")?;
+            Ok(savepoint)
+        })
+    }
+
+    /// Empties the write-ahead log, which has older versions of the pages.
+    pub(super) fn run_checkpoint(&self) -> Result<(), StoreError> {
+        let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
+        run_blocking(|| {
+            loop {
+                let mut state = self.state.lock();
+                state.end_group(Ok(()));
+                state.connection.busy_timeout(Duration::ZERO)?;
+                let is_busy: bool =
+                    state.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get("busy"))?;
+                if !is_busy || state.is_checkpoint_blocked || Instant::now() >= deadline {
+                    state.is_checkpoint_blocked = is_busy;
+                    return if is_busy { Err(StoreError::Busy) } else { Ok(()) };
+                }
+                drop(state);
+                std::thread::sleep(CHECKPOINT_RETRY_DELAY);
+            }
+        })
+    }
+}
+
+/// One transaction of a group. Dropping it without [`Savepoint::commit`] rolls back only its own changes.
+pub(super) struct Savepoint<'a> {
+    writer: &'a Writer,
+    state: MutexGuard<'a, WriterState>,
+    is_committed: bool,
+}
+
+impl Savepoint<'_> {
+    pub(super) fn connection(&self) -> &Connection {
+        &self.state.connection
+    }
+
+    /// Returns once the group is durable.
+    pub(super) fn commit(mut self) -> Result<(), StoreError> {
+        self.is_committed = true;
+        let group_result = self.state.group_result.clone().expect("a savepoint belongs to an open group");
+        run_blocking(|| {
+            drop(self);
+            group_result.wait().clone().map_err(|cause| StoreError::Backend(cause.into()))
+        })
+    }
+}
+
+impl Drop for Savepoint<'_> {
+    fn drop(&mut self) {
+        let statements: &[_] =
+            if self.is_committed { &["RELEASE member"] } else { &["ROLLBACK TO member", "RELEASE member"] };
+        let result = statements.iter().try_for_each(|statement| execute_statement(self.connection(), statement));
+        self.state.group_size += 1;
+        let is_last = self.writer.waiting_count.load(Ordering::Relaxed) == 0 || self.state.group_size == MAX_GROUP_SIZE;
+        if is_last || result.is_err() {
+            run_blocking(|| self.state.end_group(result));
+        }
+    }
+}
+
+/// Runs `operation`, which waits for the disk or for a lock. The other tasks of this worker thread, such as those
+/// of the links, move to another thread meanwhile.
+fn run_blocking<T>(operation: impl FnOnce() -> T) -> T {
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(operation),
+        _ => operation(),
+    }
+}
