@@ -74,9 +74,13 @@ pub(crate) struct Samples {
 
 impl Samples {
     pub fn load_or_create(store: &dyn Store, directory: &DirectoryView, rng: &mut StdRng) -> Result<Self, StoreError> {
+        if let Some(mut samples) = store.read(|transaction| SAMPLES.get(transaction, &()))? {
+            samples.split_send_samples(directory);
+            return Ok(samples);
+        }
         store.write(|transaction| {
-            if let Some(mut samples) = SAMPLES.get(transaction, &())? {
-                samples.split_send_samples(directory);
+            // Another process may have created them meanwhile.
+            if let Some(samples) = SAMPLES.get(transaction, &())? {
                 return Ok(samples);
             }
             let samples = Self { secret: rng.random(), guard_samples: Vec::new(), is_modified: false };

@@ -131,8 +131,14 @@ mod tests {
     #[test]
     fn a_guard_cannot_tell_cover_from_real_deliveries() {
         for population in [Population::Polling, Population::Following] {
-            let options =
-                SharedGuardOptions { seed_count: 2, relay_count: 24, pair_count: 20, epoch_count: 1, population };
+            let options = SharedGuardOptions {
+                seed_count: 2,
+                relay_count: 24,
+                pair_count: 20,
+                epoch_count: 1,
+                population,
+                confirm: false,
+            };
             let [_, finding] = run_experiment(&options, true).unwrap();
             assert!(finding.cover_detection_rate.unwrap() < 0.6, "{population:?}: {finding:?}");
         }
