@@ -39,6 +39,8 @@ impl Scenario {
             Self::add_outage_during_send,
             Self::add_outage_during_poll,
             Self::restrict_recipients,
+            Self::add_token_reuse,
+            Self::add_unnoticed_outage,
         ];
         for add_extension in extensions {
             if rng.random_ratio(1, 4) {
@@ -56,20 +58,25 @@ impl Scenario {
         }
     }
 
-    /// Returns the time and the recipient of a random send, with the founding relays at the top of its list.
+    /// Returns the time and the recipient of a random send, with the top n relays of its list.
     fn draw_send(&self, world: &World, rng: &mut ScheduleRng) -> (Time, u32, Vec<Targets>) {
         let sends = self.operations.iter().filter_map(|&(time, _, operation)| match operation {
             Operation::Send { recipient, .. } => Some((time, recipient)),
             _ => None,
         });
         let (time, recipient) = choose_item(&Vec::from_iter(sends), rng);
+        (time, recipient, self.list_top_relays(world, time, recipient))
+    }
+
+    /// Returns the first n relays of the list that the founding directory gives `recipient` at `time`.
+    fn list_top_relays(&self, world: &World, time: Time, recipient: u32) -> Vec<Targets> {
         let (parameters, directory) = (&self.plan.parameters, DirectoryView::from_genesis(&world.genesis));
         let epoch = parameters.calendar.get_epoch(ORIGIN + (time - Time::ZERO));
         let address = world.get_link(recipient).keys.derive_address(world.ledger.network_id(), epoch);
         let placement =
             directory.get_placement(epoch, compute_placement_group(epoch, &address, parameters.group_count));
         let holders = placement.preference_list.iter().take(parameters.coding.fragment_count.into());
-        (time, recipient, holders.map(|relay| Targets::from_relays(relay.0..relay.0 + 1)).collect())
+        holders.map(|relay| Targets::from_relays(relay.0..relay.0 + 1)).collect()
     }
 
     fn add_rollbacks(&mut self, _: &World, rng: &mut ScheduleRng) {
@@ -145,6 +152,9 @@ impl Scenario {
     /// Makes each device either only follow or only poll routinely.
     fn restrict_recipients(&mut self, _: &World, rng: &mut ScheduleRng) {
         for device in 0..self.plan.client_count {
+            if self.followers.contains(&device) {
+                continue;
+            }
             let is_reception = |(_, actor, operation): &mut (Time, u32, Operation)| {
                 *actor == device && !matches!(operation, Operation::Send { .. })
             };
@@ -156,6 +166,32 @@ impl Scenario {
                     .extend(times.into_iter().map(|time| (time, device, Operation::Poll(PollMode::Routine))));
             }
         }
+    }
+
+    /// Rolls a sender back between two messages to one recipient. The first holders often miss the second.
+    fn add_token_reuse(&mut self, world: &World, rng: &mut ScheduleRng) {
+        let (start, send) =
+            (Time::ZERO + draw_uniform(rng, LOAD_S - 40.0), Operation::Send { recipient: 2, length: 16 });
+        let get_time = |offset_s| start + Duration::from_secs(offset_s);
+        // The first send fetches the tokens that the backup must contain.
+        self.operations.extend([0, 6, 16].map(|offset_s| (get_time(offset_s), 1, send)));
+        if rng.random() && !self.followers.contains(&2) {
+            self.operations.push((get_time(9), 2, Operation::Poll(PollMode::Routine)));
+        }
+        self.add_fault(FaultKind::Rollback, get_time(5)..get_time(14), Targets { devices: 1..2, ..Targets::default() });
+        if rng.random() {
+            for holder in self.list_top_relays(world, get_time(16), 2) {
+                self.add_fault(FaultKind::PowerLoss(DiskState::Intact), get_time(13)..get_time(40), holder);
+            }
+        }
+    }
+
+    /// Cuts off the top n relays during a send, whose recipient makes no full poll afterwards.
+    fn add_unnoticed_outage(&mut self, world: &World, rng: &mut ScheduleRng) {
+        let (time, _, holders) = self.draw_send(world, rng);
+        let kind = FaultKind::Partition { drops_inbound: true, drops_outbound: true };
+        holders.into_iter().for_each(|holder| self.add_fault(kind, time..time + Duration::from_secs(25), holder));
+        self.restrict_recipients(world, rng);
     }
 
     /// Returns the times from which `device` must find every saved message within one operation timeout.
