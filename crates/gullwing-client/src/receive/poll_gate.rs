@@ -1,5 +1,6 @@
 //! The merging of overlapping polls.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ const MAX_SERIAL_WAIT: Duration = Duration::from_millis(400);
 pub(crate) struct PollGate {
     primary_slot: Mutex<()>,
     secondary_slot: Mutex<()>,
+    /// Has one more reference for each visit that is paging.
+    backlogs: Arc<()>,
     request_count: AtomicU64,
     /// By [`PollMode`], the `request_count` at the start of the newest complete poll of at least that mode.
     served_counts: [AtomicU64; 3],
@@ -29,17 +32,25 @@ pub(crate) struct PollPermit<'a> {
 }
 
 impl PollGate {
+    /// Keeps a second poll from fetching the same backlog, until the result is dropped.
+    pub(crate) fn register_backlog(&self) -> Arc<()> {
+        Arc::clone(&self.backlogs)
+    }
+
     /// Waits for a slot. Returns `None` if another poll has served this request meanwhile.
     pub(crate) async fn acquire_permit(&self, mode: PollMode) -> Option<PollPermit<'_>> {
         let request_index = self.request_count.fetch_add(1, Ordering::SeqCst);
         let slot = tokio::select! {
-            biased;
-            slot = self.primary_slot.lock() => slot,
-            slot = async {
-                tokio::time::sleep(MAX_SERIAL_WAIT).await;
-                self.secondary_slot.lock().await
-            } => slot,
-        };
+                    biased;
+                    slot = self.primary_slot.lock() => slot,
+                    slot = async {
+                        tokio::time::sleep(MAX_SERIAL_WAIT).await;
+        while Arc::strong_count(&self.backlogs) > 1 {
+        tokio::time::sleep(MAX_SERIAL_WAIT / 8).await;
+        }
+                        self.secondary_slot.lock().await
+                    } => slot,
+                };
         (self.served_counts[mode as usize].load(Ordering::SeqCst) <= request_index).then(|| PollPermit {
             _slot: slot,
             served_counts: &self.served_counts[..=mode as usize],
@@ -85,6 +96,15 @@ mod tests {
     async fn never_merges_a_full_poll_into_a_routine_poll() {
         assert_eq!(run_polls(&[Routine, Routine, Full, Full]).await, [true, true, true, false]);
         assert_eq!(run_polls(&[Routine, Full, Routine]).await, [true, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn admits_no_poll_beside_one_that_is_paging() {
+        let gate = PollGate::default();
+        let (_permit, backlog) = (gate.acquire_permit(Routine).await, gate.register_backlog());
+        assert!(tokio::time::timeout(MAX_SERIAL_WAIT * 10, gate.acquire_permit(Routine)).await.is_err());
+        drop(backlog);
+        assert!(gate.acquire_permit(Routine).await.is_some());
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,6 +9,7 @@ mod source;
 
 use std::mem;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt as _;
@@ -59,6 +60,8 @@ pub(crate) struct Visit<'a> {
     exchange: Exchange,
     sources: Vec<Source>,
     pager: Pager,
+    /// Present while a backlog is being fetched or acknowledged.
+    backlog_registration: Option<Arc<()>>,
     assembler: Assembler,
     acknowledgements: AcknowledgementQueue,
     /// What was committed since the last call returned.
@@ -100,6 +103,7 @@ impl<'a> Visit<'a> {
             exchange: exchange.with_priority(priority),
             sources: Vec::new(),
             pager: Pager::default(),
+            backlog_registration: None,
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementQueue::default(),
             report: PollReport::default(),
@@ -217,6 +221,7 @@ impl<'a> Visit<'a> {
         self.acknowledgements.abandon_requests();
         self.commit_changes()?;
         self.end_listing();
+        self.backlog_registration = None;
         self.save_deferral()?;
         self.save_progress()
     }
@@ -344,7 +349,11 @@ impl<'a> Visit<'a> {
                 || assembly.search_start.is_none_or(|start| start <= now && !is_expected)
         });
         self.acknowledge_assemblies(assemblies);
-        self.acknowledgements.submit_requests(&mut self.exchange, &self.plan, now);
+        let is_paging = self.sources.iter().any(|source| source.has_backlog && source.is_responsive());
+        self.acknowledgements.submit_requests(&mut self.exchange, &self.plan, is_paging, now);
+        let has_backlog =
+            is_paging || (self.backlog_registration.is_some() && self.acknowledgements.has_unsent_entries());
+        self.backlog_registration = has_backlog.then(|| self.client.receive_state().poll_gate.register_backlog());
         self.request_next_pages();
     }
 

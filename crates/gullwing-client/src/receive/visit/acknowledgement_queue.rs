@@ -18,6 +18,11 @@ use crate::store::{StoreError, Transaction};
 
 /// The most acknowledgements that await a response on one circuit.
 const MAX_IN_FLIGHT_COUNT: usize = 2560;
+/// The same while pages are being fetched. An acknowledgement waits for its relay's commit, and would occupy most of the
+/// link's window.
+const MAX_IN_FLIGHT_COUNT_WHILE_PAGING: usize = 480;
+/// With this many unsent acknowledgements, of about 900 bytes each, fetching pauses.
+const MAX_WAITING_COUNT: usize = 25_000;
 
 /// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -92,7 +97,11 @@ impl AcknowledgementQueue {
 
     /// Returns whether fetching should pause until more acknowledgements are sent.
     pub(crate) fn is_full(&self) -> bool {
-        self.waiting.len() >= MAX_IN_FLIGHT_COUNT
+        self.waiting.len() >= MAX_WAITING_COUNT
+    }
+
+    pub(crate) fn has_unsent_entries(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     /// Separates later submissions by [`BATCH_INTERVAL`], unless the queue is full.
@@ -105,12 +114,13 @@ impl AcknowledgementQueue {
         self.next_batch_at.filter(|&time| time > now && !self.waiting.is_empty() && !self.is_full())
     }
 
-    pub(crate) fn submit_requests(&mut self, exchange: &mut Exchange, plan: &Plan, now: Instant) {
+    pub(crate) fn submit_requests(&mut self, exchange: &mut Exchange, plan: &Plan, is_paging: bool, now: Instant) {
         if self.waiting.is_empty() || self.get_batch_time(now).is_some() {
             return;
         }
         self.next_batch_at = self.next_batch_at.map(|_| now + BATCH_INTERVAL);
-        while self.in_flight.len() < MAX_IN_FLIGHT_COUNT
+        let max_count = if is_paging { MAX_IN_FLIGHT_COUNT_WHILE_PAGING } else { MAX_IN_FLIGHT_COUNT };
+        while self.in_flight.len() < max_count
             && let Some((entry, form)) = self.waiting.pop_front()
         {
             if let Some(request_id) = entry.submit_request(exchange, plan, form) {
@@ -144,7 +154,7 @@ impl AcknowledgementQueue {
     /// loses only repeats an idempotent request.
     pub(crate) fn should_save_results(&self) -> bool {
         let result_count = self.completed.len() + self.failed.len();
-        result_count >= MAX_IN_FLIGHT_COUNT || (result_count > 0 && self.is_empty())
+        result_count >= MAX_IN_FLIGHT_COUNT_WHILE_PAGING || (result_count > 0 && self.is_empty())
     }
 
     /// Deletes the completed acknowledgements and postpones the failed ones.

@@ -28,7 +28,7 @@ const MAX_INVALID_PAGE_COUNT: u8 = 3;
 /// further down only after more hedges than this, and anti-entropy deletes it there.
 const HEDGE_DEPTH: usize = 2;
 
-/// Submits a request that proves posvisit of the mailbox. Returns `None` if `relay` has left the directory.
+/// Submits a request that proves possession of the mailbox. Returns `None` if `relay` has left the directory.
 pub(crate) fn submit_authorized_request(
     exchange: &mut Exchange,
     plan: &Plan,
