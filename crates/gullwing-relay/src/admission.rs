@@ -41,7 +41,7 @@ const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// event loop. Its timer would otherwise cause most wake-ups of a lightly loaded relay.
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(2500);
 const MIN_EVENTS_PER_IDLE_SAMPLE: usize = 32;
-/// Shorter delays come from the event loop's pacing and ordinary scheduling, and count as zero.
+/// Shorter delays come from ordinary scheduling, and count as zero.
 const MIN_SIGNIFICANT_DELAY: Duration = Duration::from_millis(16);
 /// For how long after refusing a connection a relay expects to refuse more.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(1);
@@ -180,6 +180,12 @@ impl AdmissionControl {
         self.state.lock().controller.get_queueing_delay().as_millis().try_into().unwrap_or(u16::MAX)
     }
 
+    /// Postpones the next sample until the end of a pause of the event loop, which is no sign of overload.
+    pub(crate) fn record_pause(&self, end_time: Instant) {
+        let next_sample_time = &mut self.state.lock().next_sample_time;
+        *next_sample_time = end_time.max(*next_sample_time);
+    }
+
     /// Records the standing delay of the request queue of `direction`.
     pub(crate) fn record_request_delay(&self, direction: Direction, delay: Duration) {
         let mut state = self.state.lock();
@@ -201,13 +207,13 @@ impl AdmissionControl {
         let mut sample_time = start + if is_idle { IDLE_SAMPLE_INTERVAL } else { BUSY_SAMPLE_INTERVAL };
         if is_idle {
             if timeout_at(start + MAX_SAMPLE_INTERVAL, activity).await.is_err() {
-                return start + MAX_SAMPLE_INTERVAL;
+                return self.state.lock().next_sample_time;
             }
             sample_time = sample_time.max(Instant::now() + BUSY_SAMPLE_INTERVAL);
         }
         self.state.lock().next_sample_time = sample_time;
         sleep_until(sample_time).await;
-        sample_time
+        self.state.lock().next_sample_time
     }
 
     /// Samples the queueing delay of the relay `id` until the future is dropped. The lateness of this task's timer

@@ -106,10 +106,9 @@ impl EventLoop {
                 () = std::future::ready(()), if has_backlog => {}
             }
             self.run_iteration(&mut events, pacer.as_mut());
-            let pause = pacer
-                .as_ref()
-                .filter(|_| !self.has_backlog())
-                .and_then(|pacer| Some((pacer.sleep_thread, pacer.get_next_iteration_time(self.context.now)?)));
+            let pause = pacer.as_ref().filter(|_| !self.has_backlog()).and_then(|pacer| {
+                Some((pacer.sleep_thread, pacer.get_next_iteration_time(self.context.now, Instant::now())?))
+            });
             if pause.is_some() {
                 // The answers of a commit that ends at once share their packets with the iteration's other cells.
                 while let Some(responses) = self.mailboxes.wait_for_commit().now_or_never() {
@@ -120,6 +119,7 @@ impl EventLoop {
             if let Some((sleep_thread, time)) = pause {
                 // The other tasks run before the pause, and the runtime polls the sockets after it.
                 tokio::task::yield_now().await;
+                self.context.admission.record_pause(time);
                 sleep_thread(time - Instant::now());
                 tokio::task::yield_now().await;
             }

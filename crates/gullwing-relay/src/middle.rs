@@ -4,7 +4,7 @@ mod aggregation;
 
 use std::cmp::Reverse;
 
-use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::time::Phase;
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
@@ -12,7 +12,7 @@ use gullwing_transport::onion::{DestinationLayer, Layer as _, MiddleLayer, Prefi
 use rand::CryptoRng;
 use tokio::time::Instant;
 
-use self::aggregation::{AwaitedCount, ReplyBuffer};
+use self::aggregation::{AwaitedCount, RECEIVE_HOLD_TIME, ReplyBuffer, SEND_HOLD_TIME};
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
 use crate::request_queue::{Role, SealedRequest};
@@ -40,6 +40,8 @@ impl Middle {
         let Some((handle, _, forwards)) = self.channels.open_request(context, guard.node.id, request) else {
             return;
         };
+        self.replies.hold_time =
+            if guard.class.direction == Direction::Send { SEND_HOLD_TIME } else { RECEIVE_HOLD_TIME };
         let mut forwards = self.prefixes.restore_followers(handle, forwards);
         // The minimum length also bounds the fan-out of one cell.
         forwards.retain(|forward| DestinationLayer::REQUEST_LENGTHS.contains(&forward.layer.len()));

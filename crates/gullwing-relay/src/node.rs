@@ -190,6 +190,7 @@ impl Node {
         if let Some(endpoint) = &mut datagrams {
             endpoint.accept_clients(greeting);
         }
+        let receive_capacity = datagrams.as_ref().map_or(usize::MAX, |endpoint| endpoint.get_receive_capacity());
         let rng = self.derive_rng();
         let links =
             Links::new(self.get_id(), network, incoming, datagrams, &self.inputs.config, Arc::clone(&metrics), rng);
@@ -212,7 +213,7 @@ impl Node {
         let verifier = select_verifier(self.inputs.config.ifma_signature_verification);
         let mailboxes = MailboxService::new(store, self.catch_up.clone(), retirement, verifier, &mut context.rng);
         let sources = EventSources { directory: self.directory.subscribe(), to_replication, from_replication };
-        let pacer = self.inputs.sleep_thread.map(Pacer::new);
+        let pacer = self.inputs.sleep_thread.map(|sleep_thread| Pacer::new(sleep_thread, receive_capacity));
         Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes).run(pacer, shutdown)).id())
     }
 

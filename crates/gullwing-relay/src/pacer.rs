@@ -12,7 +12,9 @@ use tokio::time::Instant;
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest interval of a relay that has seen no sender's request for [`SEND_IDLE_TIMEOUT`]. A poll waits up to
 /// five times, which together must not exceed the margin of a client's hedge timer.
-const MAX_RECEIVE_INTERVAL: Duration = Duration::from_millis(12);
+const MAX_RECEIVE_INTERVAL: Duration = Duration::from_millis(25);
+/// The least such interval at [`BUSY_FRAGMENT_RATE`].
+const BUSY_RECEIVE_INTERVAL: Duration = Duration::from_millis(12);
 /// A shorter interval is not used: on so fast a network, pauses cost more than their batches save.
 const MIN_RECEIVE_INTERVAL: Duration = Duration::from_millis(4);
 const SEND_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -22,10 +24,13 @@ const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
 const MIN_BATCH_LENGTH: f64 = 2.0;
 /// The interval without sends is at most the round-trip time between relays divided by this. On a fast network,
 /// pauses would otherwise throttle clients that wait for each answer, and with them the batches.
-const ROUND_TRIP_DIVISOR: u32 = 4;
-/// The received fragments per second from which [`MAX_RECEIVE_INTERVAL`] applies on any network. Unlike polls, pushes
+const ROUND_TRIP_DIVISOR: u32 = 2;
+/// The received fragments per second from which [`BUSY_RECEIVE_INTERVAL`] applies on any network. Unlike polls, pushes
 /// arrive at the same rate however long they wait. See `journal/cost-by-role.md`.
 const BUSY_FRAGMENT_RATE: f64 = 1000.0;
+
+/// The share of the socket's receive buffer that the mean input of one interval may fill.
+const MAX_BUFFER_SHARE: f64 = 0.5;
 
 /// Blocks the relay's thread for a duration.
 pub type ThreadSleep = fn(Duration);
@@ -40,6 +45,8 @@ pub(crate) struct InputCounts {
 
 pub(crate) struct Pacer {
     pub(crate) sleep_thread: ThreadSleep,
+    /// The datagrams that the socket can hold.
+    receive_capacity: usize,
     period_start: Instant,
     input: InputCounts,
     /// The events per second of the last period.
@@ -49,10 +56,11 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
-    pub(crate) fn new(sleep_thread: ThreadSleep) -> Self {
+    pub(crate) fn new(sleep_thread: ThreadSleep, receive_capacity: usize) -> Self {
         let now = Instant::now();
         Self {
             sleep_thread,
+            receive_capacity,
             period_start: now,
             input: InputCounts::default(),
             event_rate: 0.0,
@@ -76,11 +84,10 @@ impl Pacer {
             let InputCounts { event_count, fragment_count } = std::mem::take(&mut self.input);
             self.event_rate = event_count as f64 / elapsed_time.as_secs_f64();
             let is_busy = fragment_count as f64 >= BUSY_FRAGMENT_RATE * elapsed_time.as_secs_f64();
-            let interval = if is_busy {
-                MAX_RECEIVE_INTERVAL
-            } else {
-                MAX_RECEIVE_INTERVAL.min(get_round_trip_time() / ROUND_TRIP_DIVISOR)
-            };
+            let fill_time_s = MAX_BUFFER_SHARE * self.receive_capacity as f64 / self.event_rate;
+            let interval = (get_round_trip_time() / ROUND_TRIP_DIVISOR)
+                .clamp(BUSY_RECEIVE_INTERVAL * is_busy.into(), MAX_RECEIVE_INTERVAL)
+                .min(Duration::from_secs_f64(fill_time_s.min(1.0)));
             self.receive_interval = if interval < MIN_RECEIVE_INTERVAL { Duration::ZERO } else { interval };
         }
         if has_send_request {
@@ -88,10 +95,11 @@ impl Pacer {
         }
     }
 
-    /// Returns the time for which the iteration after the one at `started_at` waits, if it does.
-    pub(crate) fn get_next_iteration_time(&self, started_at: Instant) -> Option<Instant> {
+    /// Returns the time for which the iteration after the one at `started_at` waits, if it does. The interval starts
+    /// at `ended_at`, unless that would take more than a quarter of it from a busy relay.
+    pub(crate) fn get_next_iteration_time(&self, started_at: Instant, ended_at: Instant) -> Option<Instant> {
         let interval = if started_at < self.carries_sends_until { SEND_INTERVAL } else { self.receive_interval };
-        self.is_batch_expected(interval).then(|| started_at + interval)
+        self.is_batch_expected(interval).then(|| ended_at.min(started_at + interval / 4) + interval)
     }
 
     /// Returns the interval at which a relay that cannot pause for that long reads polls, if it defers them.
@@ -111,7 +119,7 @@ mod tests {
 
     /// Returns the interval in milliseconds after one period at `event_rate`.
     fn get_interval_ms(event_rate: usize, has_send_request: bool, round_trip_ms: u64) -> Option<u128> {
-        let mut pacer = Pacer::new(drop);
+        let mut pacer = Pacer::new(drop, usize::MAX);
         let now = pacer.period_start + MEASUREMENT_PERIOD;
         pacer.record_input(
             InputCounts { event_count: event_rate / 10, fragment_count: 0 },
@@ -119,20 +127,30 @@ mod tests {
             now,
             || Duration::from_millis(round_trip_ms),
         );
-        pacer.get_next_iteration_time(now).map(|time| (time - now).as_millis())
+        pacer.get_next_iteration_time(now, now).map(|time| (time - now).as_millis())
     }
 
     #[test]
     fn pauses_only_if_a_batch_forms_and_briefly_for_sends() {
-        assert_eq!(get_interval_ms(100, false, 50), None);
-        assert_eq!(get_interval_ms(600, false, 50), Some(12));
+        assert_eq!(get_interval_ms(50, false, 50), None);
+        assert_eq!(get_interval_ms(600, false, 50), Some(25));
         assert_eq!(get_interval_ms(600, true, 50), None);
         assert_eq!(get_interval_ms(5000, true, 50), Some(2));
     }
 
     #[test]
+    fn pauses_for_less_than_it_takes_to_fill_a_small_receive_buffer() {
+        let mut pacer = Pacer::new(drop, 100);
+        let now = pacer.period_start + MEASUREMENT_PERIOD;
+        pacer.record_input(InputCounts { event_count: 500, fragment_count: 0 }, false, now, || {
+            Duration::from_millis(50)
+        });
+        assert_eq!(pacer.get_next_iteration_time(now, now), Some(now + Duration::from_millis(10)));
+    }
+
+    #[test]
     fn defers_polls_while_it_carries_sends() {
-        let mut pacer = Pacer::new(drop);
+        let mut pacer = Pacer::new(drop, usize::MAX);
         let now = pacer.period_start + MEASUREMENT_PERIOD;
         pacer.record_input(InputCounts { event_count: 60, fragment_count: 0 }, true, now, || Duration::from_millis(50));
         assert_eq!(
@@ -144,12 +162,12 @@ mod tests {
     #[test]
     fn pauses_on_a_fast_network_only_while_many_fragments_arrive() {
         for (has_send_request, expected_ms) in [(false, [Some(12), None]), (true, [Some(2); 2])] {
-            let mut pacer = Pacer::new(drop);
+            let mut pacer = Pacer::new(drop, usize::MAX);
             let intervals_ms = [200, 50].map(|fragment_count| {
                 let (now, input) =
                     (pacer.period_start + MEASUREMENT_PERIOD, InputCounts { event_count: 500, fragment_count });
                 pacer.record_input(input, has_send_request, now, || Duration::ZERO);
-                pacer.get_next_iteration_time(now).map(|time| (time - now).as_millis())
+                pacer.get_next_iteration_time(now, now).map(|time| (time - now).as_millis())
             });
             assert_eq!(intervals_ms, expected_ms);
         }
@@ -158,8 +176,8 @@ mod tests {
     #[test]
     fn pauses_for_a_fraction_of_the_round_trip_time() {
         assert_eq!(
-            [8, 20, 5000].map(|round_trip_ms| get_interval_ms(5000, false, round_trip_ms)),
-            [None, Some(5), Some(12)]
+            [6, 20, 5000].map(|round_trip_ms| get_interval_ms(5000, false, round_trip_ms)),
+            [None, Some(10), Some(25)]
         );
     }
 }

@@ -177,6 +177,7 @@ impl DatagramEndpoint {
             self.deadline = self.deadline.into_iter().chain(deadline).min();
             deadline.is_some()
         });
+        output.socket.flush();
     }
 
     /// Returns when [`Self::flush`] must next be called if nothing arrives.
@@ -236,6 +237,11 @@ impl DatagramEndpoint {
     /// Sets whether the packets of the sessions that this endpoint starts are deferrable, in both directions.
     pub fn set_sessions_deferrable(&mut self, are_deferrable: bool) {
         self.starts_deferrable_sessions = are_deferrable;
+    }
+
+    /// Returns how many full datagrams can wait to be read before further ones are dropped.
+    pub fn get_receive_capacity(&self) -> usize {
+        self.socket.lock().get_receive_capacity()
     }
 
     /// Receives deferrable packets once per `interval`, or as they arrive.

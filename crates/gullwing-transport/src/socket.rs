@@ -48,6 +48,12 @@ pub trait DatagramSocket: Send {
     fn send_frames_to(&mut self, datagram: &[u8], _frames: &[Bytes], address: SocketAddr) {
         self.send_to(datagram, address);
     }
+    /// Sends the datagrams that wait to share a system call. [`Self::poll_receive`] does so too.
+    fn flush(&mut self) {}
+    /// Returns how many full datagrams can wait to be read before further ones are dropped.
+    fn get_receive_capacity(&self) -> usize {
+        usize::MAX
+    }
     /// Reads one datagram into `buffer`, and returns its source.
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>>;
     /// Permits the socket to deliver *deferrable* datagrams, those whose first byte is odd, only once per `interval`.

@@ -93,6 +93,14 @@ impl DatagramSocket for EmulatedDatagramSocket {
         }
     }
 
+    fn flush(&mut self) {
+        self.socket.flush();
+    }
+
+    fn get_receive_capacity(&self) -> usize {
+        self.socket.get_receive_capacity()
+    }
+
     fn set_deferral_interval(&mut self, interval: Option<Duration>) {
         self.socket.set_deferral_interval(interval);
     }

@@ -82,6 +82,7 @@ async fn echo_datagram(socket: &mut dyn DatagramSocket) -> Vec<u8> {
     let mut buffer = ReadBuf::new(&mut storage);
     let source = poll_fn(|context| socket.poll_receive(context, &mut buffer)).await.unwrap();
     socket.send_to(buffer.filled(), source);
+    socket.flush();
     buffer.filled().to_vec()
 }
 

@@ -10,8 +10,10 @@ use tokio::time::Instant;
 
 use crate::channels::ChannelHandle;
 
-/// The longest time for which a slow or silent destination delays the replies of the others.
-const MAX_HOLD_TIME: Duration = Duration::from_millis(25);
+/// The longest time for which a slow or silent destination delays the replies of the others. Those of a poll differ more,
+/// because each waits for the batches of two relays.
+pub(super) const SEND_HOLD_TIME: Duration = Duration::from_millis(25);
+pub(super) const RECEIVE_HOLD_TIME: Duration = Duration::from_millis(50);
 /// The most fragments that fit one cell.
 const FRAGMENTS_PER_CELL: usize = 2;
 
@@ -34,6 +36,7 @@ impl AwaitedCount {
 pub(super) struct ReplyBuffer {
     /// The number of pushes per envelope.
     fragment_count: usize,
+    pub(super) hold_time: Duration,
     /// In order of deadline.
     held: LinkedHashMap<ChannelHandle, (Instant, Vec<Reply>)>,
     ready: LinkedHashMap<ChannelHandle, Vec<Reply>>,
@@ -41,7 +44,7 @@ pub(super) struct ReplyBuffer {
 
 impl ReplyBuffer {
     pub(super) fn new(fragment_count: usize) -> Self {
-        Self { fragment_count, held: LinkedHashMap::new(), ready: LinkedHashMap::new() }
+        Self { fragment_count, hold_time: SEND_HOLD_TIME, held: LinkedHashMap::new(), ready: LinkedHashMap::new() }
     }
 
     /// Adds `reply`. A failure is not held, because the client acts on it at once.
@@ -50,7 +53,7 @@ impl ReplyBuffer {
         awaited.0 = awaited.0.saturating_sub(ends_request.into());
         let (_, replies) = match self.held.entry(handle) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert((now + MAX_HOLD_TIME, Vec::with_capacity(self.fragment_count))),
+            Entry::Vacant(entry) => entry.insert((now + self.hold_time, Vec::with_capacity(self.fragment_count))),
         };
         replies.push(reply);
         let held_count = replies.iter().filter(|reply| is_fragment(reply)).count();
@@ -108,13 +111,13 @@ mod tests {
         assert_eq!(count_due_replies(3, &[0, 1, 0], Duration::ZERO), 0);
         assert_eq!(count_due_replies(3, &[0, 1, 0, 1], Duration::ZERO), 2);
         assert_eq!(count_due_replies(3, &[0, 1, 0, 0], Duration::ZERO), 4);
-        assert_eq!(count_due_replies(3, &[0, 0], MAX_HOLD_TIME), 2);
+        assert_eq!(count_due_replies(3, &[0, 0], SEND_HOLD_TIME), 2);
     }
 
     #[test]
     fn releases_pushes_with_the_last_of_an_envelope_or_at_the_deadline() {
         assert_eq!(count_due_replies(0, &[1; 4], Duration::ZERO), 0);
         assert_eq!(count_due_replies(0, &[1; 5], Duration::ZERO), 5);
-        assert_eq!(count_due_replies(0, &[1; 4], MAX_HOLD_TIME), 4);
+        assert_eq!(count_due_replies(0, &[1; 4], SEND_HOLD_TIME), 4);
     }
 }

@@ -3,6 +3,8 @@
 //! On Linux a second socket on the same port receives the deferrable datagrams. A busy relay reads that one on a
 //! timer, so a put wakes it at once and a poll does not.
 
+mod batch;
+
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
@@ -12,15 +14,19 @@ use std::time::Duration;
 
 use futures::FutureExt as _;
 use futures::future::BoxFuture;
+use quinn_udp::UdpSocketState;
 use socket2::{Socket, Type};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{Interest, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
+use self::batch::{ReceiveBatch, SendBatch};
 use super::{DatagramSocket, create_dual_stack_socket};
 
 /// The requested kernel buffers of a socket, which must hold what arrives while a relay verifies a batch.
 const BUFFER_LENGTH: usize = 4 << 20;
+/// What the kernel charges to a buffer for a datagram with one full cell.
+const DATAGRAM_MEMORY_LENGTH: usize = 2304;
 
 type SharedSocket = Arc<std::net::UdpSocket>;
 
@@ -41,6 +47,8 @@ impl ReadTrigger {
 struct Receiver {
     socket: SharedSocket,
     trigger: ReadTrigger,
+    state: UdpSocketState,
+    batch: ReceiveBatch,
 }
 
 impl Receiver {
@@ -49,42 +57,32 @@ impl Receiver {
         // Some systems refuse a size above their limit instead of reducing it. The default size then applies.
         let _ = socket.set_recv_buffer_size(BUFFER_LENGTH);
         let _ = socket.set_send_buffer_size(BUFFER_LENGTH);
+        let state = UdpSocketState::new((&socket).into())?;
         let socket = Arc::new(socket.into());
-        Ok(Self { trigger: ReadTrigger::register_socket(&socket)?, socket })
+        Ok(Self { trigger: ReadTrigger::register_socket(&socket)?, socket, state, batch: ReceiveBatch::new() })
     }
 
-    /// Calls `read` when the trigger fires, until it would block.
-    fn poll_read<T>(
-        &mut self,
-        context: &mut Context<'_>,
-        mut read: impl FnMut(&SharedSocket) -> Poll<io::Result<T>>,
-    ) -> Poll<io::Result<T>> {
-        loop {
+    /// Returns the next datagram. When the trigger fires, the socket is read until it is empty.
+    fn poll_datagram(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
+        while self.batch.is_empty() {
             match &mut self.trigger {
                 ReadTrigger::Readiness(registration) => {
                     let mut readiness = ready!(registration.poll_read_ready(context))?;
-                    match read(&self.socket) {
-                        Poll::Pending => readiness.clear_ready(),
-                        result => return result,
+                    if !self.batch.read_datagrams(&self.socket, &self.state)? {
+                        readiness.clear_ready();
                     }
                 }
                 ReadTrigger::Timer(timer, interval) => {
                     ready!(timer.poll_unpin(context));
-                    match read(&self.socket) {
-                        Poll::Pending => timer.as_mut().reset(Instant::now() + *interval),
-                        result => return result,
+                    if !self.batch.read_datagrams(&self.socket, &self.state)? {
+                        timer.as_mut().reset(Instant::now() + *interval);
                     }
                 }
             }
         }
-    }
-}
-
-/// Reads one datagram. `Pending` registers no waker.
-fn read_datagram(socket: &SharedSocket, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
-    match socket.recv_from(buffer.initialize_unfilled()) {
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Poll::Pending,
-        result => Poll::Ready(result.inspect(|&(length, _)| buffer.advance(length)).map(|(_, source)| source)),
+        let (datagram, source) = self.batch.pop_datagram().expect("the batch is not empty");
+        buffer.put_slice(&datagram[..datagram.len().min(buffer.remaining())]);
+        Poll::Ready(Ok(source))
     }
 }
 
@@ -92,6 +90,8 @@ pub(super) struct UdpSocket {
     urgent: Receiver,
     deferrable: Option<Receiver>,
     local_address: SocketAddr,
+    outgoing: SendBatch,
+    receive_capacity: usize,
 }
 
 impl UdpSocket {
@@ -103,7 +103,16 @@ impl UdpSocket {
         let deferrable = super::options::bind_odd_socket(&socket).and_then(Receiver::new).ok();
         #[cfg(not(target_os = "linux"))]
         let deferrable = None;
-        Ok(Self { urgent: Receiver::new(socket)?, deferrable, local_address: address })
+        let urgent = Receiver::new(socket)?;
+        let buffer_length = urgent.state.recv_buffer_size((&*urgent.socket).into())?;
+        if buffer_length < BUFFER_LENGTH {
+            tracing::info!(
+                buffer_length,
+                "the UDP receive buffer limits batching; net.core.rmem_max={BUFFER_LENGTH} saves CPU under load"
+            );
+        }
+        let receive_capacity = buffer_length / DATAGRAM_MEMORY_LENGTH;
+        Ok(Self { urgent, deferrable, local_address: address, outgoing: SendBatch::default(), receive_capacity })
     }
 }
 
@@ -126,17 +135,26 @@ impl DatagramSocket for UdpSocket {
     }
 
     fn send_to(&mut self, datagram: &[u8], address: SocketAddr) {
-        let _ = self.urgent.socket.send_to(datagram, address);
+        self.outgoing.add_datagram(datagram, address, &self.urgent.socket, &self.urgent.state);
+    }
+
+    fn flush(&mut self) {
+        self.outgoing.send_datagrams(&self.urgent.socket, &self.urgent.state);
+    }
+
+    fn get_receive_capacity(&self) -> usize {
+        self.receive_capacity
     }
 
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
-        let result = self.urgent.poll_read(context, |socket| read_datagram(socket, buffer));
+        self.flush();
+        let result = self.urgent.poll_datagram(context, buffer);
         let (Poll::Pending, Some(deferrable)) = (&result, &mut self.deferrable) else { return result };
-        deferrable.poll_read(context, |socket| read_datagram(socket, buffer))
+        deferrable.poll_datagram(context, buffer)
     }
 
     fn set_deferral_interval(&mut self, interval: Option<Duration>) {
-        let Some(Receiver { socket, trigger }) = &mut self.deferrable else { return };
+        let Some(Receiver { socket, trigger, .. }) = &mut self.deferrable else { return };
         match (&mut *trigger, interval) {
             (ReadTrigger::Readiness(_), None) => {}
             (ReadTrigger::Readiness(_), Some(interval)) => {
@@ -160,6 +178,23 @@ mod tests {
         let datagram = std::future::poll_fn(|context| socket.poll_receive(context, &mut ReadBuf::new(&mut byte)));
         tokio::time::timeout(Duration::from_secs(60), datagram).await.unwrap().unwrap();
         byte[0]
+    }
+
+    #[tokio::test]
+    async fn keeps_the_boundaries_and_order_of_batched_datagrams() {
+        let mut socket = UdpSocket::bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+        let address = socket.urgent.socket.local_addr().unwrap();
+        let lengths = [vec![1400; 50], vec![700, 700, 0, 900, 900, 20], Vec::from_iter(1..20)].concat();
+        let datagrams: Vec<_> = lengths.into_iter().zip(0..).map(|(length, index)| vec![2 * index; length]).collect();
+        assert!(datagrams.len() < socket.get_receive_capacity());
+        datagrams.iter().for_each(|datagram| socket.send_to(datagram, address));
+        for expected in datagrams {
+            let mut storage = [0; 1500];
+            let mut buffer = ReadBuf::new(&mut storage);
+            let reception = std::future::poll_fn(|context| socket.poll_receive(context, &mut buffer));
+            tokio::time::timeout(Duration::from_secs(60), reception).await.unwrap().unwrap();
+            assert_eq!(buffer.filled(), expected);
+        }
     }
 
     #[tokio::test]

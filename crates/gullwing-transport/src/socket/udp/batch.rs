@@ -1,0 +1,94 @@
+//! Many datagrams per system call: `recvmmsg`, and segmentation offload in both directions.
+
+use std::io::{self, IoSliceMut};
+use std::net::{SocketAddr, UdpSocket};
+
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+
+/// The messages per read. The kernel may join the datagrams of one sender into each.
+const MESSAGE_COUNT: usize = if quinn_udp::BATCH_SIZE < 8 { quinn_udp::BATCH_SIZE } else { 8 };
+const MAX_RECEIVED_LENGTH: usize = 1 << 16;
+/// Fits an IP packet with any headers.
+const MAX_SENT_LENGTH: usize = 64_000;
+
+/// The datagrams of the last read.
+pub(super) struct ReceiveBatch {
+    buffer: Vec<u8>,
+    messages: [RecvMeta; MESSAGE_COUNT],
+    message_count: usize,
+    /// The index of the next datagram's message, and its offset there.
+    position: (usize, usize),
+}
+
+impl ReceiveBatch {
+    pub(super) fn new() -> Self {
+        let buffer = vec![0; MESSAGE_COUNT * MAX_RECEIVED_LENGTH];
+        Self { buffer, messages: Default::default(), message_count: 0, position: (0, 0) }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.position.0 == self.message_count
+    }
+
+    /// Replaces the batch, and returns whether `socket` may hold more.
+    pub(super) fn read_datagrams(&mut self, socket: &UdpSocket, state: &UdpSocketState) -> io::Result<bool> {
+        let mut chunks = self.buffer.chunks_mut(MAX_RECEIVED_LENGTH).map(IoSliceMut::new);
+        let mut buffers: [_; MESSAGE_COUNT] = std::array::from_fn(|_| chunks.next().expect("one chunk per message"));
+        self.message_count = match state.recv(socket.into(), &mut buffers, &mut self.messages) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            result => result?,
+        };
+        self.position = (0, 0);
+        Ok(self.message_count == MESSAGE_COUNT)
+    }
+
+    /// Returns the next datagram and its source.
+    pub(super) fn pop_datagram(&mut self) -> Option<(&[u8], SocketAddr)> {
+        let (index, start) = self.position;
+        let message = self.messages[..self.message_count].get(index)?;
+        let end = message.len.min(start + message.stride);
+        self.position = if end < message.len { (index, end) } else { (index + 1, 0) };
+        Some((&self.buffer[index * MAX_RECEIVED_LENGTH..][start..end], message.addr))
+    }
+}
+
+/// Consecutive datagrams to one destination. All but the last have `segment_length` bytes.
+#[derive(Default)]
+pub(super) struct SendBatch {
+    destination: Option<SocketAddr>,
+    segment_length: usize,
+    contents: Vec<u8>,
+}
+
+impl SendBatch {
+    /// Appends `datagram`, after sending the batch if it cannot be part of it.
+    pub(super) fn add_datagram(
+        &mut self,
+        datagram: &[u8],
+        destination: SocketAddr,
+        socket: &UdpSocket,
+        state: &UdpSocketState,
+    ) {
+        let max_length = MAX_SENT_LENGTH.min(state.max_gso_segments() * self.segment_length);
+        let can_append = self.destination == Some(destination)
+            && (1..=self.segment_length).contains(&datagram.len())
+            && self.contents.len().is_multiple_of(self.segment_length)
+            && self.contents.len() + datagram.len() <= max_length
+            // The receiving kernel may choose one socket for the whole batch, by its first byte.
+            && datagram[0] % 2 == self.contents[0] % 2;
+        if !can_append {
+            self.send_datagrams(socket, state);
+            (self.destination, self.segment_length) = (Some(destination), datagram.len());
+        }
+        self.contents.extend_from_slice(datagram);
+    }
+
+    /// Sends the batch, or drops it.
+    pub(super) fn send_datagrams(&mut self, socket: &UdpSocket, state: &UdpSocketState) {
+        let Some(destination) = self.destination.take() else { return };
+        let segment_size = Some(self.segment_length).filter(|&length| length < self.contents.len());
+        let transmit = Transmit { destination, ecn: None, contents: &self.contents, segment_size, src_ip: None };
+        state.try_send(socket.into(), &transmit).ok();
+        self.contents.clear();
+    }
+}
