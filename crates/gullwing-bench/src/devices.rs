@@ -4,6 +4,7 @@ mod access;
 mod byte_counters;
 mod device;
 mod dishonest;
+mod resumption;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -18,6 +19,7 @@ pub(crate) use self::access::{
 };
 use self::byte_counters::ByteCounters;
 use self::device::Device;
+pub(crate) use self::resumption::ResumptionControl;
 use crate::affinity::enter_partition;
 use crate::channel::Channel;
 use crate::emulation::Emulator;

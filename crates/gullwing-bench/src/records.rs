@@ -21,6 +21,8 @@ pub(crate) struct Records {
     pub inventories: Vec<Inventory>,
     /// Histogram buckets of the actual start minus the scheduled time.
     pub lag_buckets: Vec<(u64, u64)>,
+    /// The schedule index of each send that resumed a session.
+    pub resumed_sends: Vec<u32>,
     /// Polls issued.
     pub poll_count: u64,
     /// TCP and UDP payload bytes that devices sent and received.
@@ -74,6 +76,7 @@ impl Records {
         self.complete_polls.extend(batch.complete_polls);
         self.inventories.extend(batch.inventories);
         self.lag_buckets.extend(batch.lag_buckets);
+        self.resumed_sends.extend(batch.resumed_sends);
         self.poll_count += batch.poll_count;
         self.byte_count += batch.byte_count;
         for (range_index, byte_count) in batch.range_byte_counts {

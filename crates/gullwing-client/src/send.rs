@@ -157,7 +157,11 @@ impl Sender {
             self.wallet.prefetch(message.envelope_count).await?;
             // Without a guard link nothing is sealed: an offline client would otherwise spend tokens in every epoch.
             let epoch = self.router.get_current_epoch();
-            self.router.connect(self.router.get_send_guard_set(message.guard_half)).await?;
+            let guards = self.router.get_send_guard_set(message.guard_half);
+            match message.envelope_count {
+                1 => self.router.connect_early(guards).await?,
+                _ => self.router.connect(guards).await?,
+            }
             if is_accepting_puts(&self.router, epoch)
                 && let Some(progress) = self.try_seal_message(message, epoch)?
             {

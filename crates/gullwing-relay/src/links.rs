@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
 use gullwing_protocol::signature::NodeId;
-use gullwing_transport::datagram::{DatagramEndpoint, Delivery};
+use gullwing_transport::datagram::{ClientId, DatagramEndpoint, Delivery};
 use gullwing_transport::link::{Link, LinkProtocol, Network};
 use hashlink::LinkedHashMap;
 use rand::rngs::StdRng;
@@ -55,6 +55,19 @@ const CLIENT_BANDWIDTH_DIVISOR: u64 = 4;
 /// Names one link for the life of the process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct LinkId(pub(crate) u64);
+
+impl LinkId {
+    /// Marks the id of a client's datagram session.
+    const SESSION_FLAG: u64 = 1 << 63;
+
+    fn from_session(ClientId(index): ClientId) -> Self {
+        Self(index | Self::SESSION_FLAG)
+    }
+
+    fn to_session(self) -> Option<ClientId> {
+        self.0.checked_sub(Self::SESSION_FLAG).map(ClientId)
+    }
+}
 
 struct LinkEntry {
     /// The authenticated identity. Anyone can generate one, so it means nothing unless the directory lists it.
@@ -154,17 +167,20 @@ impl Links {
     }
 
     fn insert_link(&mut self, peer: Option<NodeId>, state: ConnectionState) -> LinkId {
+        let id = LinkId(self.next_id);
+        self.next_id += 1;
+        self.insert_entry(id, peer, Connection::new(state, self.ready_links.create_waker(id)));
+        id
+    }
+
+    fn insert_entry(&mut self, id: LinkId, peer: Option<NodeId>, connection: Connection) {
         if self.entries.len() >= self.max_link_count {
             self.evict_link();
         }
-        let id = LinkId(self.next_id);
-        self.next_id += 1;
-        let connection = Connection::new(state, self.ready_links.create_waker(id));
         let client_budget = TokenBucket::new(CLIENT_CELLS_PER_SECOND, CLIENT_BURST_CELL_COUNT);
         let client_bandwidth = TokenBucket::new(self.client_bytes_per_second, self.client_bytes_per_second);
         self.entries
             .insert(id, LinkEntry { peer, connection, received_at: Instant::now(), client_budget, client_bandwidth });
-        id
     }
 
     /// Closes the link that has been idle for longest, sparing nodes while there is a client.
@@ -194,6 +210,9 @@ impl Links {
         if let Some(entry) = self.entries.remove(&id) {
             self.shared_cell_count -= entry.connection.count_shared_cells();
             self.closed_links.push(id);
+        }
+        if let Some((endpoint, session)) = self.datagrams.as_mut().zip(id.to_session()) {
+            endpoint.close_client(session);
         }
     }
 

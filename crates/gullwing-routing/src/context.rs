@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::AbortRegistration;
 use gullwing_protocol::directory::{DirectoryView, GuardHalf, NodeDescriptor};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
+use gullwing_transport::datagram::Ticket;
 use rand::rngs::StdRng;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -19,6 +20,7 @@ use crate::link_table::LinkTable;
 use crate::options::RoutingOptions;
 use crate::overlap::ContactLog;
 use crate::refusals::Refusals;
+use crate::resumption::Resumption;
 use crate::sample::Samples;
 use crate::task_handle::TaskHandle;
 use crate::timers::Timers;
@@ -29,7 +31,7 @@ const STALE_INTERVAL_COUNT: u32 = 60;
 /// Work that needs the network.
 pub(crate) enum Task {
     /// Opens a guard link, and moves its cells.
-    RunLink(LinkPlan, NodeDescriptor, mpsc::Receiver<Bytes>),
+    RunLink(LinkPlan, NodeDescriptor, Option<Box<Ticket>>, mpsc::Receiver<Bytes>),
     /// Downloads the directory that a guard has announced.
     UpdateDirectory(GuardStatus),
     /// Asks several guards for their clocks and directories.
@@ -54,6 +56,7 @@ pub(crate) struct Context {
     pub guard_half: GuardHalf,
     pub links: LinkTable,
     pub refusals: Refusals,
+    pub resumption: Resumption,
     pub circuits: CircuitTable,
     pub contacts: ContactLog,
     /// The epoch and the time of the last delivery that came from a phase that might carry the next send.
@@ -117,6 +120,7 @@ impl Context {
 
     /// Starts a synchronization if `status` contradicts the clock or announces a newer directory.
     pub fn handle_status(&mut self, status: GuardStatus) {
+        self.resumption.may_seal_early = !self.is_clock_disputed(&status);
         if !self.is_directory_stale() {
             (self.dial_budget, self.recovery_task) = (DialBudget::ConnectedAt(self.device_time), None);
         }

@@ -22,7 +22,7 @@ pub(crate) fn spawn_task(shared: Arc<Shared>, task: Task, registration: AbortReg
         shared.update_context(|context| (context.synchronization_task, context.has_changed) = (None, true));
     };
     let future = match task {
-        Task::RunLink(plan, node, frames) => link_task::run_link(shared, plan, node, frames).boxed(),
+        Task::RunLink(plan, node, ticket, frames) => link_task::run_link(shared, plan, node, ticket, frames).boxed(),
         Task::UpdateDirectory(status) => Box::pin(async move {
             shared.update_directory(status).unwrap_or_else(log_error).await;
             end_synchronization(&shared);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use gullwing_protocol::directory::DirectoryError;
 use gullwing_runtime::store::StoreError;
 use gullwing_transport::cell::ForwardFailure;
+use gullwing_transport::link::VersionMismatch;
 use gullwing_transport::onion::OnionError;
 
 /// The reason that a request, a directory update or a directory import failed.
@@ -13,6 +14,9 @@ pub enum RoutingError {
     /// No guard of the sample accepted a connection.
     #[error("no guard relay is reachable: check the network connection, or import a newer directory file")]
     NoGuard,
+    /// No guard accepted a connection, and at least one has another version of the wire protocol.
+    #[error("no guard relay accepted the connection: {0}")]
+    Version(VersionMismatch),
     /// Guards answer, but refuse new work.
     #[error("the network is overloaded: try again later")]
     Overloaded,
@@ -42,7 +46,7 @@ pub enum RoutingError {
 impl RoutingError {
     /// Returns whether no guard took the request, so that one to another destination would fail too.
     pub fn is_guard_failure(&self) -> bool {
-        matches!(self, Self::NoGuard | Self::Overloaded)
+        matches!(self, Self::NoGuard | Self::Version(_) | Self::Overloaded)
     }
 }
 

@@ -6,8 +6,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_protocol::time::Epoch;
 use gullwing_transport::cell::{Cell, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::datagram::stream::MAX_RESPONSE_WAIT;
 use gullwing_transport::link::LossMonitor;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -50,6 +52,8 @@ pub(crate) struct LinkPlan {
     pub id: LinkId,
     pub guard: RelayIndex,
     pub set: GuardSet,
+    /// The epoch in which the link starts.
+    pub epoch: Epoch,
     pub transport: Transport,
     /// Whether a guard of `set` had just refused the client.
     pub follows_refusal: bool,
@@ -68,6 +72,8 @@ pub(crate) struct GuardLink {
     pub started_at: Instant,
     pub handshake_started_at: Option<Instant>,
     pub opened_at: Option<Instant>,
+    /// Whether it was opened with a ticket, and the guard has not responded yet.
+    pub is_resuming: bool,
     /// When its task first ran.
     pub scheduled_at: Option<Instant>,
     /// Whether the guard's host has refused the hello, so that the guard is probably down.
@@ -110,6 +116,7 @@ impl GuardLink {
             started_at: now,
             handshake_started_at: None,
             opened_at: None,
+            is_resuming: false,
             scheduled_at: None,
             has_failed_hello: false,
             is_selected: false,
@@ -217,6 +224,14 @@ impl GuardLink {
         (self.window, self.loss) = (Window::new(round_trip_time), loss);
     }
 
+    /// Opens the link before its guard has responded. The greeting is awaited like the status of a probe.
+    pub fn record_resumption(&mut self, now: Instant) {
+        // The greeting of a poll comes with its response.
+        let delay = if self.set.class.direction == Direction::Receive { MAX_RESPONSE_WAIT } else { Duration::ZERO };
+        (self.is_resuming, self.opened_at, self.probed_at) = (true, Some(now), Some(now + delay));
+        self.probe_position = Some(CellPosition { index: 0, sent_at: now + delay });
+    }
+
     pub fn record_arrival(&mut self, now: Instant) {
         (self.last_received_at, self.probed_at) = (now, None);
     }
@@ -227,7 +242,10 @@ impl GuardLink {
         self.silent_relays = silent_relays.iter().collect();
         let queueing_delay = Duration::from_millis(queueing_delay_ms.into());
         self.queueing_allowance = Timers::MAX_QUEUEING_ALLOWANCE.min(queueing_delay * QUEUEING_DELAY_FACTOR);
-        let requested_at = if self.opened_at.is_some() {
+        let requested_at = if std::mem::take(&mut self.is_resuming) {
+            self.probe_position = None;
+            self.started_at
+        } else if self.opened_at.is_some() {
             let probe = self.probe_position.take()?;
             self.confirmed_position = self.confirmed_position.max(Some(probe));
             // A status that was queued behind responses does not measure the round trip.

@@ -122,10 +122,15 @@ impl Context {
     fn start_link(&mut self, guard: RelayIndex, &LinkQuery { set, priority, .. }: &LinkQuery) {
         let node = self.directory.get_relay(guard).expect("a sample contains only listed relays").node.clone();
         let follows_refusal = self.refusals.get_record(set, self.now).is_some();
-        let plan = self.links.plan_link(guard, set, priority, follows_refusal, self.now);
+        let plan = self.links.plan_link(guard, set, self.get_epoch(), priority, follows_refusal, self.now);
+        let ticket = self.take_ticket(&plan).map(Box::new);
+        // No second guard is dialed beside a link whose handshake has started.
+        let handshake_started_at = ticket.is_some().then_some(self.now);
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
-        let task = self.start_task(Task::RunLink(plan, node, frames));
-        self.links.insert_link(GuardLink::new(plan, queue, task, self.now));
+        let task = self.start_task(Task::RunLink(plan, node, ticket, frames));
+        let mut link = GuardLink::new(plan, queue, task, self.now);
+        link.handshake_started_at = handshake_started_at;
+        self.links.insert_link(link);
     }
 
     fn select_open_link(&mut self, link_id: LinkId) -> LinkSelection {

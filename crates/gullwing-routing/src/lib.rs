@@ -33,6 +33,7 @@ mod path;
 mod refusals;
 mod request;
 mod request_table;
+mod resumption;
 mod retry;
 mod roles;
 mod router;

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::time::Epoch;
 use tokio::time::Instant;
 
 use crate::guard_link::{GuardLink, LinkId, LinkPlan};
@@ -43,6 +44,14 @@ impl LinkTable {
         self.links.iter().find(|link| link.guard == guard)
     }
 
+    pub fn has_link_in_set(&self, set: GuardSet) -> bool {
+        self.links.iter().any(|link| link.set == set)
+    }
+
+    pub fn has_resuming_link(&self, set: GuardSet, now: Instant) -> bool {
+        self.links.iter().any(|link| link.set == set && link.is_resuming && link.is_responsive(now))
+    }
+
     pub fn list_guards(&self) -> impl Iterator<Item = RelayIndex> {
         self.links.iter().map(|link| link.guard)
     }
@@ -73,6 +82,7 @@ impl LinkTable {
         &mut self,
         guard: RelayIndex,
         set: GuardSet,
+        epoch: Epoch,
         priority: Priority,
         follows_refusal: bool,
         now: Instant,
@@ -83,7 +93,7 @@ impl LinkTable {
             || priority == Priority::Background
             || self.links.iter().any(|link| link.set == set && link.has_unanswered_hello() && link.started_at < now);
         let transport = self.select_transport(guard, set, now);
-        LinkPlan { id: LinkId(self.next_id), guard, set, transport, follows_refusal, has_backoff }
+        LinkPlan { id: LinkId(self.next_id), guard, set, epoch, transport, follows_refusal, has_backoff }
     }
 
     /// Only the first links of `set` try datagrams. A hello makes a guard compute a handshake, whereas a dial can still
@@ -91,7 +101,7 @@ impl LinkTable {
     fn select_transport(&mut self, guard: RelayIndex, set: GuardSet, now: Instant) -> Transport {
         let (mut unresponsive_count, mut requires_tcp) = (0, false);
         for link in self.links.iter().filter(|link| link.set == set && !link.is_responsive(now)) {
-            if link.opened_at.is_some() && link.transport == Transport::Datagrams {
+            if link.opened_at.is_some() && link.transport == Transport::Datagrams && !link.is_resuming {
                 self.transports.record_failure(link.guard);
                 // Some firewalls pass only the first packets of each flow.
                 requires_tcp |= Some(link.last_received_at) <= link.opened_at;
@@ -111,10 +121,11 @@ impl LinkTable {
         self.links.push(link);
     }
 
-    /// Records that the task of link `id` has started, and returns the timeout of its hello.
-    pub fn handle_task_start(&mut self, id: LinkId, now: Instant) -> Duration {
+    /// Records that the task of link `id` has started and resolved its guard's address, and returns the timeout of its
+    /// hello. No timeout includes `lookup_duration`.
+    pub fn handle_task_start(&mut self, id: LinkId, lookup_duration: Duration, now: Instant) -> Duration {
         let allowance = self.get_link_mut(id).map(|link| {
-            link.scheduled_at = Some(now);
+            (link.started_at, link.scheduled_at) = (link.started_at + lookup_duration, Some(now));
             link.get_scheduling_allowance(now)
         });
         self.transports.get_step_timeout() + allowance.unwrap_or_default()
@@ -152,10 +163,13 @@ impl LinkTable {
         }
     }
 
-    pub fn handle_close(&mut self, id: LinkId, now: Instant) {
+    /// Removes link `id`. If `is_expected`, a resumed session has ended after one exchange.
+    pub fn handle_close(&mut self, id: LinkId, is_expected: bool, now: Instant) {
         let Some(link) = self.get_link(id) else { return };
         let lifetime = link.opened_at.map_or(Duration::ZERO, |opened_at| now - opened_at);
-        if link.loss.is_some() && lifetime < Timers::LINK_TIMEOUT {
+        if is_expected || link.is_resuming {
+            // A guard that has restarted no longer has the ticket. It is judged by the handshake that follows.
+        } else if link.loss.is_some() && lifetime < Timers::LINK_TIMEOUT {
             // A NAT or firewall may end every session, so the guard is judged by its next link, over TCP.
             self.transports.record_failure(link.guard);
         } else if lifetime < Timers::MIN_LINK_LIFETIME {

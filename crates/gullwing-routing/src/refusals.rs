@@ -7,6 +7,7 @@ use std::time::Duration;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::cell::Congestion;
+use gullwing_transport::link::VersionMismatch;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -66,17 +67,31 @@ impl RefusalRecord {
 
 /// A client's records, at most one per set.
 #[derive(Default)]
-pub(crate) struct Refusals(Vec<RefusalRecord>);
+pub(crate) struct Refusals {
+    records: Vec<RefusalRecord>,
+    /// When a guard last refused this client's protocol version.
+    mismatch: Option<(VersionMismatch, Instant)>,
+}
 
 impl Refusals {
     /// Returns the record of `set`, unless it is older than [`Timers::FAILURE_MEMORY`].
     pub fn get_record(&self, set: GuardSet, now: Instant) -> Option<&RefusalRecord> {
-        self.0.iter().find(|record| record.set == set && now < record.foreground_retry_time + Timers::FAILURE_MEMORY)
+        self.records
+            .iter()
+            .find(|record| record.set == set && now < record.foreground_retry_time + Timers::FAILURE_MEMORY)
     }
 
     /// Returns the error of an operation that found no usable guard of `set`.
     pub fn get_link_error(&self, set: GuardSet, now: Instant) -> RoutingError {
-        self.get_record(set, now).map_or(RoutingError::NoGuard, |_| RoutingError::Overloaded)
+        match self.mismatch {
+            _ if self.get_record(set, now).is_some() => RoutingError::Overloaded,
+            Some((mismatch, time)) if now < time + Timers::FAILURE_MEMORY => RoutingError::Version(mismatch),
+            _ => RoutingError::NoGuard,
+        }
+    }
+
+    pub fn record_mismatch(&mut self, mismatch: VersionMismatch, now: Instant) {
+        self.mismatch = Some((mismatch, now));
     }
 
     /// Records a refusal by `guard`. The refusals of cells or connections that were sent together count once.
@@ -90,7 +105,7 @@ impl Refusals {
     ) {
         if self.get_record(set, now).is_none() {
             self.clear_record(set);
-            self.0.push(RefusalRecord {
+            self.records.push(RefusalRecord {
                 set,
                 guards: Vec::new(),
                 refusal_count: 0,
@@ -99,7 +114,7 @@ impl Refusals {
                 background_retry_time: now,
             });
         }
-        let record = self.0.iter_mut().find(|record| record.set == set).expect("the record was just inserted");
+        let record = self.records.iter_mut().find(|record| record.set == set).expect("the record was just inserted");
         record.guards.retain(|&other| other != guard);
         record.guards.push(guard);
         if now >= record.foreground_retry_time {
@@ -117,11 +132,11 @@ impl Refusals {
 
     /// Ends the backoff of `set`, unless the request that was answered was sent before the last refusal.
     pub fn record_admission(&mut self, set: GuardSet, sent_at: Instant) {
-        self.0.retain(|record| record.set != set || sent_at < record.foreground_retry_time);
+        self.records.retain(|record| record.set != set || sent_at < record.foreground_retry_time);
     }
 
     /// Ends the backoff of `set`.
     pub fn clear_record(&mut self, set: GuardSet) {
-        self.0.retain(|record| record.set != set);
+        self.records.retain(|record| record.set != set);
     }
 }

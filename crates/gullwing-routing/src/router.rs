@@ -67,6 +67,7 @@ impl Router {
             guard_half: GuardHalf(rng.random()),
             links: LinkTable::new(TransportHistory::load(&*store, options.uses_datagrams)?),
             refusals: Default::default(),
+            resumption: Default::default(),
             circuits: Default::default(),
             contacts: Default::default(),
             late_delivery: store.read(|transaction| LATE_DELIVERY.get(transaction, &()))?,
@@ -187,6 +188,16 @@ impl Router {
             self.wait_for_synchronization().await;
         }
         Ok(())
+    }
+
+    /// Like [`Self::connect`], but a resumed link counts as connected before its guard has responded. That holds only
+    /// once between two responses, so the caller risks one seal if the device has silently lost its network.
+    pub async fn connect_early(&self, set: GuardSet) -> Result<(), RoutingError> {
+        tokio::select! {
+            biased;
+            result = self.connect(set) => result,
+            () = self.0.wait_for_resumption(set) => Ok(()),
+        }
     }
 
     /// Closes the open links to the classes that satisfy `is_selected`, unless an exchange, a probe or a directory

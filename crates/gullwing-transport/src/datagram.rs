@@ -8,19 +8,22 @@
 //! is left to the caller's TLS link, as is everything for a peer whose datagrams do not arrive.
 //!
 //! A client's session with its guard has the same handshake and packet protection, without the client's identity.
-//! A phone's network loses packets, so that session carries a reliable [`stream`], and both ends use it as a link.
+//! A phone's network loses packets, so that session carries a reliable [`stream`]. A [`Ticket`] opens the next one.
 
 mod cipher;
 pub(crate) mod client_handshake;
 mod client_listener;
 mod client_session;
+mod clients;
 mod handshake;
 pub(crate) mod noise;
 mod packet;
 mod peer;
 mod receive;
+mod sealed_stream;
 mod session;
 pub mod stream;
+mod ticket;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -40,6 +43,7 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use self::client_listener::ClientListener;
+pub use self::client_listener::{ClientEvent, ClientId};
 use self::handshake::{Dial, Handshakes};
 use self::noise::RelayIdentity;
 use self::packet::{ControlMessage, SessionId, group_frames};
@@ -47,7 +51,7 @@ pub use self::packet::{MAX_CLIENT_DATAGRAM_LENGTH, MAX_DATAGRAM_LENGTH};
 use self::peer::Peer;
 use self::session::{LossRate, Output, SESSION_LIFETIME, Session};
 pub use self::session::{MAX_WINDOW_PACKET_COUNT, MIN_WINDOW_PACKET_COUNT};
-use crate::link::{Greeting, Link};
+pub use self::ticket::{Ticket, TicketSlot};
 use crate::socket::DatagramSocket;
 
 /// For how long frames wait for a handshake, and the most that this is extended.
@@ -116,16 +120,6 @@ impl DatagramEndpoint {
         Self { rng, ..self }
     }
 
-    /// Starts to accept the sessions of clients, which [`Self::take_client_links`] returns.
-    pub fn accept_clients(&mut self, greeting: Greeting) {
-        self.clients = Some(ClientListener::new(Arc::clone(&self.socket), self.handshakes.identity.clone(), greeting));
-    }
-
-    /// Returns the links of the clients whose handshake has completed. They receive through [`Self::poll_receive`].
-    pub fn take_client_links(&mut self) -> Vec<Link> {
-        self.clients.as_mut().map(|clients| std::mem::take(&mut clients.accepted_links)).unwrap_or_default()
-    }
-
     /// Sends the encoded cells `frames` to `relay`, or keeps them for its handshake. Returns false if the caller must
     /// use a TLS link. If that link is open, it is preferred to a wait.
     pub fn try_send(
@@ -168,8 +162,8 @@ impl DatagramEndpoint {
 
     /// Sends the acknowledgements and copies that are due. Call it after each batch, and at [`Self::get_deadline`].
     pub fn flush(&mut self, now: Instant) {
+        self.deadline = self.flush_clients(now);
         let output = &mut Output { socket: &mut **self.socket.lock(), buffer: &mut self.send_buffer, now };
-        self.deadline = None;
         self.timed_sessions.retain(|id| {
             let Some(session) = self.sessions.get_mut(id) else { return false };
             session.send_due_packets(output);
@@ -302,7 +296,7 @@ impl DatagramEndpoint {
             }
         }
         self.handshakes.remove_expired(now);
-        self.clients.iter_mut().for_each(|clients| clients.remove_expired(now));
+        self.clients.iter_mut().for_each(|clients| clients.remove_expired(&mut **self.socket.lock(), now));
         if now >= self.swept_at + SWEEP_INTERVAL {
             self.remove_expired_sessions(now);
         }

@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::cell::{Congestion, MAX_CELL_LENGTH};
-use crate::datagram::DatagramEndpoint;
+use crate::datagram::{DatagramEndpoint, Ticket, TicketSlot};
 use crate::socket::IsolationKey;
 
 /// What the frames of a link contain. Both ends must name the same protocol and version.
@@ -93,14 +93,28 @@ pub struct Link {
     pub stream: FrameStream,
 }
 
+/// How a client opens a datagram session.
+#[derive(Debug, Clone, Copy)]
+pub struct SessionOptions {
+    /// The time after which an unanswered hello is repeated.
+    pub hello_timeout: Duration,
+    /// Whether the hello, short flights and short responses are protected against one loss, at the cost of more bytes.
+    pub is_redundant: bool,
+}
+
 /// A client's link in a datagram session. It makes progress only while its stream is polled.
 pub struct DatagramLink {
     /// The link, whose first frame is the guard's [`Greeting`].
     pub link: Link,
-    /// The round-trip time of the handshake, without retransmissions.
+    /// The round-trip time of the handshake, without retransmissions, or of the ticket's session.
     pub round_trip_time: Duration,
     /// The link's packet loss.
     pub loss: LossMonitor,
+    /// Whether a ticket replaced the handshake, so that the guard has not answered yet. If it does not have the
+    /// ticket, the link fails with [`io::ErrorKind::ConnectionReset`].
+    pub is_resumed: bool,
+    /// The ticket for the next session with the guard.
+    pub next_ticket: TicketSlot,
 }
 
 /// What a link knows about its packet loss.
@@ -164,12 +178,13 @@ pub trait Network: Send + Sync + 'static {
         self.dial(peer, address, protocol).await?.await
     }
 
-    /// Opens a client's link to the guard `peer` in one round trip, over UDP. An unanswered hello is repeated after
-    /// `retransmission_timeout`. Fails at once with [`io::ErrorKind::Unsupported`] if the network has no datagrams.
+    /// Opens a client's link to the guard `peer` over UDP, in one round trip, or at once with a `ticket`.
+    /// Fails at once with [`io::ErrorKind::Unsupported`] if the network has no datagrams.
     async fn connect_datagrams(
         &self,
         _peer: &NodeDescriptor,
-        _retransmission_timeout: Duration,
+        _options: SessionOptions,
+        _ticket: Option<Ticket>,
     ) -> io::Result<DatagramLink> {
         Err(io::ErrorKind::Unsupported.into())
     }

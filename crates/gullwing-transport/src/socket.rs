@@ -66,8 +66,6 @@ pub trait DatagramChannel: Send {
     fn send(&mut self, datagram: &[u8]) -> io::Result<()>;
     /// Returns the next datagram. `ConnectionRefused` means that the peer's port is closed.
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Vec<u8>>>;
-    /// Reports that the last received datagram is the peer's newest, so its source is the peer's current port.
-    fn confirm_source(&mut self) {}
 }
 
 /// Connections with different keys must not share a circuit of a proxy such as Tor.

@@ -26,11 +26,11 @@ use self::framing::{build_link, encode_length};
 use self::handshakes::run_handshakes;
 use self::last_flight::LastFlightBuffer;
 use self::version::{MismatchLog, is_mismatch_alert};
-use crate::datagram::DatagramEndpoint;
-use crate::datagram::client_handshake::connect_to_guard;
+use crate::datagram::client_handshake::{connect_to_guard, resume_session};
 use crate::datagram::noise::RelayIdentity;
+use crate::datagram::{DatagramEndpoint, Ticket};
 use crate::dialer::Dialer;
-use crate::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network, VersionMismatch};
+use crate::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network, SessionOptions, VersionMismatch};
 use crate::socket::{ByteStream, IsolationKey, Sockets};
 
 /// Prevents a busy loop while `accept` fails, as it does at the file descriptor limit.
@@ -114,11 +114,16 @@ impl Network for TlsNetwork {
     async fn connect_datagrams(
         &self,
         peer: &NodeDescriptor,
-        retransmission_timeout: Duration,
+        options: SessionOptions,
+        ticket: Option<Ticket>,
     ) -> io::Result<DatagramLink> {
-        let connect = |candidate: String| async move {
-            connect_to_guard(self.sockets.connect_datagrams(&candidate).await?, peer, retransmission_timeout).await
-        };
+        // Another of the guard's addresses may still have a route.
+        if let Some(ticket) = ticket
+            && let Ok(session) = resume_session(&*self.sockets, peer, ticket, options).await
+        {
+            return Ok(session);
+        }
+        let connect = |candidate| connect_to_guard(&*self.sockets, peer, candidate, options);
         self.dialer.race_candidates(&peer.address, connect).await
     }
 

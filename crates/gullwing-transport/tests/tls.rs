@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_transport::cell::Congestion;
-use gullwing_transport::link::{Link, LinkProtocol, Network, VersionMismatch};
+use gullwing_transport::link::{Link, LinkProtocol, Network, SessionOptions, VersionMismatch};
 use gullwing_transport::onion::build_descriptor;
 use gullwing_transport::socket::{Sockets as _, SystemSockets};
 use gullwing_transport::tls::TlsNetwork;
@@ -112,10 +112,11 @@ async fn sends_a_datagram_only_without_a_proxy() {
     let guard = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let (address, mut buffer) = (guard.local_addr().unwrap().to_string(), [0; 1]);
     let node = build_descriptor(&SigningKey::from_seed(&[1; 32]), &address);
+    let options = SessionOptions { hello_timeout: Duration::from_secs(60), is_redundant: false };
     for (socks5_proxy, expected_error) in [(Some(allocate_address()), Some(ErrorKind::Unsupported)), (None, None)] {
         let client = TlsNetwork::for_client(Arc::new(SystemSockets { socks5_proxy }));
         let error = tokio::select! {
-            result = client.connect_datagrams(&node, Duration::from_secs(60)) => result.err(),
+            result = client.connect_datagrams(&node, options, None) => result.err(),
             _ = guard.recv(&mut buffer) => None,
         };
         assert_eq!(error.map(|error| error.kind()), expected_error);

@@ -6,12 +6,12 @@ use std::io;
 use std::time::Duration;
 
 use gullwing_transport::cell::MAX_CELL_LENGTH;
-use gullwing_transport::datagram::stream::{ReliableStream, SegmentBudget};
+use gullwing_transport::datagram::stream::{PathSummary, REDUNDANCY_DELAY, ReliableStream, SegmentBudget};
 use tokio::time::Instant;
 
 const ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 const SEGMENT_LENGTH: usize = 16;
-/// A full window, and one retransmission or acknowledgement.
+/// More than the window that the acknowledgements of one cell can open.
 const MAX_BURST_LENGTH: usize = 65;
 
 fn take_packets(stream: &mut ReliableStream, now: Instant) -> io::Result<Vec<Vec<u8>>> {
@@ -45,9 +45,11 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
 
 pub(super) fn list_samples() -> Vec<Vec<u8>> {
     let now = Instant::now();
-    let mut stream = ReliableStream::for_client(ROUND_TRIP_TIME, now);
+    let path = PathSummary { round_trip_time: ROUND_TRIP_TIME, is_bandwidth_limited: false };
+    let mut stream = ReliableStream::for_client(path, true, now);
     (0..8).for_each(|index| stream.write_frame(&[index; 11]).unwrap());
-    let packets = take_packets(&mut stream, now).unwrap().into_iter();
+    let flights = [now, now + REDUNDANCY_DELAY].map(|time| take_packets(&mut stream, time).unwrap());
+    let packets = flights.into_iter().flatten();
     let records = packets.map(|packet| [vec![packet.len() as u8, 9], packet].concat());
     vec![records.clone().flatten().collect(), records.rev().flatten().collect()]
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,7 +14,8 @@ use gullwing_client::{Client, DirectoryCache, Environment, RoutingOptions};
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::Cell;
-use gullwing_transport::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network};
+use gullwing_transport::datagram::Ticket;
+use gullwing_transport::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network, SessionOptions};
 use gullwing_transport::tls::TlsNetwork;
 use rand::RngExt as _;
 use serde::Serialize;
@@ -129,9 +129,14 @@ impl Network for DeviceNetwork {
         Ok(Box::pin(async move { Ok(decorate_link(fleet, &meter, handshake.await?)) }))
     }
 
-    async fn connect_datagrams(&self, peer: &NodeDescriptor, timeout: Duration) -> io::Result<DatagramLink> {
+    async fn connect_datagrams(
+        &self,
+        peer: &NodeDescriptor,
+        options: SessionOptions,
+        ticket: Option<Ticket>,
+    ) -> io::Result<DatagramLink> {
         self.start_guard(peer.id).await?;
-        let session = self.network.connect_datagrams(peer, timeout).await?;
+        let session = self.network.connect_datagrams(peer, options, ticket).await?;
         let link = decorate_link(Arc::clone(&self.fleet), &self.meter, session.link);
         Ok(DatagramLink { link, ..session })
     }

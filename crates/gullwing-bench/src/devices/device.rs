@@ -11,7 +11,7 @@ use gullwing_protocol::token::SpendableToken;
 use gullwing_transport::host::Host;
 use tokio_util::sync::CancellationToken;
 
-use super::{Worker, build_environment, derive_mailbox, send_payload};
+use super::{ResumptionControl, Worker, build_environment, derive_mailbox, send_payload};
 use crate::emulation::{EmulatedSockets, Emulator};
 use crate::history::{CompletePoll, Delivery, Save};
 use crate::plan::Defect;
@@ -40,6 +40,7 @@ pub(super) struct Device {
     store: Arc<MemoryStore>,
     client: Client,
     sockets: Arc<EmulatedSockets>,
+    resumption: Arc<ResumptionControl>,
     undelivered_count: Arc<AtomicI64>,
     /// Ends the running sends and polls, as the death of the app's process would.
     termination: CancellationToken,
@@ -70,6 +71,8 @@ impl Device {
         let host = Host { clock: emulator.build_clock(endpoint), sockets: sockets.clone() };
         let store = Arc::new(store);
         let environment = Environment { store: store.clone(), ..build_environment(host, &worker.directory_cache) };
+        let resumption = Arc::<ResumptionControl>::default();
+        let environment = resumption.attach_to(environment);
         let client = Client::with_mailbox(environment, derive_mailbox(emulator.plan.workload.seed, index))?;
         let (recorder, counter) = (Arc::clone(&worker), Arc::clone(&undelivered_count));
         client.set_event_handler(move |event| {
@@ -84,6 +87,7 @@ impl Device {
             store,
             client,
             sockets,
+            resumption,
             undelivered_count,
             termination: CancellationToken::new(),
         }))
@@ -194,7 +198,11 @@ impl Device {
         let payload = build_payload(plan.workload.seed, message.index, message.length);
         let is_saved_early = plan.defect == Some(Defect::SaveEarly);
         let timeout = if is_saved_early { Duration::ZERO } else { plan.workload.get_drain_end() - message.time };
+        let resumed_count = self.resumption.resumed_send_count.load(Ordering::Relaxed);
         let report = send_payload(&self.client, message.recipient, *recipient.keys(), &payload, timeout).await?;
+        if self.resumption.resumed_send_count.load(Ordering::Relaxed) > resumed_count {
+            self.worker.records.lock().resumed_sends.push(message.index);
+        }
         if report.status == SendStatus::Saved || is_saved_early {
             let save = Save::new(clock.now(), &report, &self.worker.access.relays);
             self.worker.records.lock().saves.push((message.index, save));

@@ -110,6 +110,10 @@ impl Coordinator<'_> {
         ];
         records.failures.extend(results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
         records.failures.truncate(MAX_FAILURE_COUNT);
+        let mut resumed_sends = Histogram::default();
+        for index in records.resumed_sends {
+            resumed_sends.record_latency(history.messages[index as usize].get_save_latency());
+        }
         let ranges = workload.list_device_ranges().into_iter().zip(verdict.range_latencies).enumerate();
         let device_ranges = ranges.map(|(range_index, (range, latency_ms))| {
             let byte_count = records.range_byte_counts.get(&range_index).copied().unwrap_or_default();
@@ -139,6 +143,7 @@ impl Coordinator<'_> {
                 longest_machine_stall_ms: records.load_series.get_longest_stall_ms(),
                 ineligible_message_count: verdict.ineligible_count,
                 busiest_relay_cpu_ratio: records.load_series.get_peak_cpu_ratio(),
+                resumed_send_to_saved_ms: resumed_sends.compute_percentiles(),
                 device_cpu_s: round_hundredths(records.device_usage.cpu_s),
                 relay_peak_resident_mib: round_hundredths(records.relay_usage.peak_resident_mib),
                 service_peak_resident_mib: round_hundredths(records.service_usage.peak_resident_mib),

@@ -21,7 +21,8 @@ use futures::stream::BoxStream;
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_transport::datagram::DatagramEndpoint;
-use gullwing_transport::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network};
+use gullwing_transport::datagram::Ticket;
+use gullwing_transport::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network, SessionOptions};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
 use rand::SeedableRng as _;
@@ -312,9 +313,14 @@ impl Network for Interface {
         Ok(Box::pin(self.clone().open_link(route, peer)))
     }
 
-    async fn connect_datagrams(&self, peer: &NodeDescriptor, timeout: Duration) -> io::Result<DatagramLink> {
+    async fn connect_datagrams(
+        &self,
+        peer: &NodeDescriptor,
+        options: SessionOptions,
+        ticket: Option<Ticket>,
+    ) -> io::Result<DatagramLink> {
         let sessions = self.sessions.as_ref().ok_or(io::ErrorKind::Unsupported)?;
-        let session = sessions.connect_datagrams(peer, timeout).await?;
+        let session = sessions.connect_datagrams(peer, options, ticket).await?;
         let route = Route::for_datagrams(self.machine, self.network.hosts.lock().by_address[&peer.address]);
         Ok(DatagramLink { link: session_frames::tap_link(&self.network, route, session.link), ..session })
     }

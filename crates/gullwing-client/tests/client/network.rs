@@ -21,8 +21,9 @@ use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_transport::cell::{Cell, Congestion};
+use gullwing_transport::datagram::Ticket;
 use gullwing_transport::link::{
-    DatagramLink, Greeting, Handshake, Link, LinkProtocol, LossMonitor, LossStatus, Network,
+    DatagramLink, Greeting, Handshake, Link, LinkProtocol, LossMonitor, LossStatus, Network, SessionOptions,
 };
 use gullwing_transport::onion::OnionSecret;
 use gullwing_transport::socket::IsolationKey;
@@ -331,7 +332,12 @@ impl Network for TestNetwork {
         self.dial(peer, address, protocol).await
     }
 
-    async fn connect_datagrams(&self, peer: &NodeDescriptor, _: Duration) -> io::Result<DatagramLink> {
+    async fn connect_datagrams(
+        &self,
+        peer: &NodeDescriptor,
+        _: SessionOptions,
+        _: Option<Ticket>,
+    ) -> io::Result<DatagramLink> {
         let guard = self.find_guard(peer.id);
         let delivery = self.lock().faults.datagrams;
         if delivery == DatagramDelivery::Unsupported {
@@ -353,7 +359,13 @@ impl Network for TestNetwork {
         let last_loss_time =
             (delivery == DatagramDelivery::Retransmitted).then(|| Instant::now() + DEVICE_ROUND_TRIP_TIME);
         loss.set_status(LossStatus { last_loss_time, overdue_time: None });
-        Ok(DatagramLink { link, round_trip_time: self.get_round_trip_time(), loss })
+        Ok(DatagramLink {
+            link,
+            round_trip_time: self.get_round_trip_time(),
+            loss,
+            is_resumed: false,
+            next_ticket: Default::default(),
+        })
     }
 
     async fn listen(&self, _: &str, _: LinkProtocol, _: Option<Greeting>) -> io::Result<BoxStream<'static, Link>> {

@@ -19,6 +19,8 @@ pub(super) enum ConnectionState {
     /// The link table enforces the timeout by dropping the connection.
     Connecting(Handshake),
     Open(Link),
+    /// A client's datagram session, whose queues are in the endpoint.
+    Session,
     Failed,
 }
 

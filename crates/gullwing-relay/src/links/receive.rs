@@ -1,6 +1,6 @@
 //! The input of all links and datagram sessions.
 
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use futures::StreamExt as _;
@@ -8,10 +8,11 @@ use futures::stream::BoxStream;
 use gullwing_protocol::directory::{DirectoryView, OnionKey};
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::Cell;
+use gullwing_transport::datagram::ClientEvent;
 use gullwing_transport::link::Link;
 use tokio::sync::mpsc;
 
-use super::connection::ConnectionState;
+use super::connection::{Connection, ConnectionState};
 use super::{LinkId, Links};
 
 /// The events after which one poll stops reading links, about 6 MB. The rest waits in the kernel.
@@ -44,8 +45,6 @@ impl Links {
         while let Poll::Ready(Some(link)) = self.accepted_links.poll_recv(context) {
             self.insert_link(link.peer, ConnectionState::Open(link));
         }
-        // Datagrams make the links of clients ready.
-        self.ready_links.task.take();
         self.poll_datagrams(context, directory, events);
         self.ready_links.task.register(context.waker());
         let max_event_count = events.len() + MAX_EVENT_COUNT;
@@ -73,9 +72,16 @@ impl Links {
         self.has_unread_datagrams =
             (0..MAX_DATAGRAM_COUNT).all(|_| endpoint.poll_receive(context, is_relay, &mut add_event).is_ready());
         endpoint.drain_responsive_peers().for_each(|node| self.peers.record_datagram(node));
-        for link in endpoint.take_client_links() {
-            self.metrics.datagram_connections.inc();
-            self.insert_link(None, ConnectionState::Open(link));
+        for (session, event) in endpoint.drain_client_events().collect::<Vec<_>>() {
+            let id = LinkId::from_session(session);
+            match event {
+                ClientEvent::Opened => {
+                    self.metrics.datagram_connections.inc();
+                    self.insert_entry(id, None, Connection::new(ConnectionState::Session, Waker::noop().clone()));
+                }
+                ClientEvent::Received(frame) => events.push(LinkEvent::Received(id, frame)),
+                ClientEvent::Closed => events.push(LinkEvent::Closed(id)),
+            }
         }
         self.stage_returned_frames();
     }

@@ -136,6 +136,9 @@ impl Links {
     }
 
     fn enqueue_frame(&mut self, id: LinkId, frame: Bytes) -> Result<(), ForwardFailure> {
+        if let Some((endpoint, session)) = self.datagrams.as_mut().zip(id.to_session()) {
+            return endpoint.try_send_to_client(session, &frame).then_some(()).ok_or(ForwardFailure::Overloaded);
+        }
         let connection = &mut self.entries.get_mut(&id).ok_or(ForwardFailure::Unreachable)?.connection;
         if matches!(connection.state, ConnectionState::Failed) {
             return Err(ForwardFailure::Unreachable);
@@ -202,9 +205,14 @@ impl Links {
             if self.poll_events(context, directory, &mut Vec::new()).is_ready() {
                 context.waker().wake_by_ref();
             }
-            let has_unsent_cells = self.entries.values().any(|entry| entry.connection.has_unsent_cells());
+            let has_unsent_cells = self.entries.values().any(|entry| entry.connection.has_unsent_cells())
+                || self.datagrams.as_ref().is_some_and(DatagramEndpoint::has_unsent_client_frames);
             if has_unsent_cells { Poll::Pending } else { Poll::Ready(()) }
         })
         .await;
+        while let Some((&id, _)) = self.entries.front() {
+            self.remove_entry(id);
+        }
+        self.flush_cells(directory, Instant::now());
     }
 }

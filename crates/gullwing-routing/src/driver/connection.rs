@@ -5,9 +5,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::{FutureExt as _, StreamExt as _};
-use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_protocol::directory::{Direction, NodeDescriptor};
 use gullwing_transport::cell::Cell;
-use gullwing_transport::link::{DatagramLink, FrameStream, Link, LinkProtocol, LossMonitor};
+use gullwing_transport::datagram::Ticket;
+use gullwing_transport::link::{DatagramLink, FrameStream, Link, LinkProtocol, LossMonitor, SessionOptions};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::shared::Shared;
@@ -22,12 +23,13 @@ const HELLO_GRACE_DIVISOR: u32 = 2;
 /// sample would not decide between two guards that were dialed together.
 const PREFERENCE_DELAY_DIVISOR: u32 = 16;
 
-/// A link whose handshake is complete.
+/// A link whose handshake is complete, or was replaced by a ticket.
 struct Connection {
     link: Link,
     round_trip_time: Duration,
     /// `None` over TCP.
     loss: Option<LossMonitor>,
+    is_resumed: bool,
 }
 
 /// The reason that a hello opened no session.
@@ -43,10 +45,25 @@ pub(super) struct Dialer<'a> {
 }
 
 impl Dialer<'_> {
-    /// Connects to the guard and reads its greeting.
-    pub async fn open_link(self) -> io::Result<Link> {
+    /// Connects to the guard and reads its greeting, unless `ticket` resumes a session.
+    pub async fn open_link(self, ticket: Option<Ticket>) -> io::Result<Link> {
+        let lookup_started_at = Instant::now();
+        if ticket.is_none() {
+            self.shared.network.prefetch_address(&self.node.address).await?;
+        }
         let started_at = Instant::now();
-        let Connection { mut link, round_trip_time, loss } = self.connect_to_guard().await?;
+        let Connection { mut link, round_trip_time, loss, is_resumed } =
+            self.connect_to_guard(ticket, started_at - lookup_started_at).await?;
+        if is_resumed {
+            self.shared.update_context(|context| {
+                if let Some(link) = context.links.get_link_mut(self.plan.id) {
+                    link.record_handshake(round_trip_time, loss);
+                    link.record_resumption(context.now);
+                }
+                context.has_changed = true;
+            });
+            return Ok(link);
+        }
         self.shared.update_context(|context| {
             context.links.transports.record_step(round_trip_time, context.now);
             if let Some(link) = context.links.get_link_mut(self.plan.id) {
@@ -76,15 +93,16 @@ impl Dialer<'_> {
         }
     }
 
-    async fn connect_to_guard(&self) -> io::Result<Connection> {
+    async fn connect_to_guard(&self, ticket: Option<Ticket>, lookup_duration: Duration) -> io::Result<Connection> {
         let LinkPlan { id, transport, has_backoff, .. } = self.plan;
-        let hello_timeout = self.shared.update_context(|context| context.links.handle_task_start(id, context.now));
+        let hello_timeout =
+            self.shared.update_context(|context| context.links.handle_task_start(id, lookup_duration, context.now));
         if transport == Transport::Tcp {
             return self.connect_tcp(false).await;
         }
         let hello_timeout = hello_timeout * if has_backoff { OVERLOAD_BACKOFF_FACTOR } else { 1 };
         let dial_delay = if transport == Transport::Datagrams { hello_timeout } else { Duration::ZERO };
-        let mut session = pin!(self.connect_datagrams(hello_timeout).fuse());
+        let mut session = pin!(self.connect_datagrams(hello_timeout, ticket).fuse());
         let has_sent_hello = match timeout(dial_delay, &mut session).await {
             Ok(Ok(result)) => return result,
             Ok(Err(HelloFailure::Unsupported)) => false,
@@ -98,8 +116,15 @@ impl Dialer<'_> {
     }
 
     /// Returns the session, or the guard's refusal.
-    async fn connect_datagrams(&self, hello_timeout: Duration) -> Result<io::Result<Connection>, HelloFailure> {
-        let result = self.shared.network.connect_datagrams(self.node, hello_timeout).await;
+    async fn connect_datagrams(
+        &self,
+        hello_timeout: Duration,
+        ticket: Option<Ticket>,
+    ) -> Result<io::Result<Connection>, HelloFailure> {
+        // Polls are many, and no user waits for most. An overloaded guard needs no further packets.
+        let is_redundant = self.plan.set.class.direction == Direction::Send && !self.plan.follows_refusal;
+        let options = SessionOptions { hello_timeout, is_redundant };
+        let result = self.shared.network.connect_datagrams(self.node, options, ticket).await;
         match result.as_ref().map_err(io::Error::kind) {
             Ok(_) | Err(io::ErrorKind::ResourceBusy) => {}
             Err(io::ErrorKind::Unsupported) => return Err(HelloFailure::Unsupported),
@@ -113,11 +138,12 @@ impl Dialer<'_> {
                 return Err(HelloFailure::Undelivered);
             }
         }
-        self.shared.update_context(|context| context.links.transports.record_hello_outcome(true));
-        Ok(result.map(|DatagramLink { link, round_trip_time, loss }| Connection {
-            link,
-            round_trip_time,
-            loss: Some(loss),
+        if !result.as_ref().is_ok_and(|session| session.is_resumed) {
+            self.shared.update_context(|context| context.links.transports.record_hello_outcome(true));
+        }
+        Ok(result.map(|DatagramLink { link, round_trip_time, loss, is_resumed, next_ticket }| {
+            self.shared.update_context(|context| context.keep_ticket(&self.plan, next_ticket));
+            Connection { link, round_trip_time, loss: Some(loss), is_resumed }
         }))
     }
 
@@ -150,7 +176,7 @@ impl Dialer<'_> {
         if has_sent_hello {
             self.shared.update_context(|context| context.links.transports.record_hello_outcome(false));
         }
-        Ok(Connection { link, round_trip_time, loss: None })
+        Ok(Connection { link, round_trip_time, loss: None, is_resumed: false })
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_transport::datagram::Ticket;
 use gullwing_transport::link::{Link, write_frames};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -14,17 +15,28 @@ use super::shared::Shared;
 use crate::guard_link::LinkPlan;
 use crate::timers::Timers;
 
-pub(super) async fn run_link(shared: Arc<Shared>, plan: LinkPlan, node: NodeDescriptor, frames: mpsc::Receiver<Bytes>) {
+pub(super) async fn run_link(
+    shared: Arc<Shared>,
+    plan: LinkPlan,
+    node: NodeDescriptor,
+    ticket: Option<Box<Ticket>>,
+    frames: mpsc::Receiver<Bytes>,
+) {
     // A guard is recorded before it sees the client, so that a crash cannot reset the growth limit.
     save_changes(&shared);
-    let result = transfer_cells(&shared, plan, &node, frames).await.map_err(io::Error::downcast);
+    let has_ticket = ticket.is_some();
+    let result = transfer_cells(&shared, plan, &node, ticket, frames).await;
+    let is_expected = has_ticket && result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::UnexpectedEof);
     shared.update_context(|context| {
-        match result {
+        match result.map_err(io::Error::downcast) {
             Err(Ok(congestion)) => context.handle_refused_connection(&plan, congestion),
-            Err(Err(error)) => tracing::debug!(kind = %error.kind(), "a guard link failed"),
+            Err(Err(error)) => match error.downcast() {
+                Ok(mismatch) => context.refusals.record_mismatch(mismatch, context.now),
+                Err(error) => tracing::debug!(kind = %error.kind(), "a guard link failed"),
+            },
             Ok(()) => {}
         }
-        context.links.handle_close(plan.id, context.now);
+        context.links.handle_close(plan.id, is_expected, context.now);
         context.has_changed = true;
     });
 }
@@ -33,16 +45,24 @@ async fn transfer_cells(
     shared: &Shared,
     plan: LinkPlan,
     node: &NodeDescriptor,
+    ticket: Option<Box<Ticket>>,
     frames: mpsc::Receiver<Bytes>,
 ) -> io::Result<()> {
     // An open link does not keep the memory of this future.
-    let open_link = Box::pin(timeout(Timers::LINK_TIMEOUT, Dialer { shared, plan, node }.open_link()));
+    let open_link =
+        Box::pin(timeout(Timers::LINK_TIMEOUT, Dialer { shared, plan, node }.open_link(ticket.map(|ticket| *ticket))));
     let Link { sink, mut stream, .. } = open_link.await??;
     save_changes(shared);
     let read_cells = async {
         loop {
             let cell = read_cell(&mut stream).await?;
-            shared.update_state(|state| state.handle_cell(plan.id, cell, state.context.get_clock_reading()));
+            shared.update_state(|state| {
+                let is_greeting = state.context.links.get_link(plan.id).is_some_and(|link| link.is_resuming);
+                state.handle_cell(plan.id, cell, state.context.get_clock_reading());
+                if is_greeting {
+                    state.context.handle_open(&plan);
+                }
+            });
         }
     };
     tokio::select! {

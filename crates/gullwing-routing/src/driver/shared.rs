@@ -111,6 +111,19 @@ impl Shared {
         Ok(())
     }
 
+    /// Waits until a link of `set` is resumed and the permission to seal early can be taken.
+    pub async fn wait_for_resumption(&self, set: GuardSet) {
+        loop {
+            let change = self.changes.notified();
+            if self.update_context(|Context { links, resumption, now, .. }| {
+                links.has_resuming_link(set, *now) && std::mem::take(&mut resumption.may_seal_early)
+            }) {
+                return;
+            }
+            change.await;
+        }
+    }
+
     /// Returns the status of the best guard of `set`. One from before the call is requested again if `is_outdated`.
     pub async fn wait_for_status(
         &self,

@@ -36,6 +36,10 @@ impl PacketCipher {
         self.sent_count
     }
 
+    pub(super) fn keys(&self) -> &[[u8; 32]; 2] {
+        &self.keys
+    }
+
     pub(super) fn is_exhausted(&self) -> bool {
         self.sent_count >= MAX_PACKET_COUNT
     }

@@ -8,40 +8,70 @@ use futures::{StreamExt as _, stream};
 use gullwing_protocol::directory::NodeDescriptor;
 use tokio::time::{Instant, timeout};
 
+use super::cipher::Side;
 use super::client_session::ClientSession;
 use super::noise::Initiator;
 use super::packet::{ControlMessage, MAX_HELLO_COUNT, Packet, SessionId};
-use super::stream::ReliableStream;
-use crate::link::{DatagramLink, LossMonitor};
-use crate::socket::DatagramChannel;
+use super::sealed_stream::SealedStream;
+use super::stream::{PathSummary, REDUNDANCY_DELAY, ReliableStream};
+use super::ticket::{Ticket, TicketSecret};
+use crate::link::{DatagramLink, SessionOptions};
+use crate::socket::{DatagramChannel, Sockets};
 
-/// Opens a session with the guard `peer`. The hello is repeated at intervals that double from
-/// `retransmission_timeout`.
+/// The packets of an even id are not deferrable.
+fn draw_session_id() -> SessionId {
+    SessionId::new(rand::random_range(1..=u32::MAX / 2) * 2).expect("the id is at least 2")
+}
+
+fn get_round_trip_ms(path: PathSummary) -> u16 {
+    path.round_trip_time.as_millis().try_into().unwrap_or(u16::MAX)
+}
+
+/// Opens a session with the guard `peer` at the resolved `address`.
 pub(crate) async fn connect_to_guard(
-    mut channel: Box<dyn DatagramChannel>,
+    sockets: &dyn Sockets,
     peer: &NodeDescriptor,
-    retransmission_timeout: Duration,
+    address: String,
+    options: SessionOptions,
 ) -> io::Result<DatagramLink> {
     let build_error = || io::Error::new(io::ErrorKind::InvalidData, format!("the handshake with {} failed", peer.id));
-    // The packets of an even id are not deferrable.
-    let id = SessionId::new(rand::random_range(1..=u32::MAX / 2) * 2).expect("the id is at least 2");
+    let (id, mut channel) = (draw_session_id(), sockets.connect_datagrams(&address).await?);
     let (initiator, first_flight) = Initiator::start(None, id, peer).ok_or_else(build_error)?;
-    let (flight, round_trip_time) = exchange_hellos(&mut *channel, id, &first_flight, retransmission_timeout).await?;
+    let (flight, round_trip_time) = exchange_hellos(&mut *channel, id, &first_flight, options).await?;
     let (cipher, payload) = initiator.finish(&flight).ok_or_else(build_error)?;
     let greeting: Option<Bytes> = borsh::from_slice(&payload)?;
 
-    let mut session =
-        ClientSession::new(id, channel, cipher, ReliableStream::for_client(round_trip_time, Instant::now()));
-    let round_trip_ms = round_trip_time.as_millis().try_into().unwrap_or(u16::MAX);
-    session.finish_prefix = ControlMessage::ClientFinish { round_trip_ms }.encode(id);
-    let loss = session.loss_monitor.insert(LossMonitor::default()).clone();
+    let path = PathSummary { round_trip_time, is_bandwidth_limited: false };
+    let ticket = Ticket { secret: TicketSecret::from_handshake(&cipher), address, path };
+    let mut stream = ReliableStream::for_client(path, options.is_redundant, Instant::now());
     if greeting.is_none() {
         // A long greeting follows the handshake, whose end must therefore be retransmitted.
-        session.stream.write_frame(&[])?;
+        stream.write_frame(&[])?;
     }
-    let mut link = session.into_link(Some(peer.id));
-    link.stream = stream::iter(greeting.map(Ok)).chain(link.stream).boxed();
-    Ok(DatagramLink { link, round_trip_time, loss })
+    let opening = ControlMessage::ClientFinish { round_trip_ms: get_round_trip_ms(path) };
+    let mut session =
+        ClientSession::open_link(peer.id, channel, SealedStream::new(id, cipher, stream), &opening, ticket);
+    session.link.stream = stream::iter(greeting.map(Ok)).chain(session.link.stream).boxed();
+    Ok(session)
+}
+
+/// Spends `ticket` on a session with the guard `peer`, without waiting for it.
+pub(crate) async fn resume_session(
+    sockets: &dyn Sockets,
+    peer: &NodeDescriptor,
+    ticket: Ticket,
+    options: SessionOptions,
+) -> io::Result<DatagramLink> {
+    let channel = sockets.connect_datagrams(&ticket.address).await?;
+    let (id, nonce) = (draw_session_id(), rand::random());
+    let mut stream = ReliableStream::for_client(ticket.path, options.is_redundant, Instant::now());
+    stream.mark_path_unconfirmed();
+    // The start of the session is retransmitted even if no frame follows.
+    stream.write_corked_frame(&[])?;
+    let sealed = SealedStream::new(id, ticket.secret.derive_cipher(Side::Initiator, id, &nonce), stream);
+    let (ticket_id, round_trip_ms) = (ticket.secret.derive_id(), get_round_trip_ms(ticket.path));
+    let opening = ControlMessage::ClientResume { ticket_id, nonce, round_trip_ms };
+    Ok(ClientSession::open_link(peer.id, channel, sealed, &opening, ticket))
 }
 
 /// Returns the guard's flight and the round-trip time.
@@ -49,15 +79,17 @@ async fn exchange_hellos(
     channel: &mut dyn DatagramChannel,
     id: SessionId,
     first_flight: &[u8],
-    mut retransmission_timeout: Duration,
+    SessionOptions { mut hello_timeout, is_redundant }: SessionOptions,
 ) -> io::Result<(Vec<u8>, Duration)> {
     let (mut cookie, mut send_times) = (None, Vec::new());
     for attempt_index in 0..MAX_HELLO_COUNT {
         send_times.push(Instant::now());
         channel
             .send(&ControlMessage::ClientHello { attempt_index, cookie, flight: first_flight.to_vec() }.encode(id))?;
-        let Ok(answer) = timeout(retransmission_timeout, receive_message(channel, id)).await else {
-            retransmission_timeout *= 2;
+        let is_copied = is_redundant && attempt_index == 0;
+        let delay = if is_copied { REDUNDANCY_DELAY } else { hello_timeout };
+        let Ok(answer) = timeout(delay, receive_message(channel, id)).await else {
+            hello_timeout *= if is_copied { 1 } else { 2 };
             continue;
         };
         match answer? {

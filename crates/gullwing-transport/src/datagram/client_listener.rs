@@ -1,28 +1,36 @@
-//! A guard's handshakes with clients. Their addresses do not leave this module.
+//! A guard's handshakes and sessions with clients. Their addresses do not leave this module.
 
-mod channels;
 mod cookie;
+mod guard_session;
+mod session_table;
+mod tickets;
 
 use std::hash::RandomState;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hashlink::LinkedHashMap;
 use tokio::time::Instant;
 
-use self::channels::{ChannelTable, SessionKey};
 use self::cookie::CookieKey;
-use super::SharedSocket;
-use super::client_session::ClientSession;
+use self::guard_session::GuardSession;
+pub use self::session_table::{ClientEvent, ClientId};
+use self::session_table::{SessionKey, SessionTable};
+use self::tickets::TicketTable;
+use super::cipher::Side;
 use super::noise::{ANSWER_OVERHEAD_LENGTH, Answer, RelayIdentity};
 use super::packet::{CLIENT_HELLO_LENGTH, ControlMessage, Cookie, MAX_HELLO_COUNT, SessionId};
+use super::sealed_stream::SealedStream;
 use super::stream::{ReliableStream, SegmentBudget};
-use crate::link::{Greeting, Link};
+use super::ticket::{Nonce, TicketId, TicketSecret};
+use crate::link::Greeting;
+use crate::socket::DatagramSocket;
 
-/// The longest answer to a hello, whose source address may be forged (RFC 9000, section 8).
-const MAX_ACCEPT_LENGTH: usize = 3 * CLIENT_HELLO_LENGTH;
+/// The most bytes that are sent to an address that may be forged, for each byte from it (RFC 9000, section 8).
+const AMPLIFICATION_FACTOR: usize = 3;
+/// The longest answer to a hello.
+const MAX_ACCEPT_LENGTH: usize = AMPLIFICATION_FACTOR * CLIENT_HELLO_LENGTH;
 /// The bytes of that answer around its flight, and of the flight's payload around the greeting.
 const ACCEPT_FRAMING_LENGTH: usize = 14 + 5;
 /// The longest greeting that fits that answer. A longer one follows the handshake, which costs a round trip.
@@ -33,8 +41,8 @@ const MAX_HANDSHAKE_COUNT: usize = 1024;
 /// At that count, a hello without a cookie replaces only a handshake of this age. Forged source addresses thus cost
 /// at most 256 key agreements a second, and cost other clients one round trip for a cookie.
 const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(4);
-/// The segments that all sessions buffer beyond their reserves, about 10 MB.
-const SHARED_SEGMENT_COUNT: usize = 8192;
+/// The segments that all sessions buffer beyond their reserves, about 20 MB.
+const SHARED_SEGMENT_COUNT: usize = 16_384;
 
 struct PendingHandshake {
     /// `None` if the hello was invalid.
@@ -45,36 +53,79 @@ struct PendingHandshake {
 }
 
 pub(super) struct ClientListener {
-    pub accepted_links: Vec<Link>,
+    pub sessions: SessionTable,
     identity: RelayIdentity,
     greeting: Greeting,
     cookie_key: CookieKey,
     /// Oldest first. One that fails remains until it is replaced or expires.
     handshakes: LinkedHashMap<SessionKey, PendingHandshake, RandomState>,
-    channels: Arc<ChannelTable>,
+    tickets: TicketTable,
     segment_budget: SegmentBudget,
 }
 
 impl ClientListener {
-    pub(super) fn new(socket: SharedSocket, identity: RelayIdentity, greeting: Greeting) -> Self {
+    pub(super) fn new(identity: RelayIdentity, greeting: Greeting) -> Self {
         Self {
-            accepted_links: Vec::new(),
+            sessions: SessionTable::default(),
             identity,
             greeting,
             cookie_key: CookieKey::generate(),
             handshakes: LinkedHashMap::default(),
-            channels: ChannelTable::new(socket),
+            tickets: TicketTable::new(),
             segment_budget: SegmentBudget::new(SHARED_SEGMENT_COUNT),
         }
     }
 
-    /// Passes the data packet `datagram` to the client session `id`, and returns whether that exists.
-    pub(super) fn route_datagram(&self, id: SessionId, datagram: &[u8], source: SocketAddr) -> bool {
-        self.channels.route_datagram(id, datagram, source)
+    /// Handles the data packet at `packet_offset` of `datagram`, and returns whether the client session `id` exists.
+    pub(super) fn handle_data(
+        &mut self,
+        socket: &mut dyn DatagramSocket,
+        (id, source): (SessionId, SocketAddr),
+        datagram: &mut [u8],
+        packet_offset: usize,
+        now: Instant,
+    ) -> bool {
+        let Some(client_id) = self.sessions.find_session(&(source.ip(), id)) else { return false };
+        let body_offset = packet_offset + size_of::<SessionId>();
+        self.sessions
+            .handle_input(socket, client_id, |session| session.handle_datagram(datagram, body_offset, source, now));
+        true
+    }
+
+    /// Handles a client's `message`, after which `datagram` may have a data packet at `packet_offset`.
+    pub(super) fn handle_message(
+        &mut self,
+        socket: &mut dyn DatagramSocket,
+        origin @ (id, source): (SessionId, SocketAddr),
+        message: ControlMessage,
+        datagram: &mut [u8],
+        packet_offset: usize,
+        now: Instant,
+    ) {
+        let (key, body) =
+            ((source.ip(), id), datagram.get(packet_offset + size_of::<SessionId>()..).unwrap_or_default());
+        let response = match message {
+            ControlMessage::ClientHello { attempt_index, cookie, flight } => {
+                self.answer_hello(origin, attempt_index, cookie, &flight, now)
+            }
+            _ if self.sessions.find_session(&key).is_some() => None,
+            ControlMessage::ClientFinish { round_trip_ms } => {
+                let is_known = self.finish_handshake(origin, round_trip_ms, body, now).is_some();
+                (!is_known && !self.handshakes.contains_key(&key)).then_some(ControlMessage::Reset)
+            }
+            ControlMessage::ClientResume { ticket_id, nonce, round_trip_ms } => {
+                self.resume_session(origin, (&ticket_id, &nonce), round_trip_ms, body, now).err()
+            }
+            _ => return,
+        };
+        match response {
+            Some(response) => socket.send_to(&response.encode(id), source),
+            None => _ = self.handle_data(socket, origin, datagram, packet_offset, now),
+        }
     }
 
     /// Returns the answer to a hello, unless its handshake is complete or it was repeated too often.
-    pub(super) fn answer_hello(
+    fn answer_hello(
         &mut self,
         (id, source): (SessionId, SocketAddr),
         attempt_index: u8,
@@ -85,7 +136,7 @@ impl ClientListener {
         let key = (source.ip(), id);
         if let Some(handshake) = self.handshakes.get_mut(&key) {
             return (handshake.answer_count < MAX_HELLO_COUNT).then(|| handshake.build_answer(attempt_index));
-        } else if self.channels.contains(&key) {
+        } else if self.sessions.find_session(&key).is_some() {
             return None;
         }
         let is_full = self.handshakes.len() >= MAX_HANDSHAKE_COUNT;
@@ -117,13 +168,13 @@ impl ClientListener {
     }
 
     /// Opens the session if `body` is that of a data packet from its client, which thus receives at its IP address.
-    pub(super) fn finish_handshake(
+    fn finish_handshake(
         &mut self,
         (id, source): (SessionId, SocketAddr),
         round_trip_ms: u16,
         body: &[u8],
         now: Instant,
-    ) -> Option<()> {
+    ) -> Option<ClientId> {
         let key = (source.ip(), id);
         let Answer { cipher, .. } =
             self.handshakes.get_mut(&key)?.answer.take_if(|answer| answer.cipher.is_authentic(body))?;
@@ -134,16 +185,46 @@ impl ClientListener {
         if let Some(greeting) = late_greeting {
             stream.write_frame(&greeting).ok()?;
         }
-        let session = ClientSession::new(id, self.channels.open_channel(id, source), cipher, stream);
-        self.accepted_links.push(session.into_link(None));
-        Some(())
+        self.tickets.insert_secret(TicketSecret::from_handshake(&cipher), now);
+        Some(self.sessions.insert_session(GuardSession::new(SealedStream::new(id, cipher, stream), source), now))
+    }
+
+    /// Spends the ticket if `body` is that of a data packet under it. Opens the session, or returns the refusal.
+    fn resume_session(
+        &mut self,
+        (id, source): (SessionId, SocketAddr),
+        (ticket_id, client_nonce): (&TicketId, &Nonce),
+        round_trip_ms: u16,
+        body: &[u8],
+        now: Instant,
+    ) -> Result<ClientId, ControlMessage> {
+        let secret = self.tickets.get_secret(ticket_id).ok_or(ControlMessage::Reset)?;
+        let cipher = secret.derive_cipher(Side::Responder, id, client_nonce);
+        if !cipher.is_authentic(body) {
+            return Err(ControlMessage::Reset);
+        }
+        let guard_nonce = rand::random();
+        let next_secret = secret.derive_successor(&guard_nonce);
+        self.tickets.erase_secret(ticket_id);
+        let greeting = (self.greeting)().map_err(ControlMessage::Refuse)?;
+        self.tickets.insert_secret(next_secret, now);
+
+        let round_trip_time = Duration::from_millis(round_trip_ms.into()).min(HANDSHAKE_TIMEOUT);
+        let mut stream = ReliableStream::for_guard(round_trip_time, self.segment_budget.clone(), now);
+        stream.mark_path_unconfirmed();
+        stream.write_corked_frame(&greeting).map_err(|_| ControlMessage::Reset)?;
+        let mut sealed = SealedStream::new(id, cipher, stream);
+        sealed.guard_nonce = Some(guard_nonce);
+        Ok(self.sessions.insert_session(GuardSession::new(sealed, source), now))
     }
 
     fn has_handshake_of_age(&self, age: Duration, now: Instant) -> bool {
         self.handshakes.front().is_some_and(|(_, handshake)| now >= handshake.started_at + age)
     }
 
-    pub(super) fn remove_expired(&mut self, now: Instant) {
+    pub(super) fn remove_expired(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
+        self.sessions.remove_expired(socket, now);
+        self.tickets.rotate_if_due(now);
         while self.has_handshake_of_age(HANDSHAKE_TIMEOUT, now) {
             self.handshakes.pop_front();
         }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! data:    session id (4) | packet number (4) | AES-256-GCM(content) | tag (16)
-//! control: zero (4) | session id (4) | message | zero padding, or a data packet after `ClientFinish`
+//! control: zero (4) | session id (4) | message | zero padding, or a data packet after `ClientFinish` or `ClientResume`
 //! ```
 //!
 //! Between relays the content is a header (8) and cells. With a client it is a [`super::stream`] packet.
@@ -12,6 +12,7 @@ use std::num::NonZeroU32;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use super::ticket::{Nonce, TicketId};
 use crate::cell::{Congestion, MAX_CELL_LENGTH};
 
 /// The session id, packet number and tag.
@@ -57,6 +58,12 @@ pub(super) enum ControlMessage {
     Retry(Cookie),
     /// The guard does not admit the client.
     Refuse(Congestion),
+    /// Replaces the handshake, and precedes data packets like `ClientFinish`.
+    ClientResume {
+        ticket_id: TicketId,
+        nonce: Nonce,
+        round_trip_ms: u16,
+    },
 }
 
 impl ControlMessage {

@@ -78,20 +78,10 @@ impl DatagramEndpoint {
             }
             Packet::Control(id, ControlMessage::Accept(flight), _) => self.handle_accept(id, &flight, now),
             Packet::Control(id, ControlMessage::Reset, _) => self.handle_reset(id),
-            Packet::Control(id, ControlMessage::ClientHello { attempt_index, cookie, flight }, _) => {
-                let answer = self.clients.as_mut()?.answer_hello((id, source), attempt_index, cookie, &flight, now)?;
-                self.socket.lock().send_to(&answer.encode(id), source);
+            Packet::Control(id, message, packet_offset) => {
+                let socket = &mut **self.socket.lock();
+                self.clients.as_mut()?.handle_message(socket, (id, source), message, datagram, packet_offset, now);
             }
-            Packet::Control(id, ControlMessage::ClientFinish { round_trip_ms }, rest_offset) => {
-                let body = datagram.get(rest_offset + size_of::<SessionId>()..)?;
-                self.clients.as_mut()?.finish_handshake((id, source), round_trip_ms, body, now);
-                return self.handle_data(id, &mut datagram[rest_offset..], source, now);
-            }
-            Packet::Control(
-                _,
-                ControlMessage::ClientAccept { .. } | ControlMessage::Retry(_) | ControlMessage::Refuse(_),
-                _,
-            ) => {}
         }
         None
     }
@@ -103,7 +93,9 @@ impl DatagramEndpoint {
         source: SocketAddr,
         now: Instant,
     ) -> Option<(NodeId, &'a [u8])> {
-        if self.clients.as_ref().is_some_and(|clients| clients.route_datagram(id, packet, source)) {
+        if let Some(clients) = &mut self.clients
+            && clients.handle_data(&mut **self.socket.lock(), (id, source), packet, 0, now)
+        {
             return None;
         }
         let body = packet.get_mut(size_of::<SessionId>()..)?;

@@ -1,95 +1,42 @@
 //! Reliable, ordered frames between a client and its guard, without I/O or cryptography.
 //!
 //! Each direction is a byte stream of length-prefixed frames, cut into numbered segments. Every packet acknowledges
-//! all the segments that its sender has received. The loss detection is that of RFC 8985 (RACK-TLP).
+//! the segments that its sender has received. A short flight can be followed by its parity, which repairs one loss
+//! without a round trip.
 
+mod congestion;
+mod packet;
+mod parity;
+mod path_estimate;
 mod receiver;
+mod recovery;
 mod sender;
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize as _;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use self::congestion::INITIAL_WINDOW_LENGTH;
+use self::packet::{Acknowledgement, AcknowledgementMode, MAX_SHARED_BITMAP_LENGTH, PacketKind};
+pub use self::packet::{MAX_HEADER_LENGTH, MAX_RESPONSE_WAIT, StreamPacket};
+pub use self::parity::REDUNDANCY_DELAY;
 use self::receiver::Receiver;
 use self::sender::Sender;
 use crate::link::LossStatus;
 
-/// The length of a [`Header`] with a segment.
-pub(super) const MAX_HEADER_LENGTH: usize = (2 + 9 + 1) + (1 + 2 + 1 + 1);
-/// The most segments from the first unacknowledged one to the last sent one.
-const MAX_WINDOW_LENGTH: usize = u64::BITS as usize;
-/// The congestion window of a new or idle stream. It holds a message of five envelopes, or a poll's pages with their
-/// cover. A longer flight waits a round trip, and its requests are then hedged.
-const INITIAL_WINDOW_LENGTH: usize = 32;
-/// The segments that a stream can buffer in each direction whatever the others hold.
-const RESERVED_SEGMENT_COUNT: usize = 8;
-/// For how long a guard delays the acknowledgement of a single segment. The response usually carries it. It is
-/// shorter than the least time that a client allows the relays behind the guard.
-const GUARD_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(175);
-/// The same for a client, whose next request or end of session may carry it.
-const CLIENT_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
+/// The most segments from the first unacknowledged one to the last that a guard sends: 60 Mbit/s at 150 ms.
+const MAX_GUARD_WINDOW_LENGTH: usize = 1024;
+/// The same for a client.
+const MAX_CLIENT_WINDOW_LENGTH: usize = 128;
+/// The longest response that a guard repeats. It holds the acknowledgements of two envelopes' puts.
+const MAX_REPEATED_RESPONSE_LENGTH: usize = 640;
 
-/// The segments that one end has received.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Acknowledgement {
-    first_missing_index: u16,
-    /// Bit `i` is set if segment `first_missing_index + i` was received. `None` is a shorter zero.
-    received_mask: Option<u64>,
-    /// That of the last received segment. It tells a retransmission from its original.
-    transmission_id: u8,
-}
-
-impl Acknowledgement {
-    fn contains(self, index: u16) -> bool {
-        let mask = self.received_mask.unwrap_or_default();
-        index.checked_sub(self.first_missing_index).is_none_or(|bit| mask.unbounded_shr(bit.into()) & 1 == 1)
-    }
-}
-
-/// When the receiver of a segment acknowledges it, unless one of its own segments does so earlier.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum AcknowledgementMode {
-    Immediate,
-    Delayed,
-    /// Never. The segment is a guard's only response, and has the only acknowledgement of the request. If it is lost,
-    /// the client repeats the request, and the guard then repeats the response.
-    Implicit,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-enum PacketKind {
-    Acknowledgement,
-    /// The segment's bytes follow the header.
-    Segment {
-        index: u16,
-        transmission_id: u8,
-        mode: AcknowledgementMode,
-    },
-    Close,
-}
-
-type Header = (Acknowledgement, PacketKind);
-
-/// The plaintext of a data packet.
-pub struct StreamPacket {
-    header: Header,
-    segment: Bytes,
-}
-
-impl StreamPacket {
-    /// Appends the encoding to `buffer`.
-    pub fn encode(&self, buffer: &mut Vec<u8>) {
-        self.header.serialize(buffer).expect("a vector accepts every write");
-        buffer.extend_from_slice(&self.segment);
-    }
-}
-
-/// Limits the segments that all the streams of one guard buffer beyond their reserves.
+/// Limits the segments that all the streams of one guard buffer beyond an initial window each way.
 #[derive(Clone)]
 pub struct SegmentBudget(Arc<Semaphore>);
 
@@ -101,8 +48,17 @@ impl SegmentBudget {
 
     /// Returns the permit for one more segment in a buffer that has `buffered_count`.
     fn try_reserve_segment(&self, buffered_count: usize) -> Option<OwnedSemaphorePermit> {
-        Arc::clone(&self.0).try_acquire_many_owned((buffered_count >= RESERVED_SEGMENT_COUNT).into()).ok()
+        Arc::clone(&self.0).try_acquire_many_owned((buffered_count >= INITIAL_WINDOW_LENGTH).into()).ok()
     }
+}
+
+/// What a client knows of the path to a guard when a stream starts.
+#[derive(Debug, Clone, Copy)]
+pub struct PathSummary {
+    /// The round-trip time without queueing.
+    pub round_trip_time: Duration,
+    /// Whether the last flight of several segments waited for the link.
+    pub is_bandwidth_limited: bool,
 }
 
 /// One end of a stream. After each input, and at [`Self::get_deadline`], its owner sends the packets of
@@ -111,36 +67,40 @@ pub struct ReliableStream {
     sender: Sender,
     receiver: Receiver,
     is_guard: bool,
+    /// Whether the unsent bytes wait for another frame, or for an acknowledgement to be due.
+    is_corked: bool,
     is_closed: bool,
 }
 
 impl ReliableStream {
-    /// Returns a client's end, which soon sends a packet even without a frame, to complete the handshake.
-    pub fn for_client(round_trip_time: Duration, now: Instant) -> Self {
-        let budget = SegmentBudget::new(2 * MAX_WINDOW_LENGTH);
-        let mut receiver = Receiver::new(CLIENT_ACKNOWLEDGEMENT_DELAY, budget.clone());
-        receiver.acknowledgement_time = Some(now + CLIENT_ACKNOWLEDGEMENT_DELAY);
-        Self {
-            sender: Sender::new(round_trip_time, GUARD_ACKNOWLEDGEMENT_DELAY, budget, now),
-            is_guard: false,
-            receiver,
-            is_closed: false,
-        }
+    /// Returns a client's end, which soon sends a packet even without a frame, to complete the handshake. If
+    /// `is_redundant`, both ends send parity unless bandwidth limits the link.
+    pub fn for_client(path: PathSummary, is_redundant: bool, now: Instant) -> Self {
+        let budget = SegmentBudget::new(MAX_CLIENT_WINDOW_LENGTH + MAX_GUARD_WINDOW_LENGTH);
+        let mut sender = Sender::new(path.round_trip_time, MAX_CLIENT_WINDOW_LENGTH, budget.clone(), now);
+        sender.max_protected_length = if is_redundant { usize::MAX } else { 0 };
+        sender.recovery.path.is_bandwidth_limited = path.is_bandwidth_limited;
+        let mut receiver = Receiver::new(MAX_GUARD_WINDOW_LENGTH, budget);
+        receiver.schedule_acknowledgement(AcknowledgementMode::Delayed, now);
+        Self { sender, receiver, is_guard: false, is_corked: false, is_closed: false }
     }
 
     /// Returns a guard's end.
     pub fn for_guard(round_trip_time: Duration, budget: SegmentBudget, now: Instant) -> Self {
-        let receiver = Receiver::new(GUARD_ACKNOWLEDGEMENT_DELAY, budget.clone());
-        Self {
-            sender: Sender::new(round_trip_time, CLIENT_ACKNOWLEDGEMENT_DELAY, budget, now),
-            is_guard: true,
-            receiver,
-            is_closed: false,
-        }
+        let sender = Sender::new(round_trip_time, MAX_GUARD_WINDOW_LENGTH, budget.clone(), now);
+        let receiver = Receiver::new(MAX_CLIENT_WINDOW_LENGTH, budget);
+        Self { sender, receiver, is_guard: true, is_corked: false, is_closed: false }
     }
 
     /// Queues `frame`, which is at most as long as a cell. The other end discards an empty one.
     pub fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.is_corked = false;
+        self.sender.write_frame(frame)
+    }
+
+    /// Queues a stream's first `frame` for the packet of the next frame or acknowledgement.
+    pub(super) fn write_corked_frame(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.is_corked = true;
         self.sender.write_frame(frame)
     }
 
@@ -161,13 +121,28 @@ impl ReliableStream {
 
     /// Handles the plaintext of a data packet.
     pub fn handle_packet(&mut self, mut content: &[u8], now: Instant) -> io::Result<()> {
-        let (acknowledgement, kind) = Header::deserialize(&mut content)?;
-        self.sender.handle_acknowledgement(acknowledgement, now);
+        let (acknowledgement, kind) = <(Acknowledgement, PacketKind)>::deserialize(&mut content)?;
+        self.sender.handle_acknowledgement(&acknowledgement, now);
         match kind {
             PacketKind::Acknowledgement => {}
-            PacketKind::Segment { index, transmission_id, mode } => {
-                self.receiver.last_transmission_id = transmission_id;
-                self.receiver.handle_segment(index, content, mode, now);
+            PacketKind::Segment { transmission_id, header } => {
+                self.receiver.record_transmission(transmission_id);
+                self.receiver.handle_segment(header, content, now);
+                if self.is_guard && header.group_offset.is_some() {
+                    self.sender.max_protected_length = MAX_REPEATED_RESPONSE_LENGTH;
+                }
+            }
+            PacketKind::Parity { transmission_id, first_index, segment_count } => {
+                self.receiver.record_transmission(transmission_id);
+                self.receiver.handle_parity(first_index, segment_count, content, now);
+            }
+            PacketKind::Probe { transmission_id } => {
+                self.receiver.record_transmission(transmission_id);
+                self.receiver.schedule_acknowledgement(AcknowledgementMode::Immediate, now);
+                // The client sends a probe in place of parity, or after a timeout.
+                if self.is_guard {
+                    self.sender.max_protected_length = 0;
+                }
             }
             PacketKind::Close => self.is_closed = true,
         }
@@ -177,19 +152,36 @@ impl ReliableStream {
     /// Returns the next packet that is due. Fails if the other end has stopped acknowledging. `max_segment_length`
     /// must not decrease between calls.
     pub fn poll_packet(&mut self, max_segment_length: usize, now: Instant) -> io::Result<Option<StreamPacket>> {
+        let is_acknowledgement_delayed = self.receiver.acknowledgement_time > Some(now);
+        if self.is_corked && is_acknowledgement_delayed {
+            return Ok(None);
+        }
+        let single_segment_mode = match (self.is_guard, std::mem::take(&mut self.is_corked)) {
+            (true, _) if is_acknowledgement_delayed => AcknowledgementMode::Implicit,
+            (true, _) => AcknowledgementMode::Delayed,
+            (false, false) if self.sender.max_protected_length == 0 => AcknowledgementMode::WithResponse,
+            (false, _) => AcknowledgementMode::Immediate,
+        };
         let is_acknowledgement_due = self.receiver.acknowledgement_time.is_some_and(|time| time <= now);
-        let is_response = self.is_guard && self.receiver.acknowledgement_time > Some(now);
-        let single_segment_mode =
-            if is_response { AcknowledgementMode::Implicit } else { AcknowledgementMode::Delayed };
-        let segment = self.sender.poll_segment(max_segment_length, single_segment_mode, now)?;
-        let content = segment.or(is_acknowledgement_due.then_some((PacketKind::Acknowledgement, Bytes::new())));
-        Ok(content
-            .map(|(kind, segment)| StreamPacket { header: (self.receiver.take_acknowledgement(), kind), segment }))
+        let content = self.sender.poll_packet(max_segment_length, single_segment_mode, now)?;
+        let content = content.or(is_acknowledgement_due.then_some((PacketKind::Acknowledgement, Bytes::new())));
+        Ok(content.map(|(kind, payload)| self.build_packet(kind, payload)))
+    }
+
+    fn build_packet(&mut self, kind: PacketKind, payload: Bytes) -> StreamPacket {
+        let max_bitmap_length = if payload.is_empty() { usize::MAX } else { MAX_SHARED_BITMAP_LENGTH };
+        StreamPacket { acknowledgement: self.receiver.take_acknowledgement(max_bitmap_length), kind, payload }
+    }
+
+    /// Returns a packet that the other end answers. It may overtake earlier packets without making them count as lost.
+    pub(super) fn build_challenge_packet(&mut self) -> StreamPacket {
+        self.sender.recovery.expect_acknowledgement();
+        self.build_packet(PacketKind::Probe { transmission_id: 0 }, Bytes::new())
     }
 
     /// Returns the packet that ends the stream. It is sent once.
     pub fn build_close_packet(&mut self) -> StreamPacket {
-        StreamPacket { header: (self.receiver.take_acknowledgement(), PacketKind::Close), segment: Bytes::new() }
+        self.build_packet(PacketKind::Close, Bytes::new())
     }
 
     /// Returns when the next packet may be due, given that none is at `now`.
@@ -197,10 +189,20 @@ impl ReliableStream {
         self.sender.get_deadline(now).into_iter().chain(self.receiver.acknowledgement_time).min()
     }
 
+    pub(super) fn get_path_summary(&self) -> PathSummary {
+        let path = &self.sender.recovery.path;
+        PathSummary { round_trip_time: path.min_round_trip_time, is_bandwidth_limited: path.is_bandwidth_limited }
+    }
+
     pub(super) fn get_loss_status(&self) -> LossStatus {
         LossStatus {
-            last_loss_time: self.sender.retransmitted_at.max(self.receiver.reordered_at),
-            overdue_time: self.sender.get_overdue_time(),
+            last_loss_time: self.sender.recovery.last_loss_time.max(self.receiver.reordered_at),
+            overdue_time: self.sender.recovery.get_overdue_time(),
         }
+    }
+
+    /// Lets a much longer first sample replace the least round-trip time, because the path may have changed.
+    pub(super) fn mark_path_unconfirmed(&mut self) {
+        self.sender.recovery.path.is_unconfirmed = true;
     }
 }

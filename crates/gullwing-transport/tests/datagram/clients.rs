@@ -18,18 +18,18 @@ use rand::{RngExt as _, SeedableRng as _};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::path::{Filter, ONE_WAY_DELAY, Path, ROUND_TRIP_TIME};
+use crate::path::{CLOSE_REQUEST, DOWNLOAD_REQUEST, Filter, ONE_WAY_DELAY, OPTIONS, Path, ROUND_TRIP_TIME};
 
 /// The retransmission timeout after one round-trip sample (RFC 6298).
 const TCP_TIMEOUT: Duration = ROUND_TRIP_TIME.saturating_mul(3);
-const OTHER_ADDRESS: ([u8; 4], u16) = ([192, 0, 2, 2], 2);
+pub const OTHER_ADDRESS: ([u8; 4], u16) = ([192, 0, 2, 2], 2);
 
-fn build_greeting(length: usize) -> Greeting {
+pub fn build_greeting(length: usize) -> Greeting {
     Arc::new(move || Ok(vec![7; length].into()))
 }
 
 /// Drops the datagrams, counted in both directions from now, whose bits are set in `mask`.
-fn build_loss_filter(mut mask: u64) -> Filter {
+pub fn build_loss_filter(mut mask: u64) -> Filter {
     Box::new(move |datagram| {
         let is_lost = mask & 1 == 1;
         mask >>= 1;
@@ -37,14 +37,14 @@ fn build_loss_filter(mut mask: u64) -> Filter {
     })
 }
 
-async fn open_session(path: &Path) -> DatagramLink {
+pub async fn open_session(path: &Path) -> DatagramLink {
     let mut session = path.connect_client().await.unwrap();
     assert_eq!(session.link.stream.next().await.unwrap().unwrap()[0], 7);
     session
 }
 
 /// Returns a session in which everything is acknowledged.
-async fn start_idle_session() -> (Path, JoinSet<()>, DatagramLink) {
+pub async fn start_idle_session() -> (Path, JoinSet<()>, DatagramLink) {
     let (path, guard) = Path::start(build_greeting(20)).await;
     let mut session = open_session(&path).await;
     check_echo(&mut session.link, 1, 9).await.unwrap();
@@ -53,7 +53,7 @@ async fn start_idle_session() -> (Path, JoinSet<()>, DatagramLink) {
 }
 
 /// Sends distinct frames, checks that they return in order, and returns the duration.
-async fn check_echo(link: &mut Link, frame_count: usize, length: usize) -> io::Result<Duration> {
+pub async fn check_echo(link: &mut Link, frame_count: usize, length: usize) -> io::Result<Duration> {
     let (frames, start): (Vec<Bytes>, _) =
         ((0..frame_count).map(|index| vec![index as u8; length].into()).collect(), Instant::now());
     let mut source = stream::iter(frames.clone()).map(Ok);
@@ -62,6 +62,15 @@ async fn check_echo(link: &mut Link, frame_count: usize, length: usize) -> io::R
         link.stream.by_ref().take(frame_count).try_collect::<Vec<_>>()
     )?;
     assert_eq!(echoes, frames);
+    Ok(start.elapsed())
+}
+
+/// Has the guard send `frame_count` frames of 1,000 bytes, and returns the duration.
+pub async fn download_frames(link: &mut Link, frame_count: u16) -> io::Result<Duration> {
+    let start = Instant::now();
+    link.sink.send([DOWNLOAD_REQUEST, &frame_count.to_le_bytes()].concat().into()).await?;
+    let frames = link.stream.by_ref().try_filter(|frame| std::future::ready(frame.len() == 1000));
+    assert_eq!(frames.take(frame_count.into()).try_collect::<Vec<_>>().await?.len(), usize::from(frame_count));
     Ok(start.elapsed())
 }
 
@@ -140,12 +149,12 @@ async fn backs_off_and_fails_when_nothing_is_acknowledged() {
     let previous_count = list_datagram_lengths(&path).len();
     path.0.lock().filter = build_loss_filter(u64::MAX);
     assert_eq!(check_echo(&mut session.link, 100, 1000).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
-    assert!(list_datagram_lengths(&path).len() - previous_count < 32 + 10);
+    assert!(list_datagram_lengths(&path).len() - previous_count < 12 + 10);
 }
 
 #[tokio::test(start_paused = true)]
 async fn follows_a_new_port_at_once_and_ignores_a_replay_from_another() {
-    let (path, guard, mut session) = start_idle_session().await;
+    let (path, _guard, mut session) = start_idle_session().await;
     path.0.lock().client_address.set_port(2);
     let replay_request = async {
         sleep(ONE_WAY_DELAY + Duration::from_millis(1)).await;
@@ -153,7 +162,7 @@ async fn follows_a_new_port_at_once_and_ignores_a_replay_from_another() {
         path.send_from(SocketAddr::from(([192, 0, 2, 1], 3)), request);
     };
     assert_eq!(tokio::join!(check_echo(&mut session.link, 1, 9), replay_request).0.unwrap(), ROUND_TRIP_TIME);
-    drop(guard);
+    session.link.sink.send(CLOSE_REQUEST.into()).await.unwrap();
     assert!(session.link.stream.next().await.is_none());
     assert_eq!(path.0.lock().guard_datagrams.keys().map(SocketAddr::port).collect::<Vec<_>>(), [1, 2]);
 }
@@ -177,8 +186,8 @@ async fn fails_in_one_round_trip_after_a_restart_of_the_guard_or_a_change_of_ip_
 
 #[tokio::test(start_paused = true)]
 async fn ends_the_stream_when_the_guard_closes_the_link() {
-    let (_path, guard, mut session) = start_idle_session().await;
-    drop(guard);
+    let (_path, _guard, mut session) = start_idle_session().await;
+    session.link.sink.send(CLOSE_REQUEST.into()).await.unwrap();
     assert!(session.link.stream.next().await.is_none());
 }
 
@@ -187,7 +196,7 @@ async fn reports_a_refusal_and_rejects_another_identity() {
     let (path, _guard) = Path::start(Arc::new(|| Err(Congestion::Severe))).await;
     assert_eq!(path.connect_client().await.err().unwrap().downcast::<Congestion>().unwrap(), Congestion::Severe);
     let _guard = path.start_guard(build_greeting(20)).await;
-    let error = path.connect_to_identity(&SigningKey::from_seed(&[2; 32])).await.err().unwrap();
+    let error = path.connect_to_identity(&SigningKey::from_seed(&[2; 32]), OPTIONS, None).await.err().unwrap();
     assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
 }
 

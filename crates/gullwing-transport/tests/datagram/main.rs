@@ -1,8 +1,10 @@
 //! Datagram sessions between two endpoints, over sockets whose packets the tests deliver.
 
 mod clients;
+mod congestion;
 mod node;
 mod path;
+mod resumption;
 
 use gullwing_transport::cell::MAX_CHUNK_LENGTH;
 use gullwing_transport::datagram::{Delivery, MAX_DATAGRAM_LENGTH, MIN_WINDOW_PACKET_COUNT};

@@ -8,10 +8,10 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::StreamExt as _;
 use futures::future::BoxFuture;
 use gullwing_protocol::signature::SigningKey;
-use gullwing_transport::link::{DatagramLink, Greeting, Link, Network as _, write_frames};
+use gullwing_transport::datagram::{ClientEvent, DatagramEndpoint, Ticket};
+use gullwing_transport::link::{DatagramLink, Greeting, Network as _, SessionOptions};
 use gullwing_transport::onion::build_descriptor;
 use gullwing_transport::socket::{DatagramChannel, DatagramSocket, Sockets};
 use gullwing_transport::tls::TlsNetwork;
@@ -19,11 +19,15 @@ use parking_lot::Mutex;
 use tokio::io::ReadBuf;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub const ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 pub const ONE_WAY_DELAY: Duration = Duration::from_millis(75);
-const HELLO_TIMEOUT: Duration = Duration::from_millis(225);
+pub const OPTIONS: SessionOptions = SessionOptions { hello_timeout: Duration::from_millis(225), is_redundant: false };
+/// A frame that makes the guard close the session.
+pub const CLOSE_REQUEST: &[u8] = b"close";
+/// The start of a frame that makes the guard send frames of 1,000 bytes. Their count follows as a `u16`.
+pub const DOWNLOAD_REQUEST: &[u8] = b"download";
 
 type Datagram = (Vec<u8>, SocketAddr);
 /// Returns the copies of a datagram that arrive, each with its delay.
@@ -61,24 +65,35 @@ impl Path {
         let network = TlsNetwork::for_node(Arc::new(self.clone()), &build_guard_key());
         let mut endpoint = network.bind_datagrams("").await.unwrap().unwrap();
         endpoint.accept_clients(greeting);
-        JoinSet::from_iter([async move {
-            let mut tasks = JoinSet::new();
-            loop {
-                std::future::poll_fn(|context| endpoint.poll_receive(context, |_, _| false, |_, _, _| {})).await;
-                endpoint.handle_tick(Instant::now());
-                tasks.extend(endpoint.take_client_links().into_iter().map(echo_frames));
-            }
-        }])
+        JoinSet::from_iter([echo_frames(endpoint)])
     }
 
     pub async fn connect_client(&self) -> io::Result<DatagramLink> {
-        self.connect_to_identity(&build_guard_key()).await
+        self.connect_with(OPTIONS, None).await
     }
 
-    pub async fn connect_to_identity(&self, guard: &SigningKey) -> io::Result<DatagramLink> {
+    pub async fn connect_with(&self, options: SessionOptions, ticket: Option<Ticket>) -> io::Result<DatagramLink> {
+        self.connect_to_identity(&build_guard_key(), options, ticket).await
+    }
+
+    pub async fn connect_to_identity(
+        &self,
+        guard: &SigningKey,
+        options: SessionOptions,
+        ticket: Option<Ticket>,
+    ) -> io::Result<DatagramLink> {
         TlsNetwork::for_client(Arc::new(self.clone()))
-            .connect_datagrams(&build_descriptor(guard, ""), HELLO_TIMEOUT)
+            .connect_datagrams(&build_descriptor(guard, ""), options, ticket)
             .await
+    }
+
+    /// Returns and forgets the datagrams that were sent: the client's, then the guard's.
+    pub fn take_datagrams(&self) -> [Vec<Vec<u8>>; 2] {
+        let mut state = self.0.lock();
+        [
+            std::mem::take(&mut state.client_datagrams),
+            std::mem::take(&mut state.guard_datagrams).into_values().flatten().collect(),
+        ]
     }
 
     /// Delivers `datagram` to the guard at once.
@@ -91,17 +106,27 @@ fn build_guard_key() -> SigningKey {
     SigningKey::from_seed(&[1; 32])
 }
 
-async fn echo_frames(Link { sink, mut stream, .. }: Link) {
-    let (sender, queue) = mpsc::channel(4096);
-    let read_frames = async {
-        while let Some(Ok(frame)) = stream.next().await {
-            sender.try_send(frame).unwrap();
+async fn echo_frames(mut endpoint: DatagramEndpoint) {
+    loop {
+        let deadline = endpoint.get_deadline().unwrap_or(Instant::now() + Duration::from_secs(3));
+        let receive_batch = std::future::poll_fn(|context| {
+            let results = std::iter::repeat_with(|| endpoint.poll_receive(context, |_, _| false, |_, _, _| {}));
+            results.take_while(Poll::is_ready).last().unwrap_or(Poll::Pending)
+        });
+        let _ = timeout_at(deadline, receive_batch).await;
+        for (id, event) in endpoint.drain_client_events().collect::<Vec<_>>() {
+            let ClientEvent::Received(frame) = event else { continue };
+            if let Some(count) = frame.strip_prefix(DOWNLOAD_REQUEST) {
+                let count = u16::from_le_bytes(count.try_into().unwrap());
+                (0..count).for_each(|_| _ = endpoint.try_send_to_client(id, &[1; 1000]));
+            } else if frame == CLOSE_REQUEST {
+                endpoint.close_client(id);
+            } else {
+                endpoint.try_send_to_client(id, &frame);
+            }
         }
-    };
-    tokio::select! {
-        biased;
-        () = read_frames => {}
-        _ = write_frames(queue, sink) => {}
+        endpoint.handle_tick(Instant::now());
+        endpoint.flush(Instant::now());
     }
 }
 

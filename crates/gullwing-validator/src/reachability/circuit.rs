@@ -21,7 +21,7 @@ use gullwing_protocol::signature::Signature;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKeyId, Token};
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, Reply};
-use gullwing_transport::link::{Link, LinkProtocol, Network};
+use gullwing_transport::link::{Link, LinkProtocol, Network, SessionOptions};
 use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer, OnionError, RequestBatch, pack_entries};
 use rand::RngExt as _;
 use rand::rngs::StdRng;
@@ -105,8 +105,10 @@ impl<'a> CircuitProbe<'a> {
     }
 
     async fn connect_to_guard(&self, network: &dyn Network, guard: &NodeDescriptor) -> io::Result<Link> {
+        let options =
+            SessionOptions { hello_timeout: HELLO_TIMEOUT / 2, is_redundant: self.direction == Direction::Send };
         if !self.uses_tcp
-            && let Ok(Ok(session)) = timeout(HELLO_TIMEOUT, network.connect_datagrams(guard, HELLO_TIMEOUT / 2)).await
+            && let Ok(Ok(session)) = timeout(HELLO_TIMEOUT, network.connect_datagrams(guard, options, None)).await
         {
             return Ok(session.link);
         }

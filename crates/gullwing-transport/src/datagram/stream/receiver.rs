@@ -2,67 +2,125 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
 
 use bytes::{Buf as _, Bytes, BytesMut};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use super::{Acknowledgement, AcknowledgementMode, MAX_WINDOW_LENGTH, SegmentBudget};
+use super::SegmentBudget;
+use super::packet::{Acknowledgement, AcknowledgementMode, Bitmap, SegmentHeader};
+use super::parity::ParityGroup;
 use crate::cell::MAX_CELL_LENGTH;
 use crate::link::check_frame_length;
+
+/// The segments after which an acknowledgement is not delayed further.
+const MAX_UNACKNOWLEDGED_COUNT: usize = 8;
 
 pub(super) struct Receiver {
     /// When an acknowledgement is due, unless another packet carries it earlier.
     pub acknowledgement_time: Option<Instant>,
     /// When a segment last arrived out of order or again.
     pub reordered_at: Option<Instant>,
-    pub last_transmission_id: u8,
-    acknowledgement_delay: Duration,
+    latest_transmission_id: u16,
+    unacknowledged_count: usize,
+    recovered_count: u8,
     first_missing_index: u16,
+    max_window_length: usize,
     later_segments: BTreeMap<u16, (Vec<u8>, OwnedSemaphorePermit)>,
+    /// The newest group, until it is complete.
+    parity: Option<ParityGroup>,
     unread_bytes: BytesMut,
     budget: SegmentBudget,
 }
 
 impl Receiver {
-    pub(super) fn new(acknowledgement_delay: Duration, budget: SegmentBudget) -> Self {
+    pub(super) fn new(max_window_length: usize, budget: SegmentBudget) -> Self {
         Self {
             acknowledgement_time: None,
             reordered_at: None,
-            last_transmission_id: 0,
-            acknowledgement_delay,
+            latest_transmission_id: 0,
+            unacknowledged_count: 0,
+            recovered_count: 0,
             first_missing_index: 0,
+            max_window_length,
             later_segments: BTreeMap::new(),
+            parity: None,
             unread_bytes: BytesMut::new(),
             budget,
         }
     }
 
-    pub(super) fn handle_segment(&mut self, index: u16, segment: &[u8], mode: AcknowledgementMode, now: Instant) {
-        let is_in_order = index == self.first_missing_index && self.later_segments.is_empty();
+    pub(super) fn record_transmission(&mut self, id: u16) {
+        if id.wrapping_sub(self.latest_transmission_id).cast_signed() > 0 {
+            self.latest_transmission_id = id;
+        }
+    }
+
+    pub(super) fn schedule_acknowledgement(&mut self, mode: AcknowledgementMode, now: Instant) {
+        let time = mode.get_delay().map(|delay| now + delay);
+        self.acknowledgement_time = self.acknowledgement_time.into_iter().chain(time).min();
+    }
+
+    fn is_missing(&self, index: u16) -> bool {
+        index >= self.first_missing_index && !self.later_segments.contains_key(&index)
+    }
+
+    pub(super) fn handle_segment(&mut self, header: SegmentHeader, segment: &[u8], now: Instant) {
+        let is_in_order = header.index == self.first_missing_index && self.later_segments.is_empty();
         if !is_in_order {
             self.reordered_at = Some(now);
         }
-        self.acknowledgement_time = match if is_in_order { mode } else { AcknowledgementMode::Immediate } {
-            AcknowledgementMode::Immediate => Some(now),
-            AcknowledgementMode::Delayed => self.acknowledgement_time.or(Some(now + self.acknowledgement_delay)),
-            AcknowledgementMode::Implicit => self.acknowledgement_time,
-        };
-        match index.checked_sub(self.first_missing_index).map(|offset| offset as usize) {
-            Some(0) => {
-                self.append_segment(segment);
-                while let Some((segment, _)) = self.later_segments.remove(&self.first_missing_index) {
-                    self.append_segment(&segment);
-                }
-            }
-            Some(1..MAX_WINDOW_LENGTH) => {
-                if let Some(permit) = self.budget.try_reserve_segment(self.later_segments.len()) {
-                    self.later_segments.entry(index).or_insert_with(|| (segment.to_vec(), permit));
-                }
-            }
-            _ => {}
+        self.unacknowledged_count += 1;
+        let can_wait = is_in_order && self.unacknowledged_count < MAX_UNACKNOWLEDGED_COUNT;
+        self.schedule_acknowledgement(if can_wait { header.mode } else { AcknowledgementMode::Immediate }, now);
+        if self.insert_segment(header.index, segment)
+            && let Some(offset) = header.group_offset
+        {
+            self.update_parity(
+                header.index.saturating_sub(offset.into()),
+                |group| group.add_segment(offset, segment),
+                now,
+            );
         }
+    }
+
+    pub(super) fn handle_parity(&mut self, first_index: u16, segment_count: u8, parity: &[u8], now: Instant) {
+        if (first_index..first_index.saturating_add(segment_count.into())).any(|index| self.is_missing(index)) {
+            self.schedule_acknowledgement(AcknowledgementMode::Immediate, now);
+            self.update_parity(first_index, |group| group.add_parity(segment_count, parity), now);
+        } else {
+            self.parity.take_if(|group| group.first_index <= first_index);
+        }
+    }
+
+    /// Updates the group that starts at `first_index`, unless a newer one exists, and inserts what it recovers.
+    fn update_parity(&mut self, first_index: u16, update: impl FnOnce(&mut ParityGroup), now: Instant) {
+        self.parity.take_if(|group| group.first_index < first_index);
+        let group = self.parity.get_or_insert_with(|| ParityGroup::new(first_index));
+        if group.first_index == first_index {
+            update(group);
+        }
+        let Some((index, segment)) = group.recover_segment() else { return };
+        self.parity = None;
+        if self.insert_segment(index, &segment) {
+            self.recovered_count = self.recovered_count.wrapping_add(1);
+            self.schedule_acknowledgement(AcknowledgementMode::Immediate, now);
+        }
+    }
+
+    /// Returns whether the segment is new and was kept.
+    fn insert_segment(&mut self, index: u16, segment: &[u8]) -> bool {
+        if index == self.first_missing_index {
+            self.append_segment(segment);
+            while let Some((segment, _)) = self.later_segments.remove(&self.first_missing_index) {
+                self.append_segment(&segment);
+            }
+            return true;
+        }
+        let is_expected =
+            self.is_missing(index) && usize::from(index - self.first_missing_index) < self.max_window_length;
+        let permit = is_expected.then(|| self.budget.try_reserve_segment(self.later_segments.len())).flatten();
+        permit.map(|permit| self.later_segments.insert(index, (segment.to_vec(), permit))).is_some()
     }
 
     fn append_segment(&mut self, segment: &[u8]) {
@@ -70,18 +128,19 @@ impl Receiver {
         self.first_missing_index = self.first_missing_index.saturating_add(1);
     }
 
-    pub(super) fn take_acknowledgement(&mut self) -> Acknowledgement {
-        self.acknowledgement_time = None;
-        let received_mask = self
-            .later_segments
-            .keys()
-            .map(|index| 1 << (index - self.first_missing_index))
-            .reduce(std::ops::BitOr::bitor);
-        Acknowledgement {
-            first_missing_index: self.first_missing_index,
-            received_mask,
-            transmission_id: self.last_transmission_id,
+    /// Returns the acknowledgement for a packet. If its bitmap is truncated, a complete one remains due.
+    pub(super) fn take_acknowledgement(&mut self, max_bitmap_length: usize) -> Acknowledgement {
+        let mut bits = self.later_segments.keys().map(|index| usize::from(index - self.first_missing_index)).peekable();
+        let mut bitmap = Bitmap::default();
+        while let Some(bit) = bits.next_if(|bit| bit / 8 < max_bitmap_length) {
+            bitmap.0.resize(bit / 8 + 1, 0);
+            bitmap.0[bit / 8] |= 1 << (bit % 8);
         }
+        if bits.peek().is_none() {
+            (self.acknowledgement_time, self.unacknowledged_count) = (None, 0);
+        }
+        let Self { first_missing_index, latest_transmission_id: transmission_id, recovered_count, .. } = *self;
+        Acknowledgement { first_missing_index, transmission_id, recovered_count, bitmap }
     }
 
     pub(super) fn read_frame(&mut self) -> io::Result<Option<Bytes>> {

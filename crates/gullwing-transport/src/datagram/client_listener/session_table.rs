@@ -1,0 +1,175 @@
+//! A guard's client sessions, with their timers and the bound on their queued bytes.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::io;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+
+use super::guard_session::GuardSession;
+use crate::datagram::client_session::UNVALIDATED_SESSION_LIFETIME;
+use crate::datagram::packet::SessionId;
+use crate::socket::DatagramSocket;
+
+/// The unsent bytes that a session can queue whatever the others hold, and the most that it can queue.
+const RESERVED_UNSENT_LENGTH: usize = 12 << 10;
+const MAX_UNSENT_LENGTH: usize = 5 << 20;
+/// The unsent bytes of all sessions above which each is limited to its reserve.
+const SHARED_UNSENT_LENGTH: usize = 40 << 20;
+/// For how much longer than its client a guard keeps an unvalidated session, for packets in flight.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(8);
+
+/// A NAT may change a client's port. Only the start of a session validates an IP address, so it never moves to another.
+pub(super) type SessionKey = (IpAddr, SessionId);
+
+/// Names a client's session for the life of an endpoint. The ids count from zero.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+/// What has happened in a client's session.
+#[derive(Debug)]
+pub enum ClientEvent {
+    /// The first event of a session.
+    Opened,
+    /// A frame has arrived.
+    Received(Bytes),
+    /// The session has ended without a call of [`crate::datagram::DatagramEndpoint::close_client`].
+    Closed,
+}
+
+struct Entry {
+    session: GuardSession,
+    deadline: Option<Instant>,
+    needs_flush: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct SessionTable {
+    pub events: Vec<(ClientId, ClientEvent)>,
+    entries: HashMap<ClientId, Box<Entry>>,
+    ids: HashMap<SessionKey, ClientId>,
+    deadlines: BTreeSet<(Instant, ClientId)>,
+    /// The resumed sessions, with the times at which they end unless they are validated.
+    validation_deadlines: VecDeque<(Instant, ClientId)>,
+    unflushed_ids: Vec<ClientId>,
+    unsent_length: usize,
+    opened_count: u64,
+}
+
+impl SessionTable {
+    pub(super) fn find_session(&self, key: &SessionKey) -> Option<ClientId> {
+        self.ids.get(key).copied()
+    }
+
+    pub(super) fn insert_session(&mut self, session: GuardSession, now: Instant) -> ClientId {
+        let id = ClientId(self.opened_count);
+        self.opened_count += 1;
+        if !session.is_validated() {
+            self.validation_deadlines.push_back((now + UNVALIDATED_SESSION_LIFETIME + EXPIRY_MARGIN, id));
+        }
+        self.ids.insert((session.address.ip(), session.sealed.id), id);
+        self.unsent_length += session.sealed.stream.get_unsent_length();
+        self.entries.insert(id, Box::new(Entry { session, deadline: None, needs_flush: false }));
+        self.events.push((id, ClientEvent::Opened));
+        id
+    }
+
+    /// The entry stays in its box, so that its keys are erased in place.
+    fn remove_entry(&mut self, id: ClientId) -> Option<Box<Entry>> {
+        let entry = self.entries.remove(&id)?;
+        self.ids.remove(&(entry.session.address.ip(), entry.session.sealed.id));
+        entry.deadline.inspect(|&deadline| _ = self.deadlines.remove(&(deadline, id)));
+        self.unsent_length -= entry.session.sealed.stream.get_unsent_length();
+        Some(entry)
+    }
+
+    pub(crate) fn close_session(&mut self, socket: &mut dyn DatagramSocket, id: ClientId) {
+        self.remove_entry(id).iter_mut().for_each(|entry| entry.session.send_close_packet(socket));
+    }
+
+    fn fail_session(&mut self, socket: &mut dyn DatagramSocket, id: ClientId) {
+        self.close_session(socket, id);
+        self.events.push((id, ClientEvent::Closed));
+    }
+
+    /// Calls `receive` with session `id`, and reports the frames that it has completed.
+    pub(super) fn handle_input(
+        &mut self,
+        socket: &mut dyn DatagramSocket,
+        id: ClientId,
+        receive: impl FnOnce(&mut GuardSession) -> io::Result<()>,
+    ) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        self.unflushed_ids.extend((!std::mem::replace(&mut entry.needs_flush, true)).then_some(id));
+        let result = receive(&mut entry.session).and_then(|()| {
+            while let Some(frame) = entry.session.sealed.stream.read_frame()? {
+                self.events.push((id, ClientEvent::Received(frame)));
+            }
+            Ok(())
+        });
+        if result.is_err() || entry.session.sealed.stream.is_closed() {
+            self.fail_session(socket, id);
+        }
+    }
+
+    pub(crate) fn try_write_frame(&mut self, id: ClientId, frame: &[u8]) -> bool {
+        let Some(entry) = self.entries.get_mut(&id) else { return false };
+        let stream = &mut entry.session.sealed.stream;
+        let max_length =
+            if self.unsent_length < SHARED_UNSENT_LENGTH { MAX_UNSENT_LENGTH } else { RESERVED_UNSENT_LENGTH };
+        let previous_length = stream.get_unsent_length();
+        let is_queued = previous_length < max_length && stream.write_frame(frame).is_ok();
+        self.unsent_length += stream.get_unsent_length() - previous_length;
+        self.unflushed_ids.extend((!std::mem::replace(&mut entry.needs_flush, true)).then_some(id));
+        is_queued
+    }
+
+    pub(crate) fn has_unsent_bytes(&self) -> bool {
+        self.unsent_length > 0
+    }
+
+    /// Sends the packets of the sessions that have had input or whose timer has expired. Returns the next deadline.
+    pub(crate) fn flush_sessions(&mut self, socket: &mut dyn DatagramSocket, now: Instant) -> Option<Instant> {
+        self.unflushed_ids.extend(self.deadlines.iter().take_while(|(time, _)| *time <= now).map(|(_, id)| id));
+        while let Some(id) = self.unflushed_ids.pop() {
+            if self.flush_session(socket, id, now).is_err() {
+                self.fail_session(socket, id);
+            }
+        }
+        self.deadlines.first().map(|&(time, _)| time)
+    }
+
+    fn flush_session(&mut self, socket: &mut dyn DatagramSocket, id: ClientId, now: Instant) -> io::Result<()> {
+        let Some(Entry { session, deadline, needs_flush }) = self.entries.get_mut(&id).map(Box::as_mut) else {
+            return Ok(());
+        };
+        *needs_flush = false;
+        let previous_length = session.sealed.stream.get_unsent_length();
+        let result = session.send_due_packets(socket, now);
+        self.unsent_length -= previous_length - session.sealed.stream.get_unsent_length();
+        if let Some(previous_deadline) = std::mem::replace(deadline, session.sealed.stream.get_deadline(now)) {
+            self.deadlines.remove(&(previous_deadline, id));
+        }
+        self.deadlines.extend(deadline.map(|deadline| (deadline, id)));
+        result
+    }
+
+    /// Ends the unvalidated sessions that their clients have ended. If the shared budget is nearly spent, also ends the
+    /// session with the longest queue: clients that request pages and never read them would otherwise keep it.
+    pub(super) fn remove_expired(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
+        while let Some((_, id)) = self.validation_deadlines.pop_front_if(|(time, _)| *time <= now) {
+            if self.entries.get(&id).is_some_and(|entry| !entry.session.is_validated()) {
+                self.remove_entry(id);
+                self.events.push((id, ClientEvent::Closed));
+            }
+        }
+        let queues = self.entries.iter().map(|(&id, entry)| (entry.session.sealed.stream.get_unsent_length(), id));
+        if self.unsent_length > SHARED_UNSENT_LENGTH - MAX_UNSENT_LENGTH
+            && let Some((_, id)) = queues.max()
+        {
+            self.fail_session(socket, id);
+        }
+    }
+}
