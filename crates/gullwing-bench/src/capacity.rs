@@ -11,6 +11,7 @@ mod traffic;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use clap::value_parser;
@@ -99,6 +100,8 @@ pub struct CapacityReport {
     pub first_empty_poll_cpu_us: f64,
     /// A later empty poll on a new connection.
     pub empty_poll_cpu_us: f64,
+    /// A later empty poll that resumes a session with a ticket.
+    pub resumed_empty_poll_cpu_us: f64,
     /// The rate of the closed loop.
     pub highest_messages_per_s: f64,
     /// The efficiency of the closed loop.
@@ -154,11 +157,14 @@ fn configure_relays(options: &CapacityOptions, emulator: &Emulator, run_director
 
 async fn measure_population(population: Arc<Population>, options: &CapacityOptions) -> anyhow::Result<CapacityReport> {
     let first_empty_poll_cpu_us = population.measure_empty_polls().await?;
+    population.resumption.discards_tickets.store(true, Ordering::Relaxed);
     let empty_poll_cpu_us = population.measure_empty_polls().await?;
+    population.resumption.discards_tickets.store(false, Ordering::Relaxed);
+    let resumed_empty_poll_cpu_us = population.measure_empty_polls().await?;
     let idle_start_s = population.read_server_cpu_s();
     tokio::time::sleep(IDLE_DURATION).await;
     let idle_server_cores = (population.read_server_cpu_s() - idle_start_s) / IDLE_DURATION.as_secs_f64();
-    tracing::info!(first_empty_poll_cpu_us, empty_poll_cpu_us, idle_server_cores);
+    tracing::info!(first_empty_poll_cpu_us, empty_poll_cpu_us, resumed_empty_poll_cpu_us, idle_server_cores);
 
     crate::affinity::partition_cores(&population.machine.list_process_ids(), options.server_core_count)?;
     let duration = Duration::from_secs(options.duration_s);
@@ -177,6 +183,7 @@ async fn measure_population(population: Arc<Population>, options: &CapacityOptio
         idle_server_cores,
         first_empty_poll_cpu_us,
         empty_poll_cpu_us,
+        resumed_empty_poll_cpu_us,
         highest_messages_per_s: saturated.messages_per_s,
         messages_per_core_second: saturated.messages_per_core_second,
         saturated,

@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use super::CapacityOptions;
-use crate::devices::{NetworkAccess, build_environment, derive_mailbox};
+use crate::devices::{NetworkAccess, ResumptionControl, build_environment, derive_mailbox};
 use crate::history::Delivery;
 use crate::machine::MachineState;
 use crate::records::Records;
@@ -36,6 +36,7 @@ pub(super) struct Population {
     pub(super) records: Arc<Mutex<Records>>,
     /// Notified after each save and each delivery.
     pub(super) progress: Arc<Notify>,
+    pub(super) resumption: Arc<ResumptionControl>,
 }
 
 impl Population {
@@ -47,10 +48,12 @@ impl Population {
         let directory_cache = DirectoryCache::new(Arc::clone(&access.genesis));
         let host = machine.emulator().build_server_host(Endpoint::Service);
         let (records, progress) = (Arc::<Mutex<Records>>::default(), Arc::new(Notify::new()));
+        let resumption = Arc::<ResumptionControl>::default();
         let create_device = |index| {
             let secret = derive_mailbox(options.seed, index);
             let keys = *secret.keys();
-            let client = Client::with_mailbox(build_environment(host.clone(), &directory_cache), secret)?;
+            let environment = resumption.attach_to(build_environment(host.clone(), &directory_cache));
+            let client = Client::with_mailbox(environment, secret)?;
             let (emulator, records, progress) =
                 (Arc::clone(machine.emulator()), Arc::clone(&records), Arc::clone(&progress));
             client.set_event_handler(move |event| {
@@ -64,7 +67,7 @@ impl Population {
         };
         let devices =
             (0..options.mailbox_count + options.sender_count).map(create_device).collect::<anyhow::Result<_>>()?;
-        Ok(Arc::new(Self { options: options.clone(), machine, access, devices, records, progress }))
+        Ok(Arc::new(Self { options: options.clone(), machine, access, devices, records, progress, resumption }))
     }
 
     pub(super) fn get_sender_indexes(&self) -> Range<u32> {

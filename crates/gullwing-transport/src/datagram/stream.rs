@@ -29,10 +29,8 @@ use self::receiver::Receiver;
 use self::sender::Sender;
 use crate::link::LossStatus;
 
-/// The most segments from the first unacknowledged one to the last that a guard sends: 60 Mbit/s at 150 ms.
-const MAX_GUARD_WINDOW_LENGTH: usize = 1024;
-/// The same for a client.
-const MAX_CLIENT_WINDOW_LENGTH: usize = 128;
+/// The most segments from the first unacknowledged one to the last sent one: 60 Mbit/s at 150 ms.
+const MAX_WINDOW_LENGTH: usize = 1024;
 /// The longest response that a guard repeats. It holds the acknowledgements of two envelopes' puts.
 const MAX_REPEATED_RESPONSE_LENGTH: usize = 640;
 
@@ -76,19 +74,19 @@ impl ReliableStream {
     /// Returns a client's end, which soon sends a packet even without a frame, to complete the handshake. If
     /// `is_redundant`, both ends send parity unless bandwidth limits the link.
     pub fn for_client(path: PathSummary, is_redundant: bool, now: Instant) -> Self {
-        let budget = SegmentBudget::new(MAX_CLIENT_WINDOW_LENGTH + MAX_GUARD_WINDOW_LENGTH);
-        let mut sender = Sender::new(path.round_trip_time, MAX_CLIENT_WINDOW_LENGTH, budget.clone(), now);
+        let budget = SegmentBudget::new(2 * MAX_WINDOW_LENGTH);
+        let mut sender = Sender::new(path.round_trip_time, budget.clone(), now);
         sender.max_protected_length = if is_redundant { usize::MAX } else { 0 };
         sender.recovery.path.is_bandwidth_limited = path.is_bandwidth_limited;
-        let mut receiver = Receiver::new(MAX_GUARD_WINDOW_LENGTH, budget);
+        let mut receiver = Receiver::new(budget);
         receiver.schedule_acknowledgement(AcknowledgementMode::Delayed, now);
         Self { sender, receiver, is_guard: false, is_corked: false, is_closed: false }
     }
 
     /// Returns a guard's end.
     pub fn for_guard(round_trip_time: Duration, budget: SegmentBudget, now: Instant) -> Self {
-        let sender = Sender::new(round_trip_time, MAX_GUARD_WINDOW_LENGTH, budget.clone(), now);
-        let receiver = Receiver::new(MAX_CLIENT_WINDOW_LENGTH, budget);
+        let sender = Sender::new(round_trip_time, budget.clone(), now);
+        let receiver = Receiver::new(budget);
         Self { sender, receiver, is_guard: true, is_corked: false, is_closed: false }
     }
 

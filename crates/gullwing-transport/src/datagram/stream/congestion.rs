@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::MAX_WINDOW_LENGTH;
+
 /// At most 14.6 kB, as in RFC 6928.
 pub(super) const INITIAL_WINDOW_LENGTH: usize = 12;
 const INITIAL_LENGTH: f32 = INITIAL_WINDOW_LENGTH as f32;
@@ -21,7 +23,6 @@ const MAX_BURST_DURATION: Duration = Duration::from_millis(25);
 pub(super) struct CongestionWindow {
     length: f32,
     slow_start_threshold: f32,
-    pub max_length: usize,
     /// The last transmission before the last decrease. The loss of one up to that causes no further decrease.
     recovery_number: u64,
     /// The earliest time of the next segment. `None` before the first.
@@ -29,14 +30,8 @@ pub(super) struct CongestionWindow {
 }
 
 impl CongestionWindow {
-    pub(super) fn new(max_length: usize) -> Self {
-        Self {
-            length: INITIAL_LENGTH,
-            slow_start_threshold: f32::INFINITY,
-            max_length,
-            recovery_number: 0,
-            release_time: None,
-        }
+    pub(super) fn new() -> Self {
+        Self { length: INITIAL_LENGTH, slow_start_threshold: f32::INFINITY, recovery_number: 0, release_time: None }
     }
 
     pub(super) fn get_length(&self) -> usize {
@@ -50,7 +45,7 @@ impl CongestionWindow {
     /// The window grows beyond the initial one only if it `is_limiting` the sender.
     pub(super) fn record_acknowledgement(&mut self, is_limiting: bool) {
         let increment = if self.is_in_slow_start() { 1.0 } else { ADDITIVE_INCREASE / self.length };
-        let max_length = if is_limiting { self.max_length as f32 } else { self.length.max(INITIAL_LENGTH) };
+        let max_length = if is_limiting { MAX_WINDOW_LENGTH as f32 } else { self.length.max(INITIAL_LENGTH) };
         self.length = (self.length + increment).min(max_length);
     }
 

@@ -7,9 +7,9 @@ use bytes::{Buf as _, Bytes, BytesMut};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use super::SegmentBudget;
 use super::packet::{Acknowledgement, AcknowledgementMode, Bitmap, SegmentHeader};
 use super::parity::ParityGroup;
+use super::{MAX_WINDOW_LENGTH, SegmentBudget};
 use crate::cell::MAX_CELL_LENGTH;
 use crate::link::check_frame_length;
 
@@ -25,7 +25,6 @@ pub(super) struct Receiver {
     unacknowledged_count: usize,
     recovered_count: u8,
     first_missing_index: u16,
-    max_window_length: usize,
     later_segments: BTreeMap<u16, (Vec<u8>, OwnedSemaphorePermit)>,
     /// The newest group, until it is complete.
     parity: Option<ParityGroup>,
@@ -34,7 +33,7 @@ pub(super) struct Receiver {
 }
 
 impl Receiver {
-    pub(super) fn new(max_window_length: usize, budget: SegmentBudget) -> Self {
+    pub(super) fn new(budget: SegmentBudget) -> Self {
         Self {
             acknowledgement_time: None,
             reordered_at: None,
@@ -42,7 +41,6 @@ impl Receiver {
             unacknowledged_count: 0,
             recovered_count: 0,
             first_missing_index: 0,
-            max_window_length,
             later_segments: BTreeMap::new(),
             parity: None,
             unread_bytes: BytesMut::new(),
@@ -117,8 +115,7 @@ impl Receiver {
             }
             return true;
         }
-        let is_expected =
-            self.is_missing(index) && usize::from(index - self.first_missing_index) < self.max_window_length;
+        let is_expected = self.is_missing(index) && usize::from(index - self.first_missing_index) < MAX_WINDOW_LENGTH;
         let permit = is_expected.then(|| self.budget.try_reserve_segment(self.later_segments.len())).flatten();
         permit.map(|permit| self.later_segments.insert(index, (segment.to_vec(), permit))).is_some()
     }

@@ -60,10 +60,10 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub(super) fn new(round_trip_time: Duration, max_window_length: usize, now: Instant) -> Self {
+    pub(super) fn new(round_trip_time: Duration, now: Instant) -> Self {
         Self {
             path: PathEstimate::new(round_trip_time),
-            window: CongestionWindow::new(max_window_length),
+            window: CongestionWindow::new(),
             last_loss_time: None,
             in_flight: VecDeque::new(),
             lost: VecDeque::new(),

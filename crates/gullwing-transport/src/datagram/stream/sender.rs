@@ -6,11 +6,11 @@ use std::time::Duration;
 use bytes::{BufMut as _, Bytes, BytesMut};
 use tokio::time::Instant;
 
-use super::SegmentBudget;
 use super::congestion::INITIAL_WINDOW_LENGTH;
 use super::packet::{Acknowledgement, AcknowledgementMode, PacketKind, SegmentHeader};
 use super::parity::{MAX_GROUP_LENGTH, ParityGroup, REDUNDANCY_DELAY};
 use super::recovery::{Recovery, Segment};
+use super::{MAX_WINDOW_LENGTH, SegmentBudget};
 use crate::cell::MAX_CELL_LENGTH;
 use crate::link::check_frame_length;
 
@@ -27,14 +27,9 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub(super) fn new(
-        round_trip_time: Duration,
-        max_window_length: usize,
-        budget: SegmentBudget,
-        now: Instant,
-    ) -> Self {
+    pub(super) fn new(round_trip_time: Duration, budget: SegmentBudget, now: Instant) -> Self {
         Self {
-            recovery: Recovery::new(round_trip_time, max_window_length, now),
+            recovery: Recovery::new(round_trip_time, now),
             max_protected_length: 0,
             unsent_bytes: BytesMut::new(),
             first_unacknowledged_index: 0,
@@ -112,7 +107,7 @@ impl Sender {
     ) -> Option<Segment> {
         let (unsent_length, unacknowledged_count) = (self.unsent_bytes.len(), self.recovery.count_unacknowledged());
         let span_length = usize::from(self.next_index - self.first_unacknowledged_index);
-        if unsent_length == 0 || span_length >= self.recovery.window.max_length {
+        if unsent_length == 0 || span_length >= MAX_WINDOW_LENGTH {
             return None;
         }
         let _permit = self.budget.try_reserve_segment(unacknowledged_count)?;
