@@ -47,6 +47,11 @@ impl DeliveryQueue {
         is_enabled
     }
 
+    /// Removes and returns the withheld deliveries of all mailboxes.
+    pub(super) fn take_deliveries(&self) -> Vec<Delivery> {
+        self.backlogs.lock().values_mut().flat_map(|backlog| backlog.deliveries.drain(..)).collect()
+    }
+
     /// Adds `deliveries`, and returns those to emit now.
     pub(super) fn add_deliveries(
         &self,

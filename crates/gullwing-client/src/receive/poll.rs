@@ -13,7 +13,7 @@ use super::round::Round;
 use super::time_limit::TimeLimit;
 use super::{absence, inbox};
 use crate::client::compute_deadline;
-use crate::event::PendingMessage;
+use crate::event::{Event, PendingMessage};
 use crate::mailboxes::MAILBOXES;
 use crate::store::StoreError;
 use crate::{Client, ClientError, incoming, sort_deliveries};
@@ -75,9 +75,14 @@ impl Client {
         };
         report = report.merge(self.run_deferred_visits(mode, max_delay, visit_timeout).await?);
         report.pending = self.list_pending_messages()?;
-        match report.is_complete {
-            true => self.record_complete_poll(start_time, &mut report)?,
-            false => report.retry_deadline = Some(self.compute_retry_deadline()?),
+        if report.is_complete {
+            // No backlog is left, even if a follower's visit still waits for a relay.
+            let mut deliveries = self.receive_state().deliveries.take_deliveries();
+            sort_deliveries(&mut deliveries);
+            self.emit_events(deliveries.into_iter().map(Event::Delivered));
+            self.record_complete_poll(start_time, &mut report)?;
+        } else {
+            report.retry_deadline = Some(self.compute_retry_deadline()?);
         }
         report.missing.extend(self.report_lost_envelopes(report.missing.len())?);
         report.missing.extend(self.erase_expired_state()?);

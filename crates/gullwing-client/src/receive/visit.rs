@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
 use self::paging::{PAGING_WINDOW, Pager};
-use self::source::{Source, list_sources};
+use self::source::{Source, SourceState, list_sources};
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
 use super::inbox::{commit_assembly, discard_seals};
@@ -233,6 +233,11 @@ impl<'a> Visit<'a> {
     fn handle_event(&mut self, routing::Event { request_id, destination, kind }: routing::Event) {
         self.has_response |= matches!(kind, EventKind::Completed(_));
         self.has_failure |= matches!(kind, EventKind::Late | EventKind::Failed(_));
+        if matches!(&kind, EventKind::Failed(error) if error.is_guard_failure()) {
+            // A request to a substitute would dial the same guards again.
+            let unasked_sources = self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked);
+            unasked_sources.for_each(|source| source.state = SourceState::Failed);
+        }
         match (destination, kind) {
             (Destination::Relay(relay), EventKind::Fragment(fragment)) => match fragment {
                 ServedFragment::Compact(fragment) => self.handle_compact_fragment(relay, fragment),

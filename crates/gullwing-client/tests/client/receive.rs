@@ -251,6 +251,21 @@ async fn a_follower_emits_a_backlog_of_several_pages_and_epochs_in_order() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_complete_poll_emits_its_messages_although_a_follower_is_still_waiting() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "hello").await;
+    let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+    bob.set_event_handler(move |event| drop(sender.send(event)));
+    network.lock().faults.queueing_delay = HOUR;
+    // The follower's visit is not polled again, like one that waits for lost cells.
+    let mut follower = std::pin::pin!(bob.follow());
+    tokio::time::timeout(Duration::from_millis(400), &mut follower).await.unwrap_err();
+    network.lock().faults.queueing_delay = Duration::ZERO;
+    assert!(bob.run_poll(Full).await.is_complete);
+    assert!(matches!(events.try_recv(), Ok(Event::Delivered(_))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn continues_a_backlog_over_polls_with_short_timeouts() {
     let (_network, alice, bob) = create_conversation();
     let text = "x".repeat(64 << 10);
