@@ -59,6 +59,7 @@ async fn run_role(emulator: &Arc<Emulator>, role: NodeRole, run_directory: &Path
                 run_directory: run_directory.to_owned(),
             };
             inputs.disk = emulator.wrap_disk(role.to_endpoint(), inputs.disk);
+            faults.wrap_forwarding(&mut inputs);
             faults.wrap_replication(&mut inputs);
             inputs.wrap_store = Box::new(|store| faults.wrap_store(store));
             gullwing_relay::run_node(inputs, shutdown).await?;

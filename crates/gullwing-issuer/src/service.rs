@@ -151,7 +151,7 @@ impl Service {
             return Ok(Response::Tokens { signatures: Vec::new(), remaining_count });
         }
         if self.is_suspended() {
-            return Err(Refusal::UnknownIssuerKey);
+            return Err(Refusal::IssuerSuspended);
         }
         let signer = self.signers.read().get(&key_id).cloned().ok_or(Refusal::UnknownIssuerKey)?;
         let key = signer.public_key();

@@ -14,6 +14,7 @@ use crate::admission::AdmissionControl;
 use crate::greeting::StatusSource;
 use crate::links::Links;
 use crate::metrics::Metrics;
+use crate::node::ForwardingPolicy;
 
 /// The relay's identity, its view of the network and its links.
 pub(crate) struct RelayContext {
@@ -26,6 +27,7 @@ pub(crate) struct RelayContext {
     pub(crate) links: Links,
     pub(crate) admission: AdmissionControl,
     pub(crate) status_source: StatusSource,
+    pub(crate) is_forwarding: ForwardingPolicy,
     pub(crate) rng: StdRng,
     pub(crate) metrics: Arc<Metrics>,
 }

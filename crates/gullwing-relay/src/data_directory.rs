@@ -96,6 +96,7 @@ pub async fn open_relay(data_directory: &Path, host: Host) -> Result<RelayInputs
         disk: Arc::new(
             SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?.with_inline_sync(INLINE_SYNC_LIMIT),
         ),
+        is_forwarding: Arc::new(|| true),
         wrap_store: Box::new(|store| store),
         run_replication: Box::new(|context| Box::pin(crate::replication::run_replication(context))),
         rng: rand::make_rng(),

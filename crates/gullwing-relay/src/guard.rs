@@ -62,6 +62,9 @@ impl Guard {
             .map_err(ForwardFailure::NotAdmitted)?;
         let relay = context.directory.get_relay(middle).filter(|relay| context.can_share_circuit(relay));
         let node = &relay.ok_or(ForwardFailure::Unreachable)?.node;
+        if !(context.is_forwarding)() {
+            return Ok(());
+        }
         let tag = self.translate_tag(link, ClientCircuit { tag, middle }, &mut context.rng);
         context.links.send_request(node, Cell::ToMiddle { tag, layer })
     }

@@ -36,7 +36,9 @@ impl Middle {
 
     /// Opens `request`, whose guard has this relay's class, and forwards its entries.
     pub(crate) fn forward_request(&mut self, context: &mut RelayContext, request: &SealedRequest) {
-        let Some(guard) = context.directory.get_relay(request.peer) else { return };
+        let Some(guard) = context.directory.get_relay(request.peer).filter(|_| (context.is_forwarding)()) else {
+            return;
+        };
         let Some((handle, _, forwards)) = self.channels.open_request(context, guard.node.id, request) else {
             return;
         };

@@ -49,6 +49,9 @@ pub type StoreWrapper = Box<dyn FnOnce(Arc<dyn Store>) -> Arc<dyn Store> + Send>
 /// A function that runs the replication task, such as [`crate::replication::run_replication`].
 pub type ReplicationRunner = Box<dyn Fn(ReplicationContext) -> BoxFuture<'static, ()> + Send>;
 
+/// A function that returns whether the relay currently forwards requests as a guard and as a middle.
+pub type ForwardingPolicy = Arc<dyn Fn() -> bool + Send + Sync>;
+
 /// Everything that a relay takes from its environment.
 pub struct RelayInputs {
     /// The network.
@@ -69,6 +72,8 @@ pub struct RelayInputs {
     pub wrap_store: StoreWrapper,
     /// Exchanges messages with the other storage relays.
     pub run_replication: ReplicationRunner,
+    /// Called for each request. A request that is not forwarded is dropped.
+    pub is_forwarding: ForwardingPolicy,
     /// The source of all randomness.
     pub rng: StdRng,
     /// Lets a busy relay pause until a batch has arrived. `None` if the relay shares its thread.
@@ -207,6 +212,7 @@ impl Node {
             links,
             admission,
             status_source,
+            is_forwarding: Arc::clone(&self.inputs.is_forwarding),
             metrics,
         };
         let (store, retirement) = (Arc::clone(&self.store), self.inputs.retirement.clone());

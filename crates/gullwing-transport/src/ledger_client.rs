@@ -222,10 +222,20 @@ impl LedgerClient {
     async fn repeat_heartbeat(&self, validator: &ValidatorConnection) {
         let mut timer = tokio::time::interval(get_heartbeat_interval(&self.0.genesis.parameters));
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut last_fault = None;
         loop {
             timer.tick().await;
-            if let Err(error) = validator.send_request(&Request::Heartbeat, REQUEST_TIMEOUT).await {
-                tracing::debug!(%error, validator = validator.address(), "a heartbeat failed");
+            match validator.send_request(&Request::Heartbeat, REQUEST_TIMEOUT).await {
+                Ok(Response::Fault(fault)) => {
+                    if last_fault.replace(fault) != Some(fault) {
+                        tracing::warn!(
+                            validator = validator.address(),
+                            "a validator does not list this relay: {fault}"
+                        );
+                    }
+                }
+                Ok(_) => last_fault = None,
+                Err(error) => tracing::debug!(%error, validator = validator.address(), "a heartbeat failed"),
             }
         }
     }

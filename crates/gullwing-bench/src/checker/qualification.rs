@@ -10,7 +10,7 @@ use super::Conditions;
 use crate::history::{SavedEnvelope, SentMessage};
 use crate::time::{Time, has_overlap};
 use crate::timeline::Endpoint;
-use crate::workload::EventKind::{CorruptReads, Crash, Destroy, DiscardWrites, Pause, Wipe};
+use crate::workload::EventKind::{CorruptReads, Crash, Destroy, DiscardWrites, DropForwarding, Pause, Wipe};
 
 /// A relay in the directory, as a possible guard or middle.
 #[derive(Debug, Clone)]
@@ -133,7 +133,9 @@ impl<'a> Qualifier<'a> {
     fn has_circuit(&self, envelope: &SavedEnvelope, device: u32, window: &Range<Time>) -> bool {
         self.forwarders_by_class.iter().any(|(class, forwarders)| {
             let mut forwarders = forwarders.iter().filter(|forwarder| {
-                forwarder.lifetime.contains(&window.start) && self.is_available(forwarder.relay, device, window)
+                forwarder.lifetime.contains(&window.start)
+                    && self.is_available(forwarder.relay, device, window)
+                    && !self.conditions.timeline.has_event(Endpoint::Relay(forwarder.relay), &[DropForwarding], window)
             });
             class.can_forward(envelope.epoch, Direction::Receive)
                 && forwarders.next().is_some_and(|guard| forwarders.any(|middle| middle.operator != guard.operator))

@@ -15,7 +15,9 @@ use crate::machine::open_state_directory;
 use crate::plan::Defect;
 use crate::time::Time;
 use crate::timeline::Endpoint;
-use crate::workload::EventKind::{self, BlockRepair, CorruptReads, DiscardWrites, DuplicateClaims, ForgeClaims};
+use crate::workload::EventKind::{
+    self, BlockRepair, CorruptReads, DiscardWrites, DropForwarding, DuplicateClaims, ForgeClaims,
+};
 
 pub(super) struct RelayFaults {
     pub(super) emulator: Arc<Emulator>,
@@ -31,6 +33,14 @@ impl RelayFaults {
             let get_strategy = move || emulator.is_active(endpoint, BlockRepair).then_some(LyingStrategy::BlockRepair);
             inputs.run_replication =
                 Box::new(move |context| Box::pin(run_dishonest_replication(context, get_strategy.clone())));
+        }
+    }
+
+    /// Leaves `inputs` unchanged if the relay always forwards.
+    pub(super) fn wrap_forwarding(&self, inputs: &mut RelayInputs) {
+        let (emulator, endpoint) = (Arc::clone(&self.emulator), Endpoint::Relay(self.relay));
+        if emulator.timeline.has_event(endpoint, &[DropForwarding], &(Time::ZERO..Time::MAX)) {
+            inputs.is_forwarding = Arc::new(move || !emulator.is_active(endpoint, DropForwarding));
         }
     }
 

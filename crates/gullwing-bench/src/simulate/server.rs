@@ -51,6 +51,7 @@ impl ServerEnvironment {
             clock,
             network,
             disk: Arc::new(disk),
+            is_forwarding: Arc::new(|| true),
             wrap_store: Box::new(|store| store),
             run_replication: Box::new(|context| Box::pin(gullwing_relay::replication::run_replication(context))),
             rng,

@@ -52,6 +52,8 @@ pub enum EventKind {
     DiscardWrites,
     /// The relays flip a bit in each fragment that they serve.
     CorruptReads,
+    /// The relays forward no request as a guard or middle.
+    DropForwarding,
     /// At the end, the relays and devices restart with the storage that was durable at the start.
     Rollback,
     /// The relays claim to hold whichever index of a token is being repaired.
@@ -98,6 +100,7 @@ impl EventKind {
             | Self::Pause
             | Self::DiscardWrites
             | Self::CorruptReads
+            | Self::DropForwarding
             | Self::BlockRepair
             | Self::ForgeClaims
             | Self::DuplicateClaims => (Targets::Relays, None),
