@@ -8,7 +8,7 @@ use std::time::Duration;
 use gullwing_client::PollMode;
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::placement::compute_placement_group;
-use gullwing_protocol::time::Calendar;
+use gullwing_protocol::time::{Calendar, Phase};
 use rand::RngExt as _;
 
 use super::fault::{DiskState, Fault, FaultKind, Targets};
@@ -30,6 +30,9 @@ impl Scenario {
         let rng = &mut derive_rng(self.plan.seed, Stream::Messages, 1);
         if rng.random_ratio(1, 4) {
             self.plan.parameters.calendar = Calendar::new(ORIGIN, LONG_EPOCH_MS);
+            // A list needs 2n relays for a message to be saved beyond the first n.
+            let list_length = 2 * u32::from(self.plan.parameters.coding.fragment_count);
+            self.plan.relay_count = self.plan.relay_count.max(list_length * Phase::COUNT);
         }
         let world = World::new(&self.plan)?;
         let extensions = [

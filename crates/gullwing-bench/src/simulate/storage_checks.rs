@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::genesis::Coding;
-use gullwing_relay::store::{StoreError, list_stored_tokens};
+use gullwing_relay::store::{StoreError, list_stored_receipts, list_stored_tokens};
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
@@ -36,7 +36,15 @@ pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule
             kind => kind == FaultKind::Dishonesty(EventKind::DiscardWrites),
         })
     };
-    for (_, envelope) in list_unread_envelopes(history).filter(|(save, _)| save.time == now) {
+    // A recipient can commit and erase a message before it reports the delivery, which waits for earlier messages.
+    let has_receipt = |envelope: &SavedEnvelope| {
+        let read_receipts = |index| list_stored_receipts(&disks.lock()[&Machine::Relay(index)]).unwrap_or_default();
+        let mut receipts = envelope.relays.iter().flat_map(|relay| read_receipts(relay.index));
+        receipts.any(|record| Digest::new(&record.manifest.token.compute_id()) == envelope.token)
+    };
+    for (_, envelope) in
+        list_unread_envelopes(history).filter(|(save, envelope)| save.time == now && !has_receipt(envelope))
+    {
         for machine in
             envelope.relays.iter().map(|relay| Machine::Relay(relay.index)).filter(|&machine| !has_disk_fault(machine))
         {
