@@ -92,20 +92,21 @@ impl EventLoop {
                 self.context.links.get_flush_deadline(),
             ];
             timer.schedule_wake_up(self.get_max_tick_interval(), deadlines.into_iter().flatten().min());
+            let mut is_tick_due = false;
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
-                event = poll_fn(|task| timer.poll_event(task)) => {
-                    if event == TimerEvent::Tick {
-                        self.handle_tick();
-                    }
-                }
+                event = poll_fn(|task| timer.poll_event(task)) => is_tick_due = event == TimerEvent::Tick,
                 result = self.mailboxes.wait_for_commit() => self.mailboxes.finish_commit(&mut self.context, result),
                 Some(message) = self.sources.from_replication.recv() => self.send_peer_cell(message),
                 () = receive_events(&mut self.context, &mut events) => {}
                 () = std::future::ready(()), if has_backlog => {}
             }
             self.run_iteration(&mut events, pacer.as_mut());
+            // The tick follows the input, so that a response that has arrived does not count as silence.
+            if is_tick_due {
+                self.handle_tick();
+            }
             let pause = pacer.as_ref().filter(|_| !self.has_backlog()).and_then(|pacer| {
                 Some((pacer.sleep_thread, pacer.get_next_iteration_time(self.context.now, Instant::now())?))
             });
@@ -135,23 +136,30 @@ impl EventLoop {
         !self.send_requests.is_empty() || !self.receive_requests.is_empty() || self.context.links.has_unread_input()
     }
 
-    /// Handles the input that has arrived, and queues the resulting cells.
+    /// Handles the `events` that have arrived by `now`, and queues the resulting cells. Each stage runs over the whole
+    /// batch. It reads no socket and waits for nothing. Returns whether the batch had a sender's request.
+    fn handle_batch(&mut self, now: Instant, events: &mut Vec<LinkEvent>) -> bool {
+        self.context.now = now;
+        events.drain(..).for_each(|event| self.handle_link_event(event));
+        let has_send_request = !self.send_requests.is_empty();
+        self.serve_requests();
+        while let Ok(message) = self.sources.from_replication.try_recv() {
+            self.send_peer_cell(message);
+        }
+        has_send_request
+    }
+
     fn run_iteration(&mut self, events: &mut Vec<LinkEvent>, pacer: Option<&mut Pacer>) {
-        self.refresh_context();
+        self.refresh_directory();
         if events.is_empty() {
             // Another source that is always ready must not starve the links.
             receive_events(&mut self.context, events).now_or_never();
         }
-        let input = count_input(events);
-        events.drain(..).for_each(|event| self.handle_link_event(event));
+        let (input, now) = (count_input(events), Instant::now());
+        let carries_sends = self.handle_batch(now, events) || self.context.links.is_forwarding_sends();
         if let Some(pacer) = pacer {
-            let RelayContext { links, now, .. } = &mut self.context;
-            pacer.record_input(input, !self.send_requests.is_empty(), *now, || links.get_round_trip_time());
-            links.set_deferral_interval(pacer.get_deferral_interval(*now));
-        }
-        self.serve_requests();
-        while let Ok(message) = self.sources.from_replication.try_recv() {
-            self.send_peer_cell(message);
+            pacer.record_input(input, carries_sends, now, || self.context.links.get_round_trip_time());
+            self.context.links.set_deferral_interval(pacer.get_deferral_interval(now));
         }
     }
 
@@ -171,8 +179,7 @@ impl EventLoop {
         }
     }
 
-    fn refresh_context(&mut self) {
-        self.context.now = Instant::now();
+    fn refresh_directory(&mut self) {
         if self.sources.directory.has_changed().unwrap_or(false) {
             self.context.directory = Arc::clone(&self.sources.directory.borrow_and_update());
         }

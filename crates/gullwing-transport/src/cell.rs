@@ -23,7 +23,8 @@ pub const MAX_CELL_LENGTH: usize = 1374;
 /// The offset of the onion layer in an encoded [`Cell::ToGuard`].
 pub(crate) const MAX_LAYER_OFFSET: usize = 17;
 /// Its offsets in a response, in a request between relays, and in a client's request.
-const LAYER_OFFSETS: [usize; 3] = [14, 13, MAX_LAYER_OFFSET];
+const LAYER_OFFSETS: [usize; 3] = [RESPONSE_LAYER_OFFSET, 13, MAX_LAYER_OFFSET];
+const RESPONSE_LAYER_OFFSET: usize = 14;
 
 /// The most bytes in a [`Cell::DirectoryChunk`] or [`Cell::Peer`].
 pub const MAX_CHUNK_LENGTH: usize = 1344;
@@ -220,6 +221,22 @@ impl Cell {
         Self::decode(&frame)
     }
 
+    /// Parses the first cell of `packet` and removes it. An onion layer gets a buffer with room for the next header.
+    pub(crate) fn read_from_packet(packet: &mut &[u8]) -> io::Result<Self> {
+        let header = packet.get(..RESPONSE_LAYER_OFFSET).filter(|header| Self::is_relay_response(header));
+        // The tag of `Ok` precedes the layer's length.
+        let Some(([.., 1], layer_length)) = header.and_then(<[u8]>::split_last_chunk) else {
+            return Self::deserialize(packet);
+        };
+        let length = RESPONSE_LAYER_OFFSET.saturating_add(u32::from_le_bytes(*layer_length) as usize);
+        Self::from_frame(Bytes::copy_from_slice(packet.split_off(..length).ok_or(io::ErrorKind::UnexpectedEof)?))
+    }
+
+    /// Returns whether `frame` encodes a [`Cell::FromDestination`] or a [`Cell::FromMiddle`].
+    pub(crate) fn is_relay_response(frame: &[u8]) -> bool {
+        matches!(frame, [3 | 4, ..])
+    }
+
     /// Parses `frame` without the bytes from `layer_offset` on, if their count precedes them.
     fn decode_header(frame: &[u8], layer_offset: usize) -> Option<Self> {
         let (fields, layer_length) = frame.get(..layer_offset)?.split_last_chunk()?;
@@ -248,4 +265,27 @@ pub struct Reply {
     pub destination: Destination,
     /// The destination's layer.
     pub layer: Result<Bytes, ForwardFailure>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_the_cells_of_a_packet_and_refuses_a_truncated_one() {
+        let (tag, layer) = (CircuitTag(7), Bytes::from_static(&[1; 56]));
+        let cells = [
+            (Cell::FromMiddle { tag, layer: Err(ForwardFailure::Overloaded) }, true),
+            (Cell::ToDestination { tag, layer: layer.clone() }, false),
+            (Cell::FromGuard { tag, layer: Ok(layer.clone()) }, false),
+            (Cell::FromDestination { tag, layer: Ok(layer) }, true),
+        ];
+        let frames = cells.each_ref().map(|(cell, _)| cell.encode());
+        let mut packet = &*[&frames.concat(), &frames[3][..69]].concat();
+        for (cell, is_response) in cells {
+            assert_eq!(Cell::is_relay_response(&cell.encode()), is_response);
+            assert_eq!(Cell::read_from_packet(&mut packet).unwrap(), cell);
+        }
+        assert_eq!(Cell::read_from_packet(&mut packet).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+    }
 }

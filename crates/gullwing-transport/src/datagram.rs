@@ -25,19 +25,18 @@ mod session;
 pub mod stream;
 mod ticket;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use futures::FutureExt as _;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::NodeId;
-use parking_lot::Mutex;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -70,12 +69,12 @@ pub enum Delivery {
     Urgent,
 }
 
-type SharedSocket = Arc<Mutex<Box<dyn DatagramSocket>>>;
-
 /// One relay's UDP socket and sessions. It has no task: its owner calls [`Self::poll_receive`], [`Self::flush`]
 /// and [`Self::handle_tick`], and sends the frames of [`Self::take_returned_frames`] again.
 pub struct DatagramEndpoint {
-    socket: SharedSocket,
+    socket: Box<dyn DatagramSocket>,
+    /// The arrival time of all datagrams until the socket is empty or the endpoint is flushed.
+    batch_time: Option<Instant>,
     clients: Option<ClientListener>,
     sessions: HashMap<SessionId, Box<Session>>,
     peers: HashMap<NodeId, Peer>,
@@ -97,10 +96,11 @@ pub struct DatagramEndpoint {
 impl DatagramEndpoint {
     pub(crate) fn new(socket: Box<dyn DatagramSocket>, identity: RelayIdentity) -> Self {
         Self {
-            socket: Arc::new(Mutex::new(socket)),
+            socket,
+            batch_time: None,
             clients: None,
-            sessions: HashMap::new(),
-            peers: HashMap::new(),
+            sessions: HashMap::default(),
+            peers: HashMap::default(),
             timed_sessions: BTreeSet::new(),
             deadline: None,
             loss_rate: LossRate::default(),
@@ -162,8 +162,9 @@ impl DatagramEndpoint {
 
     /// Sends the acknowledgements and copies that are due. Call it after each batch, and at [`Self::get_deadline`].
     pub fn flush(&mut self, now: Instant) {
+        self.batch_time = None;
         self.deadline = self.flush_clients(now);
-        let output = &mut Output { socket: &mut **self.socket.lock(), buffer: &mut self.send_buffer, now };
+        let output = &mut Output { socket: &mut *self.socket, buffer: &mut self.send_buffer, now };
         self.timed_sessions.retain(|id| {
             let Some(session) = self.sessions.get_mut(id) else { return false };
             session.send_due_packets(output);
@@ -198,7 +199,7 @@ impl DatagramEndpoint {
 
     fn update_session(&mut self, id: SessionId, now: Instant, update: impl FnOnce(&mut Session, &mut Output<'_>)) {
         if let Some(session) = self.sessions.get_mut(&id) {
-            update(session, &mut Output { socket: &mut **self.socket.lock(), buffer: &mut self.send_buffer, now });
+            update(session, &mut Output { socket: &mut *self.socket, buffer: &mut self.send_buffer, now });
         }
     }
 
@@ -225,7 +226,7 @@ impl DatagramEndpoint {
         let id = self.draw_session_id();
         self.peers.entry(relay.id).or_insert_with(|| Peer::new(now)).record_dial(id, now, &mut self.rng);
         self.handshakes.add_dial(id, relay.clone(), now);
-        self.lookups.push(self.socket.lock().resolve_address(&relay.address).map(move |result| (id, result)).boxed());
+        self.lookups.push(self.socket.resolve_address(&relay.address).map(move |result| (id, result)).boxed());
     }
 
     /// Sets whether the packets of the sessions that this endpoint starts are deferrable, in both directions.
@@ -235,12 +236,12 @@ impl DatagramEndpoint {
 
     /// Returns how many full datagrams can wait to be read before further ones are dropped.
     pub fn get_receive_capacity(&self) -> usize {
-        self.socket.lock().get_receive_capacity()
+        self.socket.get_receive_capacity()
     }
 
     /// Receives deferrable packets once per `interval`, or as they arrive.
     pub fn set_deferral_interval(&mut self, interval: Option<Duration>) {
-        self.socket.lock().set_deferral_interval(interval);
+        self.socket.set_deferral_interval(interval);
     }
 
     /// Stops sending cells in datagrams to `peer` until it acknowledges a later packet, or a new handshake succeeds.
@@ -292,11 +293,11 @@ impl DatagramEndpoint {
         let round_trip_time = self.get_round_trip_time();
         for (&id, dial) in self.handshakes.dials.iter_mut().filter(|(_, dial)| now < dial.started_at + fallback_delay) {
             if let Some((flight, address)) = dial.repeat_hello(round_trip_time, now) {
-                self.socket.lock().send_to(&ControlMessage::Hello(flight).encode(id), address);
+                self.socket.send_to(&ControlMessage::Hello(flight).encode(id), address);
             }
         }
         self.handshakes.remove_expired(now);
-        self.clients.iter_mut().for_each(|clients| clients.remove_expired(&mut **self.socket.lock(), now));
+        self.clients.iter_mut().for_each(|clients| clients.remove_expired(&mut *self.socket, now));
         if now >= self.swept_at + SWEEP_INTERVAL {
             self.remove_expired_sessions(now);
         }
@@ -307,6 +308,7 @@ impl DatagramEndpoint {
         let previous_time = std::mem::replace(&mut self.swept_at, now);
         self.sessions.retain(|_, session| {
             session.unanswered_frames = Vec::new();
+            session.cipher.release_key_schedules();
             previous_time < session.created_at + SESSION_LIFETIME
         });
         self.peers.retain(|_, peer| {

@@ -81,6 +81,11 @@ fn assign_targets(relay: &RelayEntry, directory: &DirectoryView, epoch: Epoch) -
 }
 
 impl Links {
+    /// Returns whether the relay was a guard and middle for senders at the last tick.
+    pub(crate) fn is_forwarding_sends(&self) -> bool {
+        self.monitor.is_active()
+    }
+
     /// Sends the scheduled probes of `relay` and the hints that follow from them. Called after each tick.
     pub(crate) fn monitor_next_hops(&mut self, relay: &RelayEntry, directory: &DirectoryView, time: Timestamp) {
         let calendar = &directory.parameters().calendar;

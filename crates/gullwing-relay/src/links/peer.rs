@@ -89,6 +89,8 @@ pub(super) struct Peer {
     remaining_demand: Duration,
     remaining_backoff: Duration,
     failure_count: u32,
+    /// Until the next probe of a peer that refuses connections.
+    remaining_probe_delay: Duration,
 }
 
 impl Peer {
@@ -138,7 +140,10 @@ impl Peer {
 
     /// Records that the link was refused or closed. The next attempt fails just as quickly, so it is made on demand.
     pub(super) fn record_disconnection(&mut self) {
-        (self.link, self.silence) = (None, None);
+        self.link = None;
+        // Unanswered probes count as the first failure.
+        self.failure_count =
+            self.failure_count.max(self.silence.take().is_some_and(|silence| silence.is_reported).into());
         if let Some(retry_count) = self.failure_count.checked_sub(1) {
             self.remaining_backoff = REFUSAL_BACKOFF.with_retry_count(retry_count).get_upper_bound();
         }
@@ -152,10 +157,20 @@ impl Peer {
         get_timeouts: impl FnOnce() -> Timeouts,
         rng: &mut impl Rng,
     ) -> Option<PeerAction> {
-        for remaining in [&mut self.remaining_demand, &mut self.remaining_backoff, &mut self.remaining_probation] {
+        for remaining in [
+            &mut self.remaining_demand,
+            &mut self.remaining_backoff,
+            &mut self.remaining_probation,
+            &mut self.remaining_probe_delay,
+        ] {
             *remaining = remaining.saturating_sub(elapsed);
         }
         let Some(silence) = &mut self.silence else {
+            // Clients avoid such a peer, so no request may reveal its return.
+            if self.failure_count > 1 && !self.is_idle() && self.remaining_probe_delay.is_zero() {
+                self.remaining_probe_delay = SILENT_PROBE_INTERVAL;
+                return Some(PeerAction::RepeatProbe);
+            }
             return (self.link.is_none() && self.is_idle()).then_some(PeerAction::Remove);
         };
         silence.duration += elapsed.min(now - silence.started_at);

@@ -6,18 +6,22 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::SinkExt as _;
 use futures::future::BoxFuture;
-use gullwing_protocol::directory::Direction;
+use gullwing_protocol::directory::{Direction, RelayEntry, RelayIndex};
 use gullwing_protocol::request::{Request, Response};
 use gullwing_relay::RelayInputs;
+use gullwing_transport::cell::Cell;
 use gullwing_transport::socket::{ByteStream, DatagramSocket, IncomingStreams, Sockets};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
 use tokio::io::ReadBuf;
 use tokio::sync::mpsc;
 
+use crate::circuit::{connect_relay, receive_cell};
 use crate::forwarding::retry_until;
 use crate::network::{MemorySockets, TestNetwork};
 
@@ -103,4 +107,45 @@ async fn forwards_without_links_and_falls_back_to_them_when_datagrams_are_blocke
     sockets.passes_datagrams.store(false, Ordering::Relaxed);
     network.restart_relay(&guard, configure).await;
     save_fragment(&network).await;
+}
+
+async fn list_silent_relays(network: &TestNetwork, guard: &RelayEntry) -> Vec<RelayIndex> {
+    let mut link = connect_relay(&network.target.network, guard).await;
+    link.sink.send(Cell::StatusRequest.encode()).await.unwrap();
+    let Some(Cell::Status { silent_relays, .. }) = receive_cell(&mut link).await else { panic!("expected a status") };
+    silent_relays.iter().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_senders_guard_reports_a_failed_storage_relay_within_two_seconds_without_any_request() {
+    let mut network = TestNetwork::start().await;
+    let (streams, passes_datagrams) = (network.sockets.clone(), Arc::new(AtomicBool::new(true)));
+    let sockets = Arc::new(FilteredSockets { streams, receivers: Arc::default(), passes_datagrams });
+    let relays = network.target.directory.directory().relays.clone();
+    for relay in &relays {
+        let configure = |inputs: &mut RelayInputs| {
+            inputs.network = Arc::new(TlsNetwork::for_node(sockets.clone(), &inputs.identity))
+        };
+        network.restart_relay(relay, configure).await;
+    }
+    let mut time = network.calendar.get_start(network.target.epoch);
+    let mut run_network = async |network: &TestNetwork, duration_s: u32| {
+        for _ in 0..duration_s * 20 {
+            time = time + Duration::from_millis(50);
+            network.set_time(time);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    // Handshakes that failed during the restarts are repeated within this time.
+    run_network(&network, 40).await;
+    let (storage, class) =
+        (network.target.create_mailbox().storage, network.target.get_forwarders(Direction::Send)[0].class);
+    network.stop_relay(&storage).await;
+    run_network(&network, 2).await;
+    // The class has four relays, so one of them is no monitor of `storage` and needs a hint.
+    let guards: Vec<_> = relays.iter().filter(|relay| relay.class == class).collect();
+    assert_eq!(guards.len(), 4);
+    for guard in guards {
+        assert_eq!(list_silent_relays(&network, guard).await, [storage.index]);
+    }
 }

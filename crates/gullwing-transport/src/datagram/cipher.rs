@@ -1,6 +1,6 @@
 //! The protection of a session's data packets.
 
-use aws_lc_rs::aead::{Aad, Nonce};
+use aws_lc_rs::aead::{Aad, LessSafeKey, Nonce};
 use zeroize::Zeroizing;
 
 use super::packet::SessionId;
@@ -9,6 +9,8 @@ use crate::onion::{build_nonce, expand_key};
 
 /// Packets per key, which keeps AES-GCM within the usage limit of TLS 1.3.
 const MAX_PACKET_COUNT: u32 = 1 << 27;
+/// The packets that a session sends before it keeps its AES key schedules. Most sessions send fewer.
+const BUSY_PACKET_COUNT: u32 = 32;
 
 /// The initiator's sending key, then the responder's. AES key schedules would take 20 times the memory.
 type SessionKeys = Zeroizing<[[u8; 32]; 2]>;
@@ -23,13 +25,14 @@ pub(super) enum Side {
 pub(super) struct PacketCipher {
     pub side: Side,
     keys: SessionKeys,
+    key_schedules: Option<Box<[LessSafeKey; 2]>>,
     sent_count: u32,
     replay_window: ReplayWindow,
 }
 
 impl PacketCipher {
     pub(super) fn new(side: Side, keys: SessionKeys) -> Self {
-        Self { side, keys, sent_count: 0, replay_window: ReplayWindow::default() }
+        Self { side, keys, key_schedules: None, sent_count: 0, replay_window: ReplayWindow::default() }
     }
 
     pub(super) fn sent_count(&self) -> u32 {
@@ -56,11 +59,28 @@ impl PacketCipher {
         let content_offset = datagram.len();
         write_content(datagram);
         let nonce = Nonce::assume_unique_for_key(build_nonce(self.sent_count));
-        let tag = expand_key(&self.keys[self.side as usize])
-            .seal_in_place_separate_tag(nonce, Aad::empty(), &mut datagram[content_offset..])
+        let tag = self
+            .use_key(self.side as usize, |key| {
+                key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut datagram[content_offset..])
+            })
             .expect("a packet is below AES-GCM's length limit");
         datagram.extend_from_slice(tag.as_ref());
         self.sent_count += 1;
+        if self.sent_count.is_multiple_of(BUSY_PACKET_COUNT) {
+            self.key_schedules.get_or_insert_with(|| Box::new(self.keys.each_ref().map(expand_key)));
+        }
+    }
+
+    /// Frees the key schedules until the session is busy again.
+    pub(super) fn release_key_schedules(&mut self) {
+        self.key_schedules = None;
+    }
+
+    fn use_key<T>(&self, index: usize, operation: impl FnOnce(&LessSafeKey) -> T) -> T {
+        match &self.key_schedules {
+            Some(schedules) => operation(&schedules[index]),
+            None => operation(&expand_key(&self.keys[index])),
+        }
     }
 
     /// Opens the `body` that follows the session id, at most once, and returns its packet number and plaintext.
@@ -77,8 +97,8 @@ impl PacketCipher {
         let (number, ciphertext) = body.split_first_chunk_mut()?;
         let number = u32::from_le_bytes(*number);
         let nonce = Nonce::assume_unique_for_key(build_nonce(number));
-        let key = expand_key(&self.keys[1 - self.side as usize]);
-        Some((number, key.open_in_place(nonce, Aad::empty(), ciphertext).ok()?))
+        let plaintext = self.use_key(1 - self.side as usize, |key| key.open_in_place(nonce, Aad::empty(), ciphertext));
+        Some((number, plaintext.ok()?))
     }
 }
 

@@ -29,11 +29,11 @@ impl DatagramEndpoint {
 
     /// Ends the session `id`, if it exists.
     pub fn close_client(&mut self, id: ClientId) {
-        self.clients.iter_mut().for_each(|clients| clients.sessions.close_session(&mut **self.socket.lock(), id));
+        self.clients.iter_mut().for_each(|clients| clients.sessions.close_session(&mut *self.socket, id));
     }
 
     /// Sends the packets that are due in clients' sessions, and returns when the next may be.
     pub(super) fn flush_clients(&mut self, now: Instant) -> Option<Instant> {
-        self.clients.as_mut()?.sessions.flush_sessions(&mut **self.socket.lock(), now)
+        self.clients.as_mut()?.sessions.flush_sessions(&mut *self.socket, now)
     }
 }

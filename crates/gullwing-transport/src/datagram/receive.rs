@@ -4,7 +4,6 @@ use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::task::{Context, Poll, ready};
 
-use borsh::BorshDeserialize as _;
 use futures::StreamExt as _;
 use gullwing_protocol::directory::OnionKey;
 use gullwing_protocol::signature::NodeId;
@@ -30,13 +29,15 @@ impl DatagramEndpoint {
         self.poll_lookups(context);
         let mut storage = [MaybeUninit::uninit(); MAX_DATAGRAM_LENGTH];
         let mut buffer = ReadBuf::uninit(&mut storage);
-        let result = ready!(self.socket.lock().poll_receive(context, &mut buffer));
+        let batch_time = self.batch_time.take();
+        let result = ready!(self.socket.poll_receive(context, &mut buffer));
+        let now = *self.batch_time.insert(batch_time.unwrap_or_else(Instant::now));
         if let Ok(source) = result
-            && let Some((peer, mut cells)) = self.handle_datagram(buffer.filled_mut(), source, is_relay)
+            && let Some((peer, mut cells)) = self.handle_datagram(buffer.filled_mut(), source, is_relay, now)
         {
             let mut remaining_length = cells.len();
             while !cells.is_empty()
-                && let Ok(cell) = Cell::deserialize(&mut cells)
+                && let Ok(cell) = Cell::read_from_packet(&mut cells)
             {
                 handle_cell(peer, cell, std::mem::replace(&mut remaining_length, cells.len()) - cells.len());
             }
@@ -52,7 +53,7 @@ impl DatagramEndpoint {
             if let Ok(address) = result
                 && let Some(flight) = self.handshakes.build_hello(id, address)
             {
-                self.socket.lock().send_to(&ControlMessage::Hello(flight).encode(id), address);
+                self.socket.send_to(&ControlMessage::Hello(flight).encode(id), address);
             }
         }
     }
@@ -63,23 +64,23 @@ impl DatagramEndpoint {
         datagram: &'a mut [u8],
         source: SocketAddr,
         is_relay: impl FnOnce(&NodeId, &OnionKey) -> bool,
+        now: Instant,
     ) -> Option<(NodeId, &'a [u8])> {
-        let now = Instant::now();
         match Packet::parse(datagram)? {
             Packet::Data(id, _) => return self.handle_data(id, datagram, source, now),
             Packet::Control(id, ControlMessage::Hello(flight), _) => {
                 if !self.is_id_used(id) {
                     let answer = self.handshakes.accept_hello((id, source), &flight, is_relay, now);
                     let answer = answer.map_or(ControlMessage::Reset, ControlMessage::Accept);
-                    self.socket.lock().send_to(&answer.encode(id), source);
+                    self.socket.send_to(&answer.encode(id), source);
                 } else if let Some(flight) = self.handshakes.repeat_accept(id) {
-                    self.socket.lock().send_to(&ControlMessage::Accept(flight).encode(id), source);
+                    self.socket.send_to(&ControlMessage::Accept(flight).encode(id), source);
                 }
             }
             Packet::Control(id, ControlMessage::Accept(flight), _) => self.handle_accept(id, &flight, now),
             Packet::Control(id, ControlMessage::Reset, _) => self.handle_reset(id),
             Packet::Control(id, message, packet_offset) => {
-                let socket = &mut **self.socket.lock();
+                let socket = &mut *self.socket;
                 self.clients.as_mut()?.handle_message(socket, (id, source), message, datagram, packet_offset, now);
             }
         }
@@ -94,7 +95,7 @@ impl DatagramEndpoint {
         now: Instant,
     ) -> Option<(NodeId, &'a [u8])> {
         if let Some(clients) = &mut self.clients
-            && clients.handle_data(&mut **self.socket.lock(), (id, source), packet, 0, now)
+            && clients.handle_data(&mut *self.socket, (id, source), packet, 0, now)
         {
             return None;
         }
@@ -112,7 +113,7 @@ impl DatagramEndpoint {
         }
         let reset = ControlMessage::Reset.encode(id);
         if reset.len() < body.len() && !self.handshakes.contains(id) {
-            self.socket.lock().send_to(&reset, source);
+            self.socket.send_to(&reset, source);
         }
         None
     }

@@ -16,6 +16,7 @@ use self::window::{Acknowledgement, SendWindow};
 pub use self::window::{MAX_WINDOW_PACKET_COUNT, MIN_WINDOW_PACKET_COUNT};
 use super::cipher::{PacketCipher, Side};
 use super::packet::SessionId;
+use crate::cell::Cell;
 use crate::onion::replay::ReplayWindow;
 use crate::socket::DatagramSocket;
 
@@ -124,7 +125,8 @@ impl Session {
         let (number, now) = (self.cipher.sent_count(), output.now);
         self.transmit_packet(frames, is_protected, 0, output);
         if self.unanswered_frames.len() < MAX_WINDOW_PACKET_COUNT {
-            self.unanswered_frames.extend_from_slice(frames);
+            // A peer that has lost the session has also lost the circuits of any responses.
+            self.unanswered_frames.extend(frames.iter().filter(|frame| !Cell::is_relay_response(frame)).cloned());
         }
         if is_protected {
             let packet =
