@@ -81,8 +81,7 @@ impl SendError {
     }
 }
 
-/// Seals a message for an epoch with one token per envelope, and returns each envelope's n fragments. It runs inside
-/// a store transaction.
+/// Seals a message for an epoch with one token per envelope, and returns each envelope's n fragments.
 pub type SealFunction<'a> = dyn Fn(Epoch, &[SpendableToken]) -> Result<Vec<Vec<Fragment>>, SealError> + Sync + 'a;
 
 /// A message of the outbox.
@@ -172,14 +171,15 @@ impl Sender {
 
     /// Returns `None` if a concurrent send took the tokens.
     fn try_seal_message(&self, message: &OutgoingMessage, epoch: Epoch) -> Result<Option<Progress>, SendError> {
+        let Some(reservation) = self.wallet.reserve_tokens(epoch, message.envelope_count)? else { return Ok(None) };
+        let progress = Progress::new(epoch, (message.seal)(epoch, &reservation.tokens)?);
         self.store.write(|transaction| {
             if let Some(progress) = PROGRESS.get(transaction, &message.id)?.filter(|progress| progress.epoch == epoch) {
                 return Ok(Some(progress));
             }
-            let Some(tokens) = self.wallet.take_tokens(transaction, epoch, message.envelope_count)? else {
+            if !reservation.spend_tokens(transaction)? {
                 return Ok(None);
-            };
-            let progress = Progress::new(epoch, (message.seal)(epoch, &tokens)?);
+            }
             PROGRESS.put(transaction, &message.id, &progress)?;
             Ok(Some(progress))
         })

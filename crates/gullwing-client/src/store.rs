@@ -3,11 +3,13 @@
 //! [`Store`] is the client's only access to persistent state. Applications use the encrypted [`SqliteStore`];
 //! simulated devices use [`MemoryStore`].
 
+mod blocking;
 mod memory;
 mod sqlite;
 
 pub(crate) use gullwing_runtime::store::Table;
 pub use gullwing_runtime::store::{AccessMode, Store, StoreError, Transaction, Value};
 
+pub(crate) use self::blocking::run_blocking;
 pub use self::memory::MemoryStore;
 pub use self::sqlite::SqliteStore;

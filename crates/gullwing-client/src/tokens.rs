@@ -2,7 +2,9 @@
 
 mod redemption;
 mod refill;
+mod reservation;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use gullwing_protocol::directory::{Direction, DirectoryView};
@@ -10,7 +12,7 @@ use gullwing_protocol::request::Refusal;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{self, SpendableToken, TokenId, is_token_valid};
 use gullwing_protocol::voucher::{IssuerFingerprint, Voucher};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tokio::sync::Notify;
 
 pub(crate) use self::refill::MAX_PREFETCH_COUNT;
@@ -108,6 +110,8 @@ struct SharedState {
     redemption_lock: tokio::sync::Mutex<()>,
     /// Signals that a redemption has stored tokens.
     token_arrivals: Notify,
+    reserved_ids: Mutex<BTreeSet<TokenId>>,
+    reservation_ends: Condvar,
     last_refill: Mutex<Option<Refill>>,
 }
 
@@ -170,25 +174,6 @@ impl TokenWallet {
             Err(TokenError::Refused(Refusal::UnknownIssuerKey | Refusal::TokenExpired)) => Ok(()),
             result => result.map(drop),
         }
-    }
-
-    /// Removes and returns the `token_count` oldest tokens that are valid for `epoch`, or none if fewer are held.
-    pub(crate) fn take_tokens(
-        &self,
-        transaction: &mut dyn Transaction,
-        epoch: Epoch,
-        token_count: usize,
-    ) -> Result<Option<Vec<SpendableToken>>, StoreError> {
-        let directory = self.router.get_directory();
-        let tokens = list_valid_tokens(transaction, &directory, epoch, token_count)?;
-        if tokens.len() < token_count {
-            return Ok(None);
-        }
-        for token in &tokens {
-            TOKENS.delete(transaction, &token.token().compute_id())?;
-        }
-        delete_expired_tokens(transaction, &directory)?;
-        Ok(Some(tokens))
     }
 
     /// Counts the tokens that are valid now, up to `limit`.
@@ -284,7 +269,7 @@ fn list_valid_tokens(
     directory: &DirectoryView,
     epoch: Epoch,
     limit: usize,
-) -> Result<Vec<SpendableToken>, StoreError> {
+) -> Result<Vec<(TokenId, SpendableToken)>, StoreError> {
     let is_valid = |token: &SpendableToken| {
         is_token_valid(token.key_epoch(), epoch, directory.parameters())
             && !directory.get_issuer_key(&token.token().issuer_key_id).is_some_and(|key| key.is_suspended)
@@ -293,7 +278,7 @@ fn list_valid_tokens(
     if records.len() == limit && !records.iter().all(|(_, token)| is_valid(token)) {
         records = TOKENS.list(transaction)?;
     }
-    Ok(records.into_iter().map(|(_, token)| token).filter(is_valid).take(limit).collect())
+    Ok(records.into_iter().filter(|(_, token)| is_valid(token)).take(limit).collect())
 }
 
 /// Deletes the oldest tokens while they have expired by the certified time, which a wrong device clock cannot advance.

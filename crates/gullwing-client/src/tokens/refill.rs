@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{TokenError, TokenWallet, VOUCHERS};
+use super::{TOKENS, TokenError, TokenWallet, VOUCHERS};
 
 /// The number of tokens that a refill provides: about half a day of typical use.
 pub(crate) const MAX_PREFETCH_COUNT: u64 = 32;
@@ -29,7 +29,12 @@ impl TokenWallet {
         let vouchers = self.store.read(|transaction| VOUCHERS.list(transaction))?;
         let max_quota = vouchers.iter().map(|(_, quota)| quota.unwrap_or(u64::MAX)).fold(0, u64::saturating_add);
         let sufficient_count = get_target_count(last_count, max_quota).div_ceil(2);
-        if self.count_tokens(sufficient_count)? == sufficient_count {
+        // This runs after every send. Right after a refill, counting the records avoids decrypting the whole stock.
+        let token_count = match recent_refill {
+            Some(_) => self.store.read(|transaction| TOKENS.count(transaction))?,
+            None => self.count_tokens(sufficient_count)?,
+        };
+        if token_count >= sufficient_count {
             return Ok(());
         }
         let max_count = if recent_refill.is_some() { MAX_BURST_PREFETCH_COUNT.min(2 * last_count) } else { last_count };

@@ -6,10 +6,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::Connection;
-use tokio::runtime::{Handle, RuntimeFlavor};
 
 use super::{BUSY_TIMEOUT, execute_statement, roll_back_transaction};
-use crate::store::StoreError;
+use crate::store::{StoreError, run_blocking};
 
 /// The most transactions per commit. It bounds the wait of the first one.
 const MAX_GROUP_SIZE: usize = 32;
@@ -125,14 +124,5 @@ impl Drop for Savepoint<'_> {
         if is_last || result.is_err() {
             run_blocking(|| self.state.end_group(result));
         }
-    }
-}
-
-/// Runs `operation`, which waits for the disk or for a lock. The other tasks of this worker thread, such as those
-/// of the links, move to another thread meanwhile.
-fn run_blocking<T>(operation: impl FnOnce() -> T) -> T {
-    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
-        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(operation),
-        _ => operation(),
     }
 }
