@@ -27,7 +27,7 @@ pub(super) const HEADER_LENGTH: usize = 8;
 /// For how long the responder may send after a packet. The initiator's firewall or NAT may drop later packets.
 const RESPONSE_PERIOD: Duration = Duration::from_secs(20);
 /// The received packets with cells after which an acknowledgement is sent without waiting for a cell.
-const MAX_UNACKNOWLEDGED_COUNT: u8 = MIN_WINDOW_PACKET_COUNT as u8 / 2;
+const MAX_UNACKNOWLEDGED_COUNT: u8 = MIN_WINDOW_PACKET_COUNT as u8 / 4;
 /// A protected packet is sent twice at once, and again after one and after two more retransmission timeouts.
 const TRANSMISSION_COUNT: usize = 4;
 
@@ -180,7 +180,9 @@ impl Session {
             }
             let Ok(copy_distance) = u8::try_from(self.cipher.sent_count() - packet.numbers[0]) else { return false };
             packet.next_copy_time = output.now + self.round_trip.get_timeout() * packet.numbers.len() as u32;
-            if self.window.has_room(1, output.now) {
+            // A duplicate leaves room for new cells and for retransmissions.
+            let required_room = if packet.numbers.len() == 1 { MIN_WINDOW_PACKET_COUNT / 2 } else { 1 };
+            if self.window.has_room(required_room, output.now) {
                 packet.numbers.push(self.cipher.sent_count());
                 self.transmit_packet(&packet.frames, true, copy_distance, output);
             } else {

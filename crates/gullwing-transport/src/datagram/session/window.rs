@@ -6,8 +6,9 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::Instant;
 
-/// The initial and smallest window. What exceeds the window uses TCP, and so the kernel's congestion control.
-pub const MIN_WINDOW_PACKET_COUNT: usize = 16;
+/// The initial and smallest window, which holds the puts of a 4 kB message.
+/// What exceeds the window uses TCP, and so the kernel's congestion control.
+pub const MIN_WINDOW_PACKET_COUNT: usize = 32;
 /// The largest window. It fits a receive buffer of 208 kB.
 pub const MAX_WINDOW_PACKET_COUNT: usize = 64;
 /// An unacknowledged packet occupies the window for at most this long.
