@@ -68,18 +68,19 @@ impl Scenario {
             _ => None,
         });
         let (time, recipient) = choose_item(&Vec::from_iter(sends), rng);
-        (time, recipient, self.list_top_relays(world, time, recipient))
+        let mut holders = self.list_preferred_relays(world, time, recipient);
+        holders.truncate(self.plan.parameters.coding.fragment_count.into());
+        (time, recipient, holders)
     }
 
-    /// Returns the first n relays of the list that the founding directory gives `recipient` at `time`.
-    fn list_top_relays(&self, world: &World, time: Time, recipient: u32) -> Vec<Targets> {
+    /// Returns the list that the founding directory gives `recipient` at `time`.
+    fn list_preferred_relays(&self, world: &World, time: Time, recipient: u32) -> Vec<Targets> {
         let (parameters, directory) = (&self.plan.parameters, DirectoryView::from_genesis(&world.genesis));
         let epoch = parameters.calendar.get_epoch(ORIGIN + (time - Time::ZERO));
         let address = world.get_link(recipient).keys.derive_address(world.ledger.network_id(), epoch);
         let placement =
             directory.get_placement(epoch, compute_placement_group(epoch, &address, parameters.group_count));
-        let holders = placement.preference_list.iter().take(parameters.coding.fragment_count.into());
-        holders.map(|relay| Targets::from_relays(relay.0..relay.0 + 1)).collect()
+        placement.preference_list.iter().map(|relay| Targets::from_relays(relay.0..relay.0 + 1)).collect()
     }
 
     fn add_rollbacks(&mut self, _: &World, rng: &mut ScheduleRng) {
@@ -171,21 +172,32 @@ impl Scenario {
         }
     }
 
-    /// Rolls a sender back between two messages to one recipient. The first holders often miss the second.
+    /// Rolls a sender back between two messages to one recipient. The first holders often miss the second,
+    /// and a spare relay then loses its disk, which makes the second's other holders look for a tombstone.
     fn add_token_reuse(&mut self, world: &World, rng: &mut ScheduleRng) {
         let (start, send) =
-            (Time::ZERO + draw_uniform(rng, LOAD_S - 40.0), Operation::Send { recipient: 2, length: 16 });
+            (Time::ZERO + draw_uniform(rng, LOAD_S - 70.0), Operation::Send { recipient: 2, length: 16 });
         let get_time = |offset_s| start + Duration::from_secs(offset_s);
         // The first send fetches the tokens that the backup must contain.
         self.operations.extend([0, 6, 16].map(|offset_s| (get_time(offset_s), 1, send)));
-        if rng.random() && !self.followers.contains(&2) {
+        let offline_interval = get_time(9)..Time::from_seconds(LOAD_S + RECOVERY_S);
+        self.operations.retain(|(time, device, operation)| {
+            *device != 2 || !offline_interval.contains(time) || matches!(operation, Operation::Send { .. })
+        });
+        if rng.random_bool(0.75) && !self.followers.contains(&2) {
             self.operations.push((get_time(9), 2, Operation::Poll(PollMode::Routine)));
         }
         self.add_fault(FaultKind::Rollback, get_time(5)..get_time(14), Targets { devices: 1..2, ..Targets::default() });
         if rng.random() {
-            for holder in self.list_top_relays(world, get_time(16), 2) {
+            let mut relays = self.list_preferred_relays(world, get_time(16), 2).into_iter();
+            for holder in relays.by_ref().take(self.plan.parameters.coding.fragment_count.into()) {
                 self.add_fault(FaultKind::PowerLoss(DiskState::Intact), get_time(13)..get_time(40), holder);
             }
+            self.add_fault(
+                FaultKind::PowerLoss(DiskState::Empty),
+                get_time(60)..get_time(61),
+                relays.next().unwrap_or_default(),
+            );
         }
     }
 
@@ -194,6 +206,12 @@ impl Scenario {
         let (time, _, holders) = self.draw_send(world, rng);
         let kind = FaultKind::Partition { drops_inbound: true, drops_outbound: true };
         holders.into_iter().for_each(|holder| self.add_fault(kind, time..time + Duration::from_secs(25), holder));
+        // Every recipient has then made its first poll of the epoch, which asks the whole list.
+        self.operations.extend(
+            (0..self.plan.client_count)
+                .filter(|device| !self.followers.contains(device))
+                .map(|device| (Time::ZERO, device, Operation::Poll(PollMode::Routine))),
+        );
         self.restrict_recipients(world, rng);
     }
 
