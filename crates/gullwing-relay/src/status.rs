@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use gullwing_protocol::directory::{DirectoryView, OperatorClass};
 use gullwing_protocol::signature::{AccountId, NodeId};
+use gullwing_runtime::clock::Clock;
+use gullwing_runtime::ledger_health::{LedgerHealth, LedgerMetrics};
 use gullwing_runtime::monitoring::Monitor;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
@@ -65,6 +67,9 @@ pub struct RelayStatus {
     pub address: Option<String>,
     /// The newest directory version that it has.
     pub directory_version: u64,
+    /// Whether the ledger runs, and how long messaging lasts without it.
+    #[serde(default)]
+    pub ledger: LedgerHealth,
     /// The content of its store.
     pub storage: StoreStatistics,
     /// Its registration and reachability.
@@ -77,6 +82,8 @@ pub(crate) struct RelayMonitor {
     pub(crate) id: NodeId,
     pub(crate) operator: AccountId,
     pub(crate) health: Arc<HostHealth>,
+    pub(crate) clock: Arc<dyn Clock>,
+    pub(crate) ledger_metrics: LedgerMetrics,
     pub(crate) registry: Registry,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) directory: watch::Receiver<Arc<DirectoryView>>,
@@ -87,6 +94,10 @@ pub(crate) struct RelayMonitor {
 }
 
 impl RelayMonitor {
+    fn get_ledger_health(&self) -> LedgerHealth {
+        LedgerHealth::new(&self.directory.borrow(), None, self.clock.now())
+    }
+
     fn get_state(&self) -> RelayState {
         match self.directory.borrow().find_relay(&self.id) {
             _ if self.retirement.is_cancelled() => RelayState::Retiring,
@@ -108,7 +119,12 @@ impl Monitor for RelayMonitor {
         }
     }
 
+    fn get_warning(&self) -> Option<String> {
+        self.get_ledger_health().describe_outage()
+    }
+
     fn collect_metrics(&self) -> &Registry {
+        self.ledger_metrics.record_health(&self.get_ledger_health());
         &self.registry
     }
 
@@ -124,6 +140,7 @@ impl Monitor for RelayMonitor {
             class: entry.map(|entry| entry.class),
             address: entry.map(|entry| entry.node.address.clone()),
             directory_version: directory.version(),
+            ledger: self.get_ledger_health(),
             storage: self.store.get_statistics(),
             membership: self.membership.borrow().clone(),
             claims: self.claims.borrow().clone(),

@@ -128,6 +128,7 @@ fn format_status(status: &RelayStatus) -> String {
         ),
     ];
     lines.extend(status.faults.iter().map(|fault| format!("Fault:         {fault}")));
+    lines.extend(status.ledger.describe_outage().map(|outage| format!("Warning:       {outage}")));
     lines.extend(membership.error.iter().map(|error| format!("Ledger error:  {error}")));
     lines.extend(format_claims(&status.claims));
     lines.join("\n")

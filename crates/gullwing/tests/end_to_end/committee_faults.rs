@@ -9,6 +9,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use gullwing::localnet::LocalNode;
+use gullwing::monitoring_client::{fetch_metric, fetch_text};
 use gullwing::ports::PortAllocator;
 use gullwing::provision::Role;
 use gullwing_protocol::signature::NodeId;
@@ -211,4 +213,26 @@ fn messages_flow_without_validators_and_issuer_and_no_relay_loses_its_claim_wind
         claims.iter().filter_map(|claim| claim["state"]["unique_leaf_count"].as_u64()).sum::<u64>() == receipt_count
     });
     committee.assert_supply_is_conserved();
+}
+
+#[test]
+fn relays_and_issuers_report_a_stopped_ledger_and_the_remaining_time() {
+    let mut committee = TestCommittee::start("60");
+    let network = &mut committee.network;
+    let nodes = [Role::Relay, Role::Issuer].map(|role| network.get_node(network.list_ids(role)[0]).clone());
+    let read_metric = |local: &LocalNode, name| {
+        fetch_metric(&local.metrics_url, &format!("gullwing_{}_{name}", local.node.role.as_str())).unwrap()
+    };
+    let read_health = |local: &LocalNode| fetch_text(&local.metrics_url.replace("/metrics", "/health")).unwrap();
+    network.kill_nodes(&committee.ids[2..]);
+    for local in &nodes {
+        wait_until("the node reports the outage", || read_metric(local, "ledger_stopped") == 1);
+        assert!(read_health(local).contains("the ledger is stopped") && read_health(local).contains("messaging lasts"));
+        // The newest key is one to three epochs ahead, and is valid for seven.
+        assert!((5 * 60..=10 * 60).contains(&read_metric(local, "messaging_remaining_seconds")));
+    }
+    network.restart_nodes(&committee.ids[2..]);
+    wait_until("the warnings end", || {
+        nodes.iter().all(|local| read_health(local) == "ok\n" && read_metric(local, "ledger_stopped") == 0)
+    });
 }
