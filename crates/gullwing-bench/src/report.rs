@@ -63,6 +63,9 @@ pub struct Details {
     pub duplicate_receipt_count: u64,
     /// The claims that failed their audit.
     pub failed_claim_count: u64,
+    /// The number of times that a relay that was never destroyed held receipts for a key and published no claim.
+    #[serde(default)]
+    pub missed_claim_count: u64,
     /// The paid claims that `invalid_credit` does not cover, because their agent did not answer.
     pub unchecked_claim_count: u64,
     /// The relays that the directory lists as active at the end of the drain.

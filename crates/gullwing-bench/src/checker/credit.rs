@@ -47,8 +47,8 @@ pub struct CreditTally {
     pub invalid_count: u64,
     /// The number of claims that failed their audit.
     pub failed_claim_count: u64,
-    /// The number of times that a relay held receipts for a key and published no claim.
-    pub missed_claim_count: u64,
+    /// Each relay that held receipts for a key and published no claim, once per key.
+    pub missed_claims: Vec<NodeId>,
     /// The number of paid claims whose relay's receipts could not be read.
     pub unchecked_claim_count: u64,
     credit_by_relay: BTreeMap<NodeId, u64>,
@@ -69,7 +69,7 @@ impl CreditTally {
         }
         let is_missed =
             |held: &&HeldReceipts| !held.nullifiers.is_empty() && claims.iter().all(|(relay, _)| *relay != held.relay);
-        self.missed_claim_count += receipts.iter().filter(is_missed).count() as u64;
+        self.missed_claims.extend(receipts.iter().filter(is_missed).map(|held| held.relay));
         self.unchecked_claim_count +=
             paid_counts.keys().filter(|relay| receipts.iter().all(|held| held.relay != **relay)).count() as u64;
         let (mut paid_count, mut held_count, mut nullifiers) = (0, 0, HashSet::<Digest>::new());
@@ -111,7 +111,7 @@ mod tests {
         let mut tally = build_tally([1, 1]);
         let receipts = [0, 1].map(|index| HeldReceipts { relay: RELAYS[index], nullifiers: vec![Digest(9); index] });
         tally.add_settlement(&[], &receipts);
-        assert_eq!(tally.missed_claim_count, 1);
+        assert_eq!(tally.missed_claims, [RELAYS[1]]);
     }
 
     #[test]

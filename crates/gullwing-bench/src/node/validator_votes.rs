@@ -25,7 +25,6 @@ pub(super) async fn vote_for_changes(emulator: &Emulator, data_directory: &Path,
     let changes: Vec<CommitteeChange> = borsh::from_slice(&std::fs::read(&path).with_path(&path)?)?;
     for (change, time) in changes.into_iter().zip(emulator.plan.workload.list_validator_replacements()) {
         emulator.clock.wait_until(time).await;
-        // Like a command, it knows only the genesis.
         let administrator = Administrator::open(data_directory, host.clone())?;
         while !matches!(administrator.vote_for_change(change.clone()).await, Ok(VoteOutcome::Decided)) {
             tokio::time::sleep(VOTE_RETRY_DELAY).await;

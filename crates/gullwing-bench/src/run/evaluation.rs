@@ -151,6 +151,7 @@ impl Coordinator<'_> {
                 answered_probe_count: records.probe_count,
                 duplicate_receipt_count: records.duplicate_receipt_count,
                 failed_claim_count: credit.failed_claim_count,
+                missed_claim_count: self.count_missed_claims(credit),
                 unchecked_claim_count: credit.unchecked_claim_count,
                 active_relay_count: directory.directory().relays.iter().filter(|entry| entry.is_active()).count(),
                 failures: records.failures,

@@ -86,6 +86,14 @@ impl Coordinator<'_> {
         }
     }
 
+    /// Counts the missed claims of the relays that the run never destroys.
+    pub(super) fn count_missed_claims(&self, credit: &CreditTally) -> u64 {
+        let instances = credit.missed_claims.iter().map(|relay| self.access.relays[relay]);
+        instances
+            .filter(|instance| instance.generation == self.emulator.timeline.count_replacements(instance.index))
+            .count() as u64
+    }
+
     /// Returns whether every key has settled.
     async fn update_settlements(&self, ledger: &Ledger, settlements: &mut Settlements) -> Result<bool, LedgerError> {
         let Settlements { receipts_by_key, tally, supplies } = settlements;
