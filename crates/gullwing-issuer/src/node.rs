@@ -6,6 +6,7 @@ use std::sync::Arc;
 use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::SigningKey;
+use gullwing_runtime::bootstrap::{maintain_bootstrap_directory, read_bootstrap_directory};
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::disk::Disk;
 use gullwing_runtime::files;
@@ -21,6 +22,7 @@ use rand::rngs::StdRng;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::checkpoint::CheckpointCipher;
 use crate::data_directory::{CredentialFiles, open_journal_disk};
@@ -56,7 +58,8 @@ pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: Cancellatio
     let _lock = files::lock_directory(data_directory)?;
     let identity = files::read_identity(data_directory)?;
     let config: IssuerConfig = files::read_toml(&data_directory.join(files::CONFIG_FILE_NAME))?;
-    let genesis = files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?;
+    let network_path = data_directory.join(files::NETWORK_FILE_NAME);
+    let genesis = files::read_genesis(&network_path)?;
     let listener = bind_listener(&config.metrics_address).await.map_err(IssuerError::Listen)?;
     let inputs = IssuerInputs {
         genesis: Arc::new(genesis),
@@ -69,12 +72,23 @@ pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: Cancellatio
         rng: rand::make_rng(),
         monitoring_listener: Some(listener),
     };
-    run_node(inputs, shutdown).await
+    let service = Arc::new(Service::open(&inputs)?);
+    service.directory.send_replace(read_bootstrap_directory(&network_path, &inputs.genesis)?);
+    let _writer =
+        AbortOnDropHandle::new(tokio::spawn(maintain_bootstrap_directory(network_path, service.directory.subscribe())));
+    run_service(service, inputs, shutdown).await
 }
 
 /// Runs an issuer until `shutdown` is cancelled. Dropping the future stops all its tasks.
-pub async fn run_node(mut inputs: IssuerInputs, shutdown: CancellationToken) -> Result<(), IssuerError> {
-    let service = Arc::new(Service::open(&inputs)?);
+pub async fn run_node(inputs: IssuerInputs, shutdown: CancellationToken) -> Result<(), IssuerError> {
+    run_service(Arc::new(Service::open(&inputs)?), inputs, shutdown).await
+}
+
+async fn run_service(
+    service: Arc<Service>,
+    mut inputs: IssuerInputs,
+    shutdown: CancellationToken,
+) -> Result<(), IssuerError> {
     let address = &inputs.config.listen_address;
     let links = inputs.network.listen(address, LinkProtocol::Cells, None).await.map_err(IssuerError::Listen)?;
     tracing::info!(address, "the issuer is listening");
@@ -82,6 +96,7 @@ pub async fn run_node(mut inputs: IssuerInputs, shutdown: CancellationToken) -> 
     let (directory_sender, directory) = (service.directory.clone(), service.directory.subscribe());
     let retry_delay = get_heartbeat_interval(&inputs.genesis.parameters);
     let ledger = LedgerClient::new(inputs.genesis, inputs.network, &mut inputs.rng);
+    ledger.adopt_directory(&directory.borrow());
     let escrow_worker = EscrowWorker {
         service: Arc::clone(&service),
         ledger: ledger.clone(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::AccountId;
+use gullwing_runtime::bootstrap::read_bootstrap_directory;
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{
@@ -23,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::RelayConfig;
 use crate::error::RelayError;
+use crate::membership::{DIRECTORY_FILE_NAME, encode_directory_cache, load_directory};
 use crate::node::{RelayInputs, run_node};
 
 /// A disk that synchronizes faster than this does so on the relay's thread. That delays other cells no more than a
@@ -112,9 +114,20 @@ pub async fn open_relay(data_directory: &Path, host: Host) -> Result<RelayInputs
 /// Runs the relay of `data_directory` until `shutdown`, or until it has retired.
 pub async fn run_relay(data_directory: &Path, host: Host, shutdown: CancellationToken) -> Result<(), RelayError> {
     let inputs = open_relay(data_directory, host).await?;
+    import_bootstrap_directory(data_directory, &inputs).await?;
     let watcher = watch_retirement_file(data_directory.join(RETIREMENT_FILE_NAME), inputs.retirement.clone());
     let _watcher = AbortOnDropHandle::new(tokio::spawn(watcher));
     run_node(inputs, shutdown).await
+}
+
+/// Replaces the cached directory by the one beside the network file, if that is newer.
+async fn import_bootstrap_directory(data_directory: &Path, inputs: &RelayInputs) -> Result<(), RelayError> {
+    let directory = read_bootstrap_directory(&data_directory.join(NETWORK_FILE_NAME), &inputs.genesis)?;
+    if directory.version() > 0 && directory.version() > load_directory(&inputs.genesis, &*inputs.disk)?.version() {
+        gullwing_runtime::disk::replace_file(&*inputs.disk, DIRECTORY_FILE_NAME, &encode_directory_cache(&directory))
+            .await?;
+    }
+    Ok(())
 }
 
 /// Orders the relay of `data_directory` to retire, now if it is running and otherwise when it next starts.

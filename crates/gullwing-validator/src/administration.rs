@@ -9,6 +9,7 @@ use gullwing_ledger::report::{CommitteeReport, Query};
 use gullwing_ledger::transaction::{Action, Decision, Proposal, Transaction};
 use gullwing_protocol::genesis::GroupSignature;
 use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_runtime::bootstrap::read_bootstrap_directory;
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::files::{self, WithPath as _};
 use gullwing_transport::host::Host;
@@ -42,9 +43,12 @@ pub struct Administrator {
 impl Administrator {
     /// Reads the identity and the network file in `data_directory`.
     pub fn open(data_directory: &Path, host: Host) -> Result<Self, ValidatorError> {
-        let genesis = Arc::new(files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?);
+        let network_path = data_directory.join(files::NETWORK_FILE_NAME);
+        let genesis = Arc::new(files::read_genesis(&network_path)?);
         let (identity, clock) = (files::read_identity(data_directory)?, Arc::clone(&host.clock));
-        Ok(Self { identity, ledger: LedgerClient::without_identity(genesis, host), clock })
+        let ledger = LedgerClient::without_identity(Arc::clone(&genesis), host);
+        ledger.adopt_directory(&read_bootstrap_directory(&network_path, &genesis)?);
+        Ok(Self { identity, ledger, clock })
     }
 
     async fn fetch_committee(&self) -> Result<CommitteeReport, LedgerError> {

@@ -16,6 +16,7 @@ use gullwing_consensus::{Application as _, Config, Engine, KeyShare, MAX_PROPOSA
 use gullwing_ledger::executor::ThreadExecutor;
 use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::bootstrap::{maintain_bootstrap_directory, read_bootstrap_directory};
 use gullwing_runtime::config::check_address;
 use gullwing_runtime::files::{self, WithPath as _};
 use gullwing_runtime::monitoring::serve_monitoring;
@@ -62,7 +63,8 @@ pub async fn run_validator(
 ) -> Result<(), ValidatorError> {
     let _lock = files::lock_directory(data_directory)?;
     let (identity, config) = (files::read_identity(data_directory)?, read_config(data_directory)?);
-    let genesis = Arc::new(files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?);
+    let network_path = data_directory.join(files::NETWORK_FILE_NAME);
+    let genesis = Arc::new(files::read_genesis(&network_path)?);
     let (network_id, group_key) = (genesis.compute_network_id(), genesis.group_key);
     let secret_files = Box::new(SecretFiles::open(data_directory)?);
     let shares = ShareManager::open(
@@ -86,6 +88,7 @@ pub async fn run_validator(
     }
     let network = Arc::new(TlsNetwork::for_node(host.sockets, &identity));
     let ledger = LedgerClient::new(Arc::clone(&genesis), network.clone(), &mut rand::make_rng());
+    ledger.adopt_directory(&read_bootstrap_directory(&network_path, &genesis)?);
     let inputs = ServiceInputs {
         genesis,
         network,
@@ -111,6 +114,7 @@ pub async fn run_validator(
     });
     node.service.peer_handler.get_or_init(|| Arc::downgrade(&node) as Weak<dyn PeerHandler>);
     tasks.spawn(serve_monitoring(listener, node.clone()));
+    tasks.spawn(maintain_bootstrap_directory(network_path, node.service.certified_directory.subscribe()));
     let mut result = Ok(());
     while result.is_ok() && !shutdown.is_cancelled() {
         result = node.run_term(&state, shutdown.child_token()).await;

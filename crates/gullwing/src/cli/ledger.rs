@@ -11,6 +11,7 @@ use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::bootstrap::read_bootstrap_directory;
 use gullwing_runtime::clock::{Clock as _, SystemClock};
 use gullwing_runtime::files::{read_genesis, replace_file};
 use gullwing_transport::ledger_client::LedgerClient;
@@ -66,6 +67,7 @@ pub(super) async fn run_ledger_command(context: &Context, command: LedgerCommand
     let open_reader = |network: &NetworkFile| {
         let genesis = Arc::new(read_genesis(&network.path)?);
         let ledger = LedgerClient::without_identity(Arc::clone(&genesis), context.build_host());
+        ledger.adopt_directory(&read_bootstrap_directory(&network.path, &genesis)?);
         anyhow::Ok(LedgerReader { genesis, ledger, output: context.output })
     };
     match command {

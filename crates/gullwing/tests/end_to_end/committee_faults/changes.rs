@@ -6,6 +6,7 @@ use std::process::Output;
 use gullwing::localnet::LocalNode;
 use gullwing::monitoring_client::fetch_text;
 use gullwing::provision::{ProvisionedNode, Role};
+use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::files::{NETWORK_FILE_NAME, STATE_DIRECTORY_NAME};
 use serde_json::{Value, json};
 
@@ -61,6 +62,22 @@ impl TestCommittee {
         self.observer.wait_for_blocks(indexes, 2);
     }
 
+    fn wait_for_directory(&self, relays: &[NodeId], version: u64) {
+        let fetch_version = |&id| {
+            let status = fetch_text(&self.network.get_node(id).metrics_url.replace("/metrics", "/status")).ok()?;
+            serde_json::from_str::<Value>(&status).unwrap()["directory_version"].as_u64()
+        };
+        wait_until(&format!("the relays have directory version {version}"), || {
+            relays.iter().all(|id| fetch_version(id) >= Some(version))
+        });
+    }
+
+    fn wait_for_issuer_key(&self) {
+        let read_newest_epoch = || self.read_ledger("status")[0]["settlements"].as_array()?.last()?["epoch"].as_u64();
+        let epoch = read_newest_epoch();
+        wait_until("the issuer funds another key", || read_newest_epoch() > epoch);
+    }
+
     /// Creates and starts a validator that is not a member, and returns the path of its description.
     fn start_candidate(&mut self) -> String {
         let data_directory = self.network.path().join(format!("validator-{}", self.ids.len()));
@@ -109,17 +126,28 @@ fn every_founder_is_replaced_and_nodes_that_were_offline_follow() {
     assert_error(&committee.run_command(3, &["grant", ACCOUNT, "1", "--nonce", "0"]), "not authorized");
     committee.network.kill_nodes(&[committee.ids[3]]);
 
-    let epoch = committee.network.get_epoch();
     committee.network.restart_nodes(&offline_ids);
-    wait_until("the relay and the issuer reach the new committee", || {
-        let is_new_key = |key: &Value| key["epoch"].as_u64() > Some(u64::from(epoch.0) + 1);
+    committee.wait_for_issuer_key();
+    wait_until("the new committee reaches every relay", || {
         committee.read_ledger("relays").iter().all(|relay| relay["reachable_vote_count"] == 4)
-            && committee.read_ledger("status")[0]["settlements"].as_array().unwrap().iter().any(is_new_key)
     });
     alice.send_text("bob", "after the change");
     assert_eq!(bob.receive_texts(), ["after the change"]);
     committee.assert_no_equivocation(&[4, 5, 6, 7]);
     committee.assert_supply_is_conserved();
+
+    // With no node of the genesis left, the issuer has its own copy of the directory, and others need one.
+    let [relay_directory, issuer_directory] =
+        offline_ids.map(|id| committee.network.get_node(id).node.data_directory.clone());
+    committee.network.kill_nodes(&[Role::Relay, Role::Issuer].map(|role| committee.network.list_ids(role)).concat());
+    fs::remove_dir_all(relay_directory.join(STATE_DIRECTORY_NAME)).unwrap();
+    for directory in [&relay_directory, committee.network.path()] {
+        fs::copy(issuer_directory.join("network.directory"), directory.join("network.directory")).unwrap();
+    }
+    let version = committee.read_ledger("status")[0]["directory_version"].as_u64().unwrap();
+    committee.network.spawn_nodes(&offline_ids);
+    committee.wait_for_directory(&offline_ids[..1], version + 1);
+    committee.wait_for_issuer_key();
 }
 
 #[test]
@@ -227,14 +255,7 @@ fn the_ledger_restarts_from_a_backup_when_every_validator_has_lost_later_blocks(
 
     assert_eq!(committee.read_balance(), 10);
     committee.assert_supply_is_conserved();
-    let relays = committee.network.list_ids(Role::Relay);
-    wait_until("the relays follow the restarted ledger", || {
-        relays.iter().all(|&id| {
-            let status =
-                fetch_text(&committee.network.get_node(id).metrics_url.replace("/metrics", "/status")).unwrap();
-            serde_json::from_str::<Value>(&status).unwrap()["directory_version"].as_u64() > Some(1000 + lost_version)
-        })
-    });
+    committee.wait_for_directory(&committee.network.list_ids(Role::Relay), 1000 + lost_version);
     alice.send_text("bob", "after the restart");
     assert_eq!(bob.receive_texts(), ["after the restart"]);
 }
