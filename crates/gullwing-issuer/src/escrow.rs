@@ -7,6 +7,7 @@ use gullwing_ledger::report::{IssuerReport, Query};
 use gullwing_ledger::transaction::{Action, Transaction};
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::time::Epoch;
+use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
 use tokio::time::{Duration, Instant, sleep};
 
@@ -48,11 +49,12 @@ pub(crate) struct EscrowWorker {
 
 impl EscrowWorker {
     pub(crate) async fn run(mut self) {
-        let (started_at, mut retry_delay) = (Instant::now(), CHECK_INTERVAL);
+        let max_delay = self.get_refresh_interval().min(self.service.genesis.parameters.calendar.epoch_duration() / 4);
+        let (started_at, mut backoff) = (Instant::now(), Backoff::new(CHECK_INTERVAL, max_delay));
         loop {
             match self.fund_keys().await {
                 Ok(affordable_count) => {
-                    retry_delay = CHECK_INTERVAL;
+                    backoff.reset();
                     self.wait_for_shortfall(affordable_count).await;
                 }
                 Err(error) => {
@@ -61,9 +63,7 @@ impl EscrowWorker {
                     if started_at.elapsed() >= CATCH_UP_TIMEOUT {
                         let _ = self.service.caught_up.set(());
                     }
-                    sleep(retry_delay).await;
-                    let epoch_duration = self.service.genesis.parameters.calendar.epoch_duration();
-                    retry_delay = (2 * retry_delay).min(self.get_refresh_interval()).min(epoch_duration / 4);
+                    sleep(backoff.next_upper_bound()).await;
                 }
             }
         }

@@ -80,7 +80,7 @@ impl Parameters {
         Self {
             calendar,
             coding: Coding { required_count: 3, fragment_count: 5 },
-            preference_list_length: 10,
+            preference_list_length: 14,
             group_count: 8192,
             receive_class_weight: 2,
             directory_interval_ms: (calendar.epoch_ms / 1440).clamp(1_000, 60_000),

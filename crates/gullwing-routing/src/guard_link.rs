@@ -95,8 +95,8 @@ pub(crate) struct GuardLink {
     /// The last cell that is confirmed.
     pub confirmed_position: Option<CellPosition>,
     sent_cell_count: u64,
-    /// The extension of this link's timers for the queueing delay in the guard's last status.
-    queueing_allowance: Duration,
+    /// From the guard's last status.
+    pub queueing_delay: Duration,
     /// The first probe without a status.
     probe_position: Option<CellPosition>,
     /// When the first probe after the last received cell was sent.
@@ -130,7 +130,7 @@ impl GuardLink {
             last_progress_at: now,
             confirmed_position: None,
             sent_cell_count: 0,
-            queueing_allowance: Duration::ZERO,
+            queueing_delay: Duration::ZERO,
             probe_position: None,
             probed_at: None,
             queue,
@@ -167,7 +167,7 @@ impl GuardLink {
     pub fn get_probe_timeout(&self) -> Duration {
         let confirmed_count = self.confirmed_position.map_or(0, |position| position.index);
         let is_first = self.probe_position.is_some_and(|probe| probe.index <= confirmed_count + 1);
-        self.round_trip.get_timeout() + self.queueing_allowance + self.get_max_gap(!is_first)
+        self.round_trip.get_timeout() + self.get_queueing_allowance() + self.get_max_gap(!is_first)
     }
 
     /// Returns when the guard becomes unresponsive, if nothing has arrived since a probe.
@@ -186,7 +186,11 @@ impl GuardLink {
 
     /// Returns this link's share of a request's timeout.
     pub fn get_request_timeout(&self) -> Duration {
-        self.round_trip.smoothed() + self.queueing_allowance + self.get_jitter_allowance()
+        self.round_trip.smoothed() + self.get_queueing_allowance() + self.get_jitter_allowance()
+    }
+
+    fn get_queueing_allowance(&self) -> Duration {
+        Timers::MAX_QUEUEING_ALLOWANCE.min(self.queueing_delay * QUEUEING_DELAY_FACTOR)
     }
 
     fn get_jitter_allowance(&self) -> Duration {
@@ -240,8 +244,7 @@ impl GuardLink {
     pub fn record_status(&mut self, cell: Cell, received_at: ClockReading) -> Option<GuardStatus> {
         let Cell::Status { time, directory_version, queueing_delay_ms, silent_relays } = cell else { return None };
         self.silent_relays = silent_relays.iter().collect();
-        let queueing_delay = Duration::from_millis(queueing_delay_ms.into());
-        self.queueing_allowance = Timers::MAX_QUEUEING_ALLOWANCE.min(queueing_delay * QUEUEING_DELAY_FACTOR);
+        self.queueing_delay = Duration::from_millis(queueing_delay_ms.into());
         let requested_at = if std::mem::take(&mut self.is_resuming) {
             self.probe_position = None;
             self.started_at

@@ -154,6 +154,18 @@ impl LinkTable {
         self.close_matching(|link| !link.is_selected && less_preferred.contains(&link.guard));
     }
 
+    /// Fails link `id` if its guard reports itself, as it does once the validators have unlisted it, and if the link to
+    /// a spare is connecting or open. A guard's report about another is ignored, or it could take over the client.
+    pub fn close_if_unlisted(&mut self, id: LinkId, now: Instant) {
+        let Some(link) = self.get_link(id).filter(|link| link.silent_relays.contains(&link.guard)) else { return };
+        let is_spare = |other: &GuardLink| {
+            other.id != id && other.set == link.set && (other.is_awaited() || other.is_responsive(now))
+        };
+        if self.links.iter().any(is_spare) {
+            self.fail_link(id, now);
+        }
+    }
+
     /// Closes link `id`, and ranks its guard after the others.
     pub fn fail_link(&mut self, id: LinkId, failure_time: Instant) {
         if let Some(&GuardLink { guard, .. }) = self.get_link(id) {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::cell::Congestion;
 use gullwing_transport::link::VersionMismatch;
@@ -65,15 +65,30 @@ impl RefusalRecord {
     }
 }
 
-/// A client's records, at most one per set.
+/// What guards have told a client about overload.
 #[derive(Default)]
 pub(crate) struct Refusals {
     records: Vec<RefusalRecord>,
+    /// The last two distinct send guards that reported overload, the newer first.
+    overload_reports: [Option<(RelayIndex, Instant)>; 2],
     /// When a guard last refused this client's protocol version.
     mismatch: Option<(VersionMismatch, Instant)>,
 }
 
 impl Refusals {
+    /// Records that `guard` has refused the client, or has reported a long queueing delay.
+    pub fn record_overload(&mut self, set: GuardSet, guard: RelayIndex, now: Instant) {
+        if set.class.direction == Direction::Send {
+            let other_report = self.overload_reports.into_iter().flatten().find(|&(other, _)| other != guard);
+            self.overload_reports = [Some((guard, now)), other_report];
+        }
+    }
+
+    /// Returns whether two send guards have recently reported overload. One alone may be lying.
+    pub fn is_send_overload_confirmed(&self, now: Instant) -> bool {
+        self.overload_reports[1].is_some_and(|(_, time)| now < time + Timers::OVERLOAD_MEMORY)
+    }
+
     /// Returns the record of `set`, unless it is older than [`Timers::FAILURE_MEMORY`].
     pub fn get_record(&self, set: GuardSet, now: Instant) -> Option<&RefusalRecord> {
         self.records
@@ -103,6 +118,7 @@ impl Refusals {
         rng: &mut StdRng,
         now: Instant,
     ) {
+        self.record_overload(set, guard, now);
         if self.get_record(set, now).is_none() {
             self.clear_record(set);
             self.records.push(RefusalRecord {

@@ -133,8 +133,8 @@ pub(crate) struct Attempt {
     pub reservation: Reservation,
     /// The request whose prefix this attempt omits, until a reply shows that the middle has received it.
     pub unconfirmed_leader: Option<RequestId>,
-    /// Whether the guard had reported its middle or its destination as silent when it was sent.
-    pub was_reported: bool,
+    /// Whether it was sent although the guard's report was known, so that the report must not end it.
+    pub ignores_report: bool,
     pub page: Page,
 }
 

@@ -50,7 +50,7 @@ pub(crate) enum Blame {
 
 /// Returns whether the guard reports the middle of `path_id`, or the storage relay of a put, as silent. Fetches ignore
 /// reports about storage, because a guard could steer them to relays that hold nothing.
-pub(crate) fn is_reported(link: &GuardLink, path_id: PathId, destination: Destination) -> bool {
+fn is_reported(link: &GuardLink, path_id: PathId, destination: Destination) -> bool {
     let is_send = link.set.class.direction == Direction::Send;
     link.silent_relays
         .iter()
@@ -71,6 +71,13 @@ impl RequestState {
             RequestKind::Acknowledgement => circuit.get_relay_timeout().max(Timers::ACKNOWLEDGEMENT_TIMEOUT),
             _ => circuit.get_relay_timeout(),
         }
+    }
+
+    /// Returns whether the next attempt is sent in spite of a report. After a change of guard, the report about its
+    /// destination is new to the caller.
+    pub fn is_report_known(&self, link: &GuardLink, path_id: PathId) -> bool {
+        link.silent_relays.contains(&path_id.middle)
+            || ((self.attempts.is_empty() || self.is_late) && is_reported(link, path_id, self.destination))
     }
 
     /// Returns the number of attempts that have backed off, or `None` if the next one does not.
@@ -95,7 +102,7 @@ impl RequestState {
     /// Returns when `attempt` times out.
     fn get_timeout_time(&self, attempt: &Attempt, circuit: &Circuit, link: &GuardLink) -> Instant {
         if attempt.state == AttemptState::Sent
-            && !attempt.was_reported
+            && !attempt.ignores_report
             && is_reported(link, attempt.id.path_id, self.destination)
         {
             return attempt.timer_started_at;
@@ -156,7 +163,7 @@ impl RequestState {
             circuit.silent_hops.insert(Hop::Guard(link.guard), now);
         }
         let has_path_replied = attempt.has_path_replied(circuit);
-        let is_destination_reported = !attempt.was_reported
+        let is_destination_reported = !attempt.ignores_report
             && is_reported(link, attempt.id.path_id, self.destination)
             && !link.silent_relays.contains(&attempt.id.path_id.middle);
         // Substitutes for all followers of a lost leader would hide their envelope from routine polls.
@@ -226,8 +233,9 @@ impl RequestState {
         (attempt.state, attempt.timer_started_at) = (AttemptState::DestinationFailed, now);
         circuit.silent_hops.insert(Hop::Destination(self.destination), now);
         let is_optional = failure == ForwardFailure::Overloaded && priority == Priority::Background;
-        self.count_attempts(|attempt| attempt.state == AttemptState::DestinationFailed)
-            >= if is_optional { MAX_OVERLOAD_REPORT_COUNT } else { SAMPLE_LENGTH }
+        let failure_count = self.count_attempts(|attempt| attempt.state == AttemptState::DestinationFailed);
+        attempt_index + 1 == MAX_ATTEMPT_COUNT
+            || failure_count >= if is_optional { MAX_OVERLOAD_REPORT_COUNT } else { SAMPLE_LENGTH }
     }
 
     /// Cancels a retry that is still waiting, if the path that timed out has replied since.

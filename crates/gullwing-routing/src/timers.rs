@@ -34,6 +34,13 @@ impl Timers {
 impl Timers {
     /// For an operation for which a user waits.
     pub const FOREGROUND_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(4));
+    /// A guard that reports this queueing delay is overloaded.
+    pub const OVERLOAD_QUEUEING_DELAY: Duration = Duration::from_millis(150);
+    /// For how long a guard's report of overload counts.
+    pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(30);
+    /// The extension of a put's timeout during overload. A put is then late because it is queued, and a copy would only
+    /// lengthen the queues.
+    pub const OVERLOAD_BACKOFF: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(8);
     /// For a background operation after mild congestion.
     pub const SHORT_BACKGROUND_RETRY: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(1);
     /// The same after severe congestion. No operation waits this long for a link, so the refused one fails at once.

@@ -36,9 +36,15 @@ impl Backoff {
     /// Returns a delay between half of the upper bound and the bound, so that callers that failed together do not
     /// retry together.
     pub fn next_delay(&mut self, rng: &mut impl Rng) -> Duration {
+        let upper_bound = self.next_upper_bound();
+        rng.random_range(upper_bound / 2..=upper_bound)
+    }
+
+    /// Like [`Self::next_delay`] without jitter, for a caller that is alone or adds its own.
+    pub fn next_upper_bound(&mut self) -> Duration {
         let upper_bound = self.get_upper_bound();
         self.retry_count = self.retry_count.saturating_add(1);
-        rng.random_range(upper_bound / 2..=upper_bound)
+        upper_bound
     }
 
     /// Restarts the sequence after a success.

@@ -8,7 +8,6 @@ mod traffic;
 
 use std::collections::BTreeSet;
 
-use gullwing_client::RoutingOptions;
 use gullwing_protocol::directory::Direction;
 use rayon::iter::{IntoParallelIterator as _, ParallelIterator as _};
 use serde::Serialize;
@@ -72,13 +71,9 @@ pub fn measure_shared_guards(options: SharedGuardOptions) -> anyhow::Result<Shar
 }
 
 fn run_experiment(options: &SharedGuardOptions, has_defences: bool) -> anyhow::Result<[Finding; 2]> {
-    let mut routing_options = RoutingOptions::default();
-    if !has_defences {
-        routing_options.mean_cover_interval = None;
-    }
     let networks: Vec<_> = (0..options.seed_count)
         .into_par_iter()
-        .map(|seed| run_simulation(seed, record_guards(options, routing_options.clone(), seed)))
+        .map(|seed| run_simulation(seed, record_guards(options, has_defences, seed)))
         .collect::<anyhow::Result<_>>()?;
     Ok([Direction::Send, Direction::Receive]
         .map(|direction| evaluate_guards(options, has_defences, direction, &networks)))

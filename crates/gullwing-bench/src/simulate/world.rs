@@ -69,6 +69,8 @@ pub struct WorldPlan {
     pub device_rtt: Duration,
     /// The round trip between two servers.
     pub relay_rtt: Duration,
+    /// Whether the send classes are divided. Otherwise every operator is in one half, which all clients must use.
+    pub has_guard_halves: bool,
     /// The clients' routing policy.
     pub routing_options: RoutingOptions,
 }
@@ -84,6 +86,7 @@ impl WorldPlan {
             client_count,
             device_rtt,
             relay_rtt,
+            has_guard_halves: true,
             routing_options: RoutingOptions::default(),
         }
     }
@@ -160,7 +163,9 @@ impl World {
     pub fn new(plan: &WorldPlan) -> anyhow::Result<Self> {
         let mut rng = StdRng::seed_from_u64(plan.seed);
         let keys = WorldKeys::generate(plan.relay_count, plan.client_count, &mut rng);
-        let genesis = Arc::new(keys.build_genesis(plan.parameters.clone())?);
+        let mut genesis = keys.build_genesis(plan.parameters.clone())?;
+        genesis.directory.relays.iter_mut().for_each(|relay| relay.guard_half.0 &= plan.has_guard_halves);
+        let genesis = Arc::new(genesis);
         let clock = Arc::new(WorldClock::new(genesis.directory.timestamp));
         let network = Arc::new(SimulatedNetwork::default());
         let WorldPlan { device_rtt, relay_rtt, .. } = *plan;

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::Timestamp;
+use gullwing_runtime::backoff::Backoff;
 
 /// The delay doubles from one second to about 68 minutes.
-const MAX_EXPONENT: u8 = 12;
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(4096));
 
 /// Decides whether a poll includes a retry. It starts no poll, so it needs no jitter.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,7 +19,7 @@ pub(crate) struct RetrySchedule {
 impl RetrySchedule {
     /// Returns whether the delay has passed, or the clock has been set back.
     pub(crate) fn is_due(&self, now: Timestamp) -> bool {
-        let delay = Duration::from_secs(1 << self.attempt_count.saturating_sub(1).min(MAX_EXPONENT));
+        let delay = BACKOFF.with_retry_count(self.attempt_count.saturating_sub(1).into()).get_upper_bound();
         self.attempt_count == 0 || !(self.last_attempt..self.last_attempt + delay).contains(&now)
     }
 

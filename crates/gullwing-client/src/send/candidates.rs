@@ -13,8 +13,8 @@ pub(super) struct Candidate {
 
 /// Returns `preference_list` in its order, except that some reported relays, and then the silent ones, come last.
 ///
-/// A report moves at most n-k of the top n-k+1, and n-k of the rest. A false one can therefore not move every fragment
-/// out of the relays that a routine poll asks, nor choose the holders.
+/// A report leaves one of the top n-k+1 in its position, so a false one cannot move every fragment out of the relays that
+/// a routine poll asks. Of the rest it moves n-k, or on a long list all but n.
 pub(super) fn rank_candidates(
     exchange: &Exchange,
     directory: &DirectoryView,
@@ -22,9 +22,11 @@ pub(super) fn rank_candidates(
 ) -> Vec<Candidate> {
     let (reported_relays, coding) = (exchange.list_reported_relays(preference_list), directory.parameters().coding);
     let limit = usize::from(coding.fragment_count - coding.required_count);
-    let parts = <[_; 2]>::from(preference_list.split_at(preference_list.len().min(limit + 1)));
+    let (top, rest) = preference_list.split_at(preference_list.len().min(limit + 1));
+    let parts = [(top, limit), (rest, limit.max(rest.len().saturating_sub(coding.fragment_count.into())))];
     let is_reported = |relay: &&RelayIndex| reported_relays.contains(relay);
-    let moved_relays: Vec<_> = parts.iter().flat_map(|part| part.iter().filter(is_reported).take(limit)).collect();
+    let moved_relays: Vec<_> =
+        parts.iter().flat_map(|&(part, limit)| part.iter().filter(is_reported).take(limit)).collect();
     let build_candidate = |&index| Some(Candidate { index, id: directory.get_relay(index)?.node.id });
     let mut candidates: Vec<_> = preference_list.iter().filter_map(build_candidate).collect();
     candidates.sort_by_cached_key(|relay| (exchange.is_silent(relay.index), moved_relays.contains(&&relay.index)));

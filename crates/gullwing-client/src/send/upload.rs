@@ -1,11 +1,13 @@
 //! The assignment of a sealed message's fragments to storage relays.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::message::MessageId;
+use gullwing_protocol::placement::Placement;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_transport::cell::Destination;
 use tokio::time::{Instant, timeout_at};
@@ -50,8 +52,8 @@ pub(super) struct Upload<'a> {
     progress: Progress,
     coding: Coding,
     exchange: Exchange,
-    /// The preference list, with the relays to avoid last.
-    candidates: Vec<Candidate>,
+    directory: Arc<DirectoryView>,
+    placement: Arc<Placement>,
     puts: BTreeMap<RequestId, Put>,
     /// The envelope indexes and relays of the puts that failed in this attempt.
     failures: BTreeSet<(usize, RelayIndex)>,
@@ -72,7 +74,6 @@ impl<'a> Upload<'a> {
         let key = CircuitKey::Mailbox { epoch, direction: Direction::Send, address: manifest.private.address };
         let exchange = router.open_exchange_in_half(key, message.guard_half);
         let placement = directory.get_placement(epoch, manifest.public.group);
-        let candidates = rank_candidates(&exchange, &directory, &placement.preference_list);
         Self {
             router,
             store,
@@ -80,9 +81,11 @@ impl<'a> Upload<'a> {
             progress,
             coding: directory.parameters().coding,
             exchange,
-            has_reserve: candidates.len() > usize::from(directory.parameters().coding.fragment_count) + MIN_HEDGE_COUNT,
+            has_reserve: placement.preference_list.len()
+                > usize::from(directory.parameters().coding.fragment_count) + MIN_HEDGE_COUNT,
             reserve_deadline: None,
-            candidates,
+            directory,
+            placement,
             puts: BTreeMap::new(),
             failures: BTreeSet::new(),
             relays_refusing_token: BTreeSet::new(),
@@ -190,11 +193,14 @@ impl<'a> Upload<'a> {
 
     /// Submits a put for each unacknowledged fragment of an envelope whose puts are all late or failed.
     fn submit_missing_fragments(&mut self, envelope_index: usize) {
+        // The guard's report may have changed since the last put.
+        let mut candidates = None;
         for fragment_index in 0..self.coding.fragment_count {
             let position = FragmentPosition { envelope_index, fragment_index };
             if !self.progress.envelopes[envelope_index].is_acknowledged(fragment_index)
                 && self.puts.values().all(|put| put.position != position || put.is_late)
-                && let Some(relay) = self.select_relay(position)
+                && let Some(relay) =
+                    self.select_relay(position, candidates.get_or_insert_with(|| self.rank_candidates()))
             {
                 let envelope = &mut self.progress.envelopes[envelope_index];
                 envelope.assign_fragment(fragment_index, relay.index);
@@ -205,20 +211,23 @@ impl<'a> Upload<'a> {
         }
     }
 
+    fn rank_candidates(&self) -> Vec<Candidate> {
+        rank_candidates(&self.exchange, &self.directory, &self.placement.preference_list)
+    }
+
     /// Returns the best candidate that has not been sent another fragment of the envelope. As the last resort, a
     /// relay whose other fragment does not count gets this one too.
-    fn select_relay(&self, position: FragmentPosition) -> Option<Candidate> {
+    fn select_relay(&self, position: FragmentPosition, candidates: &[Candidate]) -> Option<Candidate> {
         let FragmentPosition { envelope_index, fragment_index } = position;
         let envelope = &self.progress.envelopes[envelope_index];
         let envelope_puts = || self.puts.values().filter(|put| put.position.envelope_index == envelope_index);
-        let mut idle_relays = self.candidates.iter().copied().filter(|relay| {
+        let mut idle_relays = candidates.iter().copied().filter(|relay| {
             !envelope.is_holder(relay.id)
                 && !self.failures.contains(&(envelope_index, relay.index))
                 && envelope_puts().all(|put| put.relay.index != relay.index)
         });
         let is_hedge = envelope_puts().any(|put| put.position == position);
-        let unused_count =
-            self.candidates.iter().filter(|relay| envelope.get_assignment(relay.index).is_none()).count();
+        let unused_count = candidates.iter().filter(|relay| envelope.get_assignment(relay.index).is_none()).count();
         let allows_unused = unused_count > usize::from(is_hedge && self.has_reserve);
         let last_resort = idle_relays.clone().next().filter(|_| !is_hedge);
         idle_relays

@@ -74,6 +74,22 @@ async fn saves_despite_every_combination_of_a_silent_guard_middle_and_storage_re
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_report_that_follows_the_puts_redirects_them_at_once() {
+    let route = find_route().await;
+    for (is_guard_silent, max_duration_ms) in [(false, 400), (true, 780)] {
+        let network = TestNetwork::new();
+        let device = Device::new(&network, 2);
+        device.save_message(0).await;
+        sleep(Duration::from_secs(5)).await;
+        let relays = [1, 5, 6].map(|rank| route.preference_list[rank]);
+        network.lock().faults.silent_relays.extend(relays.into_iter().chain(is_guard_silent.then_some(route.guard)));
+        network.lock().faults.reported_relays = relays.into();
+        let duration_ms = device.save_message(1).await.as_millis();
+        assert!(duration_ms <= max_duration_ms, "is_guard_silent={is_guard_silent}: duration_ms={duration_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_silent_substitute_costs_one_hedge_timeout() {
     let route = find_route().await;
     for (silent_ranks, expected_ms) in [(&[0][..], 880), (&[0, 5], 1210), (&[0, 1, 5, 6], 1210), (&[1, 5, 6], 1540)] {
@@ -279,4 +295,12 @@ async fn following_retries_each_message_soon_although_the_outbox_is_never_empty(
         result = alice.follow() => panic!("follow returned {result:?}"),
         () = enqueue_messages => {}
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_that_reports_itself_costs_no_round_trip() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.lock().faults.dropping_guards.insert(route.guard);
+    network.lock().faults.reported_relays = vec![route.guard];
+    assert!(Device::new(&network, 1).save_message(0).await < Duration::from_millis(600));
 }

@@ -150,7 +150,7 @@ impl TestNetwork {
         let calendar = Calendar::new(Timestamp(0), DAY.as_millis() as u64);
         let keys = vec![TOKEN_SIGNER.public_key().clone()];
         let plan = GenesisPlan {
-            parameters: Parameters { group_count: 128, ..Parameters::new(calendar) },
+            parameters: Parameters { group_count: 128, preference_list_length: 10, ..Parameters::new(calendar) },
             timestamp: calendar.get_start(FIRST_EPOCH) + DAY / 2,
             group_key: GroupKey(get_group_secret().sk_to_pk().to_bytes()),
             validators: vec![ValidatorEntry {

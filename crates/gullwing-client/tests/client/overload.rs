@@ -221,3 +221,14 @@ async fn a_guard_cannot_fail_the_last_routine_poll_before_an_expiry() {
         assert_eq!(*guard.get_or_insert(first_guard), first_guard);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_send_repeats_no_queued_put_after_two_guards_have_reported_overload() {
+    let network = TestNetwork::new();
+    network.lock().faults.guards_refusing_connections = list_all_relays(&network);
+    let device = Device::new(&network, 1);
+    device.send_bytes(0, 10).await.unwrap_err();
+    network.lock().faults = Faults { queueing_delay: Duration::from_secs(4), ..Faults::default() };
+    device.save_message(0).await;
+    assert_eq!(network.lock().nodes.observations.len(), 3);
+}

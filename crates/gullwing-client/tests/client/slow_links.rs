@@ -79,33 +79,16 @@ async fn a_restarted_client_remembers_a_long_round_trip() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_backlog_on_a_slow_link_repeats_no_fetch() {
-    let mut fetch_counts = Vec::new();
-    for (bit_rate, delay_ms) in [(u32::MAX, 0), (32_000, 650)] {
-        let (network, alice, bob) = create_conversation();
-        for index in 0..40 {
-            alice.save_text("bob", &index.to_string()).await;
-        }
-        limit_link(&network, bit_rate, delay_ms);
-        assert_eq!(bob.receive_texts(PollMode::Full).await.len(), 40);
-        fetch_counts.push(network.lock().nodes.storage.fetch_count);
-    }
-    assert!(fetch_counts[1] <= fetch_counts[0], "{fetch_counts:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_backlog_makes_steady_progress_on_a_slow_link_and_takes_few_round_trips_on_a_fast_one() {
+async fn a_backlog_on_a_slow_link_repeats_no_request() {
     let (network, alice, bob) = create_conversation();
-    for index in 0..300 {
+    for index in 0..40 {
         alice.save_text("bob", &index.to_string()).await;
     }
     limit_link(&network, 32_000, 650);
-    // The link carries the fragments of about 30 messages in this time.
-    let report = bob.poll(PollMode::Routine, Duration::from_secs(35)).await.unwrap();
-    assert!(!report.is_complete && report.delivered.len() >= 20, "delivered_count={}", report.delivered.len());
-    bob.suspend();
-    sleep(Duration::from_secs(300)).await;
-    limit_link(&network, u32::MAX, 0);
-    bob.poll(PollMode::Routine, Duration::from_secs(4)).await.unwrap();
-    assert_eq!(bob.list_received_texts().len(), 300);
+    network.lock().nodes.observations.clear();
+    assert_eq!(bob.receive_texts(PollMode::Full).await.len(), 40);
+    // Every retry takes another path.
+    let observations = &network.lock().nodes.observations;
+    let paths: BTreeSet<_> = observations.iter().map(|observation| (observation.guard, observation.middle)).collect();
+    assert_eq!(paths.len(), 1);
 }

@@ -158,3 +158,20 @@ async fn a_device_that_goes_offline_dials_few_relays_outside_its_samples() {
     let connections = &network.lock().connections;
     assert!(connections.iter().filter(|relay| get_class(relay) != get_class(&connections[0])).count() <= 8);
 }
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_guards_of_a_stored_sample_of_a_whole_send_class() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let directory = &network.genesis.directory;
+    let class = directory.get_relay(route.guard).unwrap().class;
+    let entries = directory.relays.iter().filter(|relay| relay.class == class && relay.index != route.guard);
+    let members: Vec<_> = entries.clone().map(|relay| relay.index).collect();
+    // The fields are the secret and, for each sample, its class, half, members, growth and provisional flag.
+    let record = borsh::to_vec(&([0u8; 32], vec![(class, None::<bool>, members, (0u8, 0u64), false)])).unwrap();
+    let device = Device::new(&network, 1);
+    device.store.write(|transaction| transaction.put_record("relay_samples", &[], &record)).unwrap();
+    device.restart().save_message(0).await;
+    let expected_guards: Vec<_> =
+        entries.filter(|relay| !relay.guard_half.0).map(|relay| relay.index).take(2).collect();
+    assert_eq!(network.lock().connections, expected_guards);
+}

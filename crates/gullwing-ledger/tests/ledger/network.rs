@@ -71,6 +71,7 @@ pub fn build_plan(relay_count: u32) -> GenesisPlan {
     GenesisPlan {
         parameters: Parameters {
             group_count: 3 * relay_count,
+            preference_list_length: 10,
             ..Parameters::new(Calendar::new(ORIGIN, EPOCH.as_millis() as u64))
         },
         timestamp: ORIGIN,

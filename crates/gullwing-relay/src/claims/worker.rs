@@ -13,6 +13,7 @@ use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::IssuerKeyId;
+use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::ledger_client::LedgerError;
 use rand::RngExt as _;
 use rand::seq::SliceRandom as _;
@@ -58,12 +59,20 @@ pub(super) struct ClaimWorker {
     next_pass_at: Option<Timestamp>,
     /// Set while the last pass failed or submitted something.
     retry_delay: Option<Duration>,
+    backoff: Backoff,
 }
 
 impl ClaimWorker {
     pub(super) fn new(context: ClaimsContext) -> Self {
         let view = Arc::clone(&context.directory.borrow());
-        Self { id: NodeId(context.identity.public_key()), context, view, next_pass_at: None, retry_delay: None }
+        Self {
+            id: NodeId(context.identity.public_key()),
+            context,
+            view,
+            next_pass_at: None,
+            retry_delay: None,
+            backoff: Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
+        }
     }
 
     /// Waits for a new directory version, or for the retry delay.
@@ -87,8 +96,11 @@ impl ClaimWorker {
         self.next_pass_at =
             Some(self.view.timestamp() + Duration::from_millis(self.context.rng.random_range(0..=spacing_ms)));
         self.retry_delay = match result {
-            Ok(Progress::Waiting) | Err(ClaimError::ReceiptsLost { .. }) => None,
-            _ => Some(self.retry_delay.map_or(MIN_RETRY_DELAY, |delay| MAX_RETRY_DELAY.min(2 * delay))),
+            Ok(Progress::Waiting) | Err(ClaimError::ReceiptsLost { .. }) => {
+                self.backoff.reset();
+                None
+            }
+            _ => Some(self.backoff.next_upper_bound()),
         };
         self.context.status.send_modify(|status| {
             let last_error = result.err().map(|error| error.to_string());

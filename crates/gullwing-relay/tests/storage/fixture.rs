@@ -49,7 +49,7 @@ pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
         relays: nodes.map(|node| FoundingRelay { operator: AccountId(node.id.0), node }).collect(),
         issuers: vec![issuer],
         validators: Vec::new(),
-        parameters: Parameters { group_count: 1, ..Parameters::new(calendar) },
+        parameters: Parameters { group_count: 1, preference_list_length: 10, ..Parameters::new(calendar) },
         timestamp: calendar.get_start(EPOCH) + calendar.grace(),
         group_key: GroupKey([0; 96]),
         treasury: 0,

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
 use futures::future::AbortRegistration;
-use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::directory::{DirectoryView, RelayEntry};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::store::{Store, StoreError};
@@ -101,6 +101,11 @@ impl Shared {
         let is_newer = self.update_context(|context| {
             context.has_changed = directory.version() > context.directory.version();
             if context.has_changed {
+                let is_active = |view: &DirectoryView, guard| view.get_relay(guard).is_some_and(RelayEntry::is_active);
+                // A guard that has been unlisted may respond to probes, and forward nothing.
+                context.links.close_matching(|link| {
+                    is_active(&context.directory, link.guard) && !is_active(&directory, link.guard)
+                });
                 context.directory = directory.clone();
             }
             context.has_changed

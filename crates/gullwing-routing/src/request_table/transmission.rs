@@ -2,6 +2,7 @@
 
 use gullwing_protocol::directory::Direction;
 use gullwing_transport::cell::Forward;
+use rand::RngExt as _;
 use tokio::time::Instant;
 
 use super::RequestTable;
@@ -12,7 +13,6 @@ use crate::guard_selection::{LinkQuery, LinkSelection};
 use crate::overlap::Contact;
 use crate::path::{PathId, RequestId, Route};
 use crate::request::{Attempt, AttemptState, Page, RequestKind, SHORT_RESPONSE_LENGTH};
-use crate::retry::is_reported;
 use crate::timers::Timers;
 use crate::window::RESERVED_LENGTH;
 
@@ -72,7 +72,7 @@ impl RequestTable {
             }
             if paths.is_empty() {
                 paths.extend(context.rank_paths(self.circuit_id, link_id).into_iter().map(|id| (id, Vec::new())));
-                self.probe_idle_guard(link_id, context);
+                self.check_guard_status(link_id, context);
                 self.schedule_scan(context.now);
             }
             self.due_requests.pop_front();
@@ -98,9 +98,13 @@ impl RequestTable {
         }
     }
 
-    /// Sends a probe ahead of the requests if the guard has been silent, or if its status is out of date.
-    fn probe_idle_guard(&self, link_id: LinkId, context: &mut Context) {
+    /// Records a report of overload. Sends a probe ahead of the requests if the guard has been silent, or if its status
+    /// is out of date.
+    fn check_guard_status(&self, link_id: LinkId, context: &mut Context) {
         let Some(link) = context.links.get_link_mut(link_id) else { return };
+        if let Some(status) = link.status.filter(|_| link.queueing_delay >= Timers::OVERLOAD_QUEUEING_DELAY) {
+            context.refusals.record_overload(link.set, link.guard, status.received_at.instant);
+        }
         let status_age_ms = link.status.map(|status| status.received_at.device_time.0.abs_diff(context.device_time.0));
         let liveness_period = match self.circuit_id.direction() {
             Direction::Send => Timers::SEND_LIVENESS,
@@ -119,7 +123,7 @@ impl RequestTable {
         request_id: RequestId,
         paths: &mut [(PathId, Vec<(RequestId, Forward)>)],
         link_id: LinkId,
-        &mut Context { now, ref directory, ref mut links, ref mut circuits, ref mut rng, .. }: &mut Context,
+        &mut Context { now, ref directory, ref mut links, ref mut circuits, ref mut rng, ref refusals, .. }: &mut Context,
     ) -> Result<(), RoutingError> {
         let request = self.requests.get_mut(&request_id).expect("only outstanding requests are due");
         let (circuit, link) =
@@ -127,7 +131,11 @@ impl RequestTable {
         let count_uses = |path_id| request.count_attempts(|attempt| attempt.id.path_id == path_id);
         let (path_id, forwards) =
             paths.iter_mut().min_by_key(|(id, _)| count_uses(*id)).ok_or(RoutingError::NoMiddle)?;
-        let backoff = request.draw_backoff(circuit, link, self.stalled_backoff_count, rng);
+        let mut backoff = request.draw_backoff(circuit, link, self.stalled_backoff_count, rng);
+        let is_overloaded = self.circuit_id.direction() == Direction::Send && refusals.is_send_overload_confirmed(now);
+        if is_overloaded {
+            backoff += rng.random_range(Timers::OVERLOAD_BACKOFF);
+        }
         let path = circuit.get_or_create_path(*path_id, directory, rng, now)?;
         if !request.attempts.is_empty() {
             // A retry depends on no other cell.
@@ -143,6 +151,7 @@ impl RequestTable {
         let reserved_length = forward.layer.len() + SHORT_RESPONSE_LENGTH + request.kind.estimate_page_length();
         self.reserved_length += reserved_length;
         request.transmit_time = None;
+        let ignores_report = is_overloaded || request.is_report_known(link, *path_id);
         request.attempts.reserve_exact(1);
         request.attempts.push(Attempt {
             id,
@@ -154,7 +163,7 @@ impl RequestTable {
             request_length: forward.layer.len(),
             reservation: link.window.reserve(reserved_length, now),
             unconfirmed_leader: path.leader_id.filter(|_| forward.is_abbreviated()),
-            was_reported: is_reported(link, *path_id, request.destination),
+            ignores_report,
             page: Page::default(),
         });
         forwards.push((request_id, forward));

@@ -28,6 +28,10 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider { cipher_suites, kx_groups: vec![kx_group::X25519], ..default_provider() })
 });
 
+/// The longest record on a client's link: about one cell. A record is delivered only when it is complete, so a long one
+/// would silence a slow link for seconds.
+const MAX_CLIENT_RECORD_LENGTH: usize = 1400;
+
 /// The verifier ignores the server's name, and an IP address is never sent as SNI.
 pub(super) const SERVER_NAME: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
 
@@ -55,6 +59,7 @@ pub(super) fn build_client_config(
     peer: NodeId,
     protocol_name: &str,
 ) -> Arc<ClientConfig> {
+    let max_fragment_size = identity.is_none().then_some(MAX_CLIENT_RECORD_LENGTH);
     let mut config = ClientConfig::builder_with_provider(Arc::clone(&PROVIDER))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")
@@ -62,6 +67,7 @@ pub(super) fn build_client_config(
         .with_custom_certificate_verifier(Arc::new(ExpectedNode(peer)))
         .with_client_cert_resolver(Arc::new(OptionalIdentity(identity)));
     config.alpn_protocols = vec![protocol_name.into()];
+    config.max_fragment_size = max_fragment_size;
     // A session ticket would identify a client across connections.
     config.resumption = Resumption::disabled();
     Arc::new(config)
@@ -77,7 +83,7 @@ pub(super) struct ServerConfigs {
 
 impl ServerConfigs {
     pub(super) fn new(identity: Arc<CertifiedKey>, protocol_name: &str) -> Self {
-        let build_config = |verifier| {
+        let build_config = |verifier, max_fragment_size| {
             let mut config = ServerConfig::builder_with_provider(Arc::clone(&PROVIDER))
                 .with_protocol_versions(&[&rustls::version::TLS13])
                 .expect("the provider supports TLS 1.3")
@@ -85,13 +91,14 @@ impl ServerConfigs {
                 .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(Arc::clone(&identity))));
             config.alpn_protocols = vec![protocol_name.into()];
             config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.max_fragment_size = max_fragment_size;
             config.send_tls13_tickets = 0;
             config.send_half_rtt_data = true;
             Arc::new(config)
         };
         Self {
-            for_nodes: build_config(Arc::new(AnyNode) as Arc<dyn ClientCertVerifier>),
-            for_clients: build_config(Arc::new(NoClientAuth)),
+            for_nodes: build_config(Arc::new(AnyNode) as Arc<dyn ClientCertVerifier>, None),
+            for_clients: build_config(Arc::new(NoClientAuth), Some(MAX_CLIENT_RECORD_LENGTH)),
         }
     }
 }

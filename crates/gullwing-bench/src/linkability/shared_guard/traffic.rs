@@ -97,10 +97,13 @@ fn record_packet(records: &mut [GuardRecord], route: Route, packet: Packet<'_>, 
 /// Runs one network, and returns each relay's record as a guard.
 pub(super) async fn record_guards(
     options: &SharedGuardOptions,
-    routing_options: RoutingOptions,
+    has_defences: bool,
     seed: u64,
 ) -> anyhow::Result<Vec<GuardRecord>> {
-    let plan = plan_world(options.population, options.relay_count, options.pair_count, routing_options, seed);
+    let mut routing_options = RoutingOptions::default();
+    routing_options.mean_cover_interval.take_if(|_| !has_defences);
+    let mut plan = plan_world(options.population, options.relay_count, options.pair_count, routing_options, seed);
+    plan.has_guard_halves = has_defences;
     let (mut world, start) = (World::new(&plan)?, Instant::now());
     let directions = world.genesis.directory.relays.iter().map(|relay| relay.class.direction);
     let records = Arc::new(Mutex::new(Vec::from_iter(
