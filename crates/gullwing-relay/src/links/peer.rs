@@ -61,6 +61,8 @@ pub(super) enum PeerAction {
     FallBack,
     /// Replace the link.
     Reconnect,
+    /// Return to the sessions after an outage, and abandon a link that is still being opened.
+    Resume,
     /// Close the link, if there is one, and forget the peer.
     Remove,
 }
@@ -89,6 +91,8 @@ pub(super) struct Peer {
     remaining_demand: Duration,
     remaining_backoff: Duration,
     failure_count: u32,
+    /// Whether a datagram has ended an outage since the last tick.
+    has_returned: bool,
     /// Until the next probe of a peer that refuses connections.
     remaining_probe_delay: Duration,
 }
@@ -129,13 +133,14 @@ impl Peer {
     /// Returns whether no timeout is running.
     pub(super) fn is_idle(&self) -> bool {
         let timers = [self.remaining_demand, self.remaining_backoff, self.remaining_probation];
-        self.silence.is_none() && timers.iter().all(Duration::is_zero)
+        self.silence.is_none() && !self.has_returned && timers.iter().all(Duration::is_zero)
     }
 
     /// Records a handshake or cell from the peer on `link`, or a datagram.
     pub(super) fn record_activity(&mut self, link: Option<LinkId>) {
         let remaining_probation = self.remaining_probation.max(self.next_probation);
-        *self = Self { link: link.or(self.link), remaining_probation, ..Self::default() };
+        let has_returned = link.is_none() && (self.has_returned || self.get_silence() >= Some(UNREACHABLE_TIMEOUT));
+        *self = Self { link: link.or(self.link), has_returned, remaining_probation, ..Self::default() };
     }
 
     /// Records that the link was refused or closed. The next attempt fails just as quickly, so it is made on demand.
@@ -164,6 +169,9 @@ impl Peer {
             &mut self.remaining_probe_delay,
         ] {
             *remaining = remaining.saturating_sub(elapsed);
+        }
+        if std::mem::take(&mut self.has_returned) {
+            return Some(PeerAction::Resume);
         }
         let Some(silence) = &mut self.silence else {
             // Clients avoid such a peer, so no request may reveal its return.
@@ -222,6 +230,7 @@ pub(super) mod tests {
         assert!(!peer.admit_request());
         peer.record_activity(None);
         assert!(peer.admit_request());
+        assert_eq!(run_ticks(&mut peer, 1), [PeerAction::Resume]);
     }
 
     #[test]

@@ -8,9 +8,10 @@ use gullwing_transport::cell::Cell;
 use gullwing_transport::datagram::DatagramEndpoint;
 use tokio::time::Instant;
 
+use super::connection::ConnectionState;
 use super::monitor::ROUND_INTERVAL;
 use super::peer::{Peer, PeerAction, Timeouts};
-use super::{LinkId, Links, TICK_INTERVAL, find_node};
+use super::{LinkEntry, LinkId, Links, TICK_INTERVAL, find_node};
 
 /// The time between the ticks of a relay that forwards sends, while it awaits a peer.
 const SEND_TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -65,6 +66,15 @@ impl Links {
                     }
                 }
                 (PeerAction::RepeatProbe, _) => _ = self.probe_sessions(&node),
+                (PeerAction::Resume, _) => {
+                    self.probe_sessions(&node);
+                    let is_connecting =
+                        |entry: &LinkEntry| matches!(entry.connection.state, ConnectionState::Connecting(_));
+                    if let Some(id) = link.filter(|id| self.entries.get(id).is_some_and(is_connecting)) {
+                        self.remove_entry(id);
+                        self.peers.update_peer(node, |peer| peer.link = None);
+                    }
+                }
                 (PeerAction::FallBack, Some(descriptor)) => {
                     let id = link.unwrap_or_else(|| self.open_link(descriptor));
                     self.probe_link(&node, id);
