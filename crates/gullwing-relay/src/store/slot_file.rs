@@ -29,8 +29,6 @@ const RESERVED_SLOT_COUNT: usize = 16;
 /// The bounds of one extension of the file, in slots. The upper one bounds the delay that it adds to a commit.
 const MIN_GROWTH: u32 = 64;
 const MAX_GROWTH: u32 = 1024;
-/// The most committed slots that stay in memory, 2.7 MB.
-const RECENT_SLOT_COUNT: usize = 2048;
 /// The first byte of an encoded [`SlotRecord::Fragment`].
 const FRAGMENT_TAG: u8 = 0;
 
@@ -125,9 +123,6 @@ pub(super) struct SlotFile {
     pending_writes: SlotWrites,
     /// The writes of a commit that is in progress, or that failed or was cancelled.
     unsynced_writes: SlotWrites,
-    /// Slots that were committed since the last checkpoint, by slot number modulo the length. A fragment is often
-    /// fetched and acknowledged within that time, and the checkpoint reads the journal records.
-    recent_slots: Vec<Option<(u32, Box<Slot>)>>,
     index_marker: Option<u32>,
 }
 
@@ -141,7 +136,6 @@ impl SlotFile {
             stale_slots: BTreeSet::new(),
             pending_writes: SlotWrites::new(),
             unsynced_writes: SlotWrites::new(),
-            recent_slots: vec![None; RECENT_SLOT_COUNT],
             index_marker: None,
         }
     }
@@ -167,17 +161,9 @@ impl SlotFile {
         }
     }
 
-    fn find_slot_in_memory(&self, number: u32) -> Option<&Slot> {
-        if let Some(write) = self.pending_writes.get(&number).or_else(|| self.unsynced_writes.get(&number)) {
-            return Some(write.as_deref().unwrap_or(&Slot([0; SLOT_LENGTH])));
-        }
-        let (recent_number, slot) = self.recent_slots[number as usize % RECENT_SLOT_COUNT].as_ref()?;
-        (*recent_number == number).then_some(slot)
-    }
-
     pub(crate) fn read_slot(&self, number: u32) -> io::Result<Slot> {
-        if let Some(slot) = self.find_slot_in_memory(number) {
-            return Ok(slot.clone());
+        if let Some(write) = self.pending_writes.get(&number).or_else(|| self.unsynced_writes.get(&number)) {
+            return Ok(write.as_deref().cloned().unwrap_or_else(Slot::new_empty));
         }
         let mut slot = Slot::new_empty();
         self.file.read_records(slot.0.as_mut_slice(), number.into())?;
@@ -190,7 +176,8 @@ impl SlotFile {
         numbers: &[u32],
         mut visit_record: impl FnMut(Option<SlotRecord>),
     ) -> io::Result<()> {
-        let is_in_file = |number| self.find_slot_in_memory(number).is_none();
+        let is_in_file =
+            |number| !self.pending_writes.contains_key(&number) && !self.unsynced_writes.contains_key(&number);
         let mut numbers = numbers.to_vec();
         numbers.sort_unstable();
         for run in numbers.chunk_by(|&left, &right| left + 1 == right && is_in_file(left) && is_in_file(right)) {
@@ -231,7 +218,6 @@ impl SlotFile {
     /// nothing that the logs do not, and can be applied twice. Those of the previous call that remain are erased.
     pub(crate) fn replace_stale_slots(&mut self, numbers: BTreeSet<u32>) {
         numbers.iter().for_each(|&number| self.release_slot(number));
-        self.recent_slots.fill(None);
         let unused_slots = std::mem::replace(&mut self.stale_slots, numbers);
         self.pending_writes.extend(unused_slots.into_iter().map(|number| (number, None)));
     }
@@ -300,8 +286,6 @@ impl SlotFile {
 
     /// Records that the file was synchronized after [`Self::start_commit`].
     pub(crate) fn finish_commit(&mut self) {
-        for (number, write) in std::mem::take(&mut self.unsynced_writes) {
-            self.recent_slots[number as usize % RECENT_SLOT_COUNT] = write.map(|slot| (number, slot));
-        }
+        self.unsynced_writes.clear();
     }
 }
