@@ -102,6 +102,8 @@ pub struct CapacityReport {
     pub empty_poll_cpu_us: f64,
     /// A later empty poll that resumes a session with a ticket.
     pub resumed_empty_poll_cpu_us: f64,
+    /// A later empty poll on a connection that is already open.
+    pub connected_empty_poll_cpu_us: f64,
     /// The rate of the closed loop.
     pub highest_messages_per_s: f64,
     /// The efficiency of the closed loop.
@@ -161,6 +163,7 @@ async fn measure_population(population: Arc<Population>, options: &CapacityOptio
     let empty_poll_cpu_us = population.measure_empty_polls().await?;
     population.resumption.discards_tickets.store(false, Ordering::Relaxed);
     let resumed_empty_poll_cpu_us = population.measure_empty_polls().await?;
+    let connected_empty_poll_cpu_us = population.measure_connected_polls().await?;
     let idle_start_s = population.read_server_cpu_s();
     tokio::time::sleep(IDLE_DURATION).await;
     let idle_server_cores = (population.read_server_cpu_s() - idle_start_s) / IDLE_DURATION.as_secs_f64();
@@ -184,6 +187,7 @@ async fn measure_population(population: Arc<Population>, options: &CapacityOptio
         first_empty_poll_cpu_us,
         empty_poll_cpu_us,
         resumed_empty_poll_cpu_us,
+        connected_empty_poll_cpu_us,
         highest_messages_per_s: saturated.messages_per_s,
         messages_per_core_second: saturated.messages_per_core_second,
         saturated,

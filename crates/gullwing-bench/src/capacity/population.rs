@@ -84,6 +84,19 @@ impl Population {
 
     /// Has `poll_count` recipients connect, poll and disconnect, and returns the server CPU microseconds per poll.
     pub(super) async fn measure_empty_polls(&self) -> anyhow::Result<f64> {
+        self.measure_polls(Client::suspend).await
+    }
+
+    /// Like [`Self::measure_empty_polls`], on connections that are already open.
+    pub(super) async fn measure_connected_polls(&self) -> anyhow::Result<f64> {
+        self.measure_polls(|_| {}).await?;
+        let cpu_us = self.measure_polls(|_| {}).await?;
+        // This closes the connections at a rate that the guards admit.
+        self.measure_empty_polls().await?;
+        Ok(cpu_us)
+    }
+
+    async fn measure_polls(&self, finish_poll: fn(&Client)) -> anyhow::Result<f64> {
         let poll_count = self.options.poll_count.min(self.options.mailbox_count);
         let start_s = self.read_server_cpu_s();
         let poll_once = |client: Client| async move {
@@ -91,7 +104,7 @@ impl Population {
                 client.poll(PollMode::Routine, OPERATION_TIMEOUT).await?.is_complete,
                 "an empty poll did not complete"
             );
-            client.suspend();
+            finish_poll(&client);
             Ok(())
         };
         stream::iter(self.list_recipients().take(poll_count as usize))
