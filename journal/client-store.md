@@ -41,3 +41,30 @@ envelope's credit. Omitting them loses at most one batch of 32 per restore.
 A pending message can be sealed again after its sender has moved to a new mailbox, and after the recipient has removed
 the contact. Keyed by sender, it would be delivered twice, and the key would outlive the erased contact. An id has 128
 random bits and only the two parties know it, so a third cannot use it first.
+
+## Sends through the daemon
+
+The target was 1,000 sends a second with a p99 of 100 ms, 32 at once. A send has three durable transactions, each with its own
+fsync, on the one thread that also ran the links. Tokens came 32 at a time, blinded serially at half a millisecond each.
+
+`gullwing-bench daemon` ran three times per row, alternately, on an idle machine with 32 cores. The last row had 6,000
+messages and the others 1,500. Every message arrived once.
+
+| Version | Sends a second | p99, ms |
+| --- | --- | --- |
+| 989ba4b | 297 to 302 | 228 to 253 |
+| All changes except shared commits | 370 to 405 | 128 to 140 |
+| All changes except growing refills | 456 to 490 | 89 to 98 |
+| All changes | 653 to 709 | 82 to 92 |
+
+- **Shared commits.** Concurrent transactions are savepoints of one SQLite transaction, and each returns after its commit.
+- **Growing refills.** Refills that follow within a second double, up to 512 tokens, and four tasks blind them. A store that is
+  rolled back during such a burst holds more spent tokens than the 32 that one send skips, so a few messages can then reuse one.
+- **Threads.** A transaction hands its worker's other tasks to another thread. Alone, at a load average of about 40, that gave 207
+  sends a second against 163, in single runs. Stopping the runtime while a task was inside a transaction then made that task panic,
+  so the command line now waits for its tasks.
+- **Sealing outside the lock** reduced the time for which a send holds it from 1.3 to between 0.9 and 1.1 ms, at a load average of about 80.
+
+The rate misses the target. Per send, the writer spends 0.5 ms in transactions, 0.4 ms in commits and 0.2 ms handing the lock between
+threads. One writer thread with an asynchronous interface would remove the last part, and committing a new message together with its
+seal would remove a third of the transactions. Neither was built. `fdatasync` and rarer checkpoints showed no gain, but only on the loaded machine.

@@ -59,3 +59,19 @@ A move counter cannot tell a stale notice from a thief's: a thief that moves fir
 owner's move look stale, and no conflict would be shown. The counter only orders a return to a former mailbox.
 
 A conflict does not stop sending. If it did, the holder of any old secret could interrupt the conversation at will.
+
+## What confirmations show to an operator
+
+The first version sent an overdue confirmation at the start of the next poll. A relay that stores both correspondents would then
+see the put and the poll at the same instant every time. It now follows the poll after a new random delay.
+
+`linkability --skip-controls` and `shared-guard --seed-count 6` ran at commit 56dc256 for the populations `polling` and `following`, without
+and with `--confirm`. `linkability` had no violation either way. The figures are right guesses in percent, and no difference exceeds the margin.
+
+| Guess | Without | With | Chance | Margin |
+| --- | --- | --- | --- | --- |
+| An address and its recipient, polling | 10.4 | 11.7 | 9.9 | 3.5 |
+| An address and its recipient, pushed | 6.9 | 7.3 | 6.8 | 2.1 |
+| An address and its sender, polling | 10.3 | 9.6 | 10.0 | 5.3 |
+| A shared receive guard pairs two clients, polling | 32 | 34 | 14 | 21 |
+| A shared receive guard pairs two clients, pushed | 86 | not measured | 14 | 17 |
