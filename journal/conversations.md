@@ -74,4 +74,4 @@ and with `--confirm`. `linkability` had no violation either way. The figures are
 | An address and its recipient, pushed | 6.9 | 7.3 | 6.8 | 2.1 |
 | An address and its sender, polling | 10.3 | 9.6 | 10.0 | 5.3 |
 | A shared receive guard pairs two clients, polling | 32 | 34 | 14 | 21 |
-| A shared receive guard pairs two clients, pushed | 86 | not measured | 14 | 17 |
+| A shared receive guard pairs two clients, pushed | 86 | 89 | 14 | 17 |
