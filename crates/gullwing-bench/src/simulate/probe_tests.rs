@@ -63,9 +63,11 @@ fn unlists_exactly_the_relays_that_fail_in_a_role_until_they_are_repaired() {
                         | (3, _, Cell::ToDestination { .. })
                         | (_, 5, Cell::ToMiddle { .. })
                 );
-                is_faulty && !is_repaired_in_tap.load(Ordering::Relaxed)
+                // A layer's sequence number follows its channel id.
+                let is_later_request = matches!(cell, Cell::ToDestination { layer, .. } if layer[32] > 0);
+                (is_faulty || (source == 4 && is_later_request)) && !is_repaired_in_tap.load(Ordering::Relaxed)
             });
-            assert_eq!(list_inactive_relays_after(&world, 9).await, [1, 2, 3, 5, 7].into(), "seed={seed}");
+            assert_eq!(list_inactive_relays_after(&world, 9).await, [1, 2, 3, 4, 5, 7].into(), "seed={seed}");
             is_repaired.store(true, Ordering::Relaxed);
             assert_eq!(list_inactive_relays_after(&world, 11).await, [].into(), "seed={seed}");
         });

@@ -1,4 +1,4 @@
-//! Sends what a client's first poll or send of an epoch sends, through a chosen guard and middle.
+//! Sends the cells of two polls or two sends of a client through a chosen guard and middle.
 //!
 //! The connection has no identity and the mailbox is new. Only the storage relays can seal the responses, so neither
 //! hop can answer without forwarding.
@@ -21,16 +21,18 @@ use gullwing_protocol::signature::Signature;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKeyId, Token};
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, Reply};
+use gullwing_transport::datagram::{Ticket, TicketSlot};
 use gullwing_transport::link::{Link, LinkProtocol, Network, SessionOptions};
 use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer, OnionError, RequestBatch, pack_entries};
 use rand::RngExt as _;
 use rand::rngs::StdRng;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(1);
 /// Applies to the TCP connection, and to each transmission of the requests.
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
 const TRANSMISSION_COUNT: usize = 2;
+const MAX_RECONNECTION_DELAY: Duration = Duration::from_secs(5);
 /// The share of probes that use TCP, as followers and clients behind a proxy do.
 const TCP_PROBABILITY: f64 = 0.25;
 
@@ -76,7 +78,7 @@ impl<'a> CircuitProbe<'a> {
         Self { view, direction, key, group, destinations, uses_tcp: rng.random_bool(TCP_PROBABILITY) }
     }
 
-    /// Succeeds if most destinations respond through `guard` and `middle`.
+    /// Succeeds if most destinations respond through `guard` and `middle`, and do so again on a resumed connection.
     pub(super) async fn test_path(
         &self,
         network: &dyn Network,
@@ -84,9 +86,26 @@ impl<'a> CircuitProbe<'a> {
         rng: &mut StdRng,
     ) -> io::Result<()> {
         let mut circuit = self.create_circuit(middle, rng).map_err(io::Error::other)?;
-        let (mut link, mut responders) = (self.connect_to_guard(network, &guard.node).await?, BTreeSet::new());
+        let (link, ticket_slot) = self.connect_to_guard(network, &guard.node, None).await?;
+        self.exchange_requests(link, &mut circuit, middle).await?;
+
+        sleep(rng.random_range(Duration::ZERO..MAX_RECONNECTION_DELAY)).await;
+        circuit.tag = CircuitTag(rng.random());
+        let (link, _) = self.connect_to_guard(network, &guard.node, ticket_slot.take_ticket()).await?;
+        match self.exchange_requests(link, &mut circuit, middle).await {
+            // A guard may have evicted the ticket.
+            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {
+                let (link, _) = self.connect_to_guard(network, &guard.node, None).await?;
+                self.exchange_requests(link, &mut circuit, middle).await
+            }
+            result => result,
+        }
+    }
+
+    async fn exchange_requests(&self, mut link: Link, circuit: &mut Circuit, middle: &RelayEntry) -> io::Result<()> {
+        let mut responders = BTreeSet::new();
         for _ in 0..TRANSMISSION_COUNT {
-            let cells = self.seal_requests(&mut circuit, middle).map_err(io::Error::other)?;
+            let cells = self.seal_requests(circuit, middle).map_err(io::Error::other)?;
             let exchange_cells = async {
                 link.sink.send_all(&mut futures::stream::iter(cells.iter().map(Cell::encode).map(Ok))).await?;
                 while 2 * responders.len() <= self.destinations.len() {
@@ -104,15 +123,22 @@ impl<'a> CircuitProbe<'a> {
         Err(io::ErrorKind::TimedOut.into())
     }
 
-    async fn connect_to_guard(&self, network: &dyn Network, guard: &NodeDescriptor) -> io::Result<Link> {
+    /// Returns the link, and the slot for the ticket that follows `ticket`.
+    async fn connect_to_guard(
+        &self,
+        network: &dyn Network,
+        guard: &NodeDescriptor,
+        ticket: Option<Ticket>,
+    ) -> io::Result<(Link, TicketSlot)> {
         let options =
             SessionOptions { hello_timeout: HELLO_TIMEOUT / 2, is_redundant: self.direction == Direction::Send };
         if !self.uses_tcp
-            && let Ok(Ok(session)) = timeout(HELLO_TIMEOUT, network.connect_datagrams(guard, options, None)).await
+            && let Ok(Ok(session)) = timeout(HELLO_TIMEOUT, network.connect_datagrams(guard, options, ticket)).await
         {
-            return Ok(session.link);
+            return Ok((session.link, session.next_ticket));
         }
-        timeout(STEP_TIMEOUT, network.connect(guard.id, &guard.address, LinkProtocol::Cells)).await?
+        let link = timeout(STEP_TIMEOUT, network.connect(guard.id, &guard.address, LinkProtocol::Cells)).await??;
+        Ok((link, TicketSlot::default()))
     }
 
     fn create_circuit(&self, middle: &RelayEntry, rng: &mut StdRng) -> Result<Circuit, OnionError> {
