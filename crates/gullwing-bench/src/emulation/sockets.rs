@@ -33,6 +33,8 @@ use crate::workload::EventKind;
 /// The unsent writes in one direction. A sender with more is blocked, as by a full socket buffer.
 const BUFFERED_WRITE_COUNT: usize = 4096;
 const READ_BUFFER_LENGTH: usize = 16 << 10;
+/// What most kernels grant of the buffer that a client requests.
+const DEVICE_RECEIVE_BUFFER_LENGTH: usize = 208 << 10;
 /// The loopback address of device 0.
 const FIRST_DEVICE_IP: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
 const DEVICE_IP_COUNT: u32 = 1 << 22;
@@ -73,6 +75,7 @@ async fn connect_tcp(source: Endpoint, server: SocketAddr) -> io::Result<TcpStre
 async fn connect_udp(source: Endpoint, server: SocketAddr) -> io::Result<UdpSocket> {
     let any_ip = if server.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((select_source_ip(source, server).unwrap_or(any_ip), 0)).await?;
+    rustix::net::sockopt::set_socket_recv_buffer_size(&socket, DEVICE_RECEIVE_BUFFER_LENGTH)?;
     socket.connect(server).await?;
     Ok(socket)
 }

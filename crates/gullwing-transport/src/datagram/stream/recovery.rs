@@ -158,7 +158,7 @@ impl Recovery {
             (is_paced || 2 * previous_count >= self.window.get_length()) && !self.path.has_standing_queue();
         for _ in self.count_unacknowledged()..previous_count {
             (self.progress_time, self.timed_out_at) = (now, None);
-            self.window.record_acknowledgement(is_limiting);
+            self.window.record_acknowledgement(is_limiting, self.path.round_trip.smoothed());
         }
         if acknowledgement.recovered_count.wrapping_sub(self.recovered_count).cast_signed() > 0 {
             self.recovered_count = acknowledgement.recovered_count;
