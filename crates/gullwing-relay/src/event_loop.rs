@@ -187,8 +187,8 @@ impl EventLoop {
 
     fn handle_tick(&mut self) {
         let now = Instant::now();
-        let RelayContext { id, directory, clock, links, status_source, .. } = &mut self.context;
-        links.handle_tick(directory, now);
+        let RelayContext { id, directory, clock, links, status_source, admission, .. } = &mut self.context;
+        links.handle_tick(directory, Duration::from_millis(admission.get_queueing_delay_ms().into()), now);
         if let Some(entry) = directory.find_relay(id) {
             links.set_direction(entry.class.direction);
             links.warm_up_links(entry, directory, clock.now());

@@ -3,6 +3,7 @@
 //! Retries are end to end, so either may drop cells.
 
 mod connection;
+mod dial_budget;
 mod monitor;
 mod next_hops;
 mod peer;
@@ -29,6 +30,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::{Connection, ConnectionState};
+use self::dial_budget::{DialBudget, DialReason};
 use self::monitor::Monitor;
 use self::next_hops::WarmUp;
 use self::peer::Peer;
@@ -99,6 +101,9 @@ pub(crate) struct Links {
     closed_links: Vec<LinkId>,
     warm_up: WarmUp,
     monitor: Monitor,
+    dial_budget: DialBudget,
+    /// The relay's own, at the last tick.
+    queueing_delay: Duration,
     /// The time of the last tick, and by how much it advanced the peers' timeouts.
     last_tick: (Instant, Duration),
     rng: StdRng,
@@ -147,6 +152,8 @@ impl Links {
             own_id,
             direction: Direction::Receive,
             monitor: Monitor::default(),
+            dial_budget: DialBudget::new(),
+            queueing_delay: Duration::ZERO,
             last_tick: (Instant::now(), Duration::ZERO),
             rng,
             next_id: 0,
@@ -158,12 +165,17 @@ impl Links {
         }
     }
 
-    fn open_link(&mut self, node: &NodeDescriptor) -> LinkId {
+    /// Opens a link, unless it would replace datagrams beyond the [`DialBudget`].
+    fn open_link(&mut self, node: &NodeDescriptor, reason: DialReason) -> Option<LinkId> {
+        let is_fallback = self.datagrams.as_ref().is_some_and(|endpoint| endpoint.has_peer(&node.id));
+        if is_fallback && !self.dial_budget.admit_dial(reason, Instant::now()) {
+            return None;
+        }
         let (network, peer, address) = (Arc::clone(&self.network), node.id, node.address.clone());
         let handshake = Box::pin(async move { network.connect(peer, &address, LinkProtocol::Cells).await });
         let id = self.insert_link(Some(peer), ConnectionState::Connecting(handshake));
         self.peers.update_peer(peer, |peer| peer.link = Some(id));
-        id
+        Some(id)
     }
 
     fn insert_link(&mut self, peer: Option<NodeId>, state: ConnectionState) -> LinkId {
@@ -234,6 +246,7 @@ impl Links {
 
     /// Records a cell in a datagram from `node`.
     pub(crate) fn record_datagram(&mut self, node: NodeId) {
+        self.dial_budget.record_datagram(self.last_tick.0);
         self.peers.record_datagram(node);
     }
 
@@ -293,7 +306,8 @@ impl Links {
     }
 
     /// Closes idle and stalled links, and probes or replaces silent ones.
-    pub(crate) fn handle_tick(&mut self, directory: &DirectoryView, now: Instant) {
+    pub(crate) fn handle_tick(&mut self, directory: &DirectoryView, queueing_delay: Duration, now: Instant) {
+        self.queueing_delay = queueing_delay;
         while let Some((&id, _)) = self.entries.front().filter(|(_, entry)| now - entry.received_at >= IDLE_TIMEOUT) {
             self.close_link(id);
         }

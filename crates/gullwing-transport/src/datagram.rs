@@ -273,6 +273,11 @@ impl DatagramEndpoint {
         (self.get_round_trip_time() * 4).saturating_sub(FALLBACK_DELAY).min(MAX_TIMEOUT_EXTENSION)
     }
 
+    /// Returns whether a handshake with `relay` was started within about the lifetime of a session.
+    pub fn has_peer(&self, relay: &NodeId) -> bool {
+        self.peers.contains_key(relay)
+    }
+
     /// Returns the number of relays that had a handshake within about the lifetime of a session.
     pub fn count_peers(&self) -> usize {
         self.peers.len()

@@ -29,6 +29,8 @@ const HINTED_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The sustained rate and the burst of the probes that one operator's hints cause.
 const HINTS_PER_SECOND: u64 = 1;
 const HINT_BURST_COUNT: u64 = 64;
+/// The mean time between a monitor's own hints, each of which goes to its whole class. It can send three at once.
+const BROADCAST_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Monitor {
@@ -37,6 +39,8 @@ pub(super) struct Monitor {
     /// By round, modulo [`MONITOR_COUNT`].
     targets: [Vec<RelayIndex>; MONITOR_COUNT],
     round: u64,
+    /// When the next hint would be due if all had been [`BROADCAST_INTERVAL`] apart.
+    paced_broadcast_time: Option<Instant>,
     /// For how long each scheduled probe has been unanswered.
     pending_probes: BTreeMap<RelayIndex, Duration>,
     /// When a hint about each relay was last sent, and last acted on.
@@ -48,6 +52,13 @@ pub(super) struct Monitor {
 impl Monitor {
     pub(super) fn is_active(&self) -> bool {
         self.assignment.is_some()
+    }
+
+    fn admit_broadcast(&mut self, now: Instant) -> bool {
+        let time = self.paced_broadcast_time.map_or(now, |time| time.max(now));
+        let is_admitted = time <= now + 2 * BROADCAST_INTERVAL;
+        self.paced_broadcast_time = Some(time + BROADCAST_INTERVAL * is_admitted.into());
+        is_admitted
     }
 
     /// Returns whether a hint from `operator` may cause a probe of `target`.
@@ -97,6 +108,9 @@ impl Links {
         if self.monitor.assignment.replace(assignment) != Some(assignment) {
             self.monitor.targets = assign_targets(relay, directory, assignment.1);
         }
+        if self.is_overloaded() {
+            return self.monitor.pending_probes.clear();
+        }
         self.send_hints(relay, directory);
         let round = time.0 / ROUND_INTERVAL.as_millis() as u64;
         if std::mem::replace(&mut self.monitor.round, round) != round {
@@ -120,15 +134,15 @@ impl Links {
             }
             let has_failed = *waiting_time >= self.get_timeouts(&node.id).report;
             if has_failed && self.monitor.sent_hints.get(&target).is_none_or(|&time| now >= time + HINT_INTERVAL) {
-                self.monitor.sent_hints.insert(target, now);
                 failed_relays.push(target);
             }
             !has_failed
         });
         self.monitor.pending_probes = probes;
-        if failed_relays.is_empty() {
+        if failed_relays.is_empty() || !self.monitor.admit_broadcast(now) {
             return;
         }
+        self.monitor.sent_hints.extend(failed_relays.iter().map(|&target| (target, now)));
         let hint = Cell::FailureHint(failed_relays.into_iter().collect());
         for other in directory.get_active_relays(relay.class).iter().filter_map(|&index| directory.get_relay(index)) {
             if other.index != relay.index && !self.peers.get_peer(&other.node.id).is_some_and(Peer::is_silent) {
@@ -148,6 +162,7 @@ impl Links {
     ) {
         for target in relays.iter().take(HINT_BURST_COUNT as usize).filter_map(|index| directory.get_relay(index)) {
             if self.monitor.is_active()
+                && !self.is_overloaded()
                 && target.node.id != self.own_id
                 && self.monitor.admit_hint(source.operator, target.index, now)
             {
@@ -180,6 +195,14 @@ mod tests {
             };
             assert_eq!((0..MONITOR_COUNT).filter_map(find_monitor).unique().count(), MONITOR_COUNT);
         }
+    }
+
+    #[test]
+    fn sends_three_hints_at_once_and_then_one_per_interval() {
+        let (mut monitor, now) = (Monitor::default(), Instant::now());
+        let counts = [0, 29, 30]
+            .map(|time_s| (0..9).filter(|_| monitor.admit_broadcast(now + Duration::from_secs(time_s))).count());
+        assert_eq!(counts, [3, 0, 1]);
     }
 
     #[test]

@@ -13,7 +13,7 @@ const RECENT_INTERVAL_COUNT: u32 = 30;
 /// How long before its next hops change a relay starts to probe them.
 const WARM_UP_PERIOD: Duration = Duration::from_secs(40);
 /// Covers 2,500 next hops within [`WARM_UP_PERIOD`].
-const PROBES_PER_TICK: usize = 16;
+const PROBES_PER_SECOND: f32 = 64.0;
 /// A warm-up probes at most this many relays per current peer, so an idle relay of a large network opens few links.
 const PROBES_PER_PEER: usize = 4;
 
@@ -92,7 +92,8 @@ impl Links {
             self.warm_up.relays =
                 next_hops.map(|other| other.index).take(PROBES_PER_PEER * self.count_peers()).collect();
         }
-        for index in self.warm_up.relays.split_off(self.warm_up.relays.len().saturating_sub(PROBES_PER_TICK)) {
+        let probe_count = (PROBES_PER_SECOND * self.last_tick.1.as_secs_f32()).ceil() as usize;
+        for index in self.warm_up.relays.split_off(self.warm_up.relays.len().saturating_sub(probe_count)) {
             directory.get_relay(index).into_iter().for_each(|other| self.check_peer(&other.node));
         }
     }

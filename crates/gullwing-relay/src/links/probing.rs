@@ -5,23 +5,36 @@ use std::time::Duration;
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::Cell;
-use gullwing_transport::datagram::DatagramEndpoint;
+use gullwing_transport::datagram::{DatagramEndpoint, Delivery};
 use tokio::time::Instant;
 
 use super::connection::ConnectionState;
+use super::dial_budget::DialReason;
 use super::monitor::ROUND_INTERVAL;
 use super::peer::{Peer, PeerAction, Timeouts};
 use super::{LinkEntry, LinkId, Links, TICK_INTERVAL, find_node};
 
 /// The time between the ticks of a relay that forwards sends, while it awaits a peer.
 const SEND_TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// The queueing delay, and the median duration of handshakes, from which a relay counts as overloaded.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
+const OVERLOAD_ROUND_TRIP_TIME: Duration = Duration::from_millis(400);
 
-fn compute_timeouts(endpoint: Option<&DatagramEndpoint>, node: &NodeId, forwards_sends: bool) -> Timeouts {
+fn compute_timeouts(
+    endpoint: Option<&DatagramEndpoint>,
+    node: &NodeId,
+    forwards_sends: bool,
+    queueing_delay: Duration,
+) -> Timeouts {
     let Some(endpoint) = endpoint else { return Timeouts::new(Duration::ZERO, false, Duration::ZERO) };
     // Without a session, a handshake precedes the request.
     let round_trip_time =
         endpoint.get_session_round_trip_time(node).unwrap_or_else(|| 2 * endpoint.get_round_trip_time());
-    Timeouts::new(round_trip_time, forwards_sends, endpoint.get_timeout_extension())
+    Timeouts::new(
+        round_trip_time + 2 * queueing_delay,
+        forwards_sends,
+        endpoint.get_timeout_extension() + 8 * queueing_delay,
+    )
 }
 
 impl Links {
@@ -38,7 +51,7 @@ impl Links {
     }
 
     pub(super) fn get_timeouts(&self, node: &NodeId) -> Timeouts {
-        compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active())
+        compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active(), self.queueing_delay)
     }
 
     /// Asks `node` for a response, so that it becomes silent without one.
@@ -53,7 +66,9 @@ impl Links {
 
     /// Advances every peer's timeouts to the last tick.
     pub(super) fn check_silent_peers(&mut self, directory: &DirectoryView) {
-        let get_timeouts = |node: &NodeId| compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active());
+        let get_timeouts = |node: &NodeId| {
+            compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active(), self.queueing_delay)
+        };
         for (node, link, action) in self.peers.handle_tick(self.last_tick, get_timeouts, &mut self.rng) {
             match (action, find_node(directory, &node)) {
                 (PeerAction::Remove, _) | (_, None) => {
@@ -71,21 +86,43 @@ impl Links {
                     let is_connecting =
                         |entry: &LinkEntry| matches!(entry.connection.state, ConnectionState::Connecting(_));
                     if let Some(id) = link.filter(|id| self.entries.get(id).is_some_and(is_connecting)) {
-                        self.remove_entry(id);
-                        self.peers.update_peer(node, |peer| peer.link = None);
+                        self.abandon_link(node, id);
                     }
                 }
-                (PeerAction::FallBack, Some(descriptor)) => {
-                    let id = link.unwrap_or_else(|| self.open_link(descriptor));
-                    self.probe_link(&node, id);
-                }
+                (PeerAction::FallBack, Some(descriptor)) => match link {
+                    Some(id) => self.probe_link(&node, id),
+                    None => self.redial_peer(descriptor),
+                },
                 (PeerAction::Reconnect, Some(descriptor)) => {
-                    link.inspect(|&id| self.remove_entry(id));
-                    let id = self.open_link(descriptor);
-                    self.probe_link(&node, id);
+                    link.inspect(|&id| self.abandon_link(node, id));
+                    self.redial_peer(descriptor);
                 }
             }
         }
+    }
+
+    /// Closes the link `id` of `node` without counting a failure.
+    fn abandon_link(&mut self, node: NodeId, id: LinkId) {
+        self.remove_entry(id);
+        self.peers.update_peer(node, |peer| peer.link = None);
+    }
+
+    /// Probes `node` on a new link, or else starts a session if it has none.
+    fn redial_peer(&mut self, node: &NodeDescriptor) {
+        if let Some(id) = self.open_link(node, DialReason::Probe) {
+            self.probe_link(&node.id, id);
+        } else if let Some(endpoint) = &mut self.datagrams {
+            endpoint.try_send(node, &[], Delivery::BestEffort, false, self.last_tick.0);
+        }
+    }
+
+    /// Returns whether this relay or most of its peers are short of CPU time, so that silence says little.
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.queueing_delay >= OVERLOAD_DELAY
+            || self
+                .datagrams
+                .as_ref()
+                .is_some_and(|endpoint| endpoint.get_round_trip_time() >= OVERLOAD_ROUND_TRIP_TIME)
     }
 
     /// Returns whether one of the probed sessions carries cells.

@@ -71,7 +71,10 @@ impl Links {
         let mut add_event = |peer, cell, length| events.push(LinkEvent::Datagram(peer, cell, length));
         self.has_unread_datagrams =
             (0..MAX_DATAGRAM_COUNT).all(|_| endpoint.poll_receive(context, is_relay, &mut add_event).is_ready());
-        endpoint.drain_responsive_peers().for_each(|node| self.peers.record_datagram(node));
+        for node in endpoint.drain_responsive_peers() {
+            self.dial_budget.record_datagram(self.last_tick.0);
+            self.peers.record_datagram(node);
+        }
         for (session, event) in endpoint.drain_client_events().collect::<Vec<_>>() {
             let id = LinkId::from_session(session);
             match event {

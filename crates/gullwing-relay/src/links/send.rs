@@ -13,6 +13,7 @@ use gullwing_transport::datagram::{DatagramEndpoint, Delivery, MAX_WINDOW_PACKET
 use tokio::time::Instant;
 
 use super::connection::{Connection, ConnectionState, RESERVED_CELL_COUNT};
+use super::dial_budget::DialReason;
 use super::peer::Peer;
 use super::{LinkId, Links, find_node};
 
@@ -123,7 +124,7 @@ impl Links {
             return Ok(id);
         }
         let is_admitted = self.peers.update_peer(node.id, Peer::admit_request);
-        is_admitted.then(|| self.open_link(node)).ok_or(ForwardFailure::Unreachable)
+        is_admitted.then(|| self.open_link(node, DialReason::Cells)).flatten().ok_or(ForwardFailure::Unreachable)
     }
 
     fn move_to_link(&mut self, node: &NodeDescriptor, frames: Vec<Bytes>) {

@@ -1,0 +1,64 @@
+//! Limits the TCP links that a relay opens in place of datagram sessions.
+//!
+//! A peer that lacks CPU time looks like one whose datagrams are blocked. If every relay then opened a link to every slow
+//! peer, the handshakes would keep the network overloaded.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::rate_limit::TokenBucket;
+
+/// The links that can be opened at once while datagrams work. After that it is one per second.
+const BURST_LINK_COUNT: usize = 48;
+/// The rate of a relay whose own datagrams are blocked, which needs a link to each peer.
+const BLOCKED_LINKS_PER_SECOND: usize = 64;
+/// The time without a datagram from any relay after which they count as blocked.
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Why a link is needed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum DialReason {
+    Cells,
+    /// Most silent peers are down, so their probes leave half of the burst to cells.
+    Probe,
+}
+
+pub(super) struct DialBudget {
+    bucket: TokenBucket,
+    last_datagram_time: Instant,
+}
+
+impl DialBudget {
+    pub(super) fn new() -> Self {
+        let rate = BLOCKED_LINKS_PER_SECOND as u64;
+        Self { bucket: TokenBucket::new(rate, rate * BURST_LINK_COUNT as u64), last_datagram_time: Instant::now() }
+    }
+
+    pub(super) fn record_datagram(&mut self, now: Instant) {
+        self.last_datagram_time = now;
+    }
+
+    pub(super) fn admit_dial(&mut self, reason: DialReason, now: Instant) -> bool {
+        let cost = if now < self.last_datagram_time + BLOCKED_TIMEOUT { BLOCKED_LINKS_PER_SECOND } else { 1 };
+        let reserve = if reason == DialReason::Probe { BLOCKED_LINKS_PER_SECOND * BURST_LINK_COUNT / 2 } else { 0 };
+        self.bucket.try_spend_tokens(0, now)
+            && self.bucket.count_tokens() >= reserve + cost
+            && self.bucket.try_spend_tokens(cost, now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::DialReason::{Cells, Probe};
+    use super::*;
+
+    #[test]
+    fn admits_few_links_unless_no_datagram_arrives() {
+        let (mut budget, start) = (DialBudget::new(), Instant::now());
+        let counts = [(Probe, 0), (Cells, 0), (Probe, 3), (Cells, 3), (Cells, 10)].map(|(reason, time_s)| {
+            (0..1000).filter(|_| budget.admit_dial(reason, start + Duration::from_secs(time_s))).count()
+        });
+        assert_eq!(counts, [24, 24, 0, 3, 7 * BLOCKED_LINKS_PER_SECOND]);
+    }
+}
