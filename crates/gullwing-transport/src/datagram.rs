@@ -305,6 +305,10 @@ impl DatagramEndpoint {
         self.clients.iter_mut().for_each(|clients| clients.remove_expired(&mut *self.socket, now));
         if now >= self.swept_at + SWEEP_INTERVAL {
             self.remove_expired_sessions(now);
+            // An hour can pass without a handshake, so those of a past overload must not last.
+            while self.get_round_trip_time() >= FALLBACK_DELAY && !self.is_dialing() {
+                self.handshakes.durations.add_sample(FALLBACK_DELAY / 2);
+            }
         }
     }
 

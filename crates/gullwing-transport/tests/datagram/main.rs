@@ -95,6 +95,8 @@ async fn extends_its_timeouts_only_while_most_handshakes_are_slow() {
     assert!(initiator.take_returned_frames().is_empty());
     initiator.advance_time(1).await;
     assert_eq!(initiator.take_returned_frames(), frames);
+    initiator.advance_time(60).await;
+    assert!(initiator.endpoint.get_timeout_extension().as_millis() <= 400);
 }
 
 #[tokio::test(start_paused = true)]
