@@ -97,7 +97,8 @@ impl Context {
             let can_dial = |&guard: &RelayIndex| {
                 self.links.find_link(guard).is_none() && self.links.get_failure_time(guard) < Some(query.started_at)
             };
-            let next_guard = guards
+            let next_guard = self
+                .limit_dials(&guards, query)
                 .iter()
                 .copied()
                 .filter(can_dial)
@@ -117,6 +118,24 @@ impl Context {
                 };
             }
         }
+    }
+
+    /// Returns those of `guards` that `query` may dial. Once nearly all have failed, the device is probably offline, and a
+    /// background operation dials only the first and the one that has waited longest.
+    fn limit_dials(&self, guards: &[RelayIndex], query: &LinkQuery) -> Vec<RelayIndex> {
+        let get_failure_time = |&guard: &RelayIndex| self.links.get_failure_time(guard);
+        let failed_count = guards.iter().filter_map(get_failure_time).count();
+        if query.priority == Priority::Foreground || failed_count < SAMPLE_LENGTH.max(guards.len().saturating_sub(1)) {
+            return guards.to_vec();
+        }
+        let is_dialed = |guard: &RelayIndex| {
+            self.links.find_link(*guard).is_some() || get_failure_time(guard) >= Some(query.started_at)
+        };
+        let other_guards = || guards[1..].iter().copied();
+        let oldest_guard = other_guards().min_by_key(get_failure_time);
+        let other_guard = oldest_guard
+            .filter(|guard| get_failure_time(guard).is_none() || !other_guards().any(|guard| is_dialed(&guard)));
+        [guards[0]].into_iter().chain(other_guard).collect()
     }
 
     fn start_link(&mut self, guard: RelayIndex, &LinkQuery { set, priority, .. }: &LinkQuery) {
