@@ -12,9 +12,10 @@ use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::signature::SigningKey;
-use gullwing_protocol::time::{Calendar, Timestamp};
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::voucher::Voucher;
 use gullwing_relay::RelayError;
+use gullwing_relay::store::{Replica as _, SlotStore, StoreLimits};
 use gullwing_runtime::clock::Clock as _;
 use gullwing_transport::link::{LinkProtocol, Network};
 use gullwing_transport::tls::TlsNetwork;
@@ -165,21 +166,22 @@ impl Fleet {
 
     /// Starts relay `index` unless it is running.
     pub(super) async fn start_relay(&self, index: RelayIndex) {
-        let directory = self.get_directory();
-        let Some(entry) = directory.get_relay(index).filter(|_| !self.started_relays.lock().contains_key(&index))
-        else {
+        if self.get_directory().get_relay(index).is_none() || self.started_relays.lock().contains_key(&index) {
             return;
-        };
+        }
         let keys = self.population.lock().keys.relays[index.0 as usize].clone();
         let mut environment = self.create_environment(Machine::Relay(index.0), &keys.identity);
-        // The relay starts at the time of its registration. With a later empty disk it would refuse final answers.
-        let clock = Arc::clone(&environment.clock);
-        clock.set_skew(entry.updated_at.0 as i64 - self.clock.now().0 as i64);
-        let task =
-            tokio::spawn(gullwing_relay::run_node(environment.build_relay_inputs(keys), CancellationToken::new()));
+        let task = tokio::spawn(async move {
+            // It stands for a relay that has run since its registration. With an empty disk no response would be final.
+            let (disk, limits) = (Arc::new(environment.disk.clone()), StoreLimits { capacity_bytes: 1 << 30 });
+            let store = SlotStore::open(disk, &environment.genesis.parameters, limits).await?;
+            store.initialize_intact_epoch(Epoch(0));
+            store.run_maintenance(environment.genesis.directory.timestamp).await?;
+            drop(store);
+            gullwing_relay::run_node(environment.build_relay_inputs(keys), CancellationToken::new()).await
+        });
         self.started_relays.lock().insert(index, AbortOnDropHandle::new(task));
         sleep(Duration::from_millis(1)).await;
-        clock.set_skew(0);
     }
 
     pub(super) fn create_sockets(&self, machine: Machine, byte_count: Arc<AtomicU64>) -> Arc<MemorySockets> {
