@@ -9,10 +9,13 @@ mod device;
 mod directory;
 mod fleet;
 mod follower;
+#[cfg(test)]
+mod resumption_tests;
 mod sockets;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -68,6 +71,8 @@ pub struct BandwidthOptions {
 /// TCP and UDP payload bytes in both directions, from noon to noon.
 #[derive(Debug, Default, Serialize)]
 pub struct DailyBytes {
+    /// The connections that started with a ticket.
+    pub resumption_count: u64,
     /// The sum of the next two.
     pub total_bytes: u64,
     /// During polls, with the messages and directory updates that they fetched.
@@ -186,5 +191,6 @@ async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyho
         "delivered_count={}, expected {message_count}",
         result.delivered_count
     );
+    result.resumption_count = meter.resumption_count.load(Ordering::Relaxed);
     Ok(DailyBytes { total_bytes: result.poll_bytes + result.send_bytes, ..result })
 }

@@ -43,6 +43,8 @@ pub(super) struct DeviceMeter {
     byte_count: Arc<AtomicU64>,
     cell_bytes: Arc<CellBytes>,
     pub connection_count: AtomicU64,
+    /// The connections that started with a ticket.
+    pub resumption_count: AtomicU64,
     pub outage: watch::Sender<Option<Outage>>,
 }
 
@@ -63,12 +65,14 @@ pub(super) fn create_client(
     let (machine, byte_count, mut rng) = (Machine::Client(index), Arc::clone(&meter.byte_count), fleet.fork_rng());
     let BandwidthOptions { device_udp, loss_percent, .. } = *options;
     let network = TlsNetwork::for_client(fleet.create_sockets(machine, Arc::clone(&byte_count)));
+    let outage = meter.outage.subscribe();
     fleet.datagram_network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
         if let Packet::Datagram { length, .. } = packet
             && [route.source, route.destination].contains(&machine)
         {
             byte_count.fetch_add(length as u64, Ordering::Relaxed);
-            transit.copy_count = (device_udp != UdpAccess::Blocked && !rng.random_ratio(loss_percent, 100)).into();
+            let is_blocked = device_udp == UdpAccess::Blocked || outage.borrow().is_some();
+            transit.copy_count = (!is_blocked && !rng.random_ratio(loss_percent, 100)).into();
         }
     });
     Ok(Client::new(Environment {
@@ -106,15 +110,17 @@ fn decorate_link(fleet: Arc<Fleet>, meter: &DeviceMeter, link: Link) -> Link {
 }
 
 impl DeviceNetwork {
-    async fn start_guard(&self, peer: NodeId) -> io::Result<()> {
+    /// With a ticket, a link opens although its packets are dropped.
+    async fn start_guard(&self, peer: NodeId, has_ticket: bool) -> io::Result<()> {
         self.meter.connection_count.fetch_add(1, Ordering::Relaxed);
         let outage = *self.meter.outage.borrow();
         match outage {
-            Some(Outage::Silent) => std::future::pending().await,
+            Some(Outage::Silent) if !has_ticket => std::future::pending().await,
             Some(Outage::Refusing) => return Err(io::ErrorKind::NetworkUnreachable.into()),
-            None => {}
+            _ => {}
         }
         let guard = self.fleet.get_directory().find_relay(&peer).ok_or(io::ErrorKind::HostUnreachable)?.index;
+        self.fleet.guards.lock().insert(guard);
         self.fleet.start_relay(guard).await;
         Ok(())
     }
@@ -123,7 +129,7 @@ impl DeviceNetwork {
 #[async_trait]
 impl Network for DeviceNetwork {
     async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
-        self.start_guard(peer).await?;
+        self.start_guard(peer, false).await?;
         let (handshake, fleet) = (self.network.dial(peer, address, protocol).await?, Arc::clone(&self.fleet));
         let meter = Arc::clone(&self.meter);
         Ok(Box::pin(async move { Ok(decorate_link(fleet, &meter, handshake.await?)) }))
@@ -135,7 +141,8 @@ impl Network for DeviceNetwork {
         options: SessionOptions,
         ticket: Option<Ticket>,
     ) -> io::Result<DatagramLink> {
-        self.start_guard(peer.id).await?;
+        self.meter.resumption_count.fetch_add(ticket.is_some().into(), Ordering::Relaxed);
+        self.start_guard(peer.id, ticket.is_some()).await?;
         let session = self.network.connect_datagrams(peer, options, ticket).await?;
         let link = decorate_link(Arc::clone(&self.fleet), &self.meter, session.link);
         Ok(DatagramLink { link, ..session })

@@ -51,6 +51,8 @@ pub(crate) struct Fleet {
     directory: watch::Sender<Arc<DirectoryView>>,
     population: Mutex<Population>,
     started_relays: Mutex<BTreeMap<RelayIndex, AbortOnDropHandle<Result<(), RelayError>>>>,
+    /// The relays that a client has dialed. They hold its tickets, so they keep running.
+    pub(super) guards: Mutex<BTreeSet<RelayIndex>>,
     credentials: Arc<MemoryCredentials>,
     listeners: Listeners,
     pub(super) datagram_network: Arc<SimulatedNetwork>,
@@ -88,6 +90,7 @@ impl Fleet {
                 rng: StdRng::from_rng(&mut rng),
             }),
             started_relays: Mutex::default(),
+            guards: Mutex::default(),
             credentials: Arc::new(MemoryCredentials::new(&genesis)),
             listeners: Listeners::default(),
             datagram_network: Arc::default(),
@@ -147,10 +150,10 @@ impl Fleet {
         [now - 2 * calendar.grace(), now + calendar.grace() + CATCH_UP_TIME * 6].map(list_members).concat()
     }
 
-    /// Stops every relay but the storage of `mailbox`. Following the directory is most of a run's CPU time.
+    /// Stops every relay but the guards and the storage of `mailbox`. Following the directory is most of a run's CPU time.
     pub(crate) fn stop_other_relays(&self, mailbox: &MailboxKeys) {
         let storage = self.list_storage(mailbox);
-        self.started_relays.lock().retain(|relay, _| storage.contains(relay));
+        self.started_relays.lock().retain(|relay, _| storage.contains(relay) || self.guards.lock().contains(relay));
     }
 
     /// Starts the storage of `mailbox`, and waits until it has caught up.

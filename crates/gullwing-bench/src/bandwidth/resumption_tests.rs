@@ -1,0 +1,94 @@
+//! A production client's use of tickets with production relays, on simulated time.
+
+use clap::Parser;
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: BandwidthOptions,
+}
+
+/// A phone that has sent one message, at 23:30, when the next epoch's guards are already in use.
+struct Fixture {
+    fleet: Arc<Fleet>,
+    meter: Arc<DeviceMeter>,
+    phone: Client,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let (fleet, meter) = (Fleet::start(60, 1).await.unwrap(), Arc::default());
+        fleet.advance_calendar(DAY - Duration::from_mins(30)).await.unwrap();
+        let options = Arguments::parse_from([""]).options;
+        let phone = create_client(&fleet, 0, &options, &meter).unwrap();
+        let peer = create_client(&fleet, 1, &options, &Arc::default()).unwrap();
+        phone.add_contact("peer", &peer.get_link(None).unwrap()).unwrap();
+        phone.import_directory(&fleet.get_directory().encode_file()).unwrap();
+        phone.import_tokens((0..10).map(|_| get_signer(Epoch(0)).mint_token(&mut fleet.fork_rng())).collect()).unwrap();
+        let fixture = Self { fleet, meter, phone };
+        assert_eq!(fixture.measure_send().await.1, 0);
+        fixture
+    }
+
+    /// Sends a message without an open connection. Returns the duration and the number of resumed connections.
+    async fn measure_send(&self) -> (Duration, u64) {
+        let start = Instant::now();
+        send_message(&self.fleet, &self.phone, "peer", b"text").await.unwrap();
+        let duration = start.elapsed();
+        self.phone.suspend();
+        sleep(Duration::from_secs(20)).await;
+        (duration, self.meter.resumption_count.swap(0, Ordering::Relaxed))
+    }
+}
+
+fn run_with_fixture(test: impl AsyncFn(Fixture)) {
+    run_simulation(1, async { test(Fixture::start().await).await });
+}
+
+#[test]
+fn a_send_resumes_with_one_guard_in_one_round_trip_but_not_across_the_rollover() {
+    run_with_fixture(async |fixture| {
+        fixture.meter.connection_count.store(0, Ordering::Relaxed);
+        let (duration, resumption_count) = fixture.measure_send().await;
+        assert!(duration < Duration::from_millis(290), "{duration:?}");
+        assert_eq!((resumption_count, fixture.meter.connection_count.load(Ordering::Relaxed)), (1, 1));
+        fixture.fleet.advance_calendar(DAY).await.unwrap();
+        assert_eq!([fixture.measure_send().await.1, fixture.measure_send().await.1], [0, 1]);
+    });
+}
+
+#[test]
+fn a_restarted_guard_is_not_replaced_for_its_lost_ticket() {
+    run_with_fixture(async |fixture| {
+        let guards = std::mem::take(&mut *fixture.fleet.guards.lock());
+        fixture.fleet.stop_other_relays(&fixture.phone.list_contacts().unwrap()[0].link.keys);
+        for &guard in &guards {
+            fixture.fleet.start_relay(guard).await;
+        }
+        sleep(Duration::from_secs(10)).await;
+        let (duration, resumption_count) = fixture.measure_send().await;
+        assert!(duration < Duration::from_millis(900) && resumption_count == 1, "{duration:?}, {resumption_count}");
+        assert!(fixture.fleet.guards.lock().is_subset(&guards));
+        assert_eq!(fixture.measure_send().await.1, 1);
+    });
+}
+
+#[test]
+fn an_offline_phone_seals_nothing_and_one_that_cannot_know_it_seals_one_message() {
+    for (outage, expected_token_count) in [(Outage::Refusing, 9), (Outage::Silent, 8)] {
+        run_with_fixture(async |Fixture { meter, phone, .. }| {
+            meter.outage.send_replace(Some(outage));
+            for _ in 0..3 {
+                let sends = [(); 2].map(|()| phone.send("peer", b"text", Duration::from_secs(2)));
+                for report in futures::future::try_join_all(sends).await.unwrap() {
+                    assert_eq!(report.status, SendStatus::Pending);
+                }
+                phone.suspend();
+            }
+            assert_eq!(phone.count_tokens().unwrap(), expected_token_count, "{outage:?}");
+        });
+    }
+}
