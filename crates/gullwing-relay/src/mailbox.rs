@@ -179,7 +179,7 @@ impl MailboxService {
             }
             Operation::SubmitReceipt(receipt) => {
                 self.store_receipt(context, &receipt.finish()?.into_inner())?;
-                self.commit.defer_response(id, Response::Saved, WriteKind::Acknowledgement, context.now);
+                self.commit.defer_response(id, Response::Saved, WriteKind::Real, context.now);
             }
         }
         Ok(())

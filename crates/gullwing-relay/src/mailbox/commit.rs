@@ -13,17 +13,12 @@ use crate::store::Store;
 
 /// Responses that wait for the next commit. At this count the disk is too slow, and writes are refused.
 const MAX_WAITING_COUNT: usize = 16_384;
-/// For how long after a put, acknowledgements wait to share the commit of the next one.
-const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(500);
-/// The number of waiting responses that start a commit at once. A recipient with a backlog stops fetching while its
-/// acknowledgements are unanswered.
-const FULL_BATCH_LENGTH: usize = 32;
 
 /// What a response waits for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum WriteKind {
-    Put,
-    Acknowledgement,
+    /// A put, a deletion or a receipt.
+    Real,
     /// Writes nothing, but must take as long as an acknowledgement, or a guard could recognize it.
     Cover,
 }
@@ -38,6 +33,9 @@ struct RunningCommit {
 }
 
 /// Keeps at most one commit in progress. The writes that arrive meanwhile form the next.
+///
+/// No acknowledgement waits for a put. Only a real push follows one, so a guard could tell it from cover by that wait
+/// (`journal/store-batching.md`).
 pub(super) struct GroupCommit {
     store: Arc<dyn Store>,
     waiting: Vec<(RequestId, Response)>,
@@ -46,10 +44,8 @@ pub(super) struct GroupCommit {
     /// Whether the commit of `waiting` starts as soon as no other one runs.
     is_due: bool,
     running: Option<RunningCommit>,
-    /// When the commit of `waiting` is due.
-    next_commit_time: Instant,
-    /// Until when another put is expected.
-    put_deadline: Instant,
+    /// When the oldest of `waiting` arrived.
+    waiting_since: Instant,
     /// The duration of the last commit that had a write.
     last_duration: Duration,
 }
@@ -62,8 +58,7 @@ impl GroupCommit {
             has_write: false,
             is_due: false,
             running: None,
-            next_commit_time: Instant::now(),
-            put_deadline: Instant::now(),
+            waiting_since: Instant::now(),
             last_duration: Duration::ZERO,
         }
     }
@@ -80,23 +75,17 @@ impl GroupCommit {
     /// Withholds `response` until every earlier write is durable.
     pub(super) fn defer_response(&mut self, request: RequestId, response: Response, kind: WriteKind, now: Instant) {
         if self.waiting.is_empty() {
-            self.next_commit_time = self.put_deadline.max(now);
-        }
-        if kind == WriteKind::Put {
-            self.put_deadline = now + MAX_ACKNOWLEDGEMENT_DELAY;
+            self.waiting_since = now;
         }
         self.waiting.push((request, response));
         self.has_write |= kind != WriteKind::Cover;
-        if kind == WriteKind::Put || self.waiting.len() >= FULL_BATCH_LENGTH {
-            self.next_commit_time = self.next_commit_time.min(now);
-        }
     }
 
     /// Returns when [`Self::schedule_commit`] must be called for the waiting responses.
     pub(super) fn get_deadline(&self) -> Option<Instant> {
         // A commit without a write ends at once, so it starts later.
         let cover_delay = if self.has_write { Duration::ZERO } else { self.last_duration };
-        (!self.is_due && !self.waiting.is_empty()).then(|| self.next_commit_time + cover_delay)
+        (!self.is_due && !self.waiting.is_empty()).then(|| self.waiting_since + cover_delay)
     }
 
     /// Lets [`Self::wait_for_commit`] start the commit of the waiting responses.
@@ -138,7 +127,7 @@ mod tests {
     use gullwing_runtime::memory_disk::MemoryDisk;
     use gullwing_transport::onion::SequenceNumber;
 
-    use super::WriteKind::{Acknowledgement, Cover, Put};
+    use super::WriteKind::{Cover, Real};
     use super::*;
     use crate::channels::ChannelHandle;
     use crate::store::{SlotStore, StoreLimits};
@@ -156,22 +145,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn acknowledgements_and_cover_wait_for_a_put_only_after_a_recent_put() {
+    async fn cover_takes_as_long_as_a_commit_and_no_wait_depends_on_an_earlier_write() {
         let (parameters, limits) =
             (Parameters::new(Calendar::new(Timestamp(0), 86_400_000)), StoreLimits { capacity_bytes: 0 });
         let store = SlotStore::open(Arc::new(MemoryDisk::default()), &parameters, limits).await.unwrap();
         let commit = &mut GroupCommit::new(Arc::new(store));
-        for (kinds, expected_ms) in [
-            (&[Acknowledgement][..], 0),
-            (&[Acknowledgement], 0),
-            (&[Put], 0),
-            (&[Acknowledgement], 500),
-            (&[Cover], 503),
-            (&[Cover, Acknowledgement], 500),
-            (&[Cover, Acknowledgement, Put], 0),
-            (&[Acknowledgement; FULL_BATCH_LENGTH], 0),
-            (&[Cover; FULL_BATCH_LENGTH], 3),
-        ] {
+        for (kinds, expected_ms) in [(&[Cover][..], 3), (&[Real], 0), (&[Real], 0), (&[Cover], 3), (&[Cover, Real], 0)]
+        {
             assert_eq!(measure_delay_ms(commit, kinds).await, expected_ms, "kinds={kinds:?}");
         }
     }
