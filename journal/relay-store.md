@@ -65,3 +65,20 @@ which were then a third of the time: the hashes have to be computed first, in a 
 
 One core with a cold cache still misses 10 s, of which 4.5 s are in the kernel. Only an index file avoids reading every
 slot. It was not built: it would need a second write for each deletion, and its mailbox tags would have to be erased too.
+
+## An index file after a shutdown
+
+The target became 5 s, of which 2.1 s are the wait for silent peers. Reading 4 GB takes longer than the rest by itself, and the scan's
+profile was flat. So a relay now saves its fragment index, 51 MB, when it stops.
+
+| One core, empty page cache, load average 50 to 120 | Seconds |
+| --- | --- |
+| 989ba4b | 9.1, 10.2, 9.2 |
+| With the index file | 4.0, 4.6, 4.9 |
+| Without it, as after a crash | 9.2 |
+
+One more start took 6.1 s, with four times the usual kernel time, at a load average of 110. It was not traced.
+
+The file exists only while the relay is stopped, so deletions need no second write. A marker in the slot file ties it to that exact state.
+An index that survives crashes was designed but not built: it would be updated at checkpoints, and so keep a hash of a deleted fragment's
+address on the disk for up to 30 s.
