@@ -138,6 +138,12 @@ impl Client {
         Ok(self.wallet().get_token_count()?)
     }
 
+    /// Returns the error of a guard that has recently refused this client's version of the wire protocol. It explains
+    /// a poll that no relay answered.
+    pub fn get_version_mismatch(&self) -> Option<gullwing_transport::link::VersionMismatch> {
+        self.router().get_version_mismatch()
+    }
+
     /// Redeems the stored vouchers until `token_count` tokens are held.
     pub async fn prefetch_tokens(&self, token_count: usize) -> Result<(), ClientError> {
         Ok(self.wallet().prefetch(token_count).await?)

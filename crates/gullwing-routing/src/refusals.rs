@@ -98,11 +98,16 @@ impl Refusals {
 
     /// Returns the error of an operation that found no usable guard of `set`.
     pub fn get_link_error(&self, set: GuardSet, now: Instant) -> RoutingError {
-        match self.mismatch {
-            _ if self.get_record(set, now).is_some() => RoutingError::Overloaded,
-            Some((mismatch, time)) if now < time + Timers::FAILURE_MEMORY => RoutingError::Version(mismatch),
-            _ => RoutingError::NoGuard,
-        }
+        self.get_record(set, now).map_or_else(|| self.get_connection_error(now), |_| RoutingError::Overloaded)
+    }
+
+    /// Returns the error of an operation that could connect to no guard.
+    pub fn get_connection_error(&self, now: Instant) -> RoutingError {
+        self.get_mismatch(now).map_or(RoutingError::NoGuard, RoutingError::Version)
+    }
+
+    pub fn get_mismatch(&self, now: Instant) -> Option<VersionMismatch> {
+        self.mismatch.filter(|&(_, time)| now < time + Timers::FAILURE_MEMORY).map(|(mismatch, _)| mismatch)
     }
 
     pub fn record_mismatch(&mut self, mismatch: VersionMismatch, now: Instant) {

@@ -8,7 +8,7 @@ use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::{Epoch, Phase, Timestamp};
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::store::{Store, StoreError, Table};
-use gullwing_transport::link::Network;
+use gullwing_transport::link::{Network, VersionMismatch};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -126,6 +126,11 @@ impl Router {
     /// Returns an independent generator seeded from the router's.
     pub fn fork_rng(&self) -> StdRng {
         self.0.update_context(|context| StdRng::from_rng(&mut context.rng))
+    }
+
+    /// Returns the error of a guard that has recently refused this client's version of the wire protocol.
+    pub fn get_version_mismatch(&self) -> Option<VersionMismatch> {
+        self.0.update_context(|context| context.refusals.get_mismatch(context.now))
     }
 
     /// Closes every connection. Circuits keep their keys, and the next request reconnects.

@@ -53,7 +53,7 @@ impl Shared {
         if let Some(offset) = self.update_context(|context| context.correct_clock(&statuses)) {
             offset.save(&*self.store)?;
         }
-        let mut result = Err(RoutingError::NoGuard);
+        let mut result = Err(self.update_context(|context| context.refusals.get_connection_error(context.now)));
         for &status in &statuses {
             result = result.or(self.update_directory(status).await);
         }

@@ -123,6 +123,9 @@ impl MessagePrinter {
     fn print_outcome(&self, report: &PollReport) -> anyhow::Result<ExitCode> {
         report.pending.iter().try_for_each(|pending| self.print_pending(pending))?;
         let Some(deadline) = report.retry_deadline else { return Ok(ExitCode::SUCCESS) };
+        if let Some(mismatch) = self.client.get_version_mismatch() {
+            ensure!(report.answer_count > 0, "no relay answered: {mismatch}");
+        }
         ensure!(
             report.answer_count > 0,
             "no relay answered: check the connection, or use --socks5 or `gullwing directory import`, and try again \
