@@ -21,7 +21,7 @@ def build_events() -> dict[tuple[str, str], Json]:
             "gap_history": {"result": [delivered]},
         }
         if mode.startswith("SIG"):
-            commands["gap_interruption"] = {"stderr": "Waiting"}
+            commands["gap_interruption"] = {"stderr": "Waiting", "exit_code": 3 if mode == "SIGINT" else -9}
         defaults: Json = {"start": 1, "time": 2, "arguments": [], "exit_code": 0, "result": [], "stderr": ""}
         for event, fields in commands.items():
             events[mode, event] = {"event": event, "pair": mode, "mode": mode} | defaults | fields
@@ -43,6 +43,8 @@ class GapCheckTest(unittest.TestCase):
             ("SIGINT", "gap_interruption", {"result": delivered}, "output"),
             ("SIGINT", "gap_extra_receive", {"result": delivered}, "output"),
             ("default", "gap_receive", {"exit_code": 1}, "commands"),
+            ("default", "gap_receive", {"exit_code": 3}, "commands"),
+            ("SIGINT", "gap_interruption", {"exit_code": 0}, "completeness"),
             ("no_wait", "gap_extra_receive", {"stderr": "Waiting"}, "commands"),
             ("relay-0", "relay_status", {"fragment_count": 1}, "erasure"),
             ("relay-0", "relay_status", {"time": 123}, "coverage"),

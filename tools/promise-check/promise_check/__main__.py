@@ -9,11 +9,13 @@ from pathlib import Path
 from .client import Client, create_client
 from .gap_checks import build_gap_report
 from .gap_client import record_gap_run
-from .local import record_local_run
+from .local import record_local_rollback_run, record_local_run
 from .monitors import monitor_ledger, monitor_relay
 from .network import read_network
 from .record import Json, read_json_lines
 from .report import build_report
+from .rollback_checks import build_rollback_report
+from .rollback_client import record_rollback_run
 from .run import Record, Run
 from .schedule import Schedule, choose_load_start, read_schedule, write_schedule
 
@@ -30,7 +32,9 @@ OPTIONS: dict[str, Json] = {
     "rate": {"type": float, "default": 16, "help": "messages per second, of all clients together"},
     "load-epochs": {"type": int, "default": 15, "help": "the duration of the load"},
     "delay-seconds": {"type": float, "default": 15, "help": "the minimum time until the load starts"},
-    "end-time": {"type": float, "help": "the Unix time of the rollover at which the sends end"},
+    "end-time": {"type": float, "help": "the Unix time at which the sends end; for record-gap, a rollover"},
+    "load-seconds": {"type": float, "default": 130, "help": "the duration of the load"},
+    "pairs": {"type": int, "default": 6, "help": "the number of conversations; at least 3"},
 }
 
 
@@ -94,6 +98,24 @@ def run_check_gap(options: Namespace) -> None:
     print_report(build_gap_report(Record(read_network(options.network), events)))
 
 
+def run_local_rollback(options: Namespace) -> None:
+    """Record and check conversations with rollbacks and storage outages on a local network."""
+    recording = record_local_rollback_run(options.binary, options.output_dir, options.load_seconds, options.pairs)
+    print_report(build_rollback_report(asyncio.run(recording)))
+
+
+def run_record_rollback(options: Namespace) -> None:
+    """Create pairs of clients under the data directory, and record their conversations and rollbacks."""
+    binary, network, voucher, end = options.binary, options.network, options.voucher, options.end_time
+    asyncio.run(record_rollback_run(binary, options.data_dir, network, voucher, end, options.pairs, options.record_dir))
+
+
+def run_check_rollback(options: Namespace) -> None:
+    """Check the .jsonl files of record-rollback. Exit with 1 on a violation."""
+    events = read_json_lines(options.record_dir.rglob("*.jsonl"))
+    print_report(build_rollback_report(Record(read_network(options.network), events)))
+
+
 def build_parser() -> ArgumentParser:
     parser = ArgumentParser(prog="promise-check")
     subparsers = parser.add_subparsers(dest="command", required=True)
@@ -111,6 +133,13 @@ def build_parser() -> ArgumentParser:
         ("check", run_check, ["network", "schedule", "record-dir"]),
         ("record-gap", run_record_gap, ["binary", "data-dir", "network", "voucher", "end-time", "record-dir"]),
         ("check-gap", run_check_gap, ["network", "record-dir"]),
+        ("local-rollback", run_local_rollback, ["binary", "output-dir", "load-seconds", "pairs"]),
+        (
+            "record-rollback",
+            run_record_rollback,
+            ["binary", "data-dir", "network", "voucher", "end-time", "pairs", "record-dir"],
+        ),
+        ("check-rollback", run_check_rollback, ["network", "record-dir"]),
     ]:
         subparser = subparsers.add_parser(name, help=handler.__doc__)
         subparser.set_defaults(handler=handler)

@@ -1,6 +1,7 @@
 """Faults for the processes of a local network."""
 
 import asyncio
+import itertools
 import os
 import random
 import shutil
@@ -8,7 +9,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -20,6 +21,8 @@ from .schedule import Schedule, sleep_until
 
 LOAD_EPOCH_COUNT = 11
 LAST_FAULT_START = 8.4
+STORAGE_OUTAGE_S = 15
+STORAGE_UPTIME_S = 25
 
 
 class Node:
@@ -133,3 +136,23 @@ async def kill_daemons(clients: list[Client], schedule: Schedule, recorder: Reco
             with suppress(ProcessLookupError):
                 client.daemon.kill()
                 recorder.write_event("fault", kind="kill_client", node=client.name)
+
+
+async def interrupt_storage(nodes: list[Node], network: Network, end: float, recorder: Recorder) -> None:
+    """Until Unix time `end`, repeatedly pauses or kills all but k - 1 relays of the phase that stores the epoch."""
+    for kind in itertools.cycle(("pause", "kill")):
+        if time.time() + STORAGE_UPTIME_S + STORAGE_OUTAGE_S > end:
+            return
+        await asyncio.sleep(STORAGE_UPTIME_S)
+        now = time.time()
+        relays = [node for node in nodes if network.relay_phases.get(node.id) in network.get_storage_phases(now, now)]
+        with ExitStack() as cleanup:
+            for node in random.sample(relays, len(relays) - network.required_count + 1):
+                if kind == "pause":
+                    node.send_signal(signal.SIGSTOP)
+                    cleanup.callback(node.send_signal, signal.SIGCONT)
+                else:
+                    node.kill_process()
+                    cleanup.callback(node.restart_process)
+                recorder.write_event("fault", kind=kind, node=node.id, end=now + STORAGE_OUTAGE_S)
+            await asyncio.sleep(STORAGE_OUTAGE_S)

@@ -4,12 +4,13 @@ import signal
 from collections import Counter
 from collections.abc import Iterator
 
+from .command_line_client import INCOMPLETE_EXIT_CODE
 from .gap_client import RECEIVE_MODES
 from .record import Json
 from .run import Record
 from .schedule import MAX_ERASURE_TIMEOUT_S
 
-PENDING_EXIT_CODE = 3
+ALLOWED_EXIT_CODES = {"gap_send": [INCOMPLETE_EXIT_CODE], "gap_interruption": [INCOMPLETE_EXIT_CODE, -signal.SIGKILL]}
 
 
 def count_sends(record: Record) -> Counter[tuple[str, ...]]:
@@ -63,13 +64,19 @@ def check_output(record: Record) -> Iterator[str]:
 def check_commands(record: Record) -> Iterator[str]:
     """No command fails, and `--no-wait` never waits."""
     for event in (event for event in record.events if "arguments" in event):
-        is_pending = (event["event"], event["exit_code"]) == ("gap_send", PENDING_EXIT_CODE)
-        is_killed = (event["event"], event["exit_code"]) == ("gap_interruption", -signal.SIGKILL)
-        if event["exit_code"] and not is_pending and not is_killed:
+        if event["exit_code"] and event["exit_code"] not in ALLOWED_EXIT_CODES.get(event["event"], ()):
             yield f"{event['arguments']} of {event['pair']} exited with {event['exit_code']}: {event['stderr']}"
     for event in list_waits(record, "gap_receive", "gap_extra_receive"):
         if "--no-wait" in event["arguments"]:
             yield f"receive --no-wait of {event['pair']} announced a wait"
+
+
+def check_completeness(record: Record) -> Iterator[str]:
+    """An interrupted `receive` does not exit with 0 if it leaves a message for the next one."""
+    complete_pairs = {event["pair"] for event in record.list_events("gap_interruption") if event["exit_code"] == 0}
+    for message in count_deliveries(record, "gap_receive"):
+        if message[0] in complete_pairs:
+            yield f"{message} was missed by an interrupted receive that exited with 0"
 
 
 def check_erasure(record: Record) -> Iterator[str]:
@@ -97,6 +104,7 @@ CHECKS = {
     "history": check_history,
     "output": check_output,
     "commands": check_commands,
+    "completeness": check_completeness,
     "erasure": check_erasure,
     "coverage": check_coverage,
 }

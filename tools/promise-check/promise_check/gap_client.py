@@ -1,19 +1,17 @@
 """Pairs of command-line users. Each recipient is offline for several epochs, and then runs `receive`."""
 
 import asyncio
-import json
 import random
 import secrets
 import signal
 import time
-from asyncio.subprocess import PIPE, Process
-from contextlib import suppress
 from pathlib import Path
 
 from .client import create_client
-from .command_line import run_command, start_process
+from .command_line import run_command
+from .command_line_client import CommandLineClient
 from .network import read_network
-from .record import Json, Recorder
+from .record import Recorder
 from .schedule import sleep_until
 
 RECEIVE_MODES = ("default", "no_wait", "SIGINT", "SIGKILL")
@@ -22,38 +20,7 @@ SENDS_PER_EPOCH = 16
 MAX_OUTBOX_RETRY_COUNT = 5
 
 
-async def read_stderr(process: Process, wait_signal: signal.Signals | None) -> str:
-    """Returns the stderr of `process`, and sends it `wait_signal` when it announces a wait."""
-    assert process.stderr is not None
-    stderr = ""
-    async for line in process.stderr:
-        stderr += line.decode()
-        if wait_signal and line.startswith(b"Waiting"):
-            with suppress(ProcessLookupError):
-                process.send_signal(wait_signal)
-    return stderr
-
-
-class CommandLineClient:
-    def __init__(self, binary: Path, data_directory: Path, recorder: Recorder) -> None:
-        self.argv: list[str | Path] = [binary, "--json", "--data-dir", data_directory]
-        self.recorder = recorder
-
-    async def record_command(
-        self, event: str, *arguments: str, wait_signal: signal.Signals | None = None
-    ) -> list[Json]:
-        """Records the command's exit code and output as `event`, and returns the printed objects."""
-        start = time.time()
-        async with start_process([*self.argv, *arguments], PIPE) as process:
-            assert process.stdout is not None
-            stdout, stderr = await asyncio.gather(process.stdout.read(), read_stderr(process, wait_signal))
-            exit_code = await process.wait()
-        result = [json.loads(line) for line in stdout.splitlines()]
-        self.recorder.write_event(
-            event, start=start, arguments=arguments, exit_code=exit_code, result=result, stderr=stderr
-        )
-        return result
-
+class GapClient(CommandLineClient):
     async def send_messages(self, end: float, epoch_s: float) -> None:
         """Sends until Unix time `end`. A quarter of an epoch later, retries the outbox until it is empty."""
         while (send_time := time.time() + random.uniform(0, 2 * epoch_s / SENDS_PER_EPOCH)) < end:
@@ -82,7 +49,7 @@ async def record_gap_run(
         paths = [data_directory / f"{name}-{role}" for role in ("sender", "recipient")]
         _, link = [await create_client(binary, path, network_path, voucher) for path in paths]
         await run_command(binary, "--data-dir", paths[0], "contact", "add", "recipient", link)
-        sender, recipient = (CommandLineClient(binary, path, recorder) for path in paths)
+        sender, recipient = (GapClient(binary, path, recorder) for path in paths)
         await recipient.record_command("gap_initial_receive", "receive")
         await sender.send_messages(end, read_network(network_path).epoch_s)
         await recipient.receive_messages(mode)

@@ -2,33 +2,64 @@
 
 import asyncio
 import json
-from contextlib import AsyncExitStack
+import time
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
 from .client import Client, create_client
 from .command_line import start_server
-from .faults import LOAD_EPOCH_COUNT, Node, inject_fault, inject_last_faults, kill_daemons, plan_faults
+from .faults import (
+    LOAD_EPOCH_COUNT,
+    Node,
+    inject_fault,
+    inject_last_faults,
+    interrupt_storage,
+    kill_daemons,
+    plan_faults,
+)
 from .monitors import monitor_ledger, monitor_relay
 from .network import read_network
 from .record import Recorder, read_json_lines
-from .run import Run
+from .rollback_client import record_rollback_run
+from .run import Record, Run
 from .schedule import Schedule, choose_load_start, write_schedule
 
 CLIENT_COUNT = 8
 DAEMON_STARTUP_S = 5
+ROLLBACK_EPOCH_S = 60
 
 
-async def record_local_run(binary: Path, output_directory: Path, epoch_s: int, messages_per_second: float) -> Run:
+@asynccontextmanager
+async def start_local_network(
+    binary: Path, output_directory: Path, epoch_s: int
+) -> AsyncIterator[tuple[Path, list[Node], str]]:
+    """Creates `output_directory`, and yields the path of network.toml, the nodes and the voucher."""
     output_directory.mkdir(parents=True)
-    network_directory, record_directory = output_directory / "network", output_directory / "record"
-    network_path = network_directory / "network.toml"
+    network_directory = output_directory / "network"
     argv = [str(binary), "localnet", "start", f"--dir={network_directory}", f"--epoch-seconds={epoch_s}"]
     async with start_server(argv, output_directory / "localnet.log"), AsyncExitStack() as cleanup:
-        network = read_network(network_path)
         nodes = [Node(entry) for entry in json.loads((network_directory / "nodes.json").read_text())]
         for node in nodes:
             cleanup.callback(node.stop_restarted_process)
-        voucher = (network_directory / "voucher").read_text().strip()
+        yield network_directory / "network.toml", nodes, (network_directory / "voucher").read_text().strip()
+
+
+async def record_local_rollback_run(binary: Path, output_directory: Path, load_s: float, pair_count: int) -> Record:
+    record_directory = output_directory / "record"
+    async with start_local_network(binary, output_directory, ROLLBACK_EPOCH_S) as (network_path, nodes, voucher):
+        network, end = read_network(network_path), time.time() + load_s
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(interrupt_storage(nodes, network, end, Recorder(record_directory / "faults.jsonl")))
+            data_directory = output_directory / "clients"
+            await record_rollback_run(binary, data_directory, network_path, voucher, end, pair_count, record_directory)
+    return Record(network, read_json_lines(record_directory.glob("*.jsonl")))
+
+
+async def record_local_run(binary: Path, output_directory: Path, epoch_s: int, messages_per_second: float) -> Run:
+    record_directory = output_directory / "record"
+    async with start_local_network(binary, output_directory, epoch_s) as (network_path, nodes, voucher):
+        network = read_network(network_path)
         paths = [output_directory / f"client-{index}" for index in range(CLIENT_COUNT)]
         links = {path.name: await create_client(binary, path, network_path, voucher) for path in paths}
         load_start = choose_load_start(network, DAEMON_STARTUP_S)
