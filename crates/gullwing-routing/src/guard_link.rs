@@ -251,8 +251,10 @@ impl GuardLink {
         } else if self.opened_at.is_some() {
             let probe = self.probe_position.take()?;
             self.confirmed_position = self.confirmed_position.max(Some(probe));
-            // A status that was queued behind responses does not measure the round trip.
-            if self.last_progress_at <= probe.sent_at {
+            // A status that was queued behind responses, or retransmitted, does not measure the round trip.
+            let has_loss =
+                self.loss.as_ref().is_some_and(|loss| loss.has_loss_since(probe.sent_at, received_at.instant));
+            if self.last_progress_at <= probe.sent_at && !has_loss {
                 self.round_trip.add_sample(received_at.instant - probe.sent_at);
             }
             probe.sent_at
