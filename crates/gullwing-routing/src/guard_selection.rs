@@ -63,7 +63,11 @@ impl Context {
             LinkSelection::Waiting(_) => now >= query.started_at + Timers::RECOVERY_DELAY,
             LinkSelection::Unavailable => true,
         };
-        if has_failed && query.excluded_guards.is_empty() && retry_time.is_none() {
+        if has_failed
+            && query.excluded_guards.is_empty()
+            && retry_time.is_none()
+            && !self.refusals.is_send_overload_confirmed(now)
+        {
             self.start_recovery();
         }
         match selection {
@@ -210,7 +214,8 @@ impl Context {
             && awaited_links().count() >= PRIMARY_GUARD_COUNT
             && !self.links.transports.is_round_trip_current(self.now)
         {
-            hedge_time = hedge_time.max(links().map(|link| link.started_at).min()? + Timers::PRIMARY_GUARD_PERIOD);
+            hedge_time = hedge_time
+                .max(links().map(|link| link.started_at).min()? + self.links.transports.get_primary_guard_period());
         }
         (self.now < hedge_time).then_some(hedge_time)
     }
@@ -262,10 +267,11 @@ impl Context {
         }
     }
 
-    /// Ends the backoff after a response to the cell at `position`, and closes the other links that have refused.
+    /// Ends the backoff after a response to the cell at `position`, and closes the other idle links that have refused.
     pub fn handle_admission(&mut self, set: GuardSet, link_id: LinkId, position: CellPosition) {
         self.refusals.record_admission(set, position.sent_at);
-        self.has_changed |=
-            self.links.close_matching(|link| link.set == set && link.refused_at.is_some() && link.id != link_id);
+        self.has_changed |= self.links.close_matching(|link| {
+            link.set == set && link.refused_at.is_some() && link.id != link_id && link.window.is_empty()
+        });
     }
 }

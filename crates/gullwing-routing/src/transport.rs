@@ -58,6 +58,8 @@ pub(crate) struct TransportHistory {
     may_block_datagrams: bool,
     failures: Vec<DatagramFailure>,
     pub push_requirement_count: usize,
+    /// Whether the device has no datagram sockets, which indicates a proxy.
+    pub has_proxy: bool,
     /// Of one step that opens a link: a dial or a handshake.
     round_trip: RoundTripEstimator,
     measured_at: Option<Instant>,
@@ -77,6 +79,7 @@ impl TransportHistory {
             may_block_datagrams: stored_profile.may_block_datagrams,
             failures: Vec::new(),
             push_requirement_count: 0,
+            has_proxy: false,
             round_trip: RoundTripEstimator::new(Timers::LINK_ROUND_TRIP * stored_profile.round_trip_multiple),
             measured_at: None,
             stored_profile,
@@ -105,6 +108,11 @@ impl TransportHistory {
     pub fn get_step_timeout(&self) -> Duration {
         let estimate = self.round_trip.smoothed();
         self.round_trip.get_timeout().max(estimate + Timers::get_jitter_allowance(estimate))
+    }
+
+    /// Returns for how long only the primary guards are dialed. A dial through SOCKS5 takes three round trips.
+    pub fn get_primary_guard_period(&self) -> Duration {
+        Timers::PRIMARY_GUARD_PERIOD * if self.has_proxy { 3 } else { 1 }
     }
 
     /// Returns whether the round-trip time was measured so recently that the device is probably on the same network.

@@ -52,6 +52,10 @@ impl Window {
         self.reserved_length < self.get_length() * if own_length < RESERVED_LENGTH { 2 } else { 1 }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.reserved_length == 0
+    }
+
     pub fn reserve(&mut self, length: usize, now: Instant) -> Reservation {
         self.reserved_length += length;
         Reservation { length, sent_at: now, prior_delivered_length: self.delivered_length }

@@ -175,3 +175,17 @@ async fn keeps_the_guards_of_a_stored_sample_of_a_whole_send_class() {
         entries.filter(|relay| !relay.guard_half.0).map(|relay| relay.index).take(2).collect();
     assert_eq!(network.lock().connections, expected_guards);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_send_corrects_the_clock_again_after_every_guard_was_wrong() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 2);
+    let relays = network.genesis.directory.relays.iter();
+    network.lock().faults.clock_advances = relays.map(|relay| (relay.index, 3 * DAY)).collect();
+    device.send_bytes(0, 10).await.unwrap_err();
+    network.lock().faults.clock_advances.clear();
+    if device.send_bytes(0, 10).await.is_err() {
+        device.save_message(0).await;
+    }
+    assert_clock_is_correct(&device, &network);
+}

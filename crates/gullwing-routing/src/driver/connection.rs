@@ -128,7 +128,10 @@ impl Dialer<'_> {
         let result = self.shared.network.connect_datagrams(self.node, options, ticket).await;
         match result.as_ref().map_err(io::Error::kind) {
             Ok(_) | Err(io::ErrorKind::ResourceBusy) => {}
-            Err(io::ErrorKind::Unsupported) => return Err(HelloFailure::Unsupported),
+            Err(io::ErrorKind::Unsupported) => {
+                self.shared.update_context(|context| context.links.transports.has_proxy = true);
+                return Err(HelloFailure::Unsupported);
+            }
             Err(_) => {
                 self.shared.update_context(|context| {
                     if let Some(link) = context.links.get_link_mut(self.plan.id) {
