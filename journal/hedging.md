@@ -85,3 +85,8 @@ One run at 12,000 devices then gave 1,645 ms, which is still above the target of
 scale. The likely remainder is the random delay of up to 2 s before an overlapping relay that delivery needs: on the
 scripted network, 5 of 60 random placements had one relay whose silence delayed delivery to about 2.6 s. The client's
 tests now use one fixed placement, which is not such a case.
+
+## The modes were removed
+
+No user had a way to select a mode, and each added branches to guard selection and transmission. Two handshakes remain.
+The others are in `experiments/hedging_modes.rs`.

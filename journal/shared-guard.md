@@ -130,3 +130,11 @@ These were considered with disjoint halves off. None was built or measured.
 | Cover sends | The 0.14 MB that is left of the idle budget buys about 14 a day. The model's figures are for 40 exact copies. |
 | No handshake with the spare | A quarter of the pairs, but a dead first guard then costs a timeout in the 99th percentile (`hedging.md`). |
 | Decoy handshakes with the spare | The most promising: the spare sees nothing else, so they would look real. They do nothing at a shared first guard. |
+
+## Disjoint send guards became the only behaviour
+
+The design rule had forbidden any choice of guard that depends on the recipient. It now forbids only a choice that reveals something
+about the mailbox, and the half is random to everyone who lacks both secrets. An option would have protected only pairs that both set it.
+
+A stored sample of a whole class is split into its halves in order, so the upgrade keeps a client's guards. The control of `shared-guard`
+had used the option. It is now a network whose operators are all in one half, so the client has no path for it.
