@@ -55,7 +55,7 @@ impl Timers {
     pub const SEND_MARGIN: Duration = Duration::from_millis(60);
     /// The same for a fetch, which waits for the tick of each relay and for the middle to combine replies.
     pub const RECEIVE_MARGIN: Duration = Duration::from_millis(130);
-    /// The relays' share of an acknowledgement's timeout. Its write waits to share a commit with a put.
+    /// The relays' share of an acknowledgement's timeout. Its answer waits for a commit, which can be slow.
     pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
     /// Bounds how much a middle can slow its own replacement by replying slowly.
     pub const MAX_RELAY_TIMEOUT: Duration = Duration::from_millis(2500);
