@@ -80,8 +80,9 @@ impl Window {
         if sample_length < MAX_CELL_LENGTH as u64 {
             return;
         }
-        // The lower bound limits the error from jitter.
-        let rate = sample_length as f64 / (duration - self.min_round_trip_time).max(duration / 3).as_secs_f64();
+        // The bounds limit the overestimate on a link with jitter or a long round trip.
+        let latency = self.min_round_trip_time.min(Timers::LINK_ROUND_TRIP * 2);
+        let rate = sample_length as f64 / (duration - latency).max(duration / 3).as_secs_f64();
         let lifetime = self.get_period() * RATE_LIFETIME_PERIOD_COUNT;
         if self.rate.is_none_or(|(previous_rate, time)| rate >= previous_rate || now >= time + lifetime) {
             self.rate = Some((rate, now));
