@@ -1,0 +1,44 @@
+# Fetching a backlog, and following cheaply
+
+## Problem
+
+At 989ba4b each holder sent one page of 32 per round trip. `backlog.toml` delivered 1,761 of 5,747 messages before it ended, and 60
+messages at 32 kbit/s never arrived. An idle follower used 4.9 MB a day.
+
+All figures are single runs on a 32-core machine with other work. The load average is given where time was measured.
+
+## Paging
+
+Pages are small and constant, so that their length does not reveal the link's rate. Throughput comes from up to 32 token ranges in
+parallel, in each of which the holders advance together. Ranges without an upper bound in the request were rejected by calculation:
+each would waste half a page, so only backlogs of hundreds could be split.
+
+| Build | Result | Load |
+| --- | --- | --- |
+| Ranges and the link's window, 60 messages at 32 kbit/s and 800 ms | All in 78 and 84 s, with 253 and 262 kB downloaded | About 30 |
+| The same, `backlog.toml`, on the stream of 64 segments | 2,921 of 5,747: the stream limits it to 520 kB/s | 23 |
+| The same over TCP, 5,200 messages | Poll to delivered p99 11.9 s | 30 |
+| Also at most 480 acknowledgements in flight while paging, and no second poll | 11.5 s, and 29.0 MB in place of 29.9 | 84 |
+| The same on the paced stream of 1,024 segments | About 310 messages a second; the client was busy a third of the time | 99 |
+
+Ranges and the window were not measured apart. By calculation acknowledgements held 60% of the window, but limiting them gained
+nothing measurable at that load. The target of 8 s was not reached, and the remaining limit was not identified.
+
+## An idle follower
+
+`gullwing-bench bandwidth --follow-hours 3`, with lists of 10, scaled to a day. It includes no rollover.
+
+| Build | MB a day | Dials a minute: silent outage, refusing |
+| --- | --- | --- |
+| Renewals every 80 to 105 s, without the authorization | 2.30 | 38.3, 14.4 |
+| Also: skip up to 10 directory versions; no substitute after a guard failure; two dials once the sample has failed | 1.54 | 7.0, 6.2 |
+
+Skipping versions saved 0.43 MB. Most of the rest is better combining of responses, by the relays' 25 ms tick, which arrived in between.
+
+Subscribing at three relays was rejected because cover needs all n. Pushing hints was rejected because a restarted relay has lost
+its subscriptions, so the renewal must come within two minutes anyway.
+
+## A wrong measurement
+
+`bandwidth` once reported 3.3 MB for an idle phone. Its relays start late with empty disks, and shifting their clocks had stopped
+making their responses final. They now start with an intact store.
