@@ -18,6 +18,8 @@ impl Timers {
     pub const LINK_ROUND_TRIP: Duration = Duration::from_millis(150);
     /// The time allowed for a connection, for an operation's wait for one, and for an overdue probe.
     pub const LINK_TIMEOUT: Duration = Duration::from_secs(10);
+    /// The longest timeout of a dial or a handshake. With its backoff, it leaves time for the fallback to TCP.
+    pub const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(2);
     /// Without a recent round-trip time, only the primary guards are dialed for this long: the link may just be slow.
     pub const PRIMARY_GUARD_PERIOD: Duration = Duration::from_millis(750);
     /// A link that closes sooner after opening counts as a failure of its guard.

@@ -100,14 +100,17 @@ impl TransportHistory {
 
     /// Records the duration of a dial or a handshake.
     pub fn record_step(&mut self, duration: Duration, now: Instant) {
-        self.round_trip.add_sample(duration);
+        self.round_trip.add_sample(duration.min(Timers::MAX_STEP_TIMEOUT));
         self.measured_at = Some(now);
     }
 
     /// Returns the time after which a dial or a handshake is late.
     pub fn get_step_timeout(&self) -> Duration {
         let estimate = self.round_trip.smoothed();
-        self.round_trip.get_timeout().max(estimate + Timers::get_jitter_allowance(estimate))
+        self.round_trip
+            .get_timeout()
+            .max(estimate + Timers::get_jitter_allowance(estimate))
+            .min(Timers::MAX_STEP_TIMEOUT)
     }
 
     /// Returns for how long only the primary guards are dialed. A dial through SOCKS5 takes three round trips.

@@ -195,3 +195,13 @@ async fn subscribes_only_over_tcp() {
     assert!(state.hellos.is_empty() && !state.connections.is_empty());
     assert!(state.open_link_count <= state.connections.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_stalled_handshake_does_not_disable_the_fallback_to_tcp() {
+    let network = create_network(DatagramDelivery::Complete);
+    let (device, relays) = (Device::new(&network, 2), network.genesis.directory.relays.iter());
+    network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, Duration::from_secs(9))).collect();
+    save_messages(&device, 0..1).await;
+    network.lock().faults = Faults { datagrams: DatagramDelivery::Blocked, ..Faults::default() };
+    assert!(save_messages(&device, 1..2).await[0] < 3000);
+}
