@@ -174,7 +174,10 @@ impl Execution {
                         &self.world.disks,
                     )?);
                 }
-                Step::TakeBackups { fault_index } => self.take_backups(fault_index),
+                Step::TakeBackups { fault_index } => {
+                    let machines = scenario.faults[fault_index].targets.list_machines();
+                    machines.for_each(|machine| self.take_backup(machine, fault_index));
+                }
                 Step::StartFault { fault_index } | Step::EndFault { fault_index } => {
                     let fault = &scenario.faults[fault_index];
                     tracing::debug!("{step:?}: {fault:?}");
@@ -197,11 +200,9 @@ impl Execution {
         sleep_until(self.schedule.start + (time - Time::ZERO)).await;
     }
 
-    fn take_backups(&mut self, fault_index: usize) {
-        for machine in self.schedule.faults[fault_index].targets.list_machines() {
-            let key = (fault_index, self.world.keys.get_node_id(machine));
-            self.backups.insert(key, self.world.take_backup(machine, &mut self.rng));
-        }
+    fn take_backup(&mut self, machine: Machine, fault_index: usize) {
+        let key = (fault_index, self.world.keys.get_node_id(machine));
+        self.backups.insert(key, self.world.take_backup(machine, &mut self.rng));
     }
 
     /// Restarts `machine` from the backup of a rollback, unless it has been replaced since.
@@ -255,6 +256,7 @@ impl Execution {
     fn alter_disk(&mut self, machine: Machine, fault_index: usize) -> std::io::Result<()> {
         let disk = self.world.get_disk(machine);
         match (self.schedule.faults[fault_index].kind, machine) {
+            (FaultKind::Rollback, _) => self.take_backup(machine, fault_index),
             (FaultKind::SyncFailure, _) => disk.fail_next_syncs(1),
             (FaultKind::PowerLoss(DiskState::Damaged), _) => damage_files(&disk, &mut self.rng)?,
             (FaultKind::PowerLoss(DiskState::Old | DiskState::Empty), _) => {
