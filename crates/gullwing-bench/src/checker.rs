@@ -199,12 +199,30 @@ fn check_deletion(
     verdict: &mut Verdict,
 ) {
     let rules = conditions.rules;
+    // A rolled-back sender offers a token again, and abandons that envelope once a relay refuses it. An inventory cannot
+    // tell its fragments from those of the first envelope, so only the first one's own holders are checked.
+    let mut holders_by_token: HashMap<Digest, Vec<u32>> = HashMap::new();
+    for message in &history.messages {
+        let Some(save) = &message.save else { continue };
+        let send_interval = message.time..save.time.to_interval().end;
+        if conditions.timeline.is_rolled_back(Endpoint::Device(message.sender), &send_interval, Time::MAX) {
+            for envelope in &save.envelopes {
+                holders_by_token
+                    .entry(envelope.token)
+                    .or_default()
+                    .extend(envelope.relays.iter().map(|relay| relay.index));
+            }
+        }
+    }
     for inventory in &history.inventories {
         let events = conditions.timeline.list_events(Endpoint::Relay(inventory.relay));
         let faults = events.filter(|event| !EventKind::IMPAIRMENTS.contains(&event.kind));
         let past_events = faults.filter(|event| event.interval.start < rules.drain_end);
         let last_fault_end = past_events.map(|event| event.interval.end).max().unwrap_or_default();
         for (token, &time) in inventory.tokens.iter().filter_map(|token| delivered_envelopes.get_key_value(token)) {
+            if holders_by_token.get(token).is_some_and(|holders| !holders.contains(&inventory.relay)) {
+                continue;
+            }
             verdict.counts.undeleted_fragments += 1;
             if time.max(last_fault_end) + rules.deletion_deadline < rules.drain_end {
                 verdict.add_violation(

@@ -47,8 +47,8 @@ pub(super) struct Execution {
     pub(super) recorder: Arc<Mutex<Recorder>>,
     trace: Arc<Mutex<DefaultHasher>>,
     stopped_machines: BTreeSet<Machine>,
-    /// By fault index and relay, so that a replacement is never given its predecessor's disk.
-    backups: BTreeMap<(usize, Option<NodeId>), Backup>,
+    /// By fault index, machine and identity, so that a replacement is never given its predecessor's disk.
+    backups: BTreeMap<(usize, Machine, Option<NodeId>), Backup>,
     followers: Vec<u32>,
     rng: StdRng,
 }
@@ -201,13 +201,15 @@ impl Execution {
     }
 
     fn take_backup(&mut self, machine: Machine, fault_index: usize) {
-        let key = (fault_index, self.world.keys.get_node_id(machine));
+        let key = (fault_index, machine, self.world.keys.get_node_id(machine));
         self.backups.insert(key, self.world.take_backup(machine, &mut self.rng));
     }
 
     /// Restarts `machine` from the backup of a rollback, unless it has been replaced since.
     fn roll_back_machine(&mut self, machine: Machine, fault_index: usize) {
-        let Some(backup) = self.backups.remove(&(fault_index, self.world.keys.get_node_id(machine))) else { return };
+        let Some(backup) = self.backups.remove(&(fault_index, machine, self.world.keys.get_node_id(machine))) else {
+            return;
+        };
         self.stopped_machines.insert(machine);
         self.world.crash_machine(machine);
         self.world.restore_backup(machine, backup);
@@ -260,7 +262,7 @@ impl Execution {
             (FaultKind::SyncFailure, _) => disk.fail_next_syncs(1),
             (FaultKind::PowerLoss(DiskState::Damaged), _) => damage_files(&disk, &mut self.rng)?,
             (FaultKind::PowerLoss(DiskState::Old | DiskState::Empty), _) => {
-                let backup = self.backups.remove(&(fault_index, self.world.keys.get_node_id(machine)));
+                let backup = self.backups.remove(&(fault_index, machine, self.world.keys.get_node_id(machine)));
                 self.world.restore_backup(machine, backup.unwrap_or_default());
             }
             (FaultKind::PowerLoss(DiskState::Replaced), Machine::Relay(index)) => {
