@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_relay::replication::wire::{MAX_LISTED_FRAGMENTS, Request, Response};
+use gullwing_relay::replication::wire::{EnvelopeTag, MAX_LISTED_FRAGMENTS, Request, Response};
 use gullwing_relay::store::{Digest, InventoryEntry};
 
 /// How a relay selects its lie.
@@ -79,9 +79,9 @@ fn get_digest(response: &Response, part_index: usize) -> Option<Digest> {
     }
 }
 
-fn build_claim(index: u8) -> Response {
+fn build_claim((index, envelope): (u8, EnvelopeTag)) -> Response {
     let (grants, tentative_grants) = Default::default();
-    Response::Holding { index, index_mask: 1 << index, grants, tentative_grants, reserved_mask: 0 }
+    Response::Holding { envelope, index, index_mask: 1 << index, grants, tentative_grants, reserved_mask: 0 }
 }
 
 impl Survey {
@@ -124,7 +124,12 @@ impl Survey {
 
     fn build_complement(&self, mut response: Response) -> Response {
         if matches!(self.request, Request::ProbeToken(_)) {
-            return self.find_repaired_index().map_or(response, build_claim);
+            let get_envelope =
+                |other: &_| if let Response::Holding { envelope, .. } = other { Some(*envelope) } else { None };
+            return self
+                .find_repaired_index()
+                .zip(self.responses.values().find_map(get_envelope))
+                .map_or(response, build_claim);
         }
         let cancel_part = |index| cancel_digests(self.responses.values().filter_map(|other| get_digest(other, index)));
         match &mut response {

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::node::Node;
 use super::tombstones::apply_tombstones;
-use super::wire::{Request, Response};
+use super::wire::{EnvelopeTag, Request, Response};
 use crate::store::{Grant, GroupId, MAX_GRANT_COUNT, TokenPrefix};
 
 /// The number of operators that must report a grant or a suspect before a relay believes it. One is too few, because
@@ -70,11 +70,12 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
         join_all(peers.iter().map(|peer| node.rpc.call_peer(peer.index, group, Request::ProbeToken(prefix)))).await;
     let (mut holders, had_fragment) = (Vec::new(), node.has_fragment(group, prefix));
     let (mut reports, mut reserved_mask) = (Vec::new(), 0);
+    let selected_envelope = select_envelope(node, group, prefix, &peers, &responses);
     let mut counted_operators = BTreeSet::new();
     for (peer, response) in peers.into_iter().zip(responses) {
         match response {
-            Some(Response::Holding { index, index_mask, grants, tentative_grants, reserved_mask: mask })
-                if index < node.fragment_count() =>
+            Some(Response::Holding { envelope, index, index_mask, grants, tentative_grants, reserved_mask: mask })
+                if index < node.fragment_count() && Some(envelope) == selected_envelope =>
             {
                 reserved_mask |= mask;
                 node.gaps.lock().record_claim(group, peer.index, prefix, index);
@@ -112,6 +113,32 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
         member_operators,
         possible_grants,
     }
+}
+
+/// Returns the envelope of this relay's fragment, or else the one that the most operators hold. Fragments of a token's
+/// other envelopes cannot help to repair it, and do not make up for its missing indexes.
+fn select_envelope(
+    node: &Node,
+    group: GroupId,
+    prefix: TokenPrefix,
+    peers: &[&RelayEntry],
+    responses: &[Option<Response>],
+) -> Option<EnvelopeTag> {
+    if let Ok(Some(held)) = node.replica().read_held_fragment(group, prefix) {
+        return Some((&held.fragment.manifest).into());
+    }
+    let claims = std::iter::zip(peers, responses).filter_map(|(peer, response)| match response {
+        Some(Response::Holding { envelope, .. }) => Some((*envelope, peer.operator)),
+        _ => None,
+    });
+    claims.clone().map(|(envelope, _)| envelope).max_by_key(|envelope| {
+        claims
+            .clone()
+            .filter(|(other, _)| other == envelope)
+            .map(|(_, operator)| operator)
+            .collect::<BTreeSet<_>>()
+            .len()
+    })
 }
 
 /// Returns whether at least k peers fell silent together, and are as many as the members that remain besides a requester.

@@ -141,7 +141,15 @@ pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Re
             Some(HeldFragment { fragment, grants, index_mask }) => {
                 let tentative_grants = node.helper.list_tentative_grants(prefix).collect();
                 let reserved_mask = node.helper.get_reserved_mask(prefix, node.fragment_count());
-                Response::Holding { index: fragment.index, index_mask, grants, tentative_grants, reserved_mask }
+                let envelope = (&fragment.manifest).into();
+                Response::Holding {
+                    envelope,
+                    index: fragment.index,
+                    index_mask,
+                    grants,
+                    tentative_grants,
+                    reserved_mask,
+                }
             }
             None => find_tombstones(node, group, &[prefix])?,
         },

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::fragment::Manifest;
+use gullwing_protocol::fragment::{EnvelopeId, Manifest};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_transport::cell::MAX_CHUNK_LENGTH;
@@ -94,6 +94,17 @@ pub struct TermRequest {
     pub overrides_claims: bool,
 }
 
+/// The start of an [`EnvelopeId`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EnvelopeTag([u8; 4]);
+
+impl From<&Manifest> for EnvelopeTag {
+    fn from(manifest: &Manifest) -> Self {
+        let id = EnvelopeId::from(&manifest.public);
+        Self(std::array::from_fn(|index| id.0[index]))
+    }
+}
+
 /// An index that a token has lacked for several rounds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Gap {
@@ -133,6 +144,8 @@ pub enum Response {
     Tombstones(Vec<Tombstone>),
     /// The relay has a fragment of the token.
     Holding {
+        /// The fragment's envelope. A sender that was restored from a backup can use one token for several.
+        envelope: EnvelopeTag,
         /// The index for which the relay counts.
         index: u8,
         /// Bit i is set if it stores index i.

@@ -6,7 +6,7 @@ use gullwing_protocol::repair::combine_terms;
 use gullwing_protocol::signature::Signature;
 use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_relay::replication::wire::{Header, Message, Request, Response, Summary, TermRequest};
-use gullwing_relay::store::{Digest, Inventory, KeyRange};
+use gullwing_relay::store::{Digest, Inventory, KeyRange, TokenPrefix};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -195,9 +195,17 @@ async fn repairs_although_a_member_claims_the_missing_index_when_probed() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(10).await;
     // If it could take over the repair, its claim would become true.
     cluster.relays[&9].disk.set_capacity(Some(0));
-    rewrite_responses(&cluster, 9, |response| {
-        if let Response::Tombstones(_) = response {
+    let tags: std::collections::BTreeMap<TokenPrefix, _> =
+        envelopes.iter().map(|envelope| ((&envelope.id).into(), (&envelope.fragments[0].manifest).into())).collect();
+    let mut probed_tags = std::collections::BTreeMap::new();
+    cluster.set_filter(move |sender, receiver, message| {
+        if let (9, Message::Request { id, request: Request::ProbeToken(prefix), .. }) = (receiver, &*message) {
+            probed_tags.insert((sender, *id), tags[prefix]);
+        } else if let (9, Message::Response { id, response }) = (sender, message)
+            && let Some(&envelope) = probed_tags.get(&(receiver, *id))
+        {
             *response = Response::Holding {
+                envelope,
                 index: 0,
                 index_mask: 1,
                 grants: Vec::new(),
@@ -205,6 +213,7 @@ async fn repairs_although_a_member_claims_the_missing_index_when_probed() {
                 reserved_mask: 0,
             };
         }
+        true
     });
     cluster.remove_relay(0).await;
     sleep_seconds(180).await;

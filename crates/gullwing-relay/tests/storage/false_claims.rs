@@ -32,7 +32,9 @@ struct Query {
 type Strategy = fn(&Query) -> Option<u8>;
 type Holders = BTreeMap<TokenPrefix, BTreeMap<usize, u8>>;
 
-fn install_liar(cluster: &Cluster, holders: Arc<Mutex<Holders>>, strategy: Strategy) {
+fn install_liar(cluster: &Cluster, envelopes: &[Envelope], holders: Arc<Mutex<Holders>>, strategy: Strategy) {
+    let tags: BTreeMap<TokenPrefix, _> =
+        envelopes.iter().map(|envelope| ((&envelope.id).into(), (&envelope.fragments[0].manifest).into())).collect();
     let (mut requests, mut requested_indexes) = (BTreeMap::new(), BTreeMap::new());
     let (mut digest_sums, mut reported_prefixes) = (BTreeMap::new(), BTreeSet::new());
     cluster.set_filter(move |sender, receiver, message| {
@@ -74,8 +76,14 @@ fn install_liar(cluster: &Cluster, holders: Arc<Mutex<Holders>>, strategy: Strat
             (Some(Request::ProbeToken(prefix)), response) => {
                 if let Some(index) = select_claim(prefix, false) {
                     let (grants, tentative_grants) = Default::default();
-                    *response =
-                        Response::Holding { index, index_mask: 1 << index, grants, tentative_grants, reserved_mask: 0 };
+                    *response = Response::Holding {
+                        envelope: tags[&prefix],
+                        index,
+                        index_mask: 1 << index,
+                        grants,
+                        tentative_grants,
+                        reserved_mask: 0,
+                    };
                 }
             }
             (_, Response::Fragments(entries)) => {
@@ -101,7 +109,7 @@ async fn count_surviving_indexes(strategy: Strategy, interval_s: u64) -> Vec<usi
         envelopes.iter().map(|envelope: &Envelope| ((&envelope.id).into(), cluster.find_holders(envelope))).collect()
     };
     let holders = Arc::new(Mutex::new(list_holders(&cluster)));
-    install_liar(&cluster, Arc::clone(&holders), strategy);
+    install_liar(&cluster, &envelopes, Arc::clone(&holders), strategy);
     let mut index_counts = Vec::new();
     for rank in 0..3 {
         cluster.stop_relay(rank);
