@@ -199,13 +199,16 @@ fn check_deletion(
     verdict: &mut Verdict,
 ) {
     let rules = conditions.rules;
-    // A rolled-back sender offers a token again, and abandons that envelope once a relay refuses it. An inventory cannot
-    // tell its fragments from those of the first envelope, so only the first one's own holders are checked.
+    // A rolled-back sender may use a token for two envelopes, of which one is never saved. An inventory cannot tell
+    // their fragments apart, so only the saved envelope's own holders are checked.
     let mut holders_by_token: HashMap<Digest, Vec<u32>> = HashMap::new();
     for message in &history.messages {
         let Some(save) = &message.save else { continue };
-        let send_interval = message.time..save.time.to_interval().end;
-        if conditions.timeline.is_rolled_back(Endpoint::Device(message.sender), &send_interval, Time::MAX) {
+        if conditions
+            .timeline
+            .list_rollbacks(Endpoint::Device(message.sender))
+            .any(|rollback| rollback.start <= save.time)
+        {
             for envelope in &save.envelopes {
                 holders_by_token
                     .entry(envelope.token)

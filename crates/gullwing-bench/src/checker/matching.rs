@@ -4,7 +4,11 @@ use std::collections::{HashMap, VecDeque};
 
 use super::Verdict;
 use crate::history::{Delivery, Digest, History};
+use crate::time::Time;
 use crate::timeline::{Endpoint, Timeline};
+
+/// For how long after the scheduled end of a rollback the old process may still report a delivery.
+const MAX_RESTART_LAG_US: u64 = 10_000;
 
 /// Returns the first intact delivery of each message, and counts the duplicate and corrupt ones.
 ///
@@ -28,7 +32,9 @@ pub(super) fn match_deliveries<'a>(
     let mut last_times = HashMap::new();
     for delivery in &history.deliveries {
         let is_forgotten = last_times.insert(delivery.id, delivery.time).is_some_and(|previous_time| {
-            timeline.is_rolled_back(Endpoint::Device(delivery.device), &previous_time.to_interval(), delivery.time)
+            let commit_interval =
+                Time(previous_time.0.saturating_sub(MAX_RESTART_LAG_US))..previous_time.to_interval().end;
+            timeline.is_rolled_back(Endpoint::Device(delivery.device), &commit_interval, delivery.time)
         });
         let content = (delivery.device, delivery.payload);
         let index = indexes_by_id.get(&delivery.id).copied().or_else(|| {

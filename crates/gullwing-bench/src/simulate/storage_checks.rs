@@ -33,6 +33,7 @@ pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule
             schedule.faults.iter().filter(|fault| fault.interval.start <= now && fault.targets.contains(machine));
         faults.any(|fault| match fault.kind {
             FaultKind::PowerLoss(state) => state != DiskState::Intact,
+            FaultKind::Rollback => fault.interval.end <= now,
             kind => kind == FaultKind::Dishonesty(EventKind::DiscardWrites),
         })
     };
