@@ -42,3 +42,6 @@ its subscriptions, so the renewal must come within two minutes anyway.
 
 `bandwidth` once reported 3.3 MB for an idle phone. Its relays start late with empty disks, and shifting their clocks had stopped
 making their responses final. They now start with an intact store.
+
+It then reported 1.13 MB with 90 relays, with about one full poll per routine poll. The benchmark advanced the calendar but not the
+timers, so each relay's start looked like a new hint. It now advances both.

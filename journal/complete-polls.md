@@ -35,3 +35,6 @@ The simulator's `false_complete` check found three more cases after the first fi
 | Departures were judged by a newer directory than the visits had used | They are part of each plan |
 | The client and its guards were 15 epochs ahead, and skipped a live address | The certified time is checked too |
 | The queue that orders a follower's backlog withheld events past the end of a concurrent poll | A complete poll releases them |
+
+A promise check found a false `missing`: a send that is pending across a rollover leaves an incomplete seal in a closed epoch, and
+is then delivered from the next. Such an envelope now stays pending until it expires.

@@ -164,7 +164,10 @@ async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyho
     let (phone, peer) = create_clients(&fleet, options, &meter, message_count)?;
     phone.import_directory(&fleet.get_directory().encode_file())?;
     let (mut result, body) = (DailyBytes::default(), vec![0; options.message_length]);
+    let start = tokio::time::Instant::now();
     for (time, action) in build_schedule(options, message_count) {
+        // Timers must advance with the calendar, or every poll would find that its relays have just started.
+        tokio::time::sleep_until(start + time).await;
         fleet.advance_calendar(DAY / 2 + time).await?;
         match action {
             Action::Send { contact_index } => {

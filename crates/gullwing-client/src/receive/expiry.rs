@@ -13,7 +13,7 @@ use crate::{Client, incoming};
 const OLDEST_EPOCH: Table<(), Epoch> = Table::new("oldest_epoch");
 
 impl Client {
-    /// Reports each envelope that was still pending when its address was closed or expired, except for
+    /// Reports each envelope that was still pending when its address expired, except for
     /// `attributed_count` of them, which sequence numbers have just revealed with their senders.
     pub(super) fn report_lost_envelopes(&self, attributed_count: usize) -> Result<Vec<MissingMessage>, StoreError> {
         let oldest_epoch = self.get_oldest_certified_epoch();

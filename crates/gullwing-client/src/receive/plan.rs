@@ -325,7 +325,8 @@ impl Plan {
             && !self.needs_deferred_visit()
             && progress.is_exhausted(&self.placement, self.coding())
         {
-            progress = Progress { is_closed: true, ..Progress::default() };
+            // A pending envelope stays so until it expires, because its sender may seal the message again.
+            progress = Progress { is_closed: true, pending: progress.pending, ..Progress::default() };
         }
         if progress != self.progress {
             client.store().write(|transaction| PROGRESS.put(transaction, &self.address, &progress))?;

@@ -14,7 +14,7 @@ use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
 
 use super::address::AddressId;
-use super::progress::{PROGRESS, PendingEnvelope};
+use super::progress::PendingEnvelope;
 use crate::event::MissingMessage;
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
@@ -114,16 +114,14 @@ pub(super) fn record_pending_envelopes(
     Ok(superseded)
 }
 
-/// Returns the unreported incomplete seals of the addresses that are closed or older than `oldest_epoch`.
+/// Returns the unreported incomplete seals of the addresses that are older than `oldest_epoch`.
 pub(super) fn list_lost_envelopes(
     transaction: &mut dyn Transaction,
     oldest_epoch: Epoch,
 ) -> Result<Vec<(EnvelopeId, Epoch)>, StoreError> {
     let mut envelopes = Vec::new();
     for (address, seals) in INCOMPLETE_SEALS.list(transaction)? {
-        if address.epoch < oldest_epoch
-            || PROGRESS.get(transaction, &address)?.is_some_and(|progress| progress.is_closed)
-        {
+        if address.epoch < oldest_epoch {
             for seal in seals {
                 if !LOST_ENVELOPES.contains(transaction, &seal.envelope_id)? {
                     envelopes.push((seal.envelope_id, address.epoch));

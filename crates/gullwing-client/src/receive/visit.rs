@@ -135,7 +135,9 @@ impl<'a> Visit<'a> {
     fn load_pending_fragments(&mut self) {
         let Plan { progress, key, directory, is_retrying_pending, .. } = &mut self.plan;
         let search_start = is_retrying_pending.then(Instant::now);
-        for (relay, fragment) in progress.pending.iter().flat_map(|envelope| envelope.0.clone()) {
+        for (relay, fragment) in
+            progress.pending.iter().filter(|_| !progress.is_closed).flat_map(|envelope| envelope.0.clone())
+        {
             // The fragment is rejected if this directory lacks its issuer key. It must then be fetched again.
             if self.assembler.add_fragment(relay, fragment, key, directory, search_start).is_err() {
                 progress.final_relays.remove(&relay);

@@ -168,19 +168,21 @@ async fn reports_a_complete_poll_after_departures_that_left_time_for_repairs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reports_a_pending_message_as_missing_once_when_its_epoch_closes_or_expires() {
-    for (are_holders_wiped, delay) in [(true, DAY), (false, 9 * DAY)] {
+async fn reports_a_pending_message_as_missing_once_when_its_epoch_expires() {
+    for are_holders_wiped in [true, false] {
         let (network, alice, bob) = create_conversation();
         let lost_holders = &alice.save_text("bob", "hello").await[..3];
         match are_holders_wiped {
             true => network.lock().nodes.fragments.retain(|relay, _| !lost_holders.contains(relay)),
             false => network.set_silent_relays(lost_holders),
         }
-        let report = bob.run_poll(Full).await;
-        assert_eq!((report.pending.len(), report.missing.len()), (1, 0));
-        bob.suspend();
-        sleep(delay).await;
-        network.publish_directory(&[]);
+        for delay in [DAY, 8 * DAY] {
+            let report = bob.run_poll(Full).await;
+            assert_eq!((report.pending.len(), report.missing.len()), (1, 0));
+            bob.suspend();
+            sleep(delay).await;
+            network.publish_directory(&[]);
+        }
         let report = bob.run_poll(Full).await;
         assert_eq!(report.missing, [MissingMessage { id: None, contact: None, epoch: Some(FIRST_EPOCH) }]);
         assert!(report.pending.is_empty() && bob.run_poll(Full).await.missing.is_empty());

@@ -38,7 +38,7 @@ async fn deletes_an_abandoned_seal_of_an_open_or_closed_epoch_after_the_delivery
         store_part(&network, &alice, &bob, "default", part, 2);
         skip_days(&network, &bob, 1).await;
         if is_closed {
-            assert_eq!(poll_and_count(&network, &bob).await, (0, 0, 2));
+            assert_eq!(poll_and_count(&network, &bob).await, (0, 1, 2));
         }
         store_part(&network, &alice, &bob, "default", part, 5);
         assert_eq!(poll_and_count(&network, &User::open(&network, bob.store.clone(), 3)).await, (1, 0, 0));
