@@ -5,8 +5,9 @@ use std::sync::{Arc, LazyLock};
 use gullwing_client::store::{MemoryStore, SqliteStore, Store, Value};
 use gullwing_client::{Client, ClientError, DirectoryCache, Environment, Genesis, RoutingOptions};
 use gullwing_protocol::time::Epoch;
+use gullwing_testnet::clock::WorldClock;
 
-use crate::environment::{OfflineNetwork, RuntimeClock};
+use crate::environment::OfflineNetwork;
 use crate::samples::read_sample_file;
 
 /// The passphrase of the sample store and backup.
@@ -68,7 +69,7 @@ pub(crate) fn open_client(records: &[Record]) -> Result<Client, ClientError> {
         records.iter().try_for_each(|(table, key, value)| transaction.put_record(table, key, value))
     })?;
     Client::new(Environment {
-        clock: Arc::new(RuntimeClock::new(SAMPLE_GENESIS.parameters.calendar.get_start(Epoch(100)))),
+        clock: Arc::new(WorldClock::new(SAMPLE_GENESIS.parameters.calendar.get_start(Epoch(100)))),
         network: Arc::new(OfflineNetwork),
         store,
         rng: crate::create_rng(),

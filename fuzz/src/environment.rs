@@ -1,18 +1,15 @@
-//! A deterministic runtime, clock, disk and generator, and a network without peers.
+//! A deterministic runtime, disk and generator, and a network without peers.
 
 use std::io;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use gullwing_protocol::signature::NodeId;
-use gullwing_protocol::time::Timestamp;
-use gullwing_runtime::clock::Clock;
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::link::{Greeting, Handshake, Link, LinkProtocol, Network};
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
-use tokio::time::Instant;
 
 pub(crate) struct OfflineNetwork;
 
@@ -24,21 +21,6 @@ impl Network for OfflineNetwork {
 
     async fn listen(&self, _: &str, _: LinkProtocol, _: Option<Greeting>) -> io::Result<BoxStream<'static, Link>> {
         Ok(Box::pin(futures::stream::pending()))
-    }
-}
-
-/// Advances with the runtime's time.
-pub(crate) struct RuntimeClock(Timestamp, Instant);
-
-impl RuntimeClock {
-    pub(crate) fn new(now: Timestamp) -> Self {
-        Self(now, Instant::now())
-    }
-}
-
-impl Clock for RuntimeClock {
-    fn now(&self) -> Timestamp {
-        self.0 + self.1.elapsed()
     }
 }
 

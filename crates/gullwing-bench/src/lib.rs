@@ -5,7 +5,6 @@
 
 mod affinity;
 pub mod agent;
-mod arrival_queue;
 pub mod bandwidth;
 pub mod capacity;
 mod channel;

@@ -1,9 +1,8 @@
 //! Deterministic simulation of the production clients, relays, issuer and ledger.
 //!
-//! A [`world::World`] runs them on simulated [`network`] links, [`clock`]s and disks. A seed determines a scenario of
-//! messages and faults, and the checker of the load generator judges its history.
+//! A [`world::World`] runs them on in-memory disks and the network and clocks of [`gullwing_testnet`]. A seed
+//! determines a scenario of messages and faults, and the checker of the load generator judges its history.
 
-pub mod clock;
 pub mod credentials;
 pub mod durability;
 mod evaluation;
@@ -11,7 +10,6 @@ mod execution;
 mod fault;
 pub mod keys;
 mod logging;
-pub mod network;
 mod recorder;
 mod scenario;
 mod scenario_extensions;
@@ -26,6 +24,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use gullwing_testnet::network;
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -119,6 +118,8 @@ fn supervise_seed(seed: u64) -> SeedOutcome {
     SeedOutcome { violations: vec![violation], ..SeedOutcome::default() }
 }
 
+#[cfg(test)]
+mod client_tests;
 #[cfg(test)]
 mod probe_tests;
 #[cfg(test)]

@@ -1,12 +1,9 @@
 //! Redeems vouchers at an issuer with real files and TLS links, while no validator runs.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::channel::mpsc;
-use futures::stream::BoxStream;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_issuer::{
     Credentials, IssuerError, IssuerInputs, VoucherId, create_token_key, create_voucher, init_issuer, revoke_voucher,
@@ -25,12 +22,12 @@ use gullwing_protocol::voucher::Voucher;
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::{CONFIG_FILE_NAME, NETWORK_FILE_NAME, read_genesis, read_identity, read_toml};
 use gullwing_runtime::memory_disk::MemoryDisk;
+use gullwing_testnet::network::{Machine, SimulatedNetwork};
 use gullwing_transport::cell::{Cell, CircuitTag};
 use gullwing_transport::host::Host;
-use gullwing_transport::link::{Greeting, Handshake, Link, LinkProtocol, Network};
+use gullwing_transport::link::{Link, LinkProtocol, Network};
 use gullwing_transport::onion::{ClientChannel, DestinationLayer};
 use gullwing_transport::tls::TlsNetwork;
-use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -39,6 +36,11 @@ use tokio_util::task::AbortOnDropHandle;
 const TIMEOUT: Duration = Duration::from_secs(60);
 const ESCROWED_TOKEN_COUNT: u64 = 20;
 const CURRENT_EPOCH: Epoch = Epoch(7);
+
+/// The genesis lists the identities of the seed bytes 1 to 24.
+fn derive_identity(seed_byte: u8) -> SigningKey {
+    SigningKey::from_seed(&[seed_byte; 32])
+}
 
 struct TestIssuer {
     directory: Arc<TempDir>,
@@ -57,7 +59,11 @@ impl TestIssuer {
         let keys = [Epoch(0), CURRENT_EPOCH].map(|epoch| create_token_key(directory.path(), epoch).unwrap());
         // Every node has the issuer's own address, at which a ledger link fails its handshake.
         let build_relay = |byte| FoundingRelay {
-            node: NodeDescriptor { id: NodeId([byte; 32]), onion_key: OnionKey([byte; 32]), address: address.clone() },
+            node: NodeDescriptor {
+                id: NodeId(derive_identity(byte).public_key()),
+                onion_key: OnionKey([byte; 32]),
+                address: address.clone(),
+            },
             operator: AccountId([byte; 32]),
         };
         let timestamp = Host::default().clock.now();
@@ -198,20 +204,6 @@ async fn refuses_invalid_requests_without_a_debit() {
     assert!(matches!(create_voucher(issuer.directory.path(), 0), Err(IssuerError::EmptyVoucher)));
 }
 
-/// Accepts the links of a queue, and opens none.
-struct QueuedLinks(Mutex<Option<mpsc::UnboundedReceiver<Link>>>);
-
-#[async_trait]
-impl Network for QueuedLinks {
-    async fn dial(&self, _: NodeId, _: &str, _: LinkProtocol) -> io::Result<Handshake> {
-        Err(io::ErrorKind::ConnectionRefused.into())
-    }
-
-    async fn listen(&self, _: &str, _: LinkProtocol, _: Option<Greeting>) -> io::Result<BoxStream<'static, Link>> {
-        Ok(self.0.lock().take().unwrap().boxed())
-    }
-}
-
 struct EmptyCredentials;
 
 #[async_trait]
@@ -233,66 +225,81 @@ impl Credentials for EmptyCredentials {
     }
 }
 
-fn open_link(listener: &mpsc::UnboundedSender<Link>, peer: NodeId) -> Link {
-    let build_link = |sender: mpsc::UnboundedSender<_>, receiver: mpsc::UnboundedReceiver<_>| Link {
-        peer: Some(peer),
-        sink: Box::pin(sender.sink_map_err(io::Error::other)),
-        stream: receiver.map(Ok).boxed(),
-    };
-    let ((request_sender, requests), (response_sender, responses)) = (mpsc::unbounded(), mpsc::unbounded());
-    listener.unbounded_send(build_link(response_sender, requests)).unwrap();
-    build_link(request_sender, responses)
+/// An issuer on a simulated network, on which its validator is unreachable.
+struct SimulatedIssuer {
+    id: NodeId,
+    network: Arc<SimulatedNetwork>,
+    peer_count: u32,
+    _node: AbortOnDropHandle<Result<(), IssuerError>>,
+}
+
+impl SimulatedIssuer {
+    async fn start(issuer: &TestIssuer) -> Self {
+        let (path, network) = (issuer.directory.path(), Arc::new(SimulatedNetwork::default()));
+        network.disable_datagrams();
+        let identity = read_identity(path).unwrap();
+        let inputs = IssuerInputs {
+            genesis: Arc::new(read_genesis(&path.join(NETWORK_FILE_NAME)).unwrap()),
+            config: read_toml(&path.join(CONFIG_FILE_NAME)).unwrap(),
+            clock: Host::default().clock,
+            network: network.start_machine(Machine::Issuer, Some(&identity)),
+            identity,
+            disk: Arc::new(MemoryDisk::default()),
+            credentials: Arc::new(EmptyCredentials),
+            rng: rand::make_rng(),
+            monitoring_listener: None,
+        };
+        let _node = AbortOnDropHandle::new(tokio::spawn(run_node(inputs, CancellationToken::new())));
+        // Paused time advances only once the node is idle, and therefore listening.
+        sleep(Duration::from_millis(1)).await;
+        Self { id: issuer.node.id, network, peer_count: 0, _node }
+    }
+
+    /// Opens a link from a new machine with `identity`.
+    async fn open_link(&mut self, identity: &SigningKey) -> Link {
+        self.peer_count += 1;
+        let network = self.network.start_machine(Machine::Relay(self.peer_count), Some(identity));
+        let handshake = network.dial(self.id, &Machine::Issuer.get_address(), LinkProtocol::Cells).await.unwrap();
+        handshake.await.unwrap()
+    }
 }
 
 async fn is_link_served(link: &mut Link) -> bool {
     link.sink.send(Cell::StatusRequest.encode()).await.is_ok() && link.stream.next().await.is_some()
 }
 
-fn start_on_queued_links(
-    issuer: &TestIssuer,
-) -> (mpsc::UnboundedSender<Link>, AbortOnDropHandle<Result<(), IssuerError>>) {
-    let (path, (listener, links)) = (issuer.directory.path(), mpsc::unbounded());
-    let inputs = IssuerInputs {
-        genesis: Arc::new(read_genesis(&path.join(NETWORK_FILE_NAME)).unwrap()),
-        identity: read_identity(path).unwrap(),
-        config: read_toml(&path.join(CONFIG_FILE_NAME)).unwrap(),
-        clock: Host::default().clock,
-        network: Arc::new(QueuedLinks(Mutex::new(Some(links)))),
-        disk: Arc::new(MemoryDisk::default()),
-        credentials: Arc::new(EmptyCredentials),
-        rng: rand::make_rng(),
-        monitoring_listener: None,
-    };
-    (listener, AbortOnDropHandle::new(tokio::spawn(run_node(inputs, CancellationToken::new()))))
-}
-
 /// The requests stay in progress while the issuer waits for the ledger.
 #[tokio::test(start_paused = true)]
 async fn serves_a_relay_while_unlisted_identities_and_another_relay_flood_it_with_requests() {
     let issuer = TestIssuer::new();
-    let (listener, _node) = start_on_queued_links(&issuer);
+    let mut node = SimulatedIssuer::start(&issuer).await;
     let (voucher, issuer_key_id) = (issuer.create_voucher(1).secret, issuer.verifier.id());
     let request = Request::IssueTokens { voucher, issuer_key_id, blinded_tokens: Vec::new() };
     let mut channel = ClientChannel::<DestinationLayer>::new(&issuer.node.onion_key, &mut rand::rng()).unwrap();
     let frame = Cell::ToDestination { tag: CircuitTag(1), layer: channel.seal_request(&request).unwrap().1 }.encode();
     let read_cell = async |link: &mut Link| Cell::decode(&link.stream.next().await.unwrap().unwrap()).unwrap();
-    let mut flooding_links: Vec<_> =
-        (100..116).chain([1]).map(|byte| open_link(&listener, NodeId([byte; 32]))).collect();
+    let mut flooding_links = Vec::new();
+    for seed_byte in (100..116).chain([1]) {
+        flooding_links.push(node.open_link(&derive_identity(seed_byte)).await);
+    }
     for link in &mut flooding_links {
         link.sink.send_all(&mut futures::stream::repeat(frame.clone()).take(1_100).map(Ok)).await.unwrap();
         assert!(matches!(read_cell(link).await, Cell::FromDestination { layer: Err(_), .. }));
     }
-    let mut link = open_link(&listener, NodeId([2; 32]));
+    let mut link = node.open_link(&derive_identity(2)).await;
     link.sink.send(frame).await.unwrap();
     assert!(matches!(read_cell(&mut link).await, Cell::FromDestination { layer: Ok(_), .. }));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn serves_relays_while_unregistered_identities_exceed_the_link_limit() {
-    let (listener, _node) = start_on_queued_links(&TestIssuer::new());
-    let mut earlier_relay_link = open_link(&listener, NodeId([1; 32]));
-    let mut unregistered_links: Vec<_> = (0..10_000).map(|_| open_link(&listener, NodeId(rand::random()))).collect();
-    assert!(is_link_served(&mut open_link(&listener, NodeId([2; 32]))).await);
+    let mut node = SimulatedIssuer::start(&TestIssuer::new()).await;
+    let mut earlier_relay_link = node.open_link(&derive_identity(1)).await;
+    let mut unregistered_links = Vec::new();
+    for _ in 0..10_000 {
+        unregistered_links.push(node.open_link(&SigningKey::from_seed(&rand::random())).await);
+    }
+    assert!(is_link_served(&mut node.open_link(&derive_identity(2)).await).await);
     assert!(is_link_served(&mut earlier_relay_link).await);
     // A relay that registered after the issuer's newest directory version is served too.
     assert!(is_link_served(unregistered_links.last_mut().unwrap()).await);

@@ -8,9 +8,10 @@ use gullwing_consensus::Application as _;
 use gullwing_ledger::executor::SerialExecutor;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::SigningKey;
+use gullwing_testnet::clock::WorldClock;
 use gullwing_validator::SoloKey;
 
-use crate::environment::{OfflineNetwork, RuntimeClock};
+use crate::environment::OfflineNetwork;
 use crate::reachability::ProbeInputs;
 use crate::samples::{GENESIS, read_sample_file};
 use crate::service::{Gossip, Service, ServiceInputs};
@@ -24,7 +25,7 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
             genesis: Arc::new(GENESIS.clone()),
             identity: SigningKey::from_seed(&[1; 32]),
             listen_address: String::new(),
-            clock: Arc::new(RuntimeClock::new(GENESIS.directory.timestamp)),
+            clock: Arc::new(WorldClock::new(GENESIS.directory.timestamp)),
             network: Arc::new(OfflineNetwork),
             probes: ProbeInputs { resolver: None, client_network: Arc::new(OfflineNetwork), seed: [0; 32] },
             executor: Arc::new(SerialExecutor),

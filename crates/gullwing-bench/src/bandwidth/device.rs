@@ -13,6 +13,7 @@ use gullwing_client::store::MemoryStore;
 use gullwing_client::{Client, DirectoryCache, Environment, RoutingOptions};
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::NodeId;
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::Cell;
 use gullwing_transport::datagram::Ticket;
 use gullwing_transport::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network, SessionOptions};
@@ -25,7 +26,6 @@ use super::BandwidthOptions;
 use super::cells::CellBytes;
 use super::fleet::Fleet;
 use crate::plan::UdpAccess;
-use crate::simulate::network::{Machine, Packet, Route, Transit};
 
 /// How a device's network fails.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]

@@ -13,6 +13,7 @@ use gullwing_protocol::genesis::GroupSignature;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Timestamp;
+use gullwing_testnet::network::Machine;
 use gullwing_transport::link::Link;
 use gullwing_validator::SoloKey;
 use rand::RngExt as _;
@@ -20,7 +21,6 @@ use rand::rngs::StdRng;
 use tokio::sync::watch;
 
 use crate::simulate::keys::{RelayKeys, WorldKeys, build_descriptor};
-use crate::simulate::network::Machine;
 
 /// The churn of `workloads/fleet.toml`.
 const DEPARTURES_PER_HOUR: f64 = 0.05;

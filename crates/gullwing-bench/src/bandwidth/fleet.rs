@@ -17,6 +17,9 @@ use gullwing_protocol::voucher::Voucher;
 use gullwing_relay::RelayError;
 use gullwing_relay::store::{Replica as _, SlotStore, StoreLimits};
 use gullwing_runtime::clock::Clock as _;
+use gullwing_testnet::clock::{MachineClock, WorldClock};
+use gullwing_testnet::network::{DatagramSockets, Machine, Packet, Route, SimulatedNetwork, Tap, Transit};
+use gullwing_testnet::streams::StreamSockets;
 use gullwing_transport::link::{LinkProtocol, Network};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
@@ -29,11 +32,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::DAY;
 use super::directory::{Population, certify_directory, serve_link};
-use super::sockets::{Listeners, MemorySockets};
-use crate::simulate::clock::{MachineClock, WorldClock};
+use super::sockets::MeteredSockets;
 use crate::simulate::credentials::MemoryCredentials;
 use crate::simulate::keys::WorldKeys;
-use crate::simulate::network::{DatagramSockets, Machine, Packet, Route, SimulatedNetwork, Tap, Transit};
 use crate::simulate::server::ServerEnvironment;
 
 /// One-way delays. Those between relays differ, so that a middle's replies do not all share a cell. They are short,
@@ -54,7 +55,7 @@ pub(crate) struct Fleet {
     /// The relays that a client has dialed. They hold its tickets, so they keep running.
     pub(super) guards: Mutex<BTreeSet<RelayIndex>>,
     credentials: Arc<MemoryCredentials>,
-    listeners: Listeners,
+    streams: Arc<StreamSockets>,
     pub(super) datagram_network: Arc<SimulatedNetwork>,
     rng: Mutex<StdRng>,
 }
@@ -92,7 +93,7 @@ impl Fleet {
             started_relays: Mutex::default(),
             guards: Mutex::default(),
             credentials: Arc::new(MemoryCredentials::new(&genesis)),
-            listeners: Listeners::default(),
+            streams: Arc::default(),
             datagram_network: Arc::default(),
             rng: Mutex::new(rng),
             genesis,
@@ -187,10 +188,10 @@ impl Fleet {
         sleep(Duration::from_millis(1)).await;
     }
 
-    pub(super) fn create_sockets(&self, machine: Machine, byte_count: Arc<AtomicU64>) -> Arc<MemorySockets> {
+    pub(super) fn create_sockets(&self, machine: Machine, byte_count: Arc<AtomicU64>) -> Arc<MeteredSockets> {
         self.datagram_network.start_machine(machine, None);
-        Arc::new(MemorySockets {
-            listeners: Arc::clone(&self.listeners),
+        Arc::new(MeteredSockets {
+            streams: Arc::clone(&self.streams),
             delays: get_delays(machine),
             datagrams: DatagramSockets::new(&self.datagram_network, machine),
             byte_count,

@@ -1,6 +1,5 @@
 //! In-memory sockets that delay and count bytes.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,27 +8,22 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::StreamExt as _;
-use futures::channel::mpsc;
+use gullwing_testnet::network::DatagramSockets;
+use gullwing_testnet::streams::{STREAM_BUFFER_LENGTH, StreamSockets};
 use gullwing_transport::socket::{ByteStream, DatagramChannel, DatagramSocket, IncomingStreams, Sockets};
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
-use tokio::io::{AsyncWriteExt as _, DuplexStream, ReadHalf, WriteHalf, duplex, split};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt as _, duplex, split};
 use tokio::time::sleep;
 use tokio_util::io::ReaderStream;
 
-use crate::simulate::network::DatagramSockets;
-
-const BUFFER_LENGTH: usize = 1 << 16;
 /// The most writes in flight in one direction of a connection.
 const MAX_SEGMENT_COUNT: usize = 256;
 
-/// The listening addresses of one network.
-pub(crate) type Listeners = Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<DuplexStream>>>>;
-
 /// One machine's sockets.
-pub(crate) struct MemorySockets {
-    pub listeners: Listeners,
+pub(crate) struct MeteredSockets {
+    pub streams: Arc<StreamSockets>,
     /// Each outgoing connection draws its one-way delay from this range.
     pub delays: Range<Duration>,
     /// The bytes of its outgoing connections, in both directions.
@@ -40,8 +34,8 @@ pub(crate) struct MemorySockets {
 }
 
 async fn forward_bytes(
-    reader: ReadHalf<DuplexStream>,
-    mut writer: WriteHalf<DuplexStream>,
+    reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
     delay: Duration,
     byte_count: Arc<AtomicU64>,
 ) -> io::Result<()> {
@@ -58,24 +52,20 @@ async fn forward_bytes(
 }
 
 #[async_trait]
-impl Sockets for MemorySockets {
+impl Sockets for MeteredSockets {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>> {
         let delay = self.rng.lock().random_range(self.delays.clone());
         sleep(2 * delay).await;
-        let listener = self.listeners.lock().get(address).cloned().ok_or(io::ErrorKind::ConnectionRefused)?;
-        let ((local, local_end), (remote, remote_end)) = (duplex(BUFFER_LENGTH), duplex(BUFFER_LENGTH));
-        listener.unbounded_send(remote).map_err(|_| io::ErrorKind::ConnectionRefused)?;
-        let ((local_reader, local_writer), (remote_reader, remote_writer)) = (split(local_end), split(remote_end));
-        for (reader, writer) in [(local_reader, remote_writer), (remote_reader, local_writer)] {
-            tokio::spawn(forward_bytes(reader, writer, delay, Arc::clone(&self.byte_count)));
-        }
+        let (remote_reader, remote_writer) = split(self.streams.connect(address).await?);
+        let (local, local_end) = duplex(STREAM_BUFFER_LENGTH);
+        let (local_reader, local_writer) = split(local_end);
+        tokio::spawn(forward_bytes(local_reader, remote_writer, delay, Arc::clone(&self.byte_count)));
+        tokio::spawn(forward_bytes(remote_reader, local_writer, delay, Arc::clone(&self.byte_count)));
         Ok(Box::new(local))
     }
 
     async fn listen(&self, address: &str) -> io::Result<IncomingStreams> {
-        let (sender, streams) = mpsc::unbounded();
-        self.listeners.lock().insert(address.to_owned(), sender);
-        Ok(streams.map(|stream| Ok(Box::new(stream) as Box<dyn ByteStream>)).boxed())
+        self.streams.listen(address).await
     }
 
     async fn bind_datagrams(&self, address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {

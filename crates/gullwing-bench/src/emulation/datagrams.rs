@@ -8,13 +8,13 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use gullwing_testnet::arrival_queue::ArrivalQueue;
 use gullwing_transport::datagram::MAX_DATAGRAM_LENGTH;
 use gullwing_transport::socket::DatagramSocket;
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
 use super::path::{LocalEndpoint, Path};
-use crate::arrival_queue::ArrivalQueue;
 use crate::timeline::Endpoint;
 
 /// Ends a datagram from a device, which emulates both directions itself.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
+use gullwing_testnet::arrival_queue::ArrivalQueue;
 use gullwing_transport::datagram::MAX_DATAGRAM_LENGTH;
 use gullwing_transport::socket::DatagramChannel;
 use tokio::io::ReadBuf;
@@ -17,7 +18,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::datagrams::DEVICE_TRAILER;
 use super::path::Path;
-use crate::arrival_queue::ArrivalQueue;
 
 /// The network between a device's channel and its socket.
 pub(super) struct ChannelForwarder {

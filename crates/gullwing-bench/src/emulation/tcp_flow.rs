@@ -4,11 +4,11 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use gullwing_testnet::arrival_queue::ArrivalQueue;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::path::Path;
-use crate::arrival_queue::ArrivalQueue;
 
 /// IPv4 and TCP with timestamps.
 const HEADER_LENGTH: usize = 52;

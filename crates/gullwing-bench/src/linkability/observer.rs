@@ -9,6 +9,7 @@ use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::request::Request;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::IssuerKeyId;
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::{Cell, CircuitTag};
 use gullwing_transport::link::LinkProtocol;
 use gullwing_transport::onion::{ChannelId, DestinationLayer, Layer, MiddleLayer, OnionSecret, ServerChannel};
@@ -17,7 +18,6 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use super::{Experiment, Rule};
-use crate::simulate::network::{Machine, Packet, Route, Transit};
 use crate::simulate::world::World;
 
 /// Packets of one subject that are closer than this are one event.

@@ -10,6 +10,7 @@ use gullwing_client::{Client, Event, PollMode, RoutingOptions, SendOptions};
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
@@ -21,7 +22,6 @@ use super::key_rotation::rotate_onion_keys;
 use super::observer::{Observer, Record};
 use super::{Experiment, LinkabilityOptions, Rule};
 use crate::random::draw_exponential;
-use crate::simulate::network::{Machine, Packet, Route, Transit};
 use crate::simulate::world::{World, WorldPlan};
 
 const PARTNER_NAME: &str = "partner";

@@ -12,13 +12,13 @@ use anyhow::{Context as _, ensure};
 use gullwing_client::{PollMode, SendStatus};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::Calendar;
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::Cell;
 use gullwing_transport::link::LinkProtocol;
 use rand::RngExt as _;
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 
-use super::network::{Machine, Packet, Route, Transit};
 use super::scenario::ORIGIN;
 use super::storage_checks::count_recoverable_envelopes;
 use super::world::{World, WorldPlan, run_simulation};

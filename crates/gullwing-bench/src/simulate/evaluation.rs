@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_relay::store::list_stored_tokens;
+use gullwing_testnet::network::Machine;
 use serde::Serialize;
 
 use super::execution::Execution;
 use super::fault::Fault;
-use super::network::Machine;
 use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Scenario};
 use super::settlement::settle_credit;
 use super::world::{World, run_simulation};

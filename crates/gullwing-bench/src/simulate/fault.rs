@@ -7,12 +7,12 @@ use std::time::Duration;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::time::Phase;
 use gullwing_relay::store::{StoreError, list_stored_receipts};
+use gullwing_testnet::network::{Machine, Packet, Route, Tap, Transit};
 use gullwing_transport::link::LinkProtocol;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use super::network::{Machine, Packet, Route, Tap, Transit};
 use super::world::Disks;
 use crate::node::dishonest_store::StoreFaults;
 use crate::node::replication_lies::LyingStrategy;

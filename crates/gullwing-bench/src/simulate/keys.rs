@@ -7,12 +7,12 @@ use gullwing_protocol::genesis::{
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::Epoch;
+use gullwing_testnet::network::Machine;
 use gullwing_transport::onion;
 use gullwing_validator::SoloKey;
 use rand::rngs::StdRng;
 
 use super::credentials::get_signer;
-use super::network::Machine;
 
 const FOUNDING_ESCROW: u64 = 100_000;
 const FOUNDING_BALANCE: u64 = 1 << 40;

@@ -4,14 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::fmt;
 
+use gullwing_testnet::network::Machine;
 use tokio::runtime::Builder;
 use tokio::time::Instant;
 use tracing::subscriber::{DefaultGuard, set_default};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
-
-use super::network::Machine;
 
 /// Holds a filter such as `debug`. Without it simulated nodes log nothing, since their warnings are expected.
 const FILTER_VARIABLE: &str = "GULLWING_SIMULATION_LOG";

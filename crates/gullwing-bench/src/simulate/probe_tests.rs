@@ -9,11 +9,11 @@ use gullwing_ledger::report::{Query, RelayState};
 use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::Calendar;
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::Cell;
 use gullwing_transport::link::LinkProtocol;
 use rand::RngExt as _;
 
-use super::network::{Machine, Packet, Route, Transit};
 use super::scenario::ORIGIN;
 use super::world::{World, WorldPlan, run_simulation};
 

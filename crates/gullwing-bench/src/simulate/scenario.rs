@@ -6,11 +6,11 @@ use std::time::Duration;
 use gullwing_client::PollMode;
 use gullwing_protocol::genesis::{Coding, Parameters};
 use gullwing_protocol::time::{Calendar, Timestamp};
+use gullwing_testnet::network::Machine;
 use rand::RngExt as _;
 use rand::seq::IndexedRandom as _;
 
 use super::fault::{DiskState, Fault, FaultKind, Targets};
-use super::network::Machine;
 use super::world::WorldPlan;
 use crate::random::{ScheduleRng, Stream, derive_rng, draw_exponential, draw_uniform};
 use crate::time::Time;

@@ -9,10 +9,10 @@ use gullwing_client::PollMode;
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::{Calendar, Phase};
+use gullwing_testnet::network::Machine;
 use rand::RngExt as _;
 
 use super::fault::{DiskState, Fault, FaultKind, Targets};
-use super::network::Machine;
 use super::scenario::{DRAIN_S, LOAD_S, ORIGIN, Operation, Scenario, choose_item, draw_range};
 use super::world::World;
 use crate::node::replication_lies::LyingStrategy;

@@ -9,15 +9,15 @@ use gullwing_relay::RelayInputs;
 use gullwing_relay::config::RelayConfig;
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::memory_disk::MemoryDisk;
+use gullwing_testnet::clock::MachineClock;
+use gullwing_testnet::network::Machine;
 use gullwing_transport::link::Network;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use tokio_util::sync::CancellationToken;
 
-use super::clock::MachineClock;
 use super::credentials::MemoryCredentials;
 use super::keys::RelayKeys;
-use super::network::Machine;
 
 pub(crate) struct ServerEnvironment {
     pub machine: Machine,

@@ -8,12 +8,12 @@ use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::token::IssuerKeyId;
 use gullwing_relay::store::list_stored_receipts;
+use gullwing_testnet::network::Machine;
 use rand::RngExt as _;
 use tokio::time::sleep;
 
 use super::execution::Execution;
 use super::fault::FaultKind;
-use super::network::Machine;
 use super::world::World;
 use crate::checker::{CreditTally, HeldReceipts};
 use crate::workload::EventKind;

@@ -4,12 +4,12 @@ use gullwing_client::{PollMode, SendStatus};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::{Calendar, Epoch};
 use gullwing_relay::store::{Store, StoreDecorator, StoreError, list_stored_tokens};
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::Cell;
 use gullwing_transport::link::LinkProtocol;
 use tokio::time::sleep;
 
 use super::durability::{DurabilityOptions, measure_durability};
-use super::network::{Machine, Packet, Route, Transit};
 use super::world::{World, WorldPlan, run_simulation};
 use super::*;
 use crate::plan::Defect;

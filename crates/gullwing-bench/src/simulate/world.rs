@@ -18,6 +18,8 @@ use gullwing_relay::RelayError;
 use gullwing_relay::replication::{ReplicationContext, run_replication};
 use gullwing_relay::store::{Store, StoreError};
 use gullwing_runtime::memory_disk::MemoryDisk;
+use gullwing_testnet::clock::{MachineClock, WorldClock};
+use gullwing_testnet::network::{Machine, Packet, Route, SimulatedNetwork, Transit};
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::Network;
 use gullwing_validator::{ProbeInputs, Sequencer, ServiceInputs};
@@ -28,11 +30,9 @@ use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use super::clock::{MachineClock, WorldClock};
 use super::credentials::MemoryCredentials;
 use super::keys::{RelayKeys, WorldKeys};
 use super::logging;
-use super::network::{Machine, Packet, Route, SimulatedNetwork, Transit};
 use super::server::ServerEnvironment;
 
 pub(super) const SYNC_LATENCY: Duration = Duration::from_millis(5);

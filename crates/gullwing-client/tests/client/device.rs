@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use gullwing_client::routing::{DirectoryCache, Environment, Router, RoutingOptions};
@@ -17,30 +16,20 @@ use gullwing_protocol::message::{MessageId, MessageKind, MessageSeed, split_mess
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::SpendableToken;
-use gullwing_runtime::clock::Clock;
+use gullwing_testnet::clock::MachineClock;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use crate::network::{FIRST_EPOCH, TOKEN_SIGNER, TestNetwork};
 
-struct DeviceClock {
-    network: TestNetwork,
-    error_ms: AtomicI64,
-}
-
-impl Clock for DeviceClock {
-    fn now(&self) -> Timestamp {
-        Timestamp(self.network.get_time().0.saturating_add_signed(self.error_ms.load(Ordering::Relaxed)))
-    }
-}
-
 pub struct Device {
     pub router: Router,
     pub wallet: TokenWallet,
     pub store: Arc<dyn Store>,
     pub recipient: MailboxSecret,
-    clock: Arc<DeviceClock>,
+    network: TestNetwork,
+    clock: Arc<MachineClock<TestNetwork>>,
 }
 
 /// The relays that a device uses for its recipient when none fails.
@@ -53,28 +42,37 @@ pub struct Route {
 impl Device {
     /// Creates a device with `token_count` tokens. Every device has the same samples and recipient.
     pub fn new(network: &TestNetwork, token_count: usize) -> Self {
-        let clock = Arc::new(DeviceClock { network: network.clone(), error_ms: AtomicI64::new(0) });
-        let device =
-            Self::open(clock, Arc::new(MemoryStore::default()), StdRng::seed_from_u64(1), RoutingOptions::default());
+        let clock = Arc::new(MachineClock::new(Arc::new(network.clone())));
+        let device = Self::open(
+            network.clone(),
+            clock,
+            Arc::new(MemoryStore::default()),
+            StdRng::seed_from_u64(1),
+            RoutingOptions::default(),
+        );
         let tokens: Vec<_> = (0..token_count).map(|_| TOKEN_SIGNER.mint_token(&mut rand::rng())).collect();
         device.wallet.import_tokens(&tokens).unwrap();
         device
     }
 
-    fn open(clock: Arc<DeviceClock>, store: Arc<dyn Store>, rng: StdRng, options: RoutingOptions) -> Self {
-        let (network, directory_cache) =
-            (Arc::new(clock.network.clone()), DirectoryCache::new(clock.network.genesis.clone()));
+    fn open(
+        network: TestNetwork,
+        clock: Arc<MachineClock<TestNetwork>>,
+        store: Arc<dyn Store>,
+        rng: StdRng,
+        options: RoutingOptions,
+    ) -> Self {
         let environment = Environment {
             clock: clock.clone(),
-            network,
+            network: Arc::new(network.clone()),
             store: store.clone(),
             rng,
-            directory_cache,
+            directory_cache: DirectoryCache::new(network.genesis.clone()),
             routing_options: options,
         };
         let router = Router::open(environment).unwrap();
         let recipient = MailboxSecret::generate(&mut StdRng::seed_from_u64(2));
-        Self { wallet: TokenWallet::open(router.clone(), store.clone()), router, store, recipient, clock }
+        Self { wallet: TokenWallet::open(router.clone(), store.clone()), router, store, recipient, network, clock }
     }
 
     /// Keeps only the store.
@@ -83,11 +81,11 @@ impl Device {
     }
 
     pub fn restart_with(self, options: RoutingOptions) -> Self {
-        Self::open(self.clock, self.store, self.router.fork_rng(), options)
+        Self::open(self.network, self.clock, self.store, self.router.fork_rng(), options)
     }
 
     pub fn set_clock_error_ms(&self, error_ms: i64) {
-        self.clock.error_ms.store(error_ms, Ordering::Relaxed);
+        self.clock.set_skew(error_ms);
     }
 
     pub fn derive_address(&self, epoch: Epoch) -> MailboxAddress {
@@ -133,7 +131,7 @@ impl Device {
 
     /// Asserts that five distinct relays hold the five fragments of each envelope, as `saved` reports.
     pub fn assert_stored(&self, saved: &Saved) {
-        let nodes = &self.clock.network.lock().nodes;
+        let nodes = &self.network.lock().nodes;
         for envelope in &saved.envelopes {
             assert_eq!(BTreeSet::from_iter(&envelope.relays).len(), 5);
             for (index, relay) in (0..).zip(&envelope.relays) {

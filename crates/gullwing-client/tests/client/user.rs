@@ -12,6 +12,7 @@ use gullwing_client::{
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::clock::Clock;
+use gullwing_testnet::clock::MachineClock;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use tempfile::TempDir;
@@ -25,15 +26,6 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 impl Clock for TestNetwork {
     fn now(&self) -> Timestamp {
         self.get_time()
-    }
-}
-
-/// A device clock that is ahead of the network's.
-struct AdvancedClock(TestNetwork, Duration);
-
-impl Clock for AdvancedClock {
-    fn now(&self) -> Timestamp {
-        self.0.get_time() + self.1
     }
 }
 
@@ -107,7 +99,8 @@ impl User {
     }
 
     pub fn restart_with_clock_advance(&self, advance: Duration) -> Self {
-        let clock = Arc::new(AdvancedClock(self.network.clone(), advance));
+        let clock = Arc::new(MachineClock::new(Arc::new(self.network.clone())));
+        clock.set_skew(advance.as_millis() as i64);
         Self::with_clock(&self.network, self.store.clone(), advance.as_secs(), RoutingOptions::default(), clock)
     }
 

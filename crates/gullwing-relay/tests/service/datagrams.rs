@@ -2,42 +2,31 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::SinkExt as _;
-use futures::future::BoxFuture;
 use gullwing_protocol::directory::{Direction, RelayEntry, RelayIndex};
 use gullwing_protocol::request::{Request, Response};
+use gullwing_protocol::signature::NodeId;
 use gullwing_relay::RelayInputs;
+use gullwing_testnet::network::{DatagramSockets, Machine, Packet, Route, SimulatedNetwork, Transit};
+use gullwing_testnet::streams::StreamSockets;
 use gullwing_transport::cell::Cell;
 use gullwing_transport::socket::{ByteStream, DatagramSocket, IncomingStreams, Sockets};
 use gullwing_transport::tls::TlsNetwork;
-use parking_lot::Mutex;
-use tokio::io::ReadBuf;
-use tokio::sync::mpsc;
 
 use crate::circuit::{connect_relay, receive_cell};
 use crate::forwarding::retry_until;
-use crate::network::{MemorySockets, TestNetwork};
+use crate::network::TestNetwork;
 
-type Datagram = (Vec<u8>, SocketAddr);
-
-/// Sockets with which relays reach each other by datagrams or by streams, but never both.
-#[derive(Clone)]
+/// Sockets with which a relay reaches others by datagrams or by streams, but never both.
 struct FilteredSockets {
-    streams: Arc<MemorySockets>,
-    receivers: Arc<Mutex<HashMap<SocketAddr, mpsc::UnboundedSender<Datagram>>>>,
+    streams: Arc<StreamSockets>,
+    datagrams: DatagramSockets,
     passes_datagrams: Arc<AtomicBool>,
-}
-
-/// Maps `nodeN.invalid:1` to port N.
-fn parse_address(address: &str) -> SocketAddr {
-    SocketAddr::from(([127, 0, 0, 1], address["node".len()..address.find('.').unwrap()].parse().unwrap()))
 }
 
 #[async_trait]
@@ -54,43 +43,38 @@ impl Sockets for FilteredSockets {
     }
 
     async fn bind_datagrams(&self, address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
-        let ((sender, datagrams), address) = (mpsc::unbounded_channel(), parse_address(address));
-        self.receivers.lock().insert(address, sender);
-        Ok(Some(Box::new(FilteredSocket { sockets: self.clone(), address, datagrams })))
+        self.datagrams.bind_datagrams(address).await
     }
 }
 
-struct FilteredSocket {
-    sockets: FilteredSockets,
-    address: SocketAddr,
-    datagrams: mpsc::UnboundedReceiver<Datagram>,
-}
-
-impl DatagramSocket for FilteredSocket {
-    fn resolve_address(&self, address: &str) -> BoxFuture<'static, io::Result<SocketAddr>> {
-        Box::pin(std::future::ready(Ok(parse_address(address))))
-    }
-
-    fn send_to(&mut self, datagram: &[u8], address: SocketAddr) {
-        if self.sockets.passes_datagrams.load(Ordering::Relaxed) {
-            self.sockets.receivers.lock().get(&address).map(|queue| queue.send((datagram.to_vec(), self.address)));
-        }
-    }
-
-    fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
-        let (datagram, source) = ready!(self.datagrams.poll_recv(context)).unwrap();
-        buffer.put_slice(&datagram);
-        Poll::Ready(Ok(source))
+/// Returns a configuration function that gives a relay of `network` its [`FilteredSockets`].
+fn build_socket_filter(network: &TestNetwork, passes_datagrams: Arc<AtomicBool>) -> impl Fn(&mut RelayInputs) + use<> {
+    let (datagram_network, passes_in_tap) = (Arc::new(SimulatedNetwork::default()), Arc::clone(&passes_datagrams));
+    datagram_network.add_tap(move |_: Route, _: Packet<'_>, transit: &mut Transit| {
+        transit.copy_count = passes_in_tap.load(Ordering::Relaxed).into();
+    });
+    let create_sockets = |relay: &RelayEntry| {
+        let machine = Machine::Relay(relay.index.0);
+        datagram_network.start_machine(machine, None);
+        let sockets = FilteredSockets {
+            streams: Arc::clone(&network.sockets),
+            datagrams: DatagramSockets::new(&datagram_network, machine),
+            passes_datagrams: Arc::clone(&passes_datagrams),
+        };
+        (relay.node.id, Arc::new(sockets))
+    };
+    let sockets: HashMap<_, _> = network.target.directory.directory().relays.iter().map(create_sockets).collect();
+    move |inputs| {
+        let sockets = Arc::clone(&sockets[&NodeId(inputs.identity.public_key())]);
+        inputs.network = Arc::new(TlsNetwork::for_node(sockets, &inputs.identity));
     }
 }
 
 #[tokio::test]
 async fn forwards_without_links_and_falls_back_to_them_when_datagrams_are_blocked() {
     let mut network = TestNetwork::start().await;
-    let (streams, passes_datagrams) = (network.sockets.clone(), Arc::new(AtomicBool::new(true)));
-    let sockets = Arc::new(FilteredSockets { streams, receivers: Arc::default(), passes_datagrams });
-    let configure =
-        |inputs: &mut RelayInputs| inputs.network = Arc::new(TlsNetwork::for_node(sockets.clone(), &inputs.identity));
+    let passes_datagrams = Arc::new(AtomicBool::new(true));
+    let configure = &build_socket_filter(&network, Arc::clone(&passes_datagrams));
     let mailbox = network.target.create_mailbox();
     let [guard, middle] = network.target.get_forwarders(Direction::Send).map(Clone::clone);
     for relay in [&guard, &middle, &mailbox.storage] {
@@ -104,7 +88,7 @@ async fn forwards_without_links_and_falls_back_to_them_when_datagrams_are_blocke
     };
     save_fragment(&network).await;
     // The guard's handshake is now lost, and so are the packets of the middle's session.
-    sockets.passes_datagrams.store(false, Ordering::Relaxed);
+    passes_datagrams.store(false, Ordering::Relaxed);
     network.restart_relay(&guard, configure).await;
     save_fragment(&network).await;
 }
@@ -119,13 +103,9 @@ async fn list_silent_relays(network: &TestNetwork, guard: &RelayEntry) -> Vec<Re
 #[tokio::test(start_paused = true)]
 async fn every_senders_guard_reports_a_failed_storage_relay_within_two_seconds_without_any_request() {
     let mut network = TestNetwork::start().await;
-    let (streams, passes_datagrams) = (network.sockets.clone(), Arc::new(AtomicBool::new(true)));
-    let sockets = Arc::new(FilteredSockets { streams, receivers: Arc::default(), passes_datagrams });
+    let configure = &build_socket_filter(&network, Arc::new(AtomicBool::new(true)));
     let relays = network.target.directory.directory().relays.clone();
     for relay in &relays {
-        let configure = |inputs: &mut RelayInputs| {
-            inputs.network = Arc::new(TlsNetwork::for_node(sockets.clone(), &inputs.identity))
-        };
         network.restart_relay(relay, configure).await;
     }
     let mut time = network.calendar.get_start(network.target.epoch);

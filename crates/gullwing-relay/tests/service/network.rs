@@ -1,12 +1,8 @@
 //! Relays on in-memory sockets and a clock that the test sets.
 
 use std::collections::HashMap;
-use std::io;
 use std::sync::Arc;
 
-use async_trait::async_trait;
-use futures::StreamExt as _;
-use futures::channel::mpsc;
 use gullwing_protocol::certificate::SIGNATURE_DOMAIN;
 use gullwing_protocol::directory::{Directory, DirectoryView, NodeDescriptor, RelayEntry};
 use gullwing_protocol::genesis::{
@@ -21,8 +17,9 @@ use gullwing_relay::{RelayInputs, run_node};
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::SystemDisk;
+use gullwing_testnet::network::Machine;
+use gullwing_testnet::streams::StreamSockets;
 use gullwing_transport::onion::build_descriptor;
-use gullwing_transport::socket::{ByteStream, IncomingStreams, Sockets};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -34,27 +31,6 @@ use crate::envelope::Target;
 
 const RELAY_COUNT: u32 = 24;
 const EPOCH: Epoch = Epoch(10);
-
-type Listener = mpsc::UnboundedSender<io::Result<Box<dyn ByteStream>>>;
-
-#[derive(Default)]
-pub struct MemorySockets(Mutex<HashMap<String, Listener>>);
-
-#[async_trait]
-impl Sockets for MemorySockets {
-    async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>> {
-        let (local, remote) = tokio::io::duplex(1 << 16);
-        let result = self.0.lock().get(address).and_then(|listener| listener.unbounded_send(Ok(Box::new(remote))).ok());
-        result.ok_or(io::ErrorKind::ConnectionRefused)?;
-        Ok(Box::new(local))
-    }
-
-    async fn listen(&self, address: &str) -> io::Result<IncomingStreams> {
-        let (listener, streams) = mpsc::unbounded();
-        self.0.lock().insert(address.into(), listener);
-        Ok(streams.boxed())
-    }
-}
 
 struct ManualClock(Mutex<Timestamp>);
 
@@ -73,12 +49,12 @@ fn derive_group_secret() -> blst::min_sig::SecretKey {
 }
 
 fn describe_node(node_index: u32) -> NodeDescriptor {
-    build_descriptor(&derive_identity(node_index), &format!("node{node_index}.invalid:1"))
+    build_descriptor(&derive_identity(node_index), &Machine::Relay(node_index).get_address())
 }
 
 pub struct TestNetwork {
     pub target: Target,
-    pub sockets: Arc<MemorySockets>,
+    pub sockets: Arc<StreamSockets>,
     pub calendar: Calendar,
     genesis: Arc<Genesis>,
     clock: Arc<ManualClock>,
@@ -103,7 +79,7 @@ impl TestNetwork {
         };
         let clock = Arc::new(ManualClock(Mutex::new(plan.timestamp)));
         let genesis = Arc::new(build_genesis(plan).unwrap());
-        let sockets = Arc::new(MemorySockets::default());
+        let sockets = Arc::new(StreamSockets::default());
         let (network, directory) = (TlsNetwork::for_client(sockets.clone()), DirectoryView::from_genesis(&genesis));
         let mut network = Self {
             target: Target { network, directory, epoch: EPOCH, signer, expired_signer },
@@ -157,7 +133,7 @@ impl TestNetwork {
 
     pub async fn restart_relay(&mut self, relay: &RelayEntry, configure: impl FnOnce(&mut RelayInputs)) {
         self.stop_relay(relay).await;
-        self.sockets.0.lock().remove(&relay.node.address);
+        self.sockets.remove_listener(&relay.node.address);
         self.spawn_relay(relay, configure);
         connect_relay(&self.target.network, relay).await;
     }

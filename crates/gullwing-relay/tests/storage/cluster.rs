@@ -10,18 +10,18 @@ use bytes::Bytes;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
-use gullwing_protocol::time::Timestamp;
 use gullwing_relay::replication::wire::{Header, Message, decode_packet, encode_packets};
 use gullwing_relay::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics, run_replication};
 use gullwing_relay::store::{Store, TombstoneSource};
-use gullwing_runtime::clock::Clock;
+use gullwing_runtime::clock::Clock as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
+use gullwing_testnet::clock::WorldClock;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -62,17 +62,6 @@ pub async fn sleep_seconds(seconds: u64) {
 
 pub fn pack_messages(header: Header, messages: &[Message]) -> Vec<Bytes> {
     encode_packets(header, &messages.iter().map(encode_value).collect::<Vec<_>>())
-}
-
-struct SimulatedClock {
-    started_at: Instant,
-    skipped_duration: Mutex<Duration>,
-}
-
-impl Clock for SimulatedClock {
-    fn now(&self) -> Timestamp {
-        GENESIS.directory.timestamp + self.started_at.elapsed() + *self.skipped_duration.lock()
-    }
 }
 
 /// Receives the ranks of a message's sender and receiver, may change the message, and returns whether to deliver it.
@@ -120,7 +109,7 @@ pub struct Cluster {
     /// The running relays, by rank.
     pub relays: BTreeMap<usize, Relay>,
     directory: watch::Sender<Arc<DirectoryView>>,
-    clock: Arc<SimulatedClock>,
+    clock: Arc<WorldClock>,
     links: Arc<Mutex<Links>>,
     registry: Registry,
     metrics: ReplicationMetrics,
@@ -145,7 +134,7 @@ impl Cluster {
         let mut cluster = Self {
             relays: BTreeMap::new(),
             directory: watch::Sender::new(DirectoryView::from_genesis(&GENESIS)),
-            clock: Arc::new(SimulatedClock { started_at: Instant::now(), skipped_duration: Mutex::default() }),
+            clock: Arc::new(WorldClock::new(GENESIS.directory.timestamp)),
             links: Arc::default(),
             metrics: ReplicationMetrics::register(&mut registry),
             registry,
@@ -226,7 +215,7 @@ impl Cluster {
 
     /// Advances the calendar, and no timer.
     pub fn advance_calendar(&self, duration: Duration) {
-        *self.clock.skipped_duration.lock() += duration;
+        self.clock.advance_calendar(duration);
     }
 
     /// Stores fragment i of each envelope at rank i.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use gullwing_client::RoutingOptions;
 use gullwing_protocol::directory::Direction;
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::Cell;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -13,7 +14,6 @@ use tokio::time::Instant;
 use super::SharedGuardOptions;
 use crate::linkability::observer::FRAGMENT_CELL_LENGTH;
 use crate::linkability::population::{plan_world, run_users, start_clients};
-use crate::simulate::network::{Machine, Packet, Route, Transit};
 use crate::simulate::world::World;
 
 /// A longer silence ends a burst.

@@ -51,7 +51,7 @@ impl super::Hosts {
 
 /// The datagram sockets of one run of one machine. It has no byte streams.
 #[derive(Clone)]
-pub(crate) struct DatagramSockets {
+pub struct DatagramSockets {
     network: Arc<SimulatedNetwork>,
     machine: Machine,
     boot_count: Option<u32>,
@@ -59,7 +59,7 @@ pub(crate) struct DatagramSockets {
 
 impl DatagramSockets {
     /// Returns the sockets of the current run of `machine`.
-    pub(crate) fn new(network: &Arc<SimulatedNetwork>, machine: Machine) -> Self {
+    pub fn new(network: &Arc<SimulatedNetwork>, machine: Machine) -> Self {
         Self { network: Arc::clone(network), machine, boot_count: network.get_boot_count(machine) }
     }
 

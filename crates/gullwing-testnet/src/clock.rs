@@ -35,15 +35,15 @@ impl Clock for WorldClock {
     }
 }
 
-/// One machine's clock.
-pub struct MachineClock {
-    world_clock: Arc<WorldClock>,
+/// One machine's clock, which differs from the true time of `C` by a skew.
+pub struct MachineClock<C = WorldClock> {
+    world_clock: Arc<C>,
     skew_ms: AtomicI64,
 }
 
-impl MachineClock {
+impl<C> MachineClock<C> {
     /// Returns a correct clock.
-    pub fn new(world_clock: Arc<WorldClock>) -> Self {
+    pub fn new(world_clock: Arc<C>) -> Self {
         Self { world_clock, skew_ms: AtomicI64::new(0) }
     }
 
@@ -53,7 +53,7 @@ impl MachineClock {
     }
 }
 
-impl Clock for MachineClock {
+impl<C: Clock> Clock for MachineClock<C> {
     fn now(&self) -> Timestamp {
         Timestamp(self.world_clock.now().0.saturating_add_signed(self.skew_ms.load(Ordering::Relaxed)))
     }

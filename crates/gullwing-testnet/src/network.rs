@@ -29,7 +29,7 @@ use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, sleep_until};
 
-pub(crate) use self::datagrams::DatagramSockets;
+pub use self::datagrams::DatagramSockets;
 
 /// The first retransmission timeout of a handshake packet. It doubles, as in TCP.
 const HANDSHAKE_RETRANSMISSION_DELAY: Duration = Duration::from_secs(1);

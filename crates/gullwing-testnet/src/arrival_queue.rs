@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 /// Yields each item at its arrival time. Items with equal times keep their order.
-pub(crate) struct ArrivalQueue<T> {
+pub struct ArrivalQueue<T> {
     items: VecDeque<(Instant, T)>,
     timer: Option<Pin<Box<Sleep>>>,
 }
@@ -20,18 +20,19 @@ impl<T> Default for ArrivalQueue<T> {
 
 impl<T> ArrivalQueue<T> {
     /// Returns whether `item` is the next to arrive, in which case the queue must be polled again.
-    pub(crate) fn insert_item(&mut self, arrival: Instant, item: T) -> bool {
+    pub fn insert_item(&mut self, arrival: Instant, item: T) -> bool {
         let index = self.items.partition_point(|(time, _)| *time <= arrival);
         self.items.insert(index, (arrival, item));
         index == 0
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    /// Returns whether no item is in flight.
+    pub fn is_empty(&self) -> bool {
         self.items.is_empty()
     }
 
     /// Returns the next item that has arrived. An empty queue registers no waker.
-    pub(crate) fn poll_arrival(&mut self, context: &mut Context<'_>) -> Poll<T> {
+    pub fn poll_arrival(&mut self, context: &mut Context<'_>) -> Poll<T> {
         let Some(&(arrival, _)) = self.items.front() else { return Poll::Pending };
         if arrival > Instant::now() {
             let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(arrival)));
