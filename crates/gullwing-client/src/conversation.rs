@@ -18,8 +18,12 @@ use crate::store::{StoreError, Table, Transaction};
 const CONVERSATIONS: Table<ConversationId, Conversation> = Table::new("conversations");
 /// The conversations with an unreported gap, and the time from which a complete poll must find its messages.
 pub(crate) const GAP_DEADLINES: Table<ConversationId, Timestamp> = Table::new("gap_deadlines");
+/// The highest sequence number of any message that arrived and that no conversation records. It is one value for all
+/// senders, because a record per sender would identify a removed contact.
+const UNTRACKED_SEQUENCE: Table<(), u32> = Table::new("untracked_sequence");
 
-pub(crate) const BACKUP_TABLES: &[&str] = &[CONVERSATIONS.name(), GAP_DEADLINES.name(), sent::SENT_MESSAGES.name()];
+pub(crate) const BACKUP_TABLES: &[&str] =
+    &[CONVERSATIONS.name(), GAP_DEADLINES.name(), UNTRACKED_SEQUENCE.name(), sent::SENT_MESSAGES.name()];
 
 /// A contact that writes to two unrelated mailboxes has two conversations. Shared sequence numbers or
 /// acknowledgements would show that the mailboxes have one owner.
@@ -50,10 +54,48 @@ impl Conversation {
         }
         CONVERSATIONS.put(transaction, &self.id, self)
     }
+
+    /// If the message with `sequence` is the first to arrive, determines which earlier ones another conversation may
+    /// have received. That is all of them if `has_sender_changed_keys`.
+    pub(crate) fn initialize_received_log(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        sequence: u32,
+        has_sender_changed_keys: bool,
+    ) -> Result<(), StoreError> {
+        if self.received.is_empty() {
+            let limit = if has_sender_changed_keys { sequence } else { get_untracked_sequence(transaction)? };
+            self.received.mark_untracked_messages(sequence.min(limit));
+        }
+        Ok(())
+    }
+
+    /// Forgets the received messages, for a sender with an unrelated numbering.
+    pub(crate) fn restart_received_log(&mut self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        record_untracked_sequence(transaction, self.received.get_highest_sequence())?;
+        self.received.restart();
+        Ok(())
+    }
+}
+
+fn get_untracked_sequence(transaction: &mut dyn Transaction) -> Result<u32, StoreError> {
+    Ok(UNTRACKED_SEQUENCE.get(transaction, &())?.unwrap_or(0))
+}
+
+/// Records that messages up to `sequence` arrived from some sender, and that no conversation lists them.
+pub(crate) fn record_untracked_sequence(transaction: &mut dyn Transaction, sequence: u32) -> Result<(), StoreError> {
+    if sequence > get_untracked_sequence(transaction)? {
+        UNTRACKED_SEQUENCE.put(transaction, &(), &sequence)?;
+    }
+    Ok(())
 }
 
 pub(crate) fn delete_conversations(transaction: &mut dyn Transaction, contact_id: ContactId) -> Result<(), StoreError> {
-    CONVERSATIONS.delete_matching(transaction, |id, _| id.contact_id == contact_id)?;
+    for (id, conversation) in CONVERSATIONS.list(transaction)?.into_iter().filter(|(id, _)| id.contact_id == contact_id)
+    {
+        record_untracked_sequence(transaction, conversation.received.get_highest_sequence())?;
+        CONVERSATIONS.delete(transaction, &id)?;
+    }
     GAP_DEADLINES.delete_matching(transaction, |id, _| id.contact_id == contact_id)?;
     sent::SENT_MESSAGES.delete_matching(transaction, |(id, _), _| id.contact_id == contact_id).map(drop)
 }

@@ -12,7 +12,7 @@ use crate::contacts::CONTACTS;
 use crate::conversation::{Conversation, GAP_DEADLINES};
 use crate::event_log::append_events;
 use crate::history::{MessageDirection, OUTGOING_STATES, OutgoingState, find_message};
-use crate::incoming::record_missing_id;
+use crate::incoming::{is_message_delivered, record_missing_id};
 use crate::mailboxes::complete_retirements;
 use crate::status::LAST_COMPLETE_POLL;
 use crate::store::{StoreError, Table, Transaction};
@@ -53,11 +53,18 @@ fn take_missing_messages(
     let mut messages = Vec::new();
     for (id, _) in GAP_DEADLINES.list(transaction)?.into_iter().filter(|(_, deadline)| *deadline <= start_time) {
         let mut conversation = Conversation::load(transaction, id)?;
-        let missing_ids = conversation.received.record_complete_poll(start_time, has_pending_envelopes);
+        let gaps = conversation.received.record_complete_poll(start_time, has_pending_envelopes);
         conversation.save(transaction)?;
         let Some(contact) = CONTACTS.get(transaction, &id.contact_id)?.filter(|contact| !contact.is_blocked) else {
             continue;
         };
+        let mut missing_ids = Vec::new();
+        for gap in gaps {
+            // The conversation that delivered the last message also accounts for its predecessors.
+            if !is_message_delivered(transaction, gap.last_id)? {
+                missing_ids.extend(gap.missing_ids);
+            }
+        }
         for id in missing_ids {
             if id.map_or(Ok(true), |id| record_missing_id(transaction, id))? {
                 messages.push(MissingMessage { id, contact: Some(contact.name.clone()), epoch: None });

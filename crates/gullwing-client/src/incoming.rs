@@ -9,8 +9,8 @@ use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
 
 use crate::Client;
-use crate::contacts::{Arrival, CONTACTS, ContactId, ContactRecord, EARLY_MOVES};
-use crate::conversation::Conversation;
+use crate::contacts::{Arrival, CONTACTS, ContactId, ContactRecord, EARLY_MOVES, FORMER_MAILBOXES};
+use crate::conversation::{Conversation, record_untracked_sequence};
 use crate::delivery_reports::confirm_message;
 use crate::event::{Delivery, Event, MissingMessage, PendingMessage};
 use crate::event_log::append_events;
@@ -22,6 +22,7 @@ use crate::store::{StoreError, Table, Transaction};
 /// Never deleted, because a sender may seal a pending message again in any later epoch. Only the two parties know
 /// an id, so nobody else can suppress a message by using its id first.
 const DELIVERED_IDS: Table<MessageId, ()> = Table::new("delivered_ids");
+/// The messages that were reported as missing, or discarded because of a block. Neither is reported afterwards.
 const MISSING_IDS: Table<MessageId, ()> = Table::new("missing_ids");
 const PARTIAL_MESSAGES: Table<(ContactId, MailboxId, MessageId, u16), PartialMessage> = Table::new("partial_messages");
 
@@ -49,7 +50,12 @@ pub(crate) fn accept_envelope(
     let (id, is_content) = (part.seed.derive_id(), part.kind == MessageKind::Content);
     let is_new_content = is_content && !DELIVERED_IDS.contains(transaction, &id)?;
     let mut events = Vec::new();
-    let Some(mut contact) = arrival.identify_sender(transaction, is_new_content, &mut events)? else {
+    let sender = arrival.identify_sender(transaction, is_new_content, &mut events)?;
+    if is_new_content && sender.as_ref().is_none_or(|contact| contact.is_blocked) {
+        MISSING_IDS.put(transaction, &id, &())?;
+    }
+    let Some(mut contact) = sender else {
+        record_untracked_sequence(transaction, part.header.as_ref().map_or(0, |header| header.sequence))?;
         return Ok(events);
     };
     let conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox.id))?;
@@ -66,6 +72,9 @@ pub(crate) fn accept_envelope(
     let mut order = SenderOrder::from_timestamp(conversation.id, part.sent_at);
     if let Some(header) = &part.header {
         if parts.is_some() {
+            let has_changed_keys =
+                header.move_count > 0 || FORMER_MAILBOXES.contains(transaction, &MailboxId::from(&envelope.sender))?;
+            conversation.initialize_received_log(transaction, header.sequence, has_changed_keys)?;
             conversation.received.insert_message(id, header, client.parameters().calendar.get_expiry(epoch));
         }
         events.extend(apply_header(client, transaction, &contact, &mut conversation, envelope, header)?);

@@ -65,7 +65,7 @@ impl ContactRecord {
         let mut conversation = Conversation::load(transaction, self.get_conversation_id())?;
         conversation.sent.record_key_change(departure.is_some());
         if departure.is_none() {
-            conversation.received.restart();
+            conversation.restart_received_log(transaction)?;
             self.link.voucher = None;
         }
         conversation.save(transaction)?;

@@ -38,12 +38,23 @@ struct Gap {
     reported_from: Option<u32>,
 }
 
+/// The newly missing messages of one gap.
+pub(crate) struct GapReport {
+    /// The id of the gap's last message.
+    pub last_id: MessageId,
+    /// One entry per message, with its id if known.
+    pub missing_ids: Vec<Option<MessageId>>,
+}
+
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReceivedLog {
     /// The most recently extended last.
     ranges: Vec<ReceivedRange>,
     /// No message up to this sequence number counts as missing.
     ignored_sequence: u32,
+    /// The messages up to this sequence number may have arrived in another conversation, so one is reported only if
+    /// its id is known. Acknowledgements do not depend on it, because they must reveal no other conversation.
+    untracked_sequence: u32,
     /// How often the sender's numbering has restarted or gone back. Only numbers of one generation are comparable.
     generation: u32,
 }
@@ -59,8 +70,21 @@ impl ReceivedLog {
         ranges.any(|range| (range.first_sequence..=range.last_message.sequence).contains(&sequence))
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
+    /// Returns the highest sequence number that was received or ignored.
+    pub(super) fn get_highest_sequence(&self) -> u32 {
+        self.ranges.iter().map(|range| range.last_message.sequence).fold(self.ignored_sequence, u32::max)
+    }
+
+    pub(super) fn mark_untracked_messages(&mut self, sequence: u32) {
+        self.untracked_sequence = self.untracked_sequence.max(sequence);
+    }
+
     /// Forgets all messages, for a sender with an unrelated numbering.
-    pub(crate) fn restart(&mut self) {
+    pub(super) fn restart(&mut self) {
         *self = Self { generation: self.generation.wrapping_add(1), ..Self::default() };
     }
 
@@ -100,6 +124,10 @@ impl ReceivedLog {
 
     /// Adds the messages of `other`, which has the same sender.
     pub(crate) fn merge(&mut self, other: Self) {
+        self.ignore_messages(other.ignored_sequence);
+        if self.is_empty() {
+            self.mark_untracked_messages(other.untracked_sequence);
+        }
         other.ranges.into_iter().for_each(|range| self.insert_range(range));
     }
 
@@ -153,27 +181,29 @@ impl ReceivedLog {
         self.ranges.iter().filter_map(|range| range.gap).filter(is_unreported).map(|gap| gap.deadline).min()
     }
 
-    /// Records a complete poll from `start_time`. Returns one entry per newly missing message, with its id if known.
+    /// Records a complete poll from `start_time`. Returns the newly missing messages of each gap.
     ///
     /// While `has_pending_envelopes`, a message of a gap may still be rebuilt, so it is reported only after its expiry.
     pub(crate) fn record_complete_poll(
         &mut self,
         start_time: Timestamp,
         has_pending_envelopes: bool,
-    ) -> Vec<Option<MessageId>> {
-        let mut missing_ids = Vec::new();
+    ) -> Vec<GapReport> {
+        let mut reports = Vec::new();
         for index in 0..self.ranges.len() {
             let Some(mut gap) = self.ranges[index].gap.filter(|gap| gap.deadline <= start_time) else { continue };
             gap.is_searched = true;
             if !has_pending_envelopes || gap.expiry <= start_time {
                 let get_id = |sequence| (sequence == gap.last_message.sequence).then_some(gap.last_message.id);
-                missing_ids.extend(self.list_unreported_sequences(gap).map(get_id));
+                let is_reportable = |&sequence: &u32| sequence > self.untracked_sequence || get_id(sequence).is_some();
+                let missing_ids = self.list_unreported_sequences(gap).filter(is_reportable).map(get_id).collect();
+                reports.push(GapReport { last_id: gap.last_message.id, missing_ids });
                 let first_sequence = *self.get_sequences(&gap).start();
                 gap.reported_from = Some(gap.reported_from.map_or(first_sequence, |first| first.min(first_sequence)));
             }
             self.ranges[index].gap = Some(gap);
         }
-        missing_ids
+        reports
     }
 
     /// Returns the acknowledgements for the header of the next message to the sender.

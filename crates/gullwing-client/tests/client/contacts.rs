@@ -8,7 +8,7 @@ use gullwing_client::{ClientError, ContactLink, Event, HistoryQuery, Retirement}
 use tokio::time::sleep;
 
 use crate::identity::receive_message;
-use crate::network::DAY;
+use crate::network::{DAY, TestNetwork};
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
 
 fn list_changes(events: &Receiver<Event>) -> Vec<ContactChangeReason> {
@@ -144,6 +144,128 @@ async fn a_block_survives_a_move_and_the_removal_of_the_contact() {
     alice.remove_contact("bob").unwrap();
     bob.save_text("alice", "removed").await;
     assert!(alice.receive_texts(Full).await.is_empty() && alice.list_contacts().unwrap().is_empty());
+}
+
+/// Sends three messages from `sender`, which `alice` polls.
+async fn send_three_texts(alice: &User, sender: &User) {
+    for text in ["1", "2", "3"] {
+        sender.save_text("alice", text).await;
+    }
+    assert!(alice.run_poll(Full).await.missing.is_empty());
+}
+
+/// Runs `scenario` with Alice and Bob after three messages from Bob. The sender that it returns then writes again,
+/// once directly and once after a lost message. Asserts that Alice reports exactly the lost message.
+async fn assert_exact_missing_reports(scenario: impl AsyncFn(&TestNetwork, &User, User) -> User) {
+    for has_loss in [false, true] {
+        let (network, alice, bob) = create_mutual_contacts();
+        send_three_texts(&alice, &bob).await;
+        let sender = scenario(&network, &alice, bob).await;
+        let mut expected_ids = Vec::new();
+        if has_loss {
+            sender.save_text("alice", "lost").await;
+            network.lock().nodes.fragments.clear();
+            expected_ids.push(sender.list_history(None).unwrap().pop().map(|message| message.id));
+        }
+        sender.save_text("alice", "last").await;
+        let report = alice.run_poll(Full).await;
+        assert_eq!(report.delivered.len(), 1);
+        assert_eq!(Vec::from_iter(report.missing.iter().map(|message| message.id)), expected_ids);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_no_false_gap_after_a_removal() {
+    for is_added_again in [false, true] {
+        assert_exact_missing_reports(async |_, alice, bob| {
+            alice.remove_contact("bob").unwrap();
+            if is_added_again {
+                alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+            }
+            bob
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_no_false_gap_for_a_lost_device() {
+    for is_claimant in [false, true] {
+        assert_exact_missing_reports(async |network, alice, lost_device| {
+            let new_device = User::open(network, User::new(network, 2).store, 3);
+            new_device.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+            move_alice(&new_device, "new").await;
+            alice.run_poll(Full).await;
+            if is_claimant {
+                move_alice(&lost_device, "thief").await;
+            }
+            lost_device
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_no_false_gap_after_a_block() {
+    for is_removed in [false, true] {
+        assert_exact_missing_reports(async |_, alice, bob| {
+            alice.block_contact("bob").unwrap();
+            if is_removed {
+                alice.remove_contact("bob").unwrap();
+            }
+            send_three_texts(alice, &bob).await;
+            alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+            alice.unblock_contact("bob").unwrap();
+            bob
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_no_false_gap_after_a_replaced_link() {
+    for is_reverted in [false, true] {
+        assert_exact_missing_reports(async |network, alice, bob| {
+            alice.add_contact("bob", &User::new(network, 3).get_link(None).unwrap()).unwrap();
+            if is_reverted {
+                alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+            }
+            bob
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_no_false_gap_after_merging_a_stranger_that_was_blocked() {
+    assert_exact_missing_reports(async |network, alice, _| {
+        let stranger = User::new(network, 3);
+        stranger.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+        stranger.save_text("alice", "first").await;
+        let name = receive_message(alice).await.contact;
+        alice.block_contact(&name).unwrap();
+        send_three_texts(alice, &stranger).await;
+        alice.unblock_contact(&name).unwrap();
+        alice.add_contact("bob", &stranger.get_link(None).unwrap()).unwrap();
+        stranger
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_every_message_of_a_later_gap_after_another_contact_was_removed() {
+    let (network, alice, bob) = create_mutual_contacts();
+    send_three_texts(&alice, &bob).await;
+    alice.remove_contact("bob").unwrap();
+    let stranger = User::new(&network, 3);
+    stranger.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    stranger.save_text("alice", "first").await;
+    alice.run_poll(Full).await;
+    stranger.save_text("alice", "lost").await;
+    stranger.save_text("alice", "also lost").await;
+    network.lock().nodes.fragments.clear();
+    stranger.save_text("alice", "last").await;
+    assert_eq!(alice.run_poll(Full).await.missing.len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
