@@ -160,7 +160,8 @@ impl<'a> Visit<'a> {
         } else {
             0
         };
-        self.has_unknown_issuer_key || unknown_count > tolerated_count.into()
+        // A visit without a relay to ask has met no guard, and so has not heard of a newer directory.
+        self.sources.is_empty() || self.has_unknown_issuer_key || unknown_count > tolerated_count.into()
     }
 
     /// Returns whether the responses suggest that the preference list has changed.

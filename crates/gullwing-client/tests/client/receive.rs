@@ -190,6 +190,18 @@ async fn reports_a_pending_message_as_missing_once_when_its_epoch_expires() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_routine_poll_updates_a_directory_that_lists_no_active_storage_relay() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "hello").await;
+    let storage = network.genesis.directory.relays.iter().filter(|relay| relay.class.phase == FIRST_EPOCH.phase());
+    let storage: Vec<_> = storage.map(|relay| relay.index).collect();
+    bob.import_directory(&network.publish_directory(&storage).encode_file()).unwrap();
+    sleep(HOUR).await;
+    network.publish_directory(&storage);
+    assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn does_not_accept_a_corrupt_answer_as_final() {
     let (network, alice, bob) = create_conversation();
     let holders = alice.save_text("bob", "hello").await;
