@@ -1,9 +1,9 @@
 //! The process of one relay, validator or issuer: the production node on an emulated host.
 
+pub(crate) mod byzantine_responses;
 pub(crate) mod dishonest_replication;
 pub(crate) mod dishonest_store;
 mod relay_faults;
-pub(crate) mod replication_lies;
 pub(crate) mod validator_votes;
 
 use std::path::Path;

@@ -24,7 +24,6 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use gullwing_testnet::network;
 use parking_lot::Mutex;
 use serde::Serialize;
 

@@ -158,11 +158,11 @@ impl Membership {
             format!("it results in {} validators, expected at most {MAX_VALIDATOR_COUNT}", players.len()),
         )?;
         // An honest member must stay, to tell the nodes that know only this committee about the next.
-        let staying_count = players.iter().filter(|player| self.members.contains(player)).count();
+        let retained_count = players.iter().filter(|player| self.members.contains(player)).count();
         let fault_count = count_tolerated_faults(self.members.len());
         require(
-            staying_count > fault_count,
-            format!("it leaves {staying_count} current validators unchanged, expected more than {fault_count}"),
+            retained_count > fault_count,
+            format!("it leaves {retained_count} current validators unchanged, expected more than {fault_count}"),
         )?;
         Ok(players)
     }

@@ -9,7 +9,7 @@ use crate::context::{Context, Task};
 use crate::guard_link::{CellPosition, GuardLink, LinkId, LinkPlan};
 use crate::guard_set::GuardSet;
 use crate::link_table::{MAX_HELLO_COUNT, OVERLOAD_BACKOFF_FACTOR};
-use crate::overlap::Contact;
+use crate::overlap::RelayContact;
 use crate::refusals::{Priority, RefusalRecord};
 use crate::sample::{PRIMARY_GUARD_COUNT, SAMPLE_LENGTH};
 use crate::timers::Timers;
@@ -83,7 +83,7 @@ impl Context {
             let mut guards = self.samples.get_guards(&self.directory, query.set);
             for &guard in &guards {
                 if self.links.find_link(guard).is_some_and(|link| !link.is_responsive(now)) {
-                    self.record_contact(guard, Contact::Guard);
+                    self.record_contact(guard, RelayContact::Guard);
                 }
             }
             guards.retain(|guard| !query.excluded_guards.contains(guard));
@@ -159,7 +159,7 @@ impl Context {
     fn select_open_link(&mut self, link_id: LinkId) -> LinkSelection {
         if let Some(link) = self.links.get_link_mut(link_id) {
             link.is_selected = true;
-            self.contacts.record_contact(&self.directory, link.guard, Contact::Guard, self.now);
+            self.contacts.record_contact(&self.directory, link.guard, RelayContact::Guard, self.now);
         }
         LinkSelection::Ready(link_id)
     }

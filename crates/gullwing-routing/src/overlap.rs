@@ -34,14 +34,14 @@ pub enum Overlap {
 
 /// How a relay met the client.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Contact {
+pub(crate) enum RelayContact {
     Middle(CircuitKey),
     Storage(CircuitKey),
     /// A dial or a cell, for any purpose.
     Guard,
 }
 
-impl Contact {
+impl RelayContact {
     /// Returns for how long the contact is remembered.
     fn get_lifetime(self) -> Duration {
         match self {
@@ -67,7 +67,7 @@ impl Contact {
 
 /// The contacts within their lifetimes, by the start of their operator's key.
 #[derive(Default)]
-pub(crate) struct ContactLog(Vec<(u64, Contact, Instant)>);
+pub(crate) struct ContactLog(Vec<(u64, RelayContact, Instant)>);
 
 /// A collision only makes the client avoid one more operator.
 fn get_operator_prefix(relay: &RelayEntry) -> u64 {
@@ -75,7 +75,13 @@ fn get_operator_prefix(relay: &RelayEntry) -> u64 {
 }
 
 impl ContactLog {
-    pub fn record_contact(&mut self, directory: &DirectoryView, relay: RelayIndex, contact: Contact, time: Instant) {
+    pub fn record_contact(
+        &mut self,
+        directory: &DirectoryView,
+        relay: RelayIndex,
+        contact: RelayContact,
+        time: Instant,
+    ) {
         let Some(operator) = directory.get_relay(relay).map(get_operator_prefix) else { return };
         match self
             .0
@@ -92,7 +98,7 @@ impl ContactLog {
     }
 
     /// Returns the contacts with the operator of `relay` within `period` before `now`.
-    fn list_contacts(&self, relay: &RelayEntry, period: Duration, now: Instant) -> impl Iterator<Item = Contact> {
+    fn list_contacts(&self, relay: &RelayEntry, period: Duration, now: Instant) -> impl Iterator<Item = RelayContact> {
         let operator = get_operator_prefix(relay);
         let entries =
             self.0.iter().filter(move |(other_operator, _, time)| *other_operator == operator && now < *time + period);
@@ -103,15 +109,15 @@ impl ContactLog {
     pub fn get_middle_use(&self, key: CircuitKey, middle: &RelayEntry, now: Instant) -> MiddleUse {
         if key.direction() == Direction::Send {
             // A relay that has just served a message could relate its address to the placement group of the next send.
-            let was_polled = self.list_contacts(middle, Timers::CONVERSATION_WINDOW, now).any(Contact::is_poll);
+            let was_polled = self.list_contacts(middle, Timers::CONVERSATION_WINDOW, now).any(RelayContact::is_poll);
             return if was_polled { MiddleUse::OtherRole } else { MiddleUse::None };
         }
         let mut middle_use = MiddleUse::None;
         for contact in self.list_contacts(middle, Timers::MIDDLE_RESERVATION, now) {
             middle_use = middle_use.max(match contact {
-                Contact::Middle(other_key) if other_key == key => return MiddleUse::None,
-                Contact::Middle(_) => MiddleUse::OtherAddress,
-                Contact::Storage(_) | Contact::Guard => MiddleUse::OtherRole,
+                RelayContact::Middle(other_key) if other_key == key => return MiddleUse::None,
+                RelayContact::Middle(_) => MiddleUse::OtherAddress,
+                RelayContact::Storage(_) | RelayContact::Guard => MiddleUse::OtherRole,
             });
         }
         middle_use

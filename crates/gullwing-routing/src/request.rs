@@ -152,8 +152,9 @@ impl Page {
             self.final_response = Some(response);
             return None;
         };
-        let has_room = self.fragment_hashes.len() < MAX_PAGE_LENGTH;
-        (has_room && self.fragment_hashes.insert(compute_hash("gullwing/v1/page-entry", &fragment))).then_some(fragment)
+        let has_capacity = self.fragment_hashes.len() < MAX_PAGE_LENGTH;
+        (has_capacity && self.fragment_hashes.insert(compute_hash("gullwing/v1/page-entry", &fragment)))
+            .then_some(fragment)
     }
 
     /// Returns the final response once every fragment that it announces has arrived.

@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::error::RoutingError;
 use crate::guard_link::LinkId;
 use crate::link_table::LinkTable;
-use crate::overlap::Contact;
+use crate::overlap::RelayContact;
 use crate::path::{ExchangeId, RequestId};
 use crate::refusals::Priority;
 use crate::request::{Attempt, Event, EventKind, RequestBuilder, RequestState};
@@ -114,7 +114,7 @@ impl RequestTable {
             context.contacts.record_contact(
                 &context.directory,
                 relay,
-                Contact::Storage(self.circuit_id.key),
+                RelayContact::Storage(self.circuit_id.key),
                 start_time,
             );
         }
@@ -144,13 +144,13 @@ impl RequestTable {
     }
 
     pub fn wake_if_unblocked(&mut self, context: &Context) {
-        if self.blocking_link.is_some_and(|link_id| self.has_room(link_id, context)) {
+        if self.blocking_link.is_some_and(|link_id| self.has_capacity(link_id, context)) {
             self.handle_change(context.now);
         }
     }
 
-    fn has_room(&self, link_id: LinkId, context: &Context) -> bool {
-        context.links.get_link(link_id).is_some_and(|link| link.window.has_room(self.reserved_length))
+    fn has_capacity(&self, link_id: LinkId, context: &Context) -> bool {
+        context.links.get_link(link_id).is_some_and(|link| link.window.has_capacity(self.reserved_length))
     }
 
     /// Handles expired timers and sends what is due. The exchange is finished once no request is outstanding, unless

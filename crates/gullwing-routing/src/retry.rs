@@ -1,6 +1,6 @@
-//! The retry policy: when an attempt has timed out, which hop is to blame, and when the request is sent again.
+//! The retry policy: when an attempt has timed out, which hop is suspect, and when the request is sent again.
 //!
-//! | Observation | Blamed on this circuit | Next attempt |
+//! | Observation | Suspected on this circuit | Next attempt |
 //! | --- | --- | --- |
 //! | Earlier responses are arriving, or the link is repairing a loss | Nobody | None: the timer is extended |
 //! | The guard is unresponsive | Nobody | Through the next guard |
@@ -42,8 +42,8 @@ const MAX_UNCHECKED_TIMEOUT_FACTOR: u32 = 3;
 
 /// The hop to which a timeout is attributed.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Blame {
-    Nobody,
+pub(crate) enum SuspectedHop {
+    None,
     Middle,
     Destination,
 }
@@ -141,25 +141,25 @@ impl RequestState {
         Some(now + timeout)
     }
 
-    /// Schedules a retry after the last attempt's timeout. Unless `can_blame_guard`, one destination's silence cannot
+    /// Schedules a retry after the last attempt's timeout. Unless `can_suspect_guard`, one destination's silence cannot
     /// move the client to another guard.
     pub fn handle_timeout(
         &mut self,
         circuit: &mut Circuit,
         link: &GuardLink,
-        can_blame_guard: bool,
+        can_suspect_guard: bool,
         now: Instant,
-    ) -> Blame {
+    ) -> SuspectedHop {
         self.transmit_time = Some(now);
         self.start_deadline(circuit, link.get_request_timeout(), now);
         let attempt_index = self.attempts.len() - 1;
         let (attempt, destination_hop) = (&self.attempts[attempt_index], Hop::Destination(self.destination));
         if !link.is_responsive(now) {
-            return Blame::Nobody;
+            return SuspectedHop::None;
         }
         let is_unanswered =
             |attempt: &Attempt| attempt.id.path_id.guard == link.guard && !attempt.has_path_replied(circuit);
-        if can_blame_guard && self.count_attempts(is_unanswered) >= MAX_PATH_FAILURE_COUNT {
+        if can_suspect_guard && self.count_attempts(is_unanswered) >= MAX_PATH_FAILURE_COUNT {
             circuit.silent_hops.insert(Hop::Guard(link.guard), now);
         }
         let has_path_replied = attempt.has_path_replied(circuit);
@@ -169,7 +169,7 @@ impl RequestState {
         // Substitutes for all followers of a lost leader would hide their envelope from routine polls.
         let may_lack_leader = attempt.unconfirmed_leader.is_some() && has_path_replied && !is_destination_reported;
         if attempt.state == AttemptState::Shed || may_lack_leader {
-            return Blame::Nobody;
+            return SuspectedHop::None;
         }
         if has_path_replied || is_destination_reported || circuit.silent_hops.contains(destination_hop, now) {
             // The caller now asks a substitute, which usually makes the retry unnecessary.
@@ -182,10 +182,10 @@ impl RequestState {
             {
                 circuit.silent_hops.insert(Hop::Middle(attempt.id.path_id.middle), now);
             }
-            return Blame::Destination;
+            return SuspectedHop::Destination;
         }
         self.handle_path_failure(attempt_index, AttemptState::PathTimedOut, circuit, now);
-        Blame::Middle
+        SuspectedHop::Middle
     }
 
     /// Starts the period after which the request fails, unless it is running.

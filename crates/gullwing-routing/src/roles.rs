@@ -9,7 +9,7 @@ use crate::circuit_id::{CircuitId, CircuitKey};
 use crate::context::Context;
 use crate::guard_link::{GuardLink, LinkId};
 use crate::guard_set::GuardSet;
-use crate::overlap::{Contact, MiddleUse, Overlap};
+use crate::overlap::{MiddleUse, Overlap, RelayContact};
 use crate::path::PathId;
 use crate::sample::PRIMARY_GUARD_COUNT;
 use crate::silent_hops::Hop;
@@ -55,13 +55,13 @@ impl Context {
         let connected_guard = self.links.find_responsive_link(&guards, self.now).map(|link| &link.guard);
         let next_guard = guards.iter().find(|&&guard| self.links.get_failure_time(guard).is_none());
         let expected_guards = guards.iter().take(PRIMARY_GUARD_COUNT).chain(connected_guard.or(next_guard));
-        let guard_contacts = expected_guards.map(|&guard| (guard, Contact::Guard));
-        for (relay, contact) in guard_contacts.chain(middle.map(|middle| (middle, Contact::Middle(id.key)))) {
+        let guard_contacts = expected_guards.map(|&guard| (guard, RelayContact::Guard));
+        for (relay, contact) in guard_contacts.chain(middle.map(|middle| (middle, RelayContact::Middle(id.key)))) {
             self.contacts.record_contact(&self.directory, relay, contact, self.now);
         }
     }
 
-    pub fn record_contact(&mut self, relay: RelayIndex, contact: Contact) {
+    pub fn record_contact(&mut self, relay: RelayIndex, contact: RelayContact) {
         self.contacts.record_contact(&self.directory, relay, contact, self.now);
     }
 

@@ -48,7 +48,7 @@ impl Window {
 
     /// Returns whether an exchange that has `own_length` bytes in flight may send more. One with few may exceed the
     /// window, so that neither a long message nor a slow holder stalls it.
-    pub fn has_room(&self, own_length: usize) -> bool {
+    pub fn has_capacity(&self, own_length: usize) -> bool {
         self.reserved_length < self.get_length() * if own_length < RESERVED_LENGTH { 2 } else { 1 }
     }
 
@@ -119,7 +119,7 @@ mod tests {
             let (mut window, mut in_flight) = (Window::new(round_trip_time), VecDeque::new());
             let (mut now, mut busy_until) = (started_at, started_at);
             while now < started_at + Duration::from_secs(30) {
-                while window.has_room(window.reserved_length) {
+                while window.has_capacity(window.reserved_length) {
                     busy_until = busy_until.max(now) + Duration::from_secs(1000) / bytes_per_second;
                     let arrival_time = busy_until + round_trip_time + Duration::from_millis(100);
                     in_flight.push_back((arrival_time, window.reserve(1000, now)));

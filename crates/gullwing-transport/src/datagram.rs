@@ -140,8 +140,9 @@ impl DatagramEndpoint {
         self.dial_if_due(relay, now);
         let awaited_dial =
             self.peers.get(&relay.id).and_then(|peer| self.handshakes.dials.get_mut(&peer.awaited_dial?));
-        let has_room = |dial: &&mut Dial| group_frames(&dial.frames).count() + packet_count <= MIN_WINDOW_PACKET_COUNT;
-        let Some(dial) = awaited_dial.filter(|dial| !has_open_link && has_room(dial)) else { return false };
+        let has_capacity =
+            |dial: &&mut Dial| group_frames(&dial.frames).count() + packet_count <= MIN_WINDOW_PACKET_COUNT;
+        let Some(dial) = awaited_dial.filter(|dial| !has_open_link && has_capacity(dial)) else { return false };
         dial.frames.extend_from_slice(frames);
         dial.delivery = dial.delivery.max(delivery);
         true

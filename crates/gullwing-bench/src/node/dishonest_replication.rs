@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use super::replication_lies::{LyingStrategy, Survey};
+use super::byzantine_responses::{ByzantineStrategy, Survey};
 
 const QUEUE_LENGTH: usize = 1024;
 /// Short enough for the answer to precede the asking relay's retransmission.
@@ -41,13 +41,13 @@ struct ProxyState {
     survey_count: u32,
     surveys: BTreeMap<(RelayIndex, u32), oneshot::Sender<Response>>,
     /// The requests whose honest responses will be replaced.
-    requests: BTreeMap<(RelayIndex, u32), (GroupId, Request, LyingStrategy)>,
+    requests: BTreeMap<(RelayIndex, u32), (GroupId, Request, ByzantineStrategy)>,
 }
 
 /// Runs the replication task, and lies whenever `get_strategy` returns a strategy.
 pub(crate) async fn run_dishonest_replication(
     mut context: ReplicationContext,
-    get_strategy: impl Fn() -> Option<LyingStrategy>,
+    get_strategy: impl Fn() -> Option<ByzantineStrategy>,
 ) {
     let ((task_inbox, task_inbound), (task_outbound, mut task_outbox)) =
         (mpsc::channel(QUEUE_LENGTH), mpsc::channel(QUEUE_LENGTH));
@@ -77,7 +77,7 @@ pub(crate) async fn run_dishonest_replication(
 }
 
 impl Proxy {
-    fn inspect_packet(&self, sender: &NodeId, packet: &[u8], strategy: Option<LyingStrategy>) {
+    fn inspect_packet(&self, sender: &NodeId, packet: &[u8], strategy: Option<ByzantineStrategy>) {
         let peer = self.directory.borrow().find_relay(sender).map(|relay| relay.index);
         let (Some(peer), Ok((_, messages))) = (peer, decode_packet(packet)) else { return };
         let mut state = self.state.lock();
@@ -105,7 +105,7 @@ impl Proxy {
         self.send_message(peer, header, &message);
     }
 
-    async fn survey_members(&self, asker: RelayIndex, header: Header, group: GroupId, request: Request) -> Survey {
+    async fn survey_members(&self, requester: RelayIndex, header: Header, group: GroupId, request: Request) -> Survey {
         let directory = Arc::clone(&self.directory.borrow());
         let mut members = directory.get_placement(group.epoch, group.group).members.clone();
         let is_query = !matches!(request, Request::GetTerm(_) | Request::GetManifest(_) | Request::StartRound { .. });
@@ -126,7 +126,7 @@ impl Proxy {
         };
         let responses = join_all(members.into_iter().map(query_member)).await;
         let responses = responses.into_iter().flatten().collect();
-        Survey { asker, request, responses, fragment_count: directory.parameters().coding.fragment_count }
+        Survey { requester, request, responses, fragment_count: directory.parameters().coding.fragment_count }
     }
 
     fn send_message(&self, peer: RelayIndex, header: Header, message: &Message) {

@@ -7,9 +7,9 @@ use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_relay::RelayInputs;
 use gullwing_relay::store::{Store, StoreError, list_stored_receipts};
 
+use super::byzantine_responses::ByzantineStrategy;
 use super::dishonest_replication::run_dishonest_replication;
 use super::dishonest_store::{DishonestStore, StoreFaults};
-use super::replication_lies::LyingStrategy;
 use crate::emulation::Emulator;
 use crate::machine::open_state_directory;
 use crate::plan::Defect;
@@ -30,7 +30,8 @@ impl RelayFaults {
     pub(super) fn wrap_replication(&self, inputs: &mut RelayInputs) {
         let (emulator, endpoint) = (Arc::clone(&self.emulator), Endpoint::Relay(self.relay));
         if emulator.timeline.has_event(endpoint, &[BlockRepair], &(Time::ZERO..Time::MAX)) {
-            let get_strategy = move || emulator.is_active(endpoint, BlockRepair).then_some(LyingStrategy::BlockRepair);
+            let get_strategy =
+                move || emulator.is_active(endpoint, BlockRepair).then_some(ByzantineStrategy::BlockRepair);
             inputs.run_replication =
                 Box::new(move |context| Box::pin(run_dishonest_replication(context, get_strategy.clone())));
         }

@@ -9,6 +9,7 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_relay::replication::run_replication;
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
+use gullwing_testnet::network::{Machine, Packet, Route, Tap, Transit};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom as _;
@@ -16,7 +17,6 @@ use rand::{Rng as _, RngExt as _, SeedableRng as _};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::fault::{DiskState, FaultKind, FaultSchedule, FaultTap, RelayFaults};
-use super::network::{Machine, Packet, Route, Tap, Transit};
 use super::recorder::Recorder;
 use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, REPAIR_DEADLINE_S, Scenario};
 use super::storage_checks::{check_acknowledgements, check_repairs};
@@ -120,7 +120,7 @@ impl Execution {
         });
         let schedule = Arc::clone(&self.schedule);
         self.world.replication_hook =
-            Arc::new(move |relay, context| match schedule.get_lying_strategy(Machine::Relay(relay)) {
+            Arc::new(move |relay, context| match schedule.get_byzantine_strategy(Machine::Relay(relay)) {
                 Some(strategy) => Box::pin(run_dishonest_replication(context, move || Some(strategy))),
                 None => Box::pin(run_replication(context)),
             });

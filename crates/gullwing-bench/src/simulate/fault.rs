@@ -14,8 +14,8 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use super::world::Disks;
+use crate::node::byzantine_responses::ByzantineStrategy;
 use crate::node::dishonest_store::StoreFaults;
-use crate::node::replication_lies::LyingStrategy;
 use crate::plan::Defect;
 use crate::time::Time;
 use crate::workload::{Event, EventKind};
@@ -65,7 +65,7 @@ pub(super) enum FaultKind {
     /// At the end, the targets restart with the storage that was durable at the start.
     Rollback,
     Dishonesty(EventKind),
-    ReplicationLies(LyingStrategy),
+    ByzantineReplication(ByzantineStrategy),
 }
 
 #[derive(Debug, Clone, Default)]
@@ -116,7 +116,7 @@ impl Fault {
             | FaultKind::SyncFailure => EventKind::Delay,
             FaultKind::Rollback => EventKind::Rollback,
             FaultKind::Dishonesty(kind) => kind,
-            FaultKind::ReplicationLies(_) => EventKind::BlockRepair,
+            FaultKind::ByzantineReplication(_) => EventKind::BlockRepair,
         };
         Event {
             devices: self.targets.devices.clone(),
@@ -142,9 +142,9 @@ impl FaultSchedule {
         Time::ZERO + self.start.elapsed()
     }
 
-    pub(super) fn get_lying_strategy(&self, machine: Machine) -> Option<LyingStrategy> {
+    pub(super) fn get_byzantine_strategy(&self, machine: Machine) -> Option<ByzantineStrategy> {
         self.list_faults(machine, self.now()).find_map(|fault| match fault.kind {
-            FaultKind::ReplicationLies(strategy) => Some(strategy),
+            FaultKind::ByzantineReplication(strategy) => Some(strategy),
             _ => None,
         })
     }

@@ -147,7 +147,7 @@ impl Scenario {
             FaultKind::PowerLoss(_)
             | FaultKind::Rollback
             | FaultKind::Dishonesty(_)
-            | FaultKind::ReplicationLies(_) => (3, true),
+            | FaultKind::ByzantineReplication(_) => (3, true),
             FaultKind::FullDisk | FaultKind::SyncFailure | FaultKind::Pause => (8, true),
             FaultKind::ClockSkew { .. } => (3, false),
             FaultKind::SlowDisk { .. } => (relay_count, true),

@@ -15,7 +15,7 @@ use rand::RngExt as _;
 use super::fault::{DiskState, Fault, FaultKind, Targets};
 use super::scenario::{DRAIN_S, LOAD_S, ORIGIN, Operation, Scenario, choose_item, draw_range};
 use super::world::World;
-use crate::node::replication_lies::LyingStrategy;
+use crate::node::byzantine_responses::ByzantineStrategy;
 use crate::random::{ScheduleRng, Stream, derive_rng, draw_uniform};
 use crate::time::Time;
 
@@ -37,7 +37,7 @@ impl Scenario {
         let world = World::new(&self.plan)?;
         let extensions = [
             Self::add_rollbacks,
-            Self::add_lying_relays,
+            Self::add_byzantine_relays,
             Self::add_wrong_clocks_at_start,
             Self::add_outage_during_send,
             Self::add_outage_during_poll,
@@ -96,12 +96,12 @@ impl Scenario {
     }
 
     /// Makes one relay of each phase lie for the whole run, and replaces up to n − k holders of one mailbox.
-    fn add_lying_relays(&mut self, world: &World, rng: &mut ScheduleRng) {
-        let strategy = choose_item(&[LyingStrategy::BlockRepair, LyingStrategy::Seeded(rng.random())], rng);
+    fn add_byzantine_relays(&mut self, world: &World, rng: &mut ScheduleRng) {
+        let strategy = choose_item(&[ByzantineStrategy::BlockRepair, ByzantineStrategy::Seeded(rng.random())], rng);
         let first_relay = rng.random_range(0..=self.plan.relay_count - 3);
         let targets = Targets::from_relays(first_relay..first_relay + 3);
         self.faults.push(Fault {
-            kind: FaultKind::ReplicationLies(strategy),
+            kind: FaultKind::ByzantineReplication(strategy),
             interval: Time::ZERO..Time::MAX,
             targets,
         });

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::genesis::Coding;
 use gullwing_relay::store::{StoreError, list_stored_receipts, list_stored_tokens};
+use gullwing_testnet::network::Machine;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
 use super::fault::{DiskState, FaultKind, FaultSchedule};
-use super::network::Machine;
 use super::world::Disks;
 use crate::history::{Digest, History, Save, SavedEnvelope};
 use crate::workload::EventKind;
@@ -69,10 +69,10 @@ pub(super) fn check_repairs(
     schedule: &FaultSchedule,
     disks: &Disks,
 ) -> Result<Vec<String>, StoreError> {
-    let is_lying = |machine: &Machine| schedule.get_lying_strategy(*machine).is_some();
-    let expected_count = usize::from(coding.fragment_count) - usize::from(disks.lock().keys().any(is_lying));
+    let is_byzantine = |machine: &Machine| schedule.get_byzantine_strategy(*machine).is_some();
+    let expected_count = usize::from(coding.fragment_count) - usize::from(disks.lock().keys().any(is_byzantine));
     let mut holders_by_token = list_holders(disks)?;
-    holders_by_token.values_mut().for_each(|holders| holders.retain(|(machine, _)| !is_lying(machine)));
+    holders_by_token.values_mut().for_each(|holders| holders.retain(|(machine, _)| !is_byzantine(machine)));
     let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
         let holders = holders_by_token.get(&envelope.token)?;
         let index_count = count_indexes(holders);

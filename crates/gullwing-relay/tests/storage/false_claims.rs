@@ -32,7 +32,12 @@ struct Query {
 type Strategy = fn(&Query) -> Option<u8>;
 type Holders = BTreeMap<TokenPrefix, BTreeMap<usize, u8>>;
 
-fn install_liar(cluster: &Cluster, envelopes: &[Envelope], holders: Arc<Mutex<Holders>>, strategy: Strategy) {
+fn install_byzantine_member(
+    cluster: &Cluster,
+    envelopes: &[Envelope],
+    holders: Arc<Mutex<Holders>>,
+    strategy: Strategy,
+) {
     let tags: BTreeMap<TokenPrefix, _> =
         envelopes.iter().map(|envelope| ((&envelope.id).into(), (&envelope.fragments[0].manifest).into())).collect();
     let (mut requests, mut requested_indexes) = (BTreeMap::new(), BTreeMap::new());
@@ -109,7 +114,7 @@ async fn count_surviving_indexes(strategy: Strategy, interval_s: u64) -> Vec<usi
         envelopes.iter().map(|envelope: &Envelope| ((&envelope.id).into(), cluster.find_holders(envelope))).collect()
     };
     let holders = Arc::new(Mutex::new(list_holders(&cluster)));
-    install_liar(&cluster, &envelopes, Arc::clone(&holders), strategy);
+    install_byzantine_member(&cluster, &envelopes, Arc::clone(&holders), strategy);
     let mut index_counts = Vec::new();
     for rank in 0..3 {
         cluster.stop_relay(rank);

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::download::get_download_timeout;
 use super::shared::Shared;
 use crate::context::Context;
-use crate::overlap::Contact;
+use crate::overlap::RelayContact;
 use crate::timers::Timers;
 
 /// Stays below the file descriptor limit of a phone's application.
@@ -26,7 +26,7 @@ const LEADING_RELAY_COUNT: usize = 4;
 const MAX_STALE_SOURCE_COUNT: usize = 8;
 
 /// A relay or mirror that may serve the directory.
-struct Source {
+struct DirectorySource {
     /// `None` for a mirror.
     relay: Option<RelayIndex>,
     id: NodeId,
@@ -36,19 +36,24 @@ struct Source {
 impl Shared {
     /// Returns all sources in random order, except that inactive relays come last, and before them those that store the
     /// current epoch and could relate the connection to the request that follows.
-    fn list_sources(&self, context: &mut Context) -> Vec<Source> {
+    fn list_sources(&self, context: &mut Context) -> Vec<DirectorySource> {
         let storage_phase = context.get_epoch().phase();
         let mut relays: Vec<_> = context.directory.directory().relays.iter().collect();
         relays.shuffle(&mut context.rng);
         relays.sort_by_key(|relay| (!relay.is_active(), relay.class.phase == storage_phase));
         let mut sources: Vec<_> = relays
             .into_iter()
-            .map(|relay| Source { relay: Some(relay.index), id: relay.node.id, address: relay.node.address.clone() })
+            .map(|relay| DirectorySource {
+                relay: Some(relay.index),
+                id: relay.node.id,
+                address: relay.node.address.clone(),
+            })
             .collect();
         let mut mirrors = context.directory.list_mirrors();
         mirrors.shuffle(&mut context.rng);
         let index = LEADING_RELAY_COUNT.min(sources.len());
-        let mirrors = mirrors.into_iter().map(|mirror| Source { relay: None, id: mirror.id, address: mirror.address });
+        let mirrors =
+            mirrors.into_iter().map(|mirror| DirectorySource { relay: None, id: mirror.id, address: mirror.address });
         sources.splice(index..index, mirrors);
         sources
     }
@@ -87,7 +92,7 @@ impl Shared {
         }
     }
 
-    async fn connect_to_source<'a>(&self, source: &'a Source) -> io::Result<(&'a Source, Link)> {
+    async fn connect_to_source<'a>(&self, source: &'a DirectorySource) -> io::Result<(&'a DirectorySource, Link)> {
         let protocol = if source.relay.is_some() { LinkProtocol::Cells } else { LinkProtocol::Ledger };
         let handshake =
             self.network.dial_isolated(source.id, &source.address, protocol, self.derive_isolation_key(None)).await?;
@@ -96,14 +101,14 @@ impl Shared {
     }
 
     /// A relay that serves the directory sees the client's IP address, as a guard does.
-    fn record_source_contact(&self, source: &Source) {
+    fn record_source_contact(&self, source: &DirectorySource) {
         if let Some(relay) = source.relay {
-            self.update_context(|context| context.record_contact(relay, Contact::Guard));
+            self.update_context(|context| context.record_contact(relay, RelayContact::Guard));
         }
     }
 
     /// Installs the directory of `source`, if it is newer.
-    async fn update_from_source(&self, source: &Source, link: Link) -> io::Result<()> {
+    async fn update_from_source(&self, source: &DirectorySource, link: Link) -> io::Result<()> {
         let base = self.get_directory();
         let since = self.round_base_time(&base);
         let download = async {

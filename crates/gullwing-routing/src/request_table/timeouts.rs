@@ -9,7 +9,7 @@ use super::{RequestTable, release_reservation};
 use crate::context::Context;
 use crate::error::RoutingError;
 use crate::request::{RequestKind, RequestState};
-use crate::retry::Blame;
+use crate::retry::SuspectedHop;
 
 impl RequestTable {
     pub(super) fn scan_if_due(&mut self, context: &mut Context) {
@@ -30,8 +30,9 @@ impl RequestTable {
             if let Some(link) = link.as_mut().filter(|_| request.transmit_time.is_none()) {
                 timeout_time = request.check_timer(circuit, link, now);
                 if timeout_time.is_none() {
-                    let blame = request.handle_timeout(circuit, link, !self.has_response, now);
-                    let is_late = blame == Blame::Destination || (blame == Blame::Middle && is_silence_ambiguous);
+                    let suspect = request.handle_timeout(circuit, link, !self.has_response, now);
+                    let is_late = suspect == SuspectedHop::Destination
+                        || (suspect == SuspectedHop::Middle && is_silence_ambiguous);
                     if is_late && request.kind != RequestKind::Acknowledgement {
                         self.events.extend(request.mark_late());
                     }

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::error::RoutingError;
 use crate::guard_link::{CellPosition, LinkId};
 use crate::guard_selection::{LinkQuery, LinkSelection};
-use crate::overlap::Contact;
+use crate::overlap::RelayContact;
 use crate::path::{PathId, RequestId, Route};
 use crate::request::{Attempt, AttemptState, Page, RequestKind, SHORT_RESPONSE_LENGTH};
 use crate::timers::Timers;
@@ -64,7 +64,7 @@ impl RequestTable {
         let (mut group_count, mut group_end) = (0, 0);
         while let Some(request_id) = self.find_due_request(context) {
             if group_count == fragment_count || self.reserved_length >= group_end {
-                if !self.has_room(link_id, context) {
+                if !self.has_capacity(link_id, context) {
                     self.blocking_link = Some(link_id);
                     break;
                 }
@@ -82,7 +82,7 @@ impl RequestTable {
             }
         }
         for (path_id, forwards) in paths.into_iter().filter(|(_, forwards)| !forwards.is_empty()) {
-            context.record_contact(path_id.middle, Contact::Middle(self.circuit_id.key));
+            context.record_contact(path_id.middle, RelayContact::Middle(self.circuit_id.key));
             let link = context.links.get_link_mut(link_id).expect("a selected link exists");
             let path = context.circuits[self.circuit_id].get_path(path_id).expect("a sealed request has a path");
             let record_position = |request_id, position| {

@@ -117,7 +117,7 @@ impl Session {
     }
 
     pub(super) fn can_send(&self, packet_count: usize, now: Instant) -> bool {
-        self.is_usable(now) && self.window.has_room(packet_count, now)
+        self.is_usable(now) && self.window.has_capacity(packet_count, now)
     }
 
     /// Sends `frames`, which fit one packet. The caller has checked [`Self::can_send`].
@@ -181,8 +181,8 @@ impl Session {
             let Ok(copy_distance) = u8::try_from(self.cipher.sent_count() - packet.numbers[0]) else { return false };
             packet.next_copy_time = output.now + self.round_trip.get_timeout() * packet.numbers.len() as u32;
             // A duplicate leaves room for new cells and for retransmissions.
-            let required_room = if packet.numbers.len() == 1 { MIN_WINDOW_PACKET_COUNT / 2 } else { 1 };
-            if self.window.has_room(required_room, output.now) {
+            let required_capacity = if packet.numbers.len() == 1 { MIN_WINDOW_PACKET_COUNT / 2 } else { 1 };
+            if self.window.has_capacity(required_capacity, output.now) {
                 packet.numbers.push(self.cipher.sent_count());
                 self.transmit_packet(&packet.frames, true, copy_distance, output);
             } else {

@@ -20,7 +20,7 @@ use crate::link::{LinkProtocol, Network};
 
 /// While the ledger is stopped, every relay searches in vain, so the searches become rare.
 const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(4), Duration::from_secs(300));
-const MAX_ASKED_RELAY_COUNT: usize = 64;
+const MAX_QUERIED_RELAY_COUNT: usize = 64;
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// A search ends once this many relays have answered without naming another committee.
 const SUFFICIENT_ANSWER_COUNT: usize = 6;
@@ -94,8 +94,8 @@ impl KnownCommittee {
         relays.sort_by_key(|relay| !relay.is_active());
         let requests: Vec<_> = relays
             .iter()
-            .take(MAX_ASKED_RELAY_COUNT)
-            .map(|relay| self.ask_relay(&*network, &base, &relay.node))
+            .take(MAX_QUERIED_RELAY_COUNT)
+            .map(|relay| self.query_relay(&*network, &base, &relay.node))
             .collect();
         let search = async {
             let (mut results, mut answer_count) =
@@ -111,7 +111,7 @@ impl KnownCommittee {
         *next_search = Instant::now() + self.search_backoff.lock().next_delay(&mut rand::rng());
     }
 
-    async fn ask_relay(&self, network: &dyn Network, base: &DirectoryView, relay: &NodeDescriptor) -> io::Result<()> {
+    async fn query_relay(&self, network: &dyn Network, base: &DirectoryView, relay: &NodeDescriptor) -> io::Result<()> {
         let link = timeout(CONNECT_TIMEOUT, network.connect(relay.id, &relay.address, LinkProtocol::Cells)).await??;
         if let Some((_, update)) = download_from_relay(link, base.version(), base.timestamp()).await? {
             self.adopt_directory(&base.apply_update(&update).map_err(io::Error::other)?);

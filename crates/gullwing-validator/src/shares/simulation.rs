@@ -227,8 +227,9 @@ impl Simulation {
                 if let (Some(Fault::ConflictingDealings), Some((shares, _))) = (validator.fault, &validator.process) {
                     let (parameters, share) =
                         (&shares.active_round.as_ref().unwrap().parameters, shares.share.as_ref().unwrap());
-                    let twin = parameters.start_dealer(&validator.identity.to_seed(), share, &[0; 32]).unwrap();
-                    let dealing = twin.get_unacknowledged_dealings()[&entry.id.0].to_vec();
+                    let equivocating_dealer =
+                        parameters.start_dealer(&validator.identity.to_seed(), share, &[0; 32]).unwrap();
+                    let dealing = equivocating_dealer.get_unacknowledged_dealings()[&entry.id.0].to_vec();
                     self.messages.push(Message::Dealing { dealer, player, round, dealing });
                 }
             }

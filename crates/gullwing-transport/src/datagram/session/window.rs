@@ -91,7 +91,7 @@ impl SendWindow {
         Self { packets: VecDeque::new(), limit: MIN_WINDOW_PACKET_COUNT as f32, recovery_number: 0 }
     }
 
-    pub(super) fn has_room(&self, packet_count: usize, now: Instant) -> bool {
+    pub(super) fn has_capacity(&self, packet_count: usize, now: Instant) -> bool {
         let expired_count = self.packets.partition_point(|packet| packet.sent_at + IN_FLIGHT_TIMEOUT <= now);
         self.packets.len() - expired_count + packet_count <= self.limit as usize
     }
@@ -152,7 +152,7 @@ mod tests {
         let now = Instant::now();
         let mut send_flight = |lost_count: u32| {
             let first_number = sent_count;
-            while window.has_room(1, now) {
+            while window.has_capacity(1, now) {
                 window.add_packet(sent_count, now);
                 sent_count += 1;
             }

@@ -6,17 +6,17 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_relay::replication::wire::{EnvelopeTag, MAX_LISTED_FRAGMENTS, Request, Response};
 use gullwing_relay::store::{Digest, InventoryEntry};
 
-/// How a relay selects its lie.
+/// How a relay selects its fault.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum LyingStrategy {
+pub(crate) enum ByzantineStrategy {
     /// It claims in each probe the index that is being repaired, and is otherwise honest.
     BlockRepair,
-    /// The seed selects a lie for each kind of request, separately for relays with and without fragments.
+    /// The seed selects a fault for each kind of request, separately for relays with and without fragments.
     Seeded(u64),
 }
 
 #[derive(Clone, Copy)]
-enum Lie {
+enum ResponseFault {
     None,
     Silence,
     Refusal,
@@ -30,34 +30,40 @@ enum Lie {
 
 /// A request, and what the other members answer to it.
 pub(super) struct Survey {
-    pub asker: RelayIndex,
+    pub requester: RelayIndex,
     pub request: Request,
     pub responses: BTreeMap<RelayIndex, Response>,
     pub fragment_count: u8,
 }
 
-impl LyingStrategy {
+impl ByzantineStrategy {
     /// Returns what to send instead of the honest `response`.
     pub(super) fn replace_response(self, survey: &Survey, response: Response) -> Option<Response> {
-        match self.select_lie(survey) {
-            Lie::None => Some(response),
-            Lie::Silence => None,
-            Lie::Refusal => Some(Response::Refused),
-            Lie::Echo => survey.responses.get(&survey.asker).cloned().or(Some(response)),
-            Lie::Complement => Some(survey.build_complement(response)),
-            Lie::Corruption => Some(survey.corrupt_response(response)),
+        match self.select_fault(survey) {
+            ResponseFault::None => Some(response),
+            ResponseFault::Silence => None,
+            ResponseFault::Refusal => Some(Response::Refused),
+            ResponseFault::Echo => survey.responses.get(&survey.requester).cloned().or(Some(response)),
+            ResponseFault::Complement => Some(survey.build_complement(response)),
+            ResponseFault::Corruption => Some(survey.corrupt_response(response)),
         }
     }
 
-    fn select_lie(self, survey: &Survey) -> Lie {
+    fn select_fault(self, survey: &Survey) -> ResponseFault {
         match self {
-            Self::BlockRepair if matches!(survey.request, Request::ProbeToken(_)) => Lie::Complement,
-            Self::BlockRepair => Lie::None,
+            Self::BlockRepair if matches!(survey.request, Request::ProbeToken(_)) => ResponseFault::Complement,
+            Self::BlockRepair => ResponseFault::None,
             Self::Seeded(seed) => {
                 let request_kind = gullwing_protocol::hash::encode_value(&survey.request)[0];
-                let choice = crate::history::Digest::new(&(seed, request_kind, survey.has_asker_fragments())).0 % 9;
-                let lies = [Lie::None, Lie::Silence, Lie::Refusal, Lie::Echo, Lie::Corruption];
-                lies.get(choice as usize).copied().unwrap_or(Lie::Complement)
+                let choice = crate::history::Digest::new(&(seed, request_kind, survey.has_requester_fragments())).0 % 9;
+                let faults = [
+                    ResponseFault::None,
+                    ResponseFault::Silence,
+                    ResponseFault::Refusal,
+                    ResponseFault::Echo,
+                    ResponseFault::Corruption,
+                ];
+                faults.get(choice as usize).copied().unwrap_or(ResponseFault::Complement)
             }
         }
     }
@@ -85,8 +91,8 @@ fn build_claim((index, envelope): (u8, EnvelopeTag)) -> Response {
 }
 
 impl Survey {
-    fn has_asker_fragments(&self) -> bool {
-        self.responses.get(&self.asker).is_some_and(|response| match response {
+    fn has_requester_fragments(&self) -> bool {
+        self.responses.get(&self.requester).is_some_and(|response| match response {
             Response::Holding { .. } => true,
             Response::Fragments(entries) => !entries.is_empty(),
             response => get_digest(response, 0).is_some_and(|digest| digest.count > 0),
@@ -95,19 +101,19 @@ impl Survey {
 
     fn find_missing_index(&self, held_indexes: &[u8]) -> Option<u8> {
         let missing = Vec::from_iter((0..self.fragment_count).filter(|index| !held_indexes.contains(index)));
-        Some(missing[(self.asker.0 as usize).checked_rem(missing.len())?])
+        Some(missing[(self.requester.0 as usize).checked_rem(missing.len())?])
     }
 
     /// Returns the index that the asking relay is helping to rebuild, or else one that no other member has.
     fn find_repaired_index(&self) -> Option<u8> {
-        if let Some(Response::Holding { tentative_grants, .. }) = self.responses.get(&self.asker)
+        if let Some(Response::Holding { tentative_grants, .. }) = self.responses.get(&self.requester)
             && let Some(grant) = tentative_grants.first()
         {
             return Some(grant.index);
         }
         let get_index = |response: &_| if let Response::Holding { index, .. } = response { Some(*index) } else { None };
         self.find_missing_index(&Vec::from_iter(self.responses.values().filter_map(get_index)))
-            .filter(|_| !self.has_asker_fragments())
+            .filter(|_| !self.has_requester_fragments())
     }
 
     fn list_missing_entries(&self) -> Vec<InventoryEntry> {
