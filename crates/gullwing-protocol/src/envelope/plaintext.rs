@@ -105,8 +105,10 @@ pub(super) fn decode_plaintext(
     coding: Coding,
     recipient: &MailboxSecret,
 ) -> Result<Content, OpenError> {
-    let (macs, content) = <([Mac; 2], Content)>::deserialize_reader(&mut plaintext.chain([0].as_slice()))
-        .map_err(|_| OpenError::Malformed)?;
+    // The appended byte can only mark the absent header of a full version 1 content.
+    let mut reader = plaintext.chain([0].as_slice());
+    let (macs, content) = <([Mac; 2], Content)>::deserialize_reader(&mut reader).map_err(|_| OpenError::Malformed)?;
+    check_condition(content.part.header.is_none() || !reader.get_ref().1.is_empty(), OpenError::Malformed)?;
     let has_unusable_key = content.advertised_key.is_some_and(|advertised| advertised.key.is_low_order());
     check_condition(content.part.is_valid(coding) && !has_unusable_key, OpenError::Malformed)?;
     let digest = content.compute_digest(info, recipient.keys());
@@ -143,6 +145,14 @@ mod tests {
             [compute_mac(author, recipient.keys(), &content.compute_digest(&INFO, recipient.keys())); 2],
             content,
         ))
+    }
+
+    #[test]
+    fn rejects_a_header_without_its_last_byte() {
+        let [author, _, recipient] = create_mailboxes();
+        let mut plaintext = encode_as(&author, &build_content(&author, &author), &recipient);
+        assert_eq!(plaintext.pop(), Some(0));
+        assert!(decode_plaintext(&plaintext, &INFO, CODING, &recipient).is_err());
     }
 
     #[test]
