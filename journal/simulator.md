@@ -143,3 +143,39 @@ not measured by itself.
 Seeds 0 to 9,999 ran again at a507e69, after the fix for 735. Only 1714 and 6871 failed.
 
 After the fixes for 1714, 6871 and 161, all 10,000 passed, in three batches on successive commits, and again at ce4eec5.
+
+## Blind spots
+
+Eleven faults were found by reading and by hand although 10,000 seeds passed. The scenarios had no rolled-back client, no lie
+in a replication message, no wrong clock before the first directory, and every recipient ended with four full polls. The
+extensions use their own random stream, so each seed kept its earlier faults.
+
+Each fix was then switched off in turn (`experiments/disabled-fixes.patch`). These are the failing seeds of 0 to 249 that pass
+with the fix:
+
+| Fix removed | Commit | Seeds | Violation |
+| --- | --- | --- | --- |
+| A tombstone names one envelope, and a reused token is sealed again | 26a86f4, with the rollback correction below | 25 | `lost` |
+| Overriding claims, and gaps | b4add23 | 6 | `unrepaired` |
+| Certified and corrected time | b4add23 | 5 | `lost`, `unsaved`, `unsynchronized_save`, `false_complete` |
+| Hints to the top n | 2da9522 | 1 of 16, with only that extension and long epochs | `lost` |
+| Departed holders make a poll incomplete | b4add23 | 16 | `false_complete` |
+
+The first row found nothing three times. I blamed the scenario, and made it more pointed twice. The cause was that no backup
+was taken at the start of a rollback, so the simulator had never rolled anything back, and 1,500 passing seeds meant nothing
+for it. The next version gave two devices each other's stores. Only the removed fix exposed either.
+
+The extensions found these faults in code that had passed its own tests:
+
+| Seeds | Fault | Change |
+| --- | --- | --- |
+| 84, 89, 257 | Most relays started with one wrong clock. Clients followed them, and saved messages under a future epoch | A relay runs on the validators' time |
+| 195 | With such a clock, a poll skipped a live epoch and called itself complete | It is incomplete |
+| 22, 641 | Two more ways for absent holders to leave a poll complete | It is incomplete |
+| 33 | A complete poll returned while committed messages waited behind a subscription's slow visit | A complete poll releases them |
+| 479 | Holders of two envelopes of one token formed mixed helper sets | Probes name the envelope |
+| 718, 917 | One dial of 9 s raised a timeout above the link's, so later polls never reached a guard | The timeout is bounded |
+
+Seed numbers refer to the scenarios of their time. Four checks were wrong for the new cases. A recipient can erase a message
+before it reports it, a relay's rollback can undo an acknowledgement, an inventory cannot tell two envelopes of one token
+apart, and a device reports its last deliveries in the instant of its rollback.
