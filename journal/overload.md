@@ -181,7 +181,7 @@ Both are late, not permanent. In the second run 40 fragments remained at 360 s, 
 their acknowledgements had failed, no relay had a tombstone, and their recipients poll every 900 s. The third run left 215 of 7,918
 messages `pending`. That fits the loss of three holders while repair was starved, but I did not trace them one by one.
 
-**Withdrawn: an early poll for an unconfirmed deletion** (`experiments/early-poll-for-deletions.patch`). A review found that a sender can
+**Withdrawn: an early poll for an unconfirmed deletion** (`experiments/early-poll-for-deletions.patch`). A model review found that a sender can
 queue such tombstones at will, and so set the poll rate of all the recipient's mailboxes and link them.
 
 ## The collapse of `capacity`
