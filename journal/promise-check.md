@@ -262,6 +262,63 @@ build from before these changes and 446b314, two in each order. A first attempt 
 All eight failed, the newer build by less on every machine, and none had another kind of violation. `lost` grows with the lag, which
 suggests that those messages are only late. These runs do not prove that, since they end 20 s after the load.
 
+## Rolled-back clients, complete polls and confirmations
+
+A fifth checker, who wrote none of the product, listed what is promised since 989ba4b and added `check-rollback`. The 15 checks of the
+daemons are unchanged. `check-gap` now accepts exit code 3 from an interrupted `receive`, and rejects 0 if that call left a message.
+
+| New promise | Coverage |
+| --- | --- |
+| A sender that is restored from a copy loses no saved message | `check-rollback`: durability |
+| A restored recipient gets every later message, and none twice | Durability and uniqueness |
+| `receive` exits with 3 if it may have missed a message | Completeness, under outages, short timeouts and SIGINT |
+| No false `confirmed`, and `missing` only for a message that can no longer arrive | Confirmations; missing, but only without a rollback and within the retention |
+| Resumed sessions, parity and repeated cells deliver each message once | The packet faults, by their outcome only |
+| A missing message is sent again by itself | Counted below, but not checked |
+| Lists, key changes, blocking, daemon cursors, mirrors, slow links, wrong clocks, lying relays, floods, committee changes, the upgrade | Not covered |
+
+### Findings of the rehearsal
+
+One `local-rollback` run with 100 s of load had 24 rollbacks, and delivered all 213 saved messages.
+
+1. **A false `missing`, in a conversation without a rollback.** A send returned `pending` with two fragments just before a rollover. The
+   recipient reported that envelope as `missing` when it closed the epoch, and got the message 2.4 s later from the sender's outbox.
+   Fixed by "Keep an incomplete envelope pending until it expires".
+2. **A confirmed message is not sent again.** Rollbacks removed 32 deliveries from recipients, and the senders still had 24 of those
+   messages. Ten arrived again. The other 14 had been confirmed, which erases their seed. The confirmation was true when it was made, so no
+   check fails, but the manual promised a repetition without this exception. It now states it.
+
+### Review of the tests that changed since 989ba4b
+
+Each test function, helper and constant was compared by name, and the diffs of the checker and of the simulator's checks were read. No seed, workload file or version 1
+fixture changed. Most differences only follow a new signature. These change what is expected:
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| `regression_seeds_have_no_violation` | Runs both original scenarios, and the extended one | Stricter |
+| `check_acknowledgements` | Skips an envelope of which a holder has a receipt | Sound: only a recipient that opened it can sign one |
+| `check_repairs` | Expects n − 1 honest indexes if a relay lies | Unchanged without liars. A phase has at most ten relays, so its liar is on every list |
+| The checker's rollback rules | Excuse a repeated delivery and a pending send | As the workload format specifies |
+| `may_have_lost_part` | Excuses a long message whose recipient is rolled back | **Weaker than P1 and the format.** Now a stated limit of P1 |
+| The client's and ledger's test networks | Keep lists of 10, while the default is 14 | As strict, but they do not test the default |
+| `the_last_spare_relay_replaces_only_failed_puts` | The last spare relay is used after 2.0 to 2.6 s instead of 21.9 s | A deliberate trade for latency. The regression seeds still check the repair |
+| `receives_seven_epochs_in_one_poll_and_then_asks_only_for_the_current_one` | One more poll precedes the count of three fetches | Slightly weaker. That poll may ask only for the current epoch |
+| `check_coding_threshold` | Expects exit code 3 while holders are down | Required by the new exit code |
+| Three tests with `receive_texts_in_outage` | Accept exit code 0 or 3 | The same texts are required, but the exit code is no longer checked |
+| `assert_paid_for` | No cap at the leaf count | Required by the pay of small sponsors. Still exact |
+| The store's crash model, `invalid_tombstones_of_a_recipient_cause_one_repair_per_holder` | No receipt without a stored fragment | Required. Each acknowledged receipt must still survive |
+| `counts_for_the_same_index_of_a_token_after_a_restart` | Two indexes of two tokens, not three of one | Required by the limit of two |
+| Two tests of final answers | Certify the time first | Required: only certified time closes an epoch |
+| Two tests of funded keys | Escrow 5 units | Required: a key without escrow is not listed |
+| Two failover tests, `no_send_guard_carries_both_directions_even_if_it_is_connected` | Only the default options | The others were removed. Same limits |
+| Two tests of blocked networks | Stop the validators | As strict: validators are now mirrors and send probes |
+| Two mempool and two cache tests | Replaced by tests of floods | Follow the new bounds on unpaid work |
+| The pacer, the timer, the replay and session windows, repeated hellos | New constants | Follow the new design. A window may be off by one packet, and a hello gets three answers instead of one |
+| A suspended session, the client's backoff, a version mismatch | More assertions, or a lower limit | Stricter |
+| Tests of newer formats, `settles_from_the_stored_samples` | Version 3 is the newer one; version 1 is migrated instead of rewritten byte for byte | As strict |
+| An existing contact name, a missing key share | No longer errors | Required by replaced links and resharing |
+| The `envelope` fuzz target | A header may lose ranges, and then the advertised key | Exact without a header, as before |
+
 ## What failed, and why
 
 1. **Local 1.** The shell that started the run exited, and the paused relays of the orphaned process group got SIGHUP.
