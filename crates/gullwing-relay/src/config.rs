@@ -13,7 +13,7 @@ const MIN_DISK_LIMIT: ByteSize = ByteSize::mib(1);
 const MIN_BANDWIDTH_LIMIT: ByteSize = ByteSize::kib(64);
 const MIN_CONNECTION_LIMIT: usize = 64;
 
-/// A relay's settings.
+/// A relay's settings. Only the addresses have no default.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RelayConfig {
@@ -24,17 +24,22 @@ pub struct RelayConfig {
     /// The `host:port` of `/health`, `/metrics` and `/status`.
     pub metrics_address: String,
     /// The size of the store at which puts are refused.
+    #[serde(default = "get_default_disk_limit")]
     pub disk_limit: ByteSize,
     /// The rate of sent and received cells at which requests are refused.
+    #[serde(default = "get_default_bandwidth_limit")]
     pub bandwidth_limit_per_second: ByteSize,
     /// The number of links at which a new one replaces the one that has been idle for longest.
+    #[serde(default = "get_default_connection_limit")]
     pub connection_limit: usize,
     /// Whether the relay exchanges cells with other relays over UDP where it can. Without it each peer costs a TCP
     /// connection, and waits about half a second at first contact. See `journal/relay-links.md`.
+    #[serde(default = "get_default_datagram_links")]
     pub datagram_links: bool,
     /// Whether manifests and receipts are verified in eight AVX-512 IFMA lanes, on a processor that has them. It saves
     /// about 9% of a message's CPU time, and is off because its library is rated alpha: a defect could fail a claim.
     /// Turn it on in a test network, or once the library is stable. See `journal/storage-cpu.md`.
+    #[serde(default)]
     pub ifma_signature_verification: bool,
 }
 
@@ -48,7 +53,7 @@ impl RelayConfig {
             disk_limit: DEFAULT_DISK_LIMIT,
             bandwidth_limit_per_second: DEFAULT_BANDWIDTH_LIMIT,
             connection_limit: DEFAULT_CONNECTION_LIMIT,
-            datagram_links: true,
+            datagram_links: get_default_datagram_links(),
             ifma_signature_verification: false,
         }
     }
@@ -75,6 +80,22 @@ impl RelayConfig {
             ifma_signature_verification = self.ifma_signature_verification,
         )
     }
+}
+
+fn get_default_disk_limit() -> ByteSize {
+    DEFAULT_DISK_LIMIT
+}
+
+fn get_default_bandwidth_limit() -> ByteSize {
+    DEFAULT_BANDWIDTH_LIMIT
+}
+
+fn get_default_connection_limit() -> usize {
+    DEFAULT_CONNECTION_LIMIT
+}
+
+fn get_default_datagram_links() -> bool {
+    true
 }
 
 fn check_minimum<T: Ord + std::fmt::Display>(name: &'static str, value: T, minimum: T) -> Result<(), ConfigError> {

@@ -79,6 +79,14 @@ pub fn describe_relay(data_directory: &Path) -> Result<RelayIdentity, RelayError
 
 /// Reads and validates the relay's `config.toml`.
 pub fn read_config(data_directory: &Path) -> Result<RelayConfig, FileError> {
+    for name in [CONFIG_FILE_NAME, OPERATOR_KEY_FILE_NAME] {
+        if matches!(data_directory.join(name).try_exists(), Ok(false)) {
+            let reason = format!(
+                "not a relay's data directory: it has no {name}. Check --data-dir, or run `gullwing relay init`"
+            );
+            return Err(FileError::invalid(data_directory, reason));
+        }
+    }
     let path = data_directory.join(CONFIG_FILE_NAME);
     let config: RelayConfig = read_toml(&path)?;
     config.validate().map_err(|error| FileError::invalid(&path, error))?;

@@ -209,3 +209,22 @@ fn creates_nothing_for_an_invalid_advertised_address() {
     }
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
+
+#[test]
+fn uses_the_default_of_each_omitted_setting() {
+    let (directory, addresses) = (tempfile::tempdir().unwrap(), build_addresses("relay.invalid:3"));
+    init_relay(directory.path(), &addresses, None).unwrap();
+    let path = directory.path().join("config.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, Vec::from_iter(text.lines().filter(|line| line.contains("_address = "))).join("\n")).unwrap();
+    assert_eq!(read_config(directory.path()).unwrap(), RelayConfig::new(addresses));
+}
+
+#[test]
+fn rejects_an_empty_data_directory_and_that_of_another_role() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_error = || read_config(directory.path()).unwrap_err().to_string();
+    assert!(get_error().contains("not a relay's data directory: it has no config.toml"));
+    std::fs::write(directory.path().join("config.toml"), "consensus_listen_address = '127.0.0.1:1'").unwrap();
+    assert!(get_error().contains("not a relay's data directory: it has no operator.key"));
+}
