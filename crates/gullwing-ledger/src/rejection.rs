@@ -5,7 +5,7 @@ use gullwing_protocol::address_prefix::MAX_RELAYS_PER_PREFIX;
 use gullwing_protocol::time::Epoch;
 
 use crate::membership::MIN_START_INTERVAL;
-use crate::transaction::MAX_TRANSACTION_LENGTH;
+use crate::transaction::{MAX_MIRROR_COUNT, MAX_TRANSACTION_LENGTH};
 
 /// The reason that a transaction did not change the ledger.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -73,6 +73,8 @@ pub enum Rejection {
     WrongResharingRound { round: u64, current_round: u64 },
     #[error("the validator already started a resharing in the last {MIN_START_INTERVAL:?}")]
     ResharingTooSoon,
+    #[error("the decision names more than {MAX_MIRROR_COUNT} mirrors")]
+    TooManyMirrors,
 }
 
 /// Returns `rejection` unless `condition` holds.

@@ -17,7 +17,7 @@ pub(crate) mod settlement;
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::directory::{IssuerIndex, NodeDescriptor};
+use gullwing_protocol::directory::{IssuerIndex, Mirror, NodeDescriptor};
 use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
@@ -62,6 +62,7 @@ pub(crate) struct State {
     proposals: ProposalLog,
     /// The time of the last restart from an older state, or zero.
     restarted_at: Timestamp,
+    mirrors: Vec<Mirror>,
 }
 
 impl State {
@@ -88,6 +89,7 @@ impl State {
             membership: Membership::new(genesis),
             proposals: ProposalLog::default(),
             restarted_at: Timestamp::default(),
+            mirrors: Vec::new(),
             rules: Rules::V1,
             version_1_audits: BTreeSet::new(),
             limits: Limits::default(),

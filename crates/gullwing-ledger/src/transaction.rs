@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::define_bytes_type;
-use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_protocol::directory::{Mirror, NodeDescriptor};
 use gullwing_protocol::genesis::{GroupSignature, NetworkId};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::signature::{AccountId, NodeId, Signature, SignatureError, SigningKey, verify_signature};
@@ -16,6 +16,8 @@ use crate::trie::Commitment;
 
 /// The longest encoded transaction in bytes.
 pub const MAX_TRANSACTION_LENGTH: usize = 1 << 20;
+/// The most mirrors in a [`Decision::SetMirrors`]. A recovering client dials all of them before most relays.
+pub const MAX_MIRROR_COUNT: usize = 16;
 
 const TRANSACTION_LABEL: &str = "gullwing/v1/transaction";
 const REGISTRATION_LABEL: &str = "gullwing/v1/registration";
@@ -60,6 +62,8 @@ pub enum Decision {
     ChangeCommittee(CommitteeChange),
     /// Skips every height, directory version, beacon round and resharing round that lost blocks may have used.
     Restart,
+    /// Replaces the mirrors that the directory lists besides the validators.
+    SetMirrors(Vec<Mirror>),
 }
 
 /// A decision on which validators vote. It takes effect at most once.

@@ -1,12 +1,12 @@
 //! The precondition and the effect of each decision of a quorum.
 
-use gullwing_protocol::directory::IssuerIndex;
+use gullwing_protocol::directory::{IssuerIndex, validate_address};
 
 use super::State;
 use super::accounts::require_balance;
 use super::actions::CHECKED;
-use crate::rejection::Rejection;
-use crate::transaction::Decision;
+use crate::rejection::{Rejection, require_condition};
+use crate::transaction::{Decision, MAX_MIRROR_COUNT};
 
 impl State {
     pub(super) fn check_decision(&self, decision: &Decision) -> Result<(), Rejection> {
@@ -18,6 +18,11 @@ impl State {
             }
             Decision::ChangeCommittee(change) => self.check_committee_change(change),
             Decision::Restart => Ok(()),
+            Decision::SetMirrors(mirrors) => {
+                require_condition(mirrors.len() <= MAX_MIRROR_COUNT, Rejection::TooManyMirrors)?;
+                let result = mirrors.iter().try_for_each(|mirror| validate_address(&mirror.address));
+                result.map_err(|error| Rejection::InvalidAddress(error.to_string()))
+            }
             Decision::EjectRelay(id) => self.registry.relays.get(id).map(drop).ok_or(Rejection::UnknownRelay),
             Decision::SetRelayLimit { operator, .. } => {
                 self.accounts.balances.get(operator).map(drop).ok_or(Rejection::UnknownAccount)
@@ -44,6 +49,7 @@ impl State {
             }
             Decision::ChangeCommittee(change) => self.membership.apply_change(change, self.timestamp),
             Decision::Restart => self.apply_restart(),
+            Decision::SetMirrors(mirrors) => self.mirrors.clone_from(mirrors),
             Decision::EjectRelay(id) => {
                 self.registry.relays.get_mut(id).expect(CHECKED).retired_at.get_or_insert(self.timestamp);
             }

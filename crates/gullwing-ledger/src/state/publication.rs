@@ -57,7 +57,8 @@ impl State {
             validators,
             restarted_at: self.restarted_at,
             suspended_issuers: self.suspended_issuers.clone(),
-            ..current.clone()
+            mirrors: self.mirrors.clone(),
+            updated_at: current.updated_at,
         };
         if settings != *current {
             settings.updated_at = self.timestamp;

@@ -2,8 +2,8 @@
 
 use gullwing_ledger::Rejection;
 use gullwing_ledger::report::{ClaimState, RelayState};
-use gullwing_ledger::transaction::{Action, Decision, IssuerCheckpoint};
-use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, OnionKey};
+use gullwing_ledger::transaction::{Action, Decision, IssuerCheckpoint, MAX_MIRROR_COUNT, Proposal};
+use gullwing_protocol::directory::{DirectoryView, Mirror, NodeDescriptor, OnionKey};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token_signer::TokenSigner;
 
@@ -134,4 +134,16 @@ fn replaces_an_issuers_checkpoint_only_from_the_current_one() {
     publish(Party::Issuer(0), None, first).unwrap();
     publish(Party::Issuer(0), Some(first), second).unwrap();
     assert_eq!(publish(Party::Issuer(0), None, first), Err(Rejection::StaleCheckpoint));
+}
+
+#[test]
+fn refuses_too_many_mirrors_and_a_mirror_without_a_port() {
+    let (mut network, validator) = (Network::new(build_plan(24)), Party::Validator(0));
+    let mut vote_for_mirrors = |address: &str, mirror_count| {
+        let mirrors = vec![Mirror { id: validator.derive_id(), address: address.into() }; mirror_count];
+        network.apply_action(validator, Action::Vote(Proposal { nonce: 1, decision: Decision::SetMirrors(mirrors) }))
+    };
+    assert_eq!(vote_for_mirrors("a.example:1", MAX_MIRROR_COUNT + 1), Err(Rejection::TooManyMirrors));
+    assert!(matches!(vote_for_mirrors("a.example", 1), Err(Rejection::InvalidAddress(_))));
+    assert_eq!(vote_for_mirrors("a.example:1", MAX_MIRROR_COUNT), Ok(()));
 }

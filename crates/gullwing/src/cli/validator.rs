@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, bail, ensure};
 use gullwing_ledger::membership::{CommitteeChange, count_tolerated_faults};
 use gullwing_ledger::transaction::{Decision, Proposal};
+use gullwing_protocol::directory::{Mirror, validate_address};
 use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_runtime::config::NodeAddresses;
@@ -108,6 +109,20 @@ pub(super) enum ValidatorCommand {
         #[command(flatten)]
         nonce: Nonce,
     },
+    /// Vote to replace the further addresses from which clients that reach no relay download the directory
+    SetMirrors {
+        /// A validator's id, and an address that forwards TCP to its ledger API. An empty list removes all mirrors
+        #[arg(value_name = "ID@HOST:PORT", value_parser = parse_mirror)]
+        mirrors: Vec<Mirror>,
+        #[command(flatten)]
+        nonce: Nonce,
+    },
+}
+
+fn parse_mirror(text: &str) -> anyhow::Result<Mirror> {
+    let (id, address) = text.split_once('@').ok_or_else(|| anyhow!("expected ID@HOST:PORT"))?;
+    validate_address(address)?;
+    Ok(Mirror { id: id.parse()?, address: address.to_owned() })
 }
 
 #[derive(Debug, clap::Args)]
@@ -192,6 +207,12 @@ pub(super) fn run_validator_command(context: &Context, command: ValidatorCommand
         }
         ValidatorCommand::ResumeIssuer { issuer, nonce: Nonce { nonce } } => {
             vote(nonce, Decision::ResumeIssuer(issuer))
+        }
+        ValidatorCommand::SetMirrors { mut mirrors, nonce: Nonce { nonce } } => {
+            // Votes that list the same mirrors in different orders must be for one proposal.
+            mirrors.sort_by_key(|mirror| (mirror.id, mirror.address.clone()));
+            mirrors.dedup();
+            vote(nonce, Decision::SetMirrors(mirrors))
         }
         ValidatorCommand::EjectRelay { relay } => vote(0, Decision::EjectRelay(relay)),
         ValidatorCommand::SetRelayLimit { operator, relay_count, nonce: Nonce { nonce } } => {

@@ -7,6 +7,7 @@ use gullwing::monitoring_client::fetch_text;
 use gullwing::provision::Role;
 use gullwing_client::ClientError;
 use gullwing_ledger::report::Query;
+use gullwing_protocol::directory::DirectoryView;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
 
@@ -94,4 +95,22 @@ fn a_quorum_suspends_and_resumes_an_issuer_and_ejects_a_relay_without_losing_a_m
 
     vote_with_quorum(&network, &["resume-issuer", &issuer, "--nonce", "1"]);
     alice.send_text("bob", "after");
+}
+
+#[test]
+fn a_quorum_sets_and_removes_mirrors() {
+    let network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mirror = format!("{}@{}", network.list_ids(Role::Validator)[0], listener.local_addr().unwrap());
+    let is_mirror_listed = || {
+        let output_directory = tempfile::tempdir().unwrap();
+        let path = output_directory.path().join("directory");
+        read_ledger(&network.get_network_file(), &["directory", "--output", path.to_str().unwrap()]);
+        let view = DirectoryView::decode_file(&network.genesis, &std::fs::read(path).unwrap()).unwrap();
+        view.list_mirrors().iter().any(|listed| format!("{}@{}", listed.id, listed.address) == mirror)
+    };
+    vote_with_quorum(&network, &["set-mirrors", &mirror, "--nonce", "1"]);
+    wait_until("the directory lists the mirror", is_mirror_listed);
+    vote_with_quorum(&network, &["set-mirrors", "--nonce", "1"]);
+    wait_until("the directory omits the mirror", || !is_mirror_listed());
 }

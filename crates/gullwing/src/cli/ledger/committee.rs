@@ -73,6 +73,10 @@ fn describe_proposal(Proposal { nonce, decision }: &Proposal) -> String {
             let additions = added.iter().map(|validator| format!("add {}", describe_validator(validator)));
             removed.iter().map(|id| format!("remove {id}")).chain(additions).collect::<Vec<_>>().join(", ")
         }
+        Decision::SetMirrors(mirrors) => {
+            let arguments: Vec<_> = mirrors.iter().map(|mirror| format!(" {}@{}", mirror.id, mirror.address)).collect();
+            format!("set-mirrors{} --nonce {nonce}", arguments.concat())
+        }
         Decision::Restart => format!("restart-ledger --height {nonce}"),
     }
 }
