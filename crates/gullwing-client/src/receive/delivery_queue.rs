@@ -37,9 +37,13 @@ impl DeliveryQueue {
         Arc::clone(&self.followers)
     }
 
+    pub(super) fn has_follower(&self) -> bool {
+        Arc::strong_count(&self.followers) > 1
+    }
+
     /// Withholds the deliveries of `mailbox_id` if the queue is enabled. Returns whether a listing must then be ended.
     pub(super) fn start_listing(&self, mailbox_id: MailboxId) -> bool {
-        let is_enabled = Arc::strong_count(&self.followers) > 1;
+        let is_enabled = self.has_follower();
         if is_enabled {
             let backlog = Backlog { listing_count: 0, started_at: Instant::now(), deliveries: Vec::new() };
             self.backlogs.lock().entry(mailbox_id).or_insert(backlog).listing_count += 1;

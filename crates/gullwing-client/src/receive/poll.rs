@@ -97,7 +97,9 @@ impl Client {
             Err(_elapsed) => return Ok(PollReport::default()),
         };
         let is_routine = mode == PollMode::Routine;
-        let is_polling_rarely = is_routine && absence::record_routine_poll(self)?;
+        // A follower stays online and makes each deferred visit at its own time, however rare its polls are.
+        let is_following = self.receive_state().deliveries.has_follower();
+        let is_polling_rarely = is_routine && !is_following && absence::record_routine_poll(self)?;
         let mut report = PollReport::default();
         // A second round follows if the clock or the directory proves to be stale.
         for needs_synchronization in [!is_routine, true] {
