@@ -146,7 +146,7 @@ After the fixes for 1714, 6871 and 161, all 10,000 passed, in three batches on s
 
 ## Blind spots
 
-Eleven faults were found by reading and by hand although 10,000 seeds passed. The scenarios had no rolled-back client, no lie
+Eleven faults were found by model reviews although 10,000 seeds passed. The scenarios had no rolled-back client, no lie
 in a replication message, no wrong clock before the first directory, and every recipient ended with four full polls. The
 extensions use their own random stream, so each seed kept its earlier faults.
 
@@ -162,7 +162,7 @@ with the fix:
 | Departed holders make a poll incomplete | b4add23 | 16 | `false_complete` |
 
 The first row found nothing three times. I blamed the scenario, and made it more pointed twice. The cause was that no backup
-was taken at the start of a rollback, so the simulator had never rolled anything back, and 1,500 passing seeds meant nothing
+was taken at the start of a rollback, so the simulator had never rolled anything back, and the passing seeds meant nothing
 for it. The next version gave two devices each other's stores. Only the removed fix exposed either.
 
 The extensions found these faults in code that had passed its own tests:

@@ -126,7 +126,10 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
             let poll = qualifier.find_first_qualifying_poll(message, &polls);
             check_message(conditions.rules, message, poll, delivery.is_some(), &mut verdict);
             if let Some(delivery) = delivery {
-                delivered_envelopes.extend(list_delivered_envelopes(message, poll, delivery));
+                for (token, time) in list_delivered_envelopes(message, poll, delivery) {
+                    // A reused token's fragments may belong to its later delivery.
+                    delivered_envelopes.entry(token).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
+                }
             }
             if !conditions.timeline.is_online(message.sender, &(message.time..message.time + ELIGIBILITY_WINDOW)) {
                 verdict.ineligible_count += 1;

@@ -62,7 +62,7 @@ pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule
 
 /// Describes each unread envelope that could be repaired, but does not have all n indexes.
 ///
-/// A group has at most one lying member. It can withhold one index, so the honest members must then have n − 1.
+/// A Byzantine member can withhold one index. Each phase has one, unless a replacement has moved a second one into it.
 pub(super) fn check_repairs(
     history: &History,
     coding: Coding,
@@ -70,12 +70,14 @@ pub(super) fn check_repairs(
     disks: &Disks,
 ) -> Result<Vec<String>, StoreError> {
     let is_byzantine = |machine: &Machine| schedule.get_byzantine_strategy(*machine).is_some();
-    let expected_count = usize::from(coding.fragment_count) - usize::from(disks.lock().keys().any(is_byzantine));
-    let mut holders_by_token = list_holders(disks)?;
-    holders_by_token.values_mut().for_each(|holders| holders.retain(|(machine, _)| !is_byzantine(machine)));
+    let has_byzantine_member = disks.lock().keys().any(is_byzantine);
+    let holders_by_token = list_holders(disks)?;
     let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
         let holders = holders_by_token.get(&envelope.token)?;
-        let index_count = count_indexes(holders);
+        let honest_holders = Vec::from_iter(holders.iter().copied().filter(|(machine, _)| !is_byzantine(machine)));
+        let byzantine_count = (holders.len() - honest_holders.len()).max(has_byzantine_member.into());
+        let expected_count = usize::from(coding.fragment_count).saturating_sub(byzantine_count);
+        let index_count = count_indexes(&honest_holders);
         let is_unrepaired = (coding.required_count.into()..expected_count).contains(&index_count);
         is_unrepaired.then(|| format!("unrepaired: {envelope:?} is held by {holders:?}"))
     };
