@@ -268,3 +268,80 @@ Medians of relay CPU in ms, at 60 and at 3,000 relays. The two series ran on dif
 | 5660489 | 2.05, 2.51 | 10.9, 15.8 | 13.2, 17.7 | 1.22, 1.44, 1.34 |
 
 The ratios fell below 1.5 because the figures at 60 relays rose, within their noise. That is no evidence of a gain.
+
+## The whole workload on 1,000 cores
+
+`docs/scaling.md` has the figures of these three runs.
+
+**125 relays per machine** saturated again, now with nearly every message saved. Each machine had 80,000 to 110,000 TCP sockets. A
+relay that was short of CPU took its peers for silent, sent hints about them (6,393 from one relay that received 19,035 cells), and
+everyone dialed TCP. Hints and TCP fallbacks have had budgets since e85f53c. The run was not repeated with them.
+
+**66 machines**, before those budgets, had a p99 of 825 ms against 976 ms earlier. The paused machine was still at 100% CPU three
+minutes after it resumed. The one lost message had two holders on it and one on the machine that lost power, which fits, but was not shown.
+
+**The fleet** had a p99 of about 500 ms at the peak with half of its CPU idle. The rollover doubles the polls and makes every one
+build new circuits, and the median machine was saturated in the first 20 s. The faults began 4 s into the window, so the run cannot separate their
+effect. One machine, sampled at 575 s, spent these percentages of a core: devices 79, relays 71, tunnels and their transport 155, and 64 stolen by the host. Its
+guards had refused about a third of their connections, and had about 1,400 TCP links each: late handshakes make clients fall back to TCP, which costs more.
+Sends were normal again only after the peak had ended, four minutes later.
+
+The report describes five of each violation. All five lost messages were for one recipient, and all five late deletions were at one relay,
+of messages delivered between 506 and 707 s. 134,620 fragments are the traffic of about ten relays. So a few relays may have stayed cut off from
+their peers and from the middles after the overload, by a fault of ours or of the tunnels. Their metrics were gone when the report appeared.
+
+Not run: the peak on 1,000 one-core machines. Next time, simulate the devices on other machines, keep every relay's metrics at the end of the drain, and fail the
+machines later in the window.
+
+## Figures of version 0.1.0
+
+### The whole fleet at its peak
+
+`gullwing-bench run workloads/fleet-peak.toml --hosts FILE --machine-faults FILE`, one run at commit 62b9fc8, without
+profile-guided optimization: 3,000 relays, 4 million devices, 8,700 messages/s, a rollover and churn. That is the peak load of
+`fleet.toml`, but for **140 s and a drain of 60 s** instead of 17 minutes. The first 30 s have a third of the messages, and
+the rollover window has 126,000 polls/s.
+
+| Eight-core machines | Ran |
+| --- | --- |
+| 200 | Up to 15 relays, three per operator, and 20,000 devices |
+| 15, the slowest | Relays only |
+| 7, with 96 relays | Relays only. They failed 16 to 21 s into the rollover window: one was destroyed, and two each lost power, paused or were partitioned for about 35 s. |
+| 1 | The validators, the issuer and the coordinator |
+
+The operators were distributed so that each machine had about the same load. The machines were virtual and differed in speed by a
+factor of 2. Their network was tunnelled, with an MTU of 60,000. In the window its own round trip had a p90 of 30 to 40 ms, in
+addition to the workload's delays.
+
+| Measure | Target | Result |
+| --- | --- | --- |
+| Violations | 0 | 0 |
+| Saved and delivered, of 1,045,827 messages | all | all |
+| Rollover send to saved, p50 | | 461 ms |
+| The same, p99 | 900 ms | **Missed:** 964 ms |
+| The same, p99.9 | 1,500 ms | 1,373 ms |
+| Poll to delivered, p99 | 1,500 ms | 1,044 ms |
+| CPU in the window | | Relays 238 cores, devices 318, validators and issuer 0.21 |
+| Largest relay process | | 80 MiB |
+
+The p99 was 699 ms in the window's 15 s before the failures. It was above the target for about 20 s after them, and for about 7 s
+after the machines returned, whose peers all reconnect at once. Of the window's 523,517 sends, 60 took over 3 s, and the slowest 21 s.
+
+In the warm-up, 143 relays are down but still listed. The run did not settle credit. It was shorter than the deletion deadline of
+300 s, so it **cannot detect late deletion**: 54 of over 5 million fragments were not yet erased at its end.
+
+### Other runs on several machines
+
+One run each. The first two scale `fleet-peak.toml`, and saved and delivered every message without a violation.
+
+| Machines | Commit | Relays | Devices | Machines that fail | Rollover send to saved, p99 / p99.9 | Poll to delivered, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24 with six cores | 51afa88 | 324 | 432,000 | 1 | 630 / 833 ms | 885 ms |
+| 66 with four cores | 9e226b0 | 3,000 | 150,000 | 2 | **Missed:** 976 / 2,043 ms | 993 ms |
+| 1,000 with one core | 888f5f8 | 3,000 | 500,000, with TCP only | 30 | **Missed:** 1,068 / 1,744 ms | 1,141 ms |
+
+The last is `fleet-reduced.toml`: all 17 minutes of `fleet.toml`, with an eighth of its devices and messages. A quarter saturated
+those machines. It had no violation. **5 of 674,436 messages were not saved** by the end, and every saved one was delivered and erased.
+
+3,000 relays on 24 six-core machines **collapsed** at commit 51afa88: 15% of the messages were not saved, and 23% were `lost` at the
+end of the drain. Their connection attempts alone saturated the two slowest machines.

@@ -16,8 +16,9 @@ DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 POLL_STAGE, FIRST_MESSAGE_STAGE, MESSAGE_STAGE = range(10, 30), range(30, 40), range(70, 110)
 DRAIN_END = 120
 MAX_COST_RATIO = 1.5
-# The stages of workloads/fleet-peak.toml, and the machine faults of its run, in seconds.
-WARMUP_END, ROLLOVER_WINDOW, FAULT_INTERVAL, LOAD_END = 60, (75, 135), (91, 128), 140
+# The stages of workloads/fleet.toml, and the machine faults of its run, in seconds.
+WARMUP_END, ROLLOVER_WINDOW, FAULT_INTERVAL, LOAD_END = 60, (480, 540), (484, 521), 900
+FLEET_TARGET_P99_MS = 650
 # The same for workloads/rollover.toml.
 SMALL_WARMUP_END, SMALL_ROLLOVER_WINDOW = 15, (50, 110)
 TARGET_P99_MS = 900
@@ -95,9 +96,9 @@ def plot_fleet() -> None:
         axes.axvline(WARMUP_END, color="0.5", linestyle="--", lw=1)
         for percentile in percentiles:
             axes.plot([row["time_s"] for row in rows], [row[field][percentile] for row in rows], label=percentile, lw=1)
-    latency_axes.axhline(TARGET_P99_MS, color="black", linestyle=":", label="p99 target")
-    latency_axes.set(ylabel="send to saved (ms)", ylim=(0, None))
-    latency_axes.set_title("dashed: end of the warm-up, light: rollover window, dark: 7 machines down")
+    latency_axes.axhline(FLEET_TARGET_P99_MS, color="black", linestyle=":", label="p99 target")
+    latency_axes.set(ylabel="send to saved (ms)", yscale="log")
+    latency_axes.set_title("dashed: end of the warm-up, light: rollover window, dark: 8 machines down")
     load_axes.set(xlabel="time (s)", ylabel="machine utilization", ylim=(0, 1.02))
     for axes in figure.axes:
         axes.legend(loc="lower left", ncols=3)
