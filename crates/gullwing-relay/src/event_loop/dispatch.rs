@@ -107,7 +107,7 @@ impl EventLoop {
         };
         if let Err(failure) = result {
             self.context.metrics.count_refusal(failure);
-            self.context.links.send_on_link(link, Cell::FromGuard { tag, layer: Err(failure) });
+            self.context.links.send_refusal(link, Cell::FromGuard { tag, layer: Err(failure) });
         }
     }
 

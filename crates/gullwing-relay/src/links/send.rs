@@ -69,6 +69,17 @@ impl Links {
         }
     }
 
+    /// Sends the refusal `cell` to the client on link `id`, or drops it. It is not charged to the bandwidth limit: a
+    /// client can cause any number of refusals, and would exhaust that limit for all others.
+    pub(crate) fn send_refusal(&mut self, id: LinkId, cell: Cell) {
+        let frame = cell.into_frame();
+        let length = frame.len() as u64;
+        match self.enqueue_frame(id, frame) {
+            Ok(()) => _ = self.metrics.sent_bytes.inc_by(length),
+            Err(_) => _ = self.metrics.dropped_cells.inc(),
+        }
+    }
+
     /// Returns the number of further cells that the send queue for `node` and the bandwidth limit can take.
     pub(crate) fn get_queue_capacity(&self, node: &NodeId) -> usize {
         let queue_length = self.get_connection(node).map_or(0, |connection| connection.queue.len());
