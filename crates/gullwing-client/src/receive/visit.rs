@@ -1,11 +1,13 @@
 //! One visit to one address, on that address's circuit.
 
 mod acknowledgement_queue;
+mod commit;
 mod compact;
 mod deferred_work;
 mod paging;
 mod selection;
 mod source;
+mod stored_progress;
 
 use std::mem;
 use std::pin::pin;
@@ -14,13 +16,12 @@ use std::time::Duration;
 
 use futures::FutureExt as _;
 use gullwing_protocol::compact::TokenPrefix;
-use gullwing_protocol::cover::{CoverFragment, CoverRequest};
+use gullwing_protocol::cover::CoverFragment;
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::request::ServedFragment;
 use gullwing_protocol::time::Phase;
 use gullwing_transport::cell::Destination;
-use itertools::Itertools as _;
 use tokio::time::{Instant, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
@@ -28,16 +29,10 @@ use self::paging::{PAGING_WINDOW, Pager};
 use self::source::{Source, SourceState, list_sources};
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
-use super::inbox::{commit_assembly, discard_seals};
 use super::plan::{Plan, Scope};
-use super::progress::PendingEnvelope;
 use super::report::PollReport;
-use super::retry_schedule::RetrySchedule;
-use super::superseded::record_pending_envelopes;
 use super::time_limit::TimeLimit;
 use crate::Client;
-use crate::event::{Delivery, Event};
-use crate::history::sort_deliveries;
 use crate::routing::{self, CircuitKey, EventKind, Exchange, Overlap, Priority};
 use crate::store::StoreError;
 
@@ -49,10 +44,6 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The most events that share one transaction.
 const MAX_BATCH_LENGTH: usize = 512;
-
-/// The most pending envelopes that are stored per address, at up to k-1 fragments each. With more, no response counts
-/// as final, so the epoch stays open and later polls fetch them again.
-const MAX_STORED_PENDING_COUNT: usize = 256;
 
 pub(crate) struct Visit<'a> {
     client: &'a Client,
@@ -130,19 +121,6 @@ impl<'a> Visit<'a> {
         self.run_until_idle(limit).await?;
         let (is_complete, answer_count) = (self.is_complete(), self.count_sources(|source| source.has_responded));
         Ok(PollReport { is_complete, answer_count, ..mem::take(&mut self.report) })
-    }
-
-    fn load_pending_fragments(&mut self) {
-        let Plan { progress, key, directory, is_retrying_pending, .. } = &mut self.plan;
-        let search_start = is_retrying_pending.then(Instant::now);
-        for (relay, fragment) in
-            progress.pending.iter().filter(|_| !progress.is_closed).flat_map(|envelope| envelope.0.clone())
-        {
-            // The fragment is rejected if this directory lacks its issuer key. It must then be fetched again.
-            if self.assembler.add_fragment(relay, fragment, key, directory, search_start).is_err() {
-                progress.final_relays.remove(&relay);
-            }
-        }
     }
 
     /// Returns whether a visit with the current directory may find more than this one did.
@@ -238,8 +216,8 @@ impl<'a> Visit<'a> {
         self.has_failure |= matches!(kind, EventKind::Late | EventKind::Failed(_));
         if matches!(&kind, EventKind::Failed(error) if error.is_guard_failure()) {
             // A request to a substitute would dial the same guards again.
-            let unasked_sources = self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked);
-            unasked_sources.for_each(|source| source.state = SourceState::Failed);
+            let unqueried_sources = self.sources.iter_mut().filter(|source| source.state == SourceState::Unqueried);
+            unqueried_sources.for_each(|source| source.state = SourceState::Failed);
         }
         match (destination, kind) {
             (Destination::Relay(relay), EventKind::Fragment(fragment)) => match fragment {
@@ -294,56 +272,6 @@ impl<'a> Visit<'a> {
             assembly.search_start <= Some(now)
                 && assembly.count_indexes() + expected_count < self.plan.coding().required_count.into()
         });
-    }
-
-    /// Commits the new fragments and the results of acknowledgements in one transaction, then reports deliveries.
-    /// Returns whether an envelope was opened.
-    fn commit_changes(&mut self) -> Result<bool, StoreError> {
-        if !self.acknowledgements.should_save_results() && !self.assembler.iter().any(|assembly| assembly.is_modified) {
-            return Ok(false);
-        }
-        let count_opened = |assembler: &Assembler| assembler.iter().filter(|assembly| assembly.is_opened()).count();
-        let (now, opened_count) = (self.client.router().now(), count_opened(&self.assembler));
-        let events: Vec<Event> = self.client.store().write(|transaction| {
-            self.acknowledgements.save_results(transaction, now)?;
-            let modified = self.assembler.iter_mut().filter(|assembly| assembly.is_modified);
-            modified
-                .map(|assembly| commit_assembly(self.client, transaction, &self.plan, assembly))
-                .flatten_ok()
-                .try_collect()
-        })?;
-        let mut deliveries = Vec::new();
-        for event in events {
-            if let Event::Missing(message) = &event {
-                self.report.missing.push(message.clone());
-            }
-            match event {
-                Event::Delivered(delivery) => deliveries.push(delivery),
-                event => self.client.emit_event(|| event),
-            }
-        }
-        if !deliveries.is_empty()
-            && !self.plan.avoids_reply_guards
-            && let Err(error) = self.client.router().record_delivery(self.plan.address.epoch)
-        {
-            tracing::warn!(%error, "the time of a delivery was not saved");
-        }
-        self.report.delivered.extend(deliveries.iter().cloned());
-        self.emit_deliveries(deliveries, false);
-        Ok(count_opened(&self.assembler) > opened_count)
-    }
-
-    fn emit_deliveries(&self, deliveries: Vec<Delivery>, ends_listing: bool) {
-        let queue = &self.client.receive_state().deliveries;
-        let mut deliveries = queue.add_deliveries(self.plan.address.mailbox_id, deliveries, ends_listing);
-        sort_deliveries(&mut deliveries);
-        self.client.emit_events(deliveries.into_iter().map(Event::Delivered));
-    }
-
-    fn end_listing(&mut self) {
-        if mem::take(&mut self.is_listing) {
-            self.emit_deliveries(Vec::new(), true);
-        }
     }
 
     fn submit_requests(&mut self, now: Instant, deadline: Instant) {
@@ -422,57 +350,6 @@ impl<'a> Visit<'a> {
 
     fn count_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
         self.sources.iter().filter(|source| predicate(source)).count()
-    }
-
-    fn save_progress(&mut self) -> Result<(), StoreError> {
-        let plan = &self.plan;
-        if plan.scope == Scope::Top(0) {
-            return Ok(());
-        }
-        if self.has_enough_responses() && self.sources.iter().any(|source| source.cover != CoverRequest::default()) {
-            cover::record_cover(self.client, plan.address)?;
-        }
-        let mut progress = plan.progress.clone();
-        progress.pending = self.assembler.list_pending_envelopes();
-        if self.assembler.has_overflowed() || progress.pending.len() > MAX_STORED_PENDING_COUNT {
-            progress.pending.truncate(MAX_STORED_PENDING_COUNT);
-            progress.final_relays.clear();
-        } else if plan.is_past_cutoff() {
-            progress
-                .final_relays
-                .extend(self.sources.iter().filter(|source| source.has_final_response()).map(|source| source.relay));
-        }
-        if progress.pending.is_empty() {
-            progress.pending_retry = RetrySchedule::default();
-        } else if plan.is_retrying_pending {
-            progress.pending_retry.record_attempt(plan.now);
-        }
-        progress.starvation.record_poll(self.has_enough_responses(), plan.now);
-        if plan.scope == Scope::All && self.has_enough_responses() && !self.may_have_hidden_messages() {
-            progress.last_full_poll = Some(plan.now);
-        }
-        if progress.pending != plan.progress.pending {
-            self.discard_superseded_envelopes(&mut progress.pending)?;
-        }
-        let plan = &mut self.plan;
-        for envelope in progress.pending.iter().filter(|envelope| !plan.progress.pending.contains(envelope)) {
-            self.client.emit_event(|| Event::Pending(envelope.build_report(plan.address.epoch, plan.coding())));
-        }
-        plan.is_retrying_pending = false;
-        plan.save_progress(self.client, progress)
-    }
-
-    /// Removes the `pending` envelopes whose messages are delivered. The next visit sends their tombstones.
-    fn discard_superseded_envelopes(&mut self, pending: &mut Vec<PendingEnvelope>) -> Result<(), StoreError> {
-        let seals = self.client.store().write(|transaction| {
-            let seals = record_pending_envelopes(transaction, self.plan.address, pending)?;
-            discard_seals(transaction, &self.plan, &seals).map(|()| seals)
-        })?;
-        for seal in seals {
-            self.assembler.remove_assembly(seal.envelope_id, seal.token_id);
-            pending.retain(|envelope| envelope.compute_id() != Some(seal.envelope_id));
-        }
-        Ok(())
     }
 }
 

@@ -16,7 +16,7 @@ impl Visit<'_> {
     pub(super) fn select_sources(&mut self, now: Instant) {
         // A deferred visit exists in order to ask the overlapping relays.
         if self.plan.ended_deferral.is_none() {
-            for source in self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked) {
+            for source in self.sources.iter_mut().filter(|source| source.state == SourceState::Unqueried) {
                 source.overlap = source.overlap.max(self.exchange.get_overlap(source.relay));
             }
         }
@@ -24,12 +24,12 @@ impl Visit<'_> {
             self.plan.scope = Scope::All;
         }
         match self.plan.scope {
-            Scope::All => self.ask_all_candidates(),
+            Scope::All => self.query_all_candidates(),
             Scope::Top(relay_count) => {
                 let asked_count =
                     self.count_sources(|source| source.is_usable() || source.state == SourceState::Overloaded);
                 let missing_count = self.limit_top_count(relay_count).saturating_sub(asked_count);
-                self.ask_sources(missing_count, |source| source.is_candidate);
+                self.query_sources(missing_count, |source| source.is_candidate);
             }
         }
         self.search_for_holders(now);
@@ -53,13 +53,13 @@ impl Visit<'_> {
     }
 
     /// Leaves out up to k-1 overlapping candidates, since the others then include an honest holder of each envelope.
-    fn ask_all_candidates(&mut self) {
-        self.ask_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());
+    fn query_all_candidates(&mut self) {
+        self.query_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());
         for overlap in [Overlap::Middle, Overlap::Storage, Overlap::Guard] {
             let unlisted_count = self.plan.departures.recent_count
                 + self.count_sources(|source| source.is_candidate && !source.is_usable());
             let excess_count = (unlisted_count + 1).saturating_sub(self.plan.coding().required_count.into());
-            self.ask_sources(excess_count, |source| source.is_candidate && source.overlap == Some(overlap));
+            self.query_sources(excess_count, |source| source.is_candidate && source.overlap == Some(overlap));
         }
     }
 
@@ -68,28 +68,28 @@ impl Visit<'_> {
         let is_unopened = |assembly: &Assembly| !assembly.is_opened();
         // After one miss, the other candidates are asked together: finding the holders in turn takes up to four rounds.
         let ended_count = self.count_sources(|source| {
-            source.state != SourceState::Unasked && !source.is_deferred() && !source.is_responsive()
+            source.state != SourceState::Unqueried && !source.is_deferred() && !source.is_responsive()
         });
         let has_miss = |assembly: &Assembly| is_unopened(assembly) && assembly.count_indexes() < ended_count;
         if self.count_missing_holders(now, coding.fragment_count, has_miss) > 0 {
-            self.ask_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());
+            self.query_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());
         }
-        self.ask_sources(self.count_missing_holders(now, coding.fragment_count, is_unopened), |source| {
+        self.query_sources(self.count_missing_holders(now, coding.fragment_count, is_unopened), |source| {
             source.is_first_choice || source.overlap.is_none()
         });
-        self.ask_sources(self.count_missing_holders(now, coding.required_count, is_unopened), |_| true);
-        self.ask_sources(self.count_missing_holders(now, coding.fragment_count, Assembly::is_opened), |source| {
+        self.query_sources(self.count_missing_holders(now, coding.required_count, is_unopened), |_| true);
+        self.query_sources(self.count_missing_holders(now, coding.fragment_count, Assembly::is_opened), |source| {
             if is_explicit { source.is_candidate } else { source.is_likely_holder }
         });
     }
 
-    /// Starts fetching from the best `count` unasked sources that satisfy `predicate`. An overlap does not move a source
+    /// Starts fetching from the best `count` unqueried sources that satisfy `predicate`. An overlap does not move a source
     /// out of the first n, so n-k+1 sources include an honest holder.
-    fn ask_sources(&mut self, count: usize, predicate: impl Fn(&Source) -> bool) {
+    fn query_sources(&mut self, count: usize, predicate: impl Fn(&Source) -> bool) {
         for _ in 0..count {
-            let unasked =
-                self.sources.iter_mut().filter(|source| source.state == SourceState::Unasked && predicate(source));
-            let best = unasked.min_by_key(|source| (source.is_silent, !source.is_first_choice, source.overlap));
+            let unqueried =
+                self.sources.iter_mut().filter(|source| source.state == SourceState::Unqueried && predicate(source));
+            let best = unqueried.min_by_key(|source| (source.is_silent, !source.is_first_choice, source.overlap));
             let Some(source) = best else { break };
             source.start_listing(&mut self.exchange);
         }

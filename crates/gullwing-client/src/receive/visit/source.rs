@@ -45,7 +45,7 @@ pub(crate) fn submit_authorized_request(
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum SourceState {
-    Unasked,
+    Unqueried,
     /// It is in the deferral of the address, so this visit never asks it.
     Deferred,
     /// It has listed all but its remaining ranges.
@@ -112,7 +112,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
     let fragment_count = usize::from(plan.coding().fragment_count);
     let build_source = |(rank, relay)| Source {
         relay,
-        state: if plan.is_deferred(relay) { SourceState::Deferred } else { SourceState::Unasked },
+        state: if plan.is_deferred(relay) { SourceState::Deferred } else { SourceState::Unqueried },
         is_candidate: plan.is_candidate(relay),
         overlap: None,
         is_first_choice: rank < fragment_count,
