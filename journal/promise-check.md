@@ -290,7 +290,7 @@ One `local-rollback` run with 100 s of load had 24 rollbacks, and delivered all 
 
 ### Review of the tests that changed since 989ba4b
 
-Each test function, helper and constant was compared by name, and the diffs of the checker and of the simulator's checks were read. No seed, workload file or version 1
+A model compared each test function, support function and constant by name, and read the diffs of the checker and of the simulator's checks. No seed, workload file or version 1
 fixture changed. Most differences only follow a new signature. These change what is expected:
 
 | Test or check | Change | Verdict |
