@@ -51,3 +51,10 @@ and sees which of its clients polled in that minute. The fifth row isolates this
 - The separation of epochs first ignored `avoids_overlaps`, so the control for (a) failed. The control's test caught it.
 - Two-hour epochs spent most of the run on idle relays. 300 relays took 43 minutes and 5 GB; 600 were stopped after 30
   minutes at 10 GB.
+
+## Regressions from resumption and missing-message reports
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| After a follower's absence, storage linked 20% of its addresses, against 1.2% by chance | The poll that checks for missing messages was its first routine poll. It counted as rare, so all deferred visits ran at once | A follower's polls never count as rare |
+| At 24 relays, a middle paired 7.4% of circuits, against 2.1% by chance and 2.8% before resumption | On a resumed link a page waits one more round trip, so fetches timed out without a fault. The retry took the middle of another address, because addresses that sent nothing had reserved the rest | The timeout includes that round trip, and a middle that is only reserved is preferred to one in use |

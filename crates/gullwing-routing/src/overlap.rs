@@ -17,6 +17,8 @@ use crate::timers::Timers;
 pub(crate) enum MiddleUse {
     None,
     OtherRole,
+    /// Another address expects to use it, but has sent it nothing. One whose relays are all deferred never will.
+    Reserved,
     /// It is the middle of another address, and could link the two placement groups.
     OtherAddress,
 }
@@ -36,6 +38,8 @@ pub enum Overlap {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum RelayContact {
     Middle(CircuitKey),
+    /// The middle that an exchange will use if it sends anything.
+    ExpectedMiddle(CircuitKey),
     Storage(CircuitKey),
     /// A dial or a cell, for any purpose.
     Guard,
@@ -46,7 +50,7 @@ impl RelayContact {
     fn get_lifetime(self) -> Duration {
         match self {
             _ if self.is_poll() => Timers::CONVERSATION_WINDOW,
-            Self::Middle(_) => Timers::MIDDLE_RESERVATION,
+            Self::Middle(_) | Self::ExpectedMiddle(_) => Timers::MIDDLE_RESERVATION,
             Self::Storage(_) | Self::Guard => Timers::OVERLAP_WINDOW,
         }
     }
@@ -58,7 +62,9 @@ impl RelayContact {
 
     fn get_overlap(self, key: CircuitKey) -> Option<Overlap> {
         match self {
-            Self::Middle(other_key) => are_linkable(key, other_key).then_some(Overlap::Middle),
+            Self::Middle(other_key) | Self::ExpectedMiddle(other_key) => {
+                are_linkable(key, other_key).then_some(Overlap::Middle)
+            }
             Self::Storage(other_key) => are_linkable(key, other_key).then_some(Overlap::Storage),
             Self::Guard => Some(Overlap::Guard),
         }
@@ -112,15 +118,19 @@ impl ContactLog {
             let was_polled = self.list_contacts(middle, Timers::CONVERSATION_WINDOW, now).any(RelayContact::is_poll);
             return if was_polled { MiddleUse::OtherRole } else { MiddleUse::None };
         }
-        let mut middle_use = MiddleUse::None;
+        let (mut middle_use, mut is_expected) = (MiddleUse::None, false);
         for contact in self.list_contacts(middle, Timers::MIDDLE_RESERVATION, now) {
             middle_use = middle_use.max(match contact {
                 RelayContact::Middle(other_key) if other_key == key => return MiddleUse::None,
                 RelayContact::Middle(_) => MiddleUse::OtherAddress,
+                RelayContact::ExpectedMiddle(other_key) => {
+                    is_expected |= other_key == key;
+                    MiddleUse::Reserved
+                }
                 RelayContact::Storage(_) | RelayContact::Guard => MiddleUse::OtherRole,
             });
         }
-        middle_use
+        if is_expected && middle_use < MiddleUse::OtherAddress { MiddleUse::None } else { middle_use }
     }
 
     /// Returns the most harmful overlap that a request to `relay` on the circuit `key` would cause.

@@ -56,7 +56,9 @@ impl Context {
         let next_guard = guards.iter().find(|&&guard| self.links.get_failure_time(guard).is_none());
         let expected_guards = guards.iter().take(PRIMARY_GUARD_COUNT).chain(connected_guard.or(next_guard));
         let guard_contacts = expected_guards.map(|&guard| (guard, RelayContact::Guard));
-        for (relay, contact) in guard_contacts.chain(middle.map(|middle| (middle, RelayContact::Middle(id.key)))) {
+        for (relay, contact) in
+            guard_contacts.chain(middle.map(|middle| (middle, RelayContact::ExpectedMiddle(id.key))))
+        {
             self.contacts.record_contact(&self.directory, relay, contact, self.now);
         }
     }
@@ -94,8 +96,8 @@ impl Context {
         let middles = middles.into_iter().filter(|&middle| get_operator(middle) != get_operator(guard));
         let mut paths: Vec<_> = middles.map(rank_middle).collect();
         paths.sort_by_key(|&(rank, _)| rank);
-        if let Some(((None, false, MiddleUse::None | MiddleUse::OtherRole), _)) = paths.first() {
-            paths.retain(|&((.., middle_use), _)| middle_use != MiddleUse::OtherAddress);
+        if let Some(&((None, false, best_use), _)) = paths.first() {
+            paths.retain(|&((.., middle_use), _)| middle_use <= best_use.max(MiddleUse::OtherRole));
         }
         paths.into_iter().map(|(_, path_id)| path_id).collect()
     }

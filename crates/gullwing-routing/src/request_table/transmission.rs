@@ -132,6 +132,10 @@ impl RequestTable {
         let (path_id, forwards) =
             paths.iter_mut().min_by_key(|(id, _)| count_uses(*id)).ok_or(RoutingError::NoMiddle)?;
         let mut backoff = request.draw_backoff(circuit, link, self.stalled_backoff_count, rng);
+        if link.is_resuming && self.circuit_id.direction() == Direction::Receive {
+            // The guard withholds a long response until the client has proved its address.
+            backoff += link.round_trip.smoothed();
+        }
         let is_overloaded = self.circuit_id.direction() == Direction::Send && refusals.is_send_overload_confirmed(now);
         if is_overloaded {
             backoff += rng.random_range(Timers::OVERLOAD_BACKOFF);
