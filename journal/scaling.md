@@ -289,9 +289,40 @@ Sends were normal again only after the peak had ended, four minutes later.
 The report describes five of each violation. All five lost messages were for one recipient, and all five late deletions were at one relay,
 of messages delivered between 506 and 707 s. 134,620 fragments are the traffic of about ten relays. So a few relays may have stayed cut off from
 their peers and from the middles after the overload, by a fault of ours or of the tunnels. Their metrics were gone when the report appeared.
+The next section withdraws that guess.
 
 Not run: the peak on 1,000 one-core machines. Next time, simulate the devices on other machines, keep every relay's metrics at the end of the drain, and fail the
 machines later in the window.
+
+### Tracing the late deletions and the lost messages
+
+Established from the report, the code and tests on simulated time:
+
+- **The descriptions are no sample.** The checker describes the first five violations, and iterates by relay and by recipient. They show only that one
+  relay had five late fragments. An even distribution gives each relay about 47.
+- **Deletion worked after the overload.** 147,064 fragments were undeleted. 134,620 belong to deliveries before 720 s, of which 1.9 million were during the overload.
+  At most 12,444 belong to the 2.3 million later ones. A relay that stayed cut off would have kept both kinds.
+- **Failed acknowledgements have this symptom.** A routine poll abandons them after a retry period of at least 4.5 s, or at once when two guards refuse it for severe
+  congestion. No relay then has a tombstone until the next poll, which is a stated limit of P5. 70% of the devices poll every 900 s, and the drain
+  skips a device without undelivered messages. `refused_acknowledgements_wait_for_the_next_routine_poll` reproduces the wait and the later deletion,
+  also after a rollover. `overload.md` found the same in a smaller run.
+- **The drain had barely ended.** Its polls saturated the median machine again, at 920 and 940 s, and the busiest was at 99% until 1,000 s.
+  15,166 messages were undelivered at 980 s, 5,018 at 1,000 s and 9 at the end.
+
+Hypotheses, which the run's records cannot confirm:
+
+- All acknowledgements of about 27,000 messages failed, which is 1.4% of the overload's deliveries. Each such token would remain at all five holders.
+- The lost messages are the end of the drain's backlog. That does not explain why one recipient's polls failed from 906 s on.
+
+The unbounded handshake timeout, fixed in 73f709a, did not cause a loss by itself. A client made one poll with handshakes of 1 to 9 s, and then a full poll with
+UDP blocked or up to three silent guards. That poll delivered in all 20 cases, after at most 25 s without the bound and 6.8 s with it. The test of that
+commit passed without the bound, and the test network reported a constant round-trip time for a slow handshake. It now reports the duration, and a new test fails without the bound.
+
+A reading of the links, sessions, dial budget, event loop, commits and rounds found no state that an overload makes permanent. Two can delay the recovery, and
+neither was tested. The interval between failed handshakes grows to 10 minutes, while TCP fallbacks are limited to one a second. And the deferrable UDP
+socket is read only while the other is empty, so it can starve for as long as clients saturate that one.
+
+The next run should count late fragments by relay and by token, and record the outcome of each poll of a recipient with a lost message.
 
 ## Figures of version 0.1.0
 

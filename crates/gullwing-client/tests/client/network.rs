@@ -347,6 +347,7 @@ impl Network for TestNetwork {
         if delivery == DatagramDelivery::Blocked {
             return std::future::pending().await;
         }
+        let started_at = Instant::now();
         self.wait_for_host(guard).await?;
         let mut link = self.clone().accept_link(peer.id, Duration::ZERO).await?;
         if delivery == DatagramDelivery::HandshakeOnly {
@@ -361,7 +362,7 @@ impl Network for TestNetwork {
         loss.set_status(LossStatus { last_loss_time, overdue_time: None });
         Ok(DatagramLink {
             link,
-            round_trip_time: self.get_round_trip_time(),
+            round_trip_time: started_at.elapsed(),
             loss,
             is_resumed: false,
             next_ticket: Default::default(),

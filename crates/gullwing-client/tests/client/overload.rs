@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gullwing_client::{PollMode, SendStatus};
+use gullwing_client::{Event, PollMode, SendStatus};
 use gullwing_protocol::directory::RelayIndex;
 use itertools::Itertools as _;
 use tokio::time::{Instant, sleep};
 
 use crate::device::{Device, find_route};
-use crate::network::{DAY, Faults, TestNetwork};
+use crate::network::{DAY, DatagramDelivery, Faults, TestNetwork};
 use crate::user::{User, create_conversation};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -231,4 +231,43 @@ async fn a_send_repeats_no_queued_put_after_two_guards_have_reported_overload() 
     network.lock().faults = Faults { queueing_delay: Duration::from_secs(4), ..Faults::default() };
     device.save_message(0).await;
     assert_eq!(network.lock().nodes.observations.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_acknowledgements_wait_for_the_next_routine_poll() {
+    // The network starts in the middle of an epoch, so the second delay ends just after a rollover.
+    for poll_delay in [Duration::ZERO, DAY / 2 + Duration::from_secs(30)] {
+        let (network, alice, bob) = create_conversation();
+        alice.save_text("bob", "text").await;
+        alice.suspend();
+        sleep(poll_delay).await;
+        let (overloaded_network, relays) = (network.clone(), list_all_relays(&network));
+        bob.set_event_handler(move |event| {
+            if matches!(event, Event::Delivered(_)) {
+                overloaded_network.lock().faults.shedding_guards = relays.clone();
+            }
+        });
+        assert_eq!(bob.receive_texts(PollMode::Routine).await, ["text"]);
+        network.lock().faults = Faults::default();
+        sleep(Duration::from_secs(900)).await;
+        assert_eq!(network.lock().nodes.count_fragments(), 5, "poll_delay={poll_delay:?}");
+        assert!(bob.receive_texts(PollMode::Routine).await.is_empty());
+        // Only the k or more holders that served a fragment are acknowledged. This network has no anti-entropy for the rest.
+        assert!(network.lock().nodes.count_fragments() <= 2, "poll_delay={poll_delay:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_handshakes_delay_the_next_fallback_to_tcp_by_a_bounded_time() {
+    let (network, alice, bob) = create_conversation();
+    let handshake_delays = list_all_relays(&network).into_iter().map(|relay| (relay, Duration::from_secs(9))).collect();
+    network.lock().faults = Faults { datagrams: DatagramDelivery::Complete, handshake_delays, ..Faults::default() };
+    assert!(bob.poll(PollMode::Full, Duration::from_secs(30)).await.unwrap().answer_count > 0);
+    bob.suspend();
+    network.lock().faults = Faults { datagrams: DatagramDelivery::Blocked, ..Faults::default() };
+    alice.save_text("bob", "text").await;
+    sleep(Duration::from_secs(900)).await;
+    let started_at = Instant::now();
+    assert_eq!(bob.receive_texts(PollMode::Full).await, ["text"]);
+    assert!(started_at.elapsed() < Duration::from_secs(4), "elapsed={:?}", started_at.elapsed());
 }
