@@ -194,7 +194,10 @@ fn a_relay_joins_a_founded_network_goes_silent_moves_and_retires() {
     let mut deployment = Deployment::found_network();
     let old_address = deployment.add_relay();
     deployment.processes.remove(NEW_RELAY);
-    deployment.wait_for_relay(&old_address, "inactive");
+    // The relay is inactive before the slowest validator has withdrawn its vote.
+    wait_until("every vote is withdrawn", || {
+        deployment.wait_for_relay(&old_address, "inactive")["reachable_vote_count"] == 0
+    });
 
     // It sends heartbeats but does not listen on its new advertised address, so it fails the probe.
     let new_address = deployment.ports.allocate_address().unwrap();
