@@ -45,3 +45,6 @@ making their responses final. They now start with an intact store.
 
 It then reported 1.13 MB with 90 relays, with about one full poll per routine poll. The benchmark advanced the calendar but not the
 timers, so each relay's start looked like a new hint. It now advances both.
+
+Skipping directory versions was withdrawn. In simulator seeds 1780 and 1947 a follower kept the directory of an outage, and missed saved messages
+for more than two minutes.

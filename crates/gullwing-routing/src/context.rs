@@ -25,10 +25,6 @@ use crate::sample::Samples;
 use crate::task_handle::TaskHandle;
 use crate::timers::Timers;
 
-/// How many directory versions a status on the link of a subscription may be ahead without a download. Fetching each
-/// would double an idle subscriber's bytes, and it asks for one when a response suggests a change.
-const MAX_SUBSCRIBER_VERSION_LAG: u64 = 10;
-
 /// The age, in directory intervals, at which a guard is suspected of withholding newer versions.
 const STALE_INTERVAL_COUNT: u32 = 60;
 
@@ -123,7 +119,7 @@ impl Context {
     }
 
     /// Starts a synchronization if `status` contradicts the clock or announces a newer directory.
-    pub fn handle_status(&mut self, status: GuardStatus, is_subscribed: bool) {
+    pub fn handle_status(&mut self, status: GuardStatus) {
         self.resumption.may_seal_early = !self.is_clock_disputed(&status);
         if !self.is_directory_stale() {
             (self.dial_budget, self.recovery_task) = (DialBudget::ConnectedAt(self.device_time), None);
@@ -133,9 +129,7 @@ impl Context {
         }
         if self.is_clock_disputed(&status) {
             self.synchronization_task = Some(self.start_task(Task::CompareGuards));
-        } else if status.directory_version
-            > self.directory.version() + if is_subscribed { MAX_SUBSCRIBER_VERSION_LAG } else { 0 }
-        {
+        } else if status.directory_version > self.directory.version() {
             self.synchronization_task = Some(self.start_task(Task::UpdateDirectory(status)));
         }
     }

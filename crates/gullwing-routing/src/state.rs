@@ -1,6 +1,5 @@
 //! The whole routing state, and the dispatch of a guard's cells.
 
-use gullwing_protocol::directory::Direction;
 use gullwing_transport::cell::Cell;
 use tokio::sync::mpsc;
 
@@ -79,14 +78,9 @@ impl State {
             }
             Cell::Status { .. } => {
                 self.context.has_changed = true;
-                let requires_pushes = self.context.links.transports.push_requirement_count > 0;
                 let link = self.context.links.get_link_mut(link_id);
-                let is_subscribed = requires_pushes
-                    && link
-                        .as_ref()
-                        .is_some_and(|link| link.opened_at.is_some() && link.set.class.direction == Direction::Receive);
                 if let Some(status) = link.and_then(|link| link.record_status(cell, received_at)) {
-                    self.context.handle_status(status, is_subscribed);
+                    self.context.handle_status(status);
                 }
             }
             Cell::DirectoryChunk { .. } => {

@@ -38,6 +38,11 @@ fn regression_seeds_have_no_violation() {
 }
 
 #[test]
+fn a_follower_replaces_the_directory_of_an_outage() {
+    assert_eq!(supervise_seed(1780).violations, Vec::<String>::new());
+}
+
+#[test]
 fn a_seed_determines_every_packet() {
     let [first, repeated, other] = [10, 10, 11].map(supervise_seed);
     assert_eq!(first, repeated);
