@@ -5,7 +5,7 @@
 
 ## Every run
 
-All runs have 4 validators and an issuer, and all but those on 37 machines use the development profile. There are 24 relays
+All runs have 4 validators and an issuer, and all but local 14 and those on 37 or more machines use the development profile. There are 24 relays
 up to local 8, and 36 in later local runs. Local runs have 8 clients, 6 s epochs and
 66 s of load, on 32 shared vCPUs at a load average of 20 to 120. *Stale* fragments were delivered while their relay was
 unreachable and had not expired by the erasure deadline. *Remaining* is what all relays stored then.
@@ -30,6 +30,8 @@ unreachable and had not expired by the erasure deadline. *Remaining* is what all
 | Local 13 | 108eafd | 937 | 937 | 937 | 0.17 / 0.61 s | 162 | 0 / 0 | 296 | 4,760 / 5,360 | Passed |
 | 37 machines, client sessions | 9934c45 | 6,671 | 6,671 | 6,671 | 0.21 / 26.9 s | 501 | 0 / 0 | 406 of 409 | 34,865 / 45,685 | Passed |
 | 37 machines, compact fragments | 446b314 | 6,704 | 6,704 | 6,704 | 0.21 / 37.4 s | 510 | 0 / 0 | 419 | 35,723 / 46,155 | Passed |
+| Local 14 | Half an hour before caf315d | 909 | 909 | 909 | 0.19 / 0.55 s | 154 | 0 / 0 | 310 | 4,522 / 5,190 | Passed |
+| 39 machines, rolled-back clients | caf315d | 6,688 | 6,688 | 6,688 | 0.24 / 25.6 s | 630 | 0 / 0 | 438 of 440 | 35,041 / 46,415 | Passed |
 
 No completed run lost, repeated, altered or misdelivered a message, and the balances always summed to the supply. Each
 unsaved send had returned no result, as is expected when its daemon is killed.
@@ -288,6 +290,48 @@ One `local-rollback` run with 100 s of load had 24 rollbacks, and delivered all 
    messages. Ten arrived again. The other 14 had been confirmed, which erases their seed. The confirmation was true when it was made, so no
    check fails, but the manual promised a repetition without this exception. It now states it.
 
+### The run on 39 machines
+
+The release build of caf315d, which has the first fix, ran once, and all 15, 6 and 8 checks passed. The machines, the MTU, the load and the
+second network are those of the previous run. A third network with 60 s epochs shared them, and two more machines of eight cores were each to run 15 pairs of
+`record-rollback` until second 325. One daemon machine used `--tcp-only`; UDP was not blocked. It took 10 minutes and about 10 core-hours.
+
+**Only one of the two rollback machines ran.** The other's recorder exited before the load, 13 s after the nodes had started: one of about 45
+concurrent `init` commands exited with 1, "the issuer was not reached: the relay is overloaded". Which relay refused it, and why, is not known.
+
+| Seconds into the load | Fault |
+| --- | --- |
+| 0 to 29 | Of every machine's packets, 3% lost, 5% duplicated and 10% reordered |
+| 29 to the end | Of every machine's packets, 1% lost |
+| 5, 290 | Power loss on all validators, the second time with a bare quorum |
+| 13 | Power loss on the issuer |
+| 20 to 53 | Two daemon machines without power |
+| 46, 125, 272 | Power loss on all relays |
+| 69 to 93 | A partition into halves across a rollover of the third network and two of the first, with 2 validators and 8 daemons on each side |
+| 99 to 129 | A daemon machine paused |
+| 100 to 115 | Three relays and a validator paused |
+| 130 to 134 | A relay of each phase and a validator destroyed |
+| 141 to 199 | Of a daemon machine's packets, 10% lost, 5% duplicated and 20% reordered |
+| 143 to 324 | The same on the rollback machine, with a delay of 150 to 200 ms |
+| 173 to 198 | Six relays partitioned, two of each phase of the first network |
+| 240 to 265 | Third network: all but two storage relays paused across a rollover |
+| 300 to 333 | Second network: the same |
+
+- **Rollbacks.** 207 rollbacks undid 448 saved sends and 422 deliveries. All 2,038 saved messages arrived, and none of 1,656 confirmations was early.
+  `receive` exited 1,500 times with 0, 558 times with 3 and 6 times with 1. It had missed a saved message in 180 of the exits with 3, and in none with 0.
+- **Repetitions.** Of the 422 undone deliveries, 61 arrived again, 232 had been confirmed, and 119 were undone at the sender too. The other 10 stayed
+  `unconfirmed` and were not in the final history. All are of pairs in which both clients were rolled back; they were not traced further.
+- **Power losses.** At the relays' first two, 483 and 964 saved messages were undelivered, of which 21 and 18 had been saved in the last second. All arrived
+  within 21 s. The two failed claims are those of destroyed relays, with `missing_response`.
+- **A send class with one relay.** All 302 sends of the epoch from second 185 took 7 to 14.5 s, and 174 first returned `pending` with "the directory lists no
+  usable middle relay". The faults had removed three of the four relays of the class that forwarded sends. A client uses no other class, so it waited for the
+  rollover or the heal. That costs only time, but on a network of 27 relays with the default epoch it could be hours.
+- **Late notifications.** Of the daemons' 5,725 `confirmed` notifications, 676 preceded the recipient's `receive` notification by over 0.2 s, and by up to 48 s
+  across the pause. `follow` withholds a backlog's events for up to 2 minutes after committing them, which would explain it. The record has no commit times, so
+  only the command line's confirmations are checked.
+- After the first partition healed, the last pending sends of running clients took up to 9 s more, against 11 s. 664 sends first returned `pending`.
+- The second network's 810 messages were each printed once, with 12 completed and 8 interrupted waits. All 33 incomplete seals were erased.
+
 ### Review of the tests that changed since 989ba4b
 
 A model compared each test function, support function and constant by name, and read the diffs of the checker and of the simulator's checks. No seed, workload file or version 1
@@ -296,11 +340,12 @@ fixture changed. Most differences only follow a new signature. These change what
 | Test or check | Change | Verdict |
 | --- | --- | --- |
 | `regression_seeds_have_no_violation` | Runs both original scenarios, and the extended one | Stricter |
-| `check_acknowledgements` | Skips an envelope of which a holder has a receipt | Sound: only a recipient that opened it can sign one |
-| `check_repairs` | Expects n − 1 honest indexes if a relay lies | Unchanged without liars. A phase has at most ten relays, so its liar is on every list |
-| The checker's rollback rules | Excuse a repeated delivery and a pending send | As the workload format specifies |
+| `check_acknowledgements` | Skips an envelope of which a holder has a receipt, and a relay after its rollback | Sound: only a recipient that opened it can sign one, and an old disk was already skipped |
+| `check_repairs` | Expects one honest index fewer if a relay lies, or one fewer for each lying holder | Unchanged without liars. A phase is no longer than a list, so its liar is on every list. With two lying holders, 3-of-5 is not checked |
+| The checker's rollback rules | Excuse a repeated delivery and a pending send | As the workload format specifies, plus 10 ms for the restart |
+| `check_deletion` | For a rolled-back sender, checks only the acknowledged holders, from a token's last delivery | Unchanged without rollbacks. Wider than its cause: it also skips the hedged and repaired copies of tokens that were used once |
 | `may_have_lost_part` | Excuses a long message whose recipient is rolled back | **Weaker than P1 and the format.** Now a stated limit of P1 |
-| The client's and ledger's test networks | Keep lists of 10, while the default is 14 | As strict, but they do not test the default |
+| The client's, ledger's and replication's test networks | Keep lists of 10, while the default is 14 | As strict, but they do not test the default |
 | `the_last_spare_relay_replaces_only_failed_puts` | The last spare relay is used after 2.0 to 2.6 s instead of 21.9 s | A deliberate trade for latency. The regression seeds still check the repair |
 | `receives_seven_epochs_in_one_poll_and_then_asks_only_for_the_current_one` | One more poll precedes the count of three fetches | Slightly weaker. That poll may ask only for the current epoch |
 | `check_coding_threshold` | Expects exit code 3 while holders are down | Required by the new exit code |
@@ -317,6 +362,9 @@ fixture changed. Most differences only follow a new signature. These change what
 | A suspended session, the client's backoff, a version mismatch | More assertions, or a lower limit | Stricter |
 | Tests of newer formats, `settles_from_the_stored_samples` | Version 3 is the newer one; version 1 is migrated instead of rewritten byte for byte | As strict |
 | An existing contact name, a missing key share | No longer errors | Required by replaced links and resharing |
+| `deletes_an_abandoned_seal_of_an_open_or_closed_epoch_after_the_delivery` | The seal is still `pending` after its epoch closes | Required by the fix of the false `missing` |
+| `a_relay_joins_a_founded_network_goes_silent_moves_and_retires` | Waits until every vote for the old address is withdrawn | Same assertions, and one more. It no longer moves a relay that still has a vote |
+| Tests of the issuer's links and of relays' datagrams | Use the shared simulated network | Same assertions and counts |
 | The `envelope` fuzz target | A header may lose ranges, and then the advertised key | Exact without a header, as before |
 
 ## What failed, and why
