@@ -36,7 +36,7 @@ use gullwing_protocol::tombstone::Tombstone;
 use serde::{Deserialize, Serialize};
 
 pub use self::decorator::StoreDecorator;
-pub use self::inspection::{list_stored_receipts, list_stored_tokens};
+pub use self::inspection::{list_stored_manifests, list_stored_receipts, list_stored_tokens};
 pub use self::inventory::{Digest, GroupId, Inventory, KeyRange, TokenPrefix};
 pub use self::replica::{Grant, HeldFragment, InventoryEntry, MAX_GRANT_COUNT, Replica};
 pub use self::slot_store::SlotStore;

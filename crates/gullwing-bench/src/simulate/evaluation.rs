@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gullwing_relay::store::list_stored_tokens;
+use gullwing_relay::store::{list_stored_manifests, list_stored_receipts};
 use gullwing_testnet::network::Machine;
 use serde::Serialize;
 
@@ -106,13 +106,30 @@ fn build_timeline(faults: &[Fault]) -> Timeline {
     timeline
 }
 
+/// Omits the envelopes that only share their token with an acknowledged one, as after a sender's rollback.
+fn list_inventories(world: &World, relay_count: u32) -> anyhow::Result<Vec<Inventory>> {
+    let mut acknowledged = Vec::new();
+    for relay in 0..relay_count {
+        acknowledged.extend(
+            list_stored_receipts(&world.get_disk(Machine::Relay(relay)))?.into_iter().map(|record| record.manifest),
+        );
+    }
+    let build_inventory = |relay| {
+        let manifests = list_stored_manifests(&world.get_disk(Machine::Relay(relay)))?.into_iter();
+        let tokens: BTreeSet<_> = manifests
+            .filter(|(manifest, _)| {
+                acknowledged.contains(manifest) || acknowledged.iter().all(|other| other.token != manifest.token)
+            })
+            .map(|(manifest, _)| Digest::new(&manifest.token.compute_id()))
+            .collect();
+        Ok(Inventory { relay, tokens: tokens.into_iter().collect() })
+    };
+    (0..relay_count).map(build_inventory).collect()
+}
+
 fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<Verdict> {
     let (genesis, history) = (&execution.world.genesis, &mut execution.recorder.lock().history);
-    for relay in 0..scenario.plan.relay_count {
-        let tokens = list_stored_tokens(&execution.world.get_disk(Machine::Relay(relay)))?;
-        let tokens: BTreeSet<_> = tokens.iter().map(|(token_id, _)| Digest::new(token_id)).collect();
-        history.inventories.push(Inventory { relay, tokens: tokens.into_iter().collect() });
-    }
+    history.inventories = list_inventories(&execution.world, scenario.plan.relay_count)?;
     let timeline = build_timeline(&scenario.faults);
     let forwarders = genesis.directory.relays.iter().map(|relay| Forwarder {
         relay: relay.index.0,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use gullwing_protocol::fragment::PublicManifest;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::token::TokenId;
 use gullwing_runtime::disk::Disk;
@@ -30,8 +31,13 @@ fn scan_slots<T>(disk: &dyn Disk, extract_value: impl Fn(SlotRecord) -> Option<T
 
 /// Returns the token id and the index of each fragment in the files on `disk`.
 pub fn list_stored_tokens(disk: &dyn Disk) -> Result<Vec<(TokenId, u8)>, StoreError> {
+    Ok(list_stored_manifests(disk)?.into_iter().map(|(manifest, index)| (manifest.token.compute_id(), index)).collect())
+}
+
+/// Returns the public manifest and the index of each fragment in the files on `disk`.
+pub fn list_stored_manifests(disk: &dyn Disk) -> Result<Vec<(PublicManifest, u8)>, StoreError> {
     scan_slots(disk, |record| match record {
-        SlotRecord::Fragment(fragment) => Some((fragment.manifest.public.token.compute_id(), fragment.index)),
+        SlotRecord::Fragment(fragment) => Some((fragment.manifest.public, fragment.index)),
         _ => None,
     })
 }
