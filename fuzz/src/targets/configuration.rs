@@ -58,7 +58,8 @@ fn check_assembly(plan_name: &str, descriptions_name: &str) -> bool {
 pub(super) fn check_input(bytes: &[u8]) -> bool {
     let data_directory = get_path("");
     fs::write(get_path(CONFIG_FILE_NAME), bytes).unwrap();
-    gullwing_relay::read_config(&data_directory).is_ok()
+    fs::write(get_path("relay").join(CONFIG_FILE_NAME), bytes).unwrap();
+    gullwing_relay::read_config(&get_path("relay")).is_ok()
         | gullwing_issuer::describe_issuer(&data_directory).is_ok()
         | gullwing_validator::describe_validator(&data_directory).is_ok()
         | read_key_file(&get_path(CONFIG_FILE_NAME)).is_ok()
