@@ -72,6 +72,7 @@ async fn an_unspecified_address_accepts_tcp_and_udp_of_each_family_of_the_host()
         create_node().1.connect(id, &format!("{host}:{port}"), LinkProtocol::Cells).await.unwrap();
         let peer_address = socket.resolve_address(&peer.local_addr().unwrap().to_string()).await.unwrap();
         socket.send_to(&[2], peer_address);
+        socket.flush();
         peer.send_to(&[2], peer.recv_from(&mut [0]).await.unwrap().1).await.unwrap();
         let source = poll_fn(|context| socket.poll_receive(context, &mut ReadBuf::new(&mut [0]))).await.unwrap();
         assert_eq!(source, peer_address);
