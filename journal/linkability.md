@@ -58,3 +58,33 @@ and sees which of its clients polled in that minute. The fifth row isolates this
 | --- | --- | --- |
 | After a follower's absence, storage linked 20% of its addresses, against 1.2% by chance | The poll that checks for missing messages was its first routine poll. It counted as rare, so all deferred visits ran at once | A follower's polls never count as rare |
 | At 24 relays, a middle paired 7.4% of circuits, against 2.1% by chance and 2.8% before resumption | On a resumed link a page waits one more round trip, so fetches timed out without a fault. The retry took the middle of another address, because addresses that sent nothing had reserved the rest | The timeout includes that round trip, and a middle that is only reserved is preferred to one in use |
+
+## Figures at 5660489
+
+| Clients and operators | Two addresses of a mailbox | Address and its recipient | Address and its sender |
+| --- | --- | --- | --- |
+| Routine polls, with common outages of 0.4 and 1.6 epochs | 1.5 / 1.5 (0.7) | 10.5 / 9.9 (3.0) | 10.3 / 10.0 (5.2) |
+| The same; a fifth of the operators delay and drop cells | 1.3 / 1.5 (1.1) | 7.8 / 7.6 (5.9) | 5.9 / 7.7 (7.6) |
+| Routine polls, each client with its own offline periods | 1.5 / 1.5 (0.8) | 10.6 / 10.1 (3.0) | 11.7 / 10.1 (5.2) |
+| Pushes, with common outages | 1.3 / 1.4 (0.6) | 7.4 / 6.9 (2.1) | 7.9 / 6.9 (4.1) |
+| The same, with delays and drops | 1.3 / 1.4 (0.9) | 6.0 / 5.9 (3.9) | 5.7 / 6.0 (6.1) |
+| Full polls, with common outages | 1.3 / 1.4 (0.8) | 10.2 / 10.0 (3.0) | 9.2 / 10.2 (5.0) |
+| Routine polls after an absence of six epochs | 1.0 / 1.5 (0.7) | 11.9 / 10.2 (3.9) | 9.4 / 10.3 (5.1) |
+| The same, with delays and drops | 0.4 / 1.5 (1.0) | 6.5 / 7.7 (5.2) | 9.6 / 7.8 (11.0) |
+| Pushes after that absence | 1.1 / 1.4 (0.8) | 7.3 / 7.1 (2.6) | 7.4 / 6.6 (4.4) |
+| Full polls after that absence | 1.2 / 1.4 (0.8) | 10.3 / 10.2 (3.2) | 10.2 / 10.3 (5.3) |
+| Two mailboxes each, routine polls, with common outages | 1.1 / 1.1 (0.5) | 11.4 / 10.2 (2.3) | 10.2 / 10.0 (4.3) |
+| The same, with pushes | 1.1 / 1.1 (0.6) | 6.7 / 7.0 (1.7) | 6.5 / 6.8 (3.0) |
+| Control: each epoch is polled through the guards of its own day | 1.4 / 1.5 (0.9) | **33.8** / 10.1 (3.8) | 16.0 / 10.0 (6.0) |
+| The same, after the absence and all at once | **86.7** / 1.5 (1.4) | **52.5** / 10.3 (3.8) | 13.1 / 10.4 (5.8) |
+| Control: an operator has half of the relays, in all classes | **96.2** / 1.0 (1.6) | **62.3** / 1.0 (2.6) | **50.8** / 1.0 (2.1) |
+| The same, guessing by equal bytes | **66.2** / 1.0 (6.3) | **62.1** / 1.0 (6.2) | **33.7** / 1.0 (5.5) |
+| Control: requests carry a client identifier, guessing by equal bytes | **100.0** / 1.5 (0.5) | no link | no link |
+
+| Clients and operators | Storage pairs two mailboxes | A middle pairs two receive circuits |
+| --- | --- | --- |
+| Two mailboxes each, routine polls | 0.6 / 1.0 (0.4) | 0.0 / 1.6 (0.7) |
+| Two mailboxes each, pushes | 0.5 / 1.0 (0.3) | 0.0 / 1.6 (0.8) |
+| One mailbox, routine polls after the absence | none | 0.2 / 2.2 (2.3) |
+| The same, with delays and drops | none | 3.0 / 1.3 (3.2) |
+| Control: two mailboxes, polled together at all their relays | **96.3** / 1.0 (1.0) | **23.8** / 2.9 (8.0) |
