@@ -21,7 +21,7 @@ WARMUP_END, ROLLOVER_WINDOW, FAULT_INTERVAL, LOAD_END = 60, (480, 540), (484, 52
 FLEET_TARGET_P99_MS = 650
 # The same for workloads/rollover.toml.
 SMALL_WARMUP_END, SMALL_ROLLOVER_WINDOW = 15, (50, 110)
-TARGET_P99_MS = 900
+SMALL_TARGET_P99_MS = 426
 
 
 def read_rows(path: Path) -> list[Row]:
@@ -112,7 +112,7 @@ def plot_rollover() -> None:
     axes.axvspan(*SMALL_ROLLOVER_WINDOW, color="0.85", label="rollover window")
     for percentile in ["p50", "p99"]:
         axes.plot([row["time_s"] for row in rows], [row["send_to_saved"][percentile] for row in rows], label=percentile)
-    axes.axhline(TARGET_P99_MS, color="black", linestyle=":", label="p99 target")
+    axes.axhline(SMALL_TARGET_P99_MS, color="black", linestyle=":", label="p99 target")
     axes.set(xlabel="time (s)", ylabel="send to saved (ms)", ylim=(0, None))
     axes.legend(loc="lower left", ncols=4)
     figure.savefig(DOCS_DIRECTORY / "rollover-latency.png")
