@@ -5,7 +5,7 @@ mod connection;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -33,6 +33,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A call that has reached no validator after this long asks the relays for the committee meanwhile.
 const SEARCH_DELAY: Duration = Duration::from_secs(1);
+/// How long a command waits for validators that are catching up.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
+const HANDOVER_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Validators whose state is older than this many directory intervals may have left the committee.
 const STALE_INTERVAL_COUNT: u64 = 4;
 
@@ -61,6 +64,7 @@ struct Shared {
     genesis: Arc<Genesis>,
     network_id: NetworkId,
     committee: KnownCommittee,
+    waits_for_handover: AtomicBool,
     /// Each kind of call rotates by itself, so that no pattern of calls pins one kind to a faulty validator.
     submission_cursor: AtomicUsize,
     query_cursor: AtomicUsize,
@@ -85,12 +89,19 @@ impl LedgerClient {
             directory_cursor: draw_cursor(),
             certified_height: AtomicU64::new(0),
             submitted_height: AtomicU64::new(0),
+            waits_for_handover: AtomicBool::new(false),
         }))
     }
 
     /// Returns a client whose links present no identity, as a command line tool needs.
     pub fn without_identity(genesis: Arc<Genesis>, host: Host) -> Self {
         Self::new(genesis, Arc::new(TlsNetwork::for_client(host.sockets)), &mut rand::make_rng())
+    }
+
+    /// Makes each call wait while the validators are catching up, as all do briefly at the end of a resharing. For a
+    /// caller that does not retry.
+    pub fn enable_handover_wait(&self) {
+        self.0.waits_for_handover.store(true, Ordering::Relaxed);
     }
 
     /// Returns the id for which transactions must be signed.
@@ -257,8 +268,31 @@ impl LedgerClient {
         self.0.committee.get_connections().iter().filter(|validator| validator.is_connected()).count()
     }
 
-    /// Asks the known committee, and then each newer one that the relays name, until `check_response` accepts a response.
     async fn call_validators<T>(
+        &self,
+        cursor: &AtomicUsize,
+        request: &Request,
+        timeout: Duration,
+        mut check_response: impl FnMut(NodeId, Response) -> io::Result<T>,
+    ) -> Result<T, LedgerError> {
+        let deadline = Instant::now() + HANDOVER_TIMEOUT;
+        loop {
+            let mut is_catching_up = false;
+            let check_response = |validator, response| {
+                is_catching_up |= matches!(response, Response::CatchingUp);
+                check_response(validator, response)
+            };
+            let result = self.call_committees(cursor, request, timeout, check_response).await;
+            let may_retry = is_catching_up && self.0.waits_for_handover.load(Ordering::Relaxed);
+            if result.is_ok() || !may_retry || Instant::now() >= deadline {
+                return result;
+            }
+            tokio::time::sleep(HANDOVER_RETRY_DELAY).await;
+        }
+    }
+
+    /// Asks the known committee, and then each newer one that the relays name, until `check_response` accepts a response.
+    async fn call_committees<T>(
         &self,
         cursor: &AtomicUsize,
         request: &Request,
