@@ -175,7 +175,15 @@ The extensions found these faults in code that had passed its own tests:
 | 33 | A complete poll returned while committed messages waited behind a subscription's slow visit | A complete poll releases them |
 | 479 | Holders of two envelopes of one token formed mixed helper sets | Probes name the envelope |
 | 718, 917 | One dial of 9 s raised a timeout above the link's, so later polls never reached a guard | The timeout is bounded |
+| 886 | A cached directory listed no active holder, so polls sent nothing and never heard of a newer one | Such a poll updates it |
+| 1780, 1947 | A follower skipped directory versions, and kept the one from an outage | It fetches each |
 
 Seed numbers refer to the scenarios of their time. Four checks were wrong for the new cases. A recipient can erase a message
 before it reports it, a relay's rollback can undo an acknowledgement, an inventory cannot tell two envelopes of one token
 apart, and a device reports its last deliveries in the instant of its rollback.
+
+Seed 3764 is open. At 334.6 s the follower renews its lease and downloads a directory. The pushes arrive at 340 s through two guards, and the client
+sends nothing more. A round handles no push while `check_staleness` waits for a synchronization, which would fit, but that is not confirmed.
+
+Before the extensions: Seeds 0 to 9,999 have about 106,000 faults and 117,000 messages, and take 1.4 core-seconds each on an AMD EPYC machine.
+At commit 5660489 none has a violation. Every message is saved, and 156 end as `pending`: no poll qualified for them.
