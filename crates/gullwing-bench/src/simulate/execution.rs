@@ -17,6 +17,7 @@ use rand::{Rng as _, RngExt as _, SeedableRng as _};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::fault::{DiskState, FaultKind, FaultSchedule, FaultTap, RelayFaults};
+use super::logging::log_packet;
 use super::recorder::Recorder;
 use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, REPAIR_DEADLINE_S, Scenario};
 use super::storage_checks::{check_acknowledgements, check_repairs};
@@ -138,13 +139,7 @@ impl Execution {
         self.world.network.add_tap(fault_tap);
         let (schedule, trace) = (Arc::clone(&self.schedule), Arc::clone(&self.trace));
         self.world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
-            tracing::trace!(
-                link_id = route.link_id,
-                copy_count = transit.copy_count,
-                "{} > {} {packet}",
-                route.source,
-                route.destination
-            );
+            log_packet(route, packet, transit);
             (schedule.now().0, route.source, route.destination, packet, *transit).hash(&mut *trace.lock());
         });
     }

@@ -4,9 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::fmt;
 
-use gullwing_testnet::network::Machine;
+use gullwing_relay::replication::wire::decode_packet;
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
+use gullwing_transport::cell;
 use tokio::runtime::Builder;
 use tokio::time::Instant;
+use tracing::Level;
 use tracing::subscriber::{DefaultGuard, set_default};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -38,6 +41,21 @@ pub(super) fn attribute_tasks(machine: Machine, spawn_tasks: impl FnOnce()) {
     let previous_machine = CURRENT_MACHINE.replace(machine);
     spawn_tasks();
     CURRENT_MACHINE.set(previous_machine);
+}
+
+/// Logs `packet`, and each replication message in it under the target `replication`.
+pub(super) fn log_packet(route: Route, packet: Packet<'_>, &Transit { copy_count, .. }: &Transit) {
+    let Route { link_id, source, destination, .. } = route;
+    tracing::trace!(link_id, copy_count, "{source} > {destination} {packet}");
+    if !tracing::enabled!(target: "replication", Level::TRACE) {
+        return;
+    }
+    for frame in packet.list_frames() {
+        let Ok(cell::Cell::Peer(content)) = cell::Cell::decode(frame) else { continue };
+        for message in decode_packet(&content).into_iter().flat_map(|(_, messages)| messages) {
+            tracing::trace!(target: "replication", copy_count, "{source} > {destination} {message:?}");
+        }
+    }
 }
 
 struct SimulatedTime(Instant);
