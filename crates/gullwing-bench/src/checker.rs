@@ -126,10 +126,7 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
             let poll = qualifier.find_first_qualifying_poll(message, &polls);
             check_message(conditions.rules, message, poll, delivery.is_some(), &mut verdict);
             if let Some(delivery) = delivery {
-                for (token, time) in list_delivered_envelopes(message, poll, delivery) {
-                    // A reused token's fragments may belong to its later delivery.
-                    delivered_envelopes.entry(token).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
-                }
+                delivered_envelopes.extend(list_delivered_envelopes(message, poll, delivery));
             }
             if !conditions.timeline.is_online(message.sender, &(message.time..message.time + ELIGIBILITY_WINDOW)) {
                 verdict.ineligible_count += 1;
@@ -175,7 +172,7 @@ fn check_message(rules: &Rules, message: &SentMessage, poll: Option<Time>, is_de
     }
 }
 
-/// Returns the tokens of a delivered message, each with the time from which its recipient could delete it.
+/// Returns the envelopes of a delivered message, each with the time from which its recipient could delete it.
 ///
 /// That is the delivery, unless a pending message was delivered and its second seal was saved later. That envelope may
 /// not exist yet at the deadline, and the recipient need not find it before the first qualifying `poll`.
@@ -184,15 +181,11 @@ fn list_delivered_envelopes(
     poll: Option<Time>,
     delivery: &Delivery,
 ) -> impl Iterator<Item = (Digest, Time)> {
-    let saved_tokens = message.save.iter().flat_map(|save| &save.envelopes).map(|envelope| envelope.token);
+    let saved_ids = message.save.iter().flat_map(|save| &save.envelopes).map(|envelope| envelope.id);
     let is_saved_later = message.save.as_ref().is_some_and(|save| save.time > delivery.time);
     let discovery_time = if is_saved_later { poll.unwrap_or(Time::MAX) } else { delivery.time };
-    let other_tokens = saved_tokens.filter(|token| !delivery.tokens.contains(token));
-    delivery
-        .tokens
-        .iter()
-        .map(|token| (*token, delivery.time))
-        .chain(other_tokens.map(move |token| (token, discovery_time)))
+    let other_ids = saved_ids.filter(|id| !delivery.envelopes.contains(id));
+    delivery.envelopes.iter().map(|id| (*id, delivery.time)).chain(other_ids.map(move |id| (id, discovery_time)))
 }
 
 fn check_deletion(
@@ -202,38 +195,17 @@ fn check_deletion(
     verdict: &mut Verdict,
 ) {
     let rules = conditions.rules;
-    // A rolled-back sender may use a token for two envelopes, of which one is never saved. An inventory cannot tell
-    // their fragments apart, so only the saved envelope's own holders are checked.
-    let mut holders_by_token: HashMap<Digest, Vec<u32>> = HashMap::new();
-    for message in &history.messages {
-        let Some(save) = &message.save else { continue };
-        if conditions
-            .timeline
-            .list_rollbacks(Endpoint::Device(message.sender))
-            .any(|rollback| rollback.start <= save.time)
-        {
-            for envelope in &save.envelopes {
-                holders_by_token
-                    .entry(envelope.token)
-                    .or_default()
-                    .extend(envelope.relays.iter().map(|relay| relay.index));
-            }
-        }
-    }
     for inventory in &history.inventories {
         let events = conditions.timeline.list_events(Endpoint::Relay(inventory.relay));
         let faults = events.filter(|event| !EventKind::IMPAIRMENTS.contains(&event.kind));
         let past_events = faults.filter(|event| event.interval.start < rules.drain_end);
         let last_fault_end = past_events.map(|event| event.interval.end).max().unwrap_or_default();
-        for (token, &time) in inventory.tokens.iter().filter_map(|token| delivered_envelopes.get_key_value(token)) {
-            if holders_by_token.get(token).is_some_and(|holders| !holders.contains(&inventory.relay)) {
-                continue;
-            }
+        for (id, &time) in inventory.envelopes.iter().filter_map(|id| delivered_envelopes.get_key_value(id)) {
             verdict.counts.undeleted_fragments += 1;
             if time.max(last_fault_end) + rules.deletion_deadline < rules.drain_end {
                 verdict.add_violation(
                     |violations| &mut violations.late_deletion,
-                    || format!("late_deletion: relay {} holds {token:?}, delivered at {time:?}", inventory.relay),
+                    || format!("late_deletion: relay {} holds {id:?}, delivered at {time:?}", inventory.relay),
                 );
             }
         }

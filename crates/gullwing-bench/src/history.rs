@@ -6,14 +6,17 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_client::{PollReport, SendReport};
+use gullwing_protocol::fragment::{EnvelopeId, PublicManifest};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
+use gullwing_relay::store::{StoreError, list_stored_manifests};
+use gullwing_runtime::disk::Disk;
 
 use crate::time::Time;
 use crate::timeline::RelayInstance;
 
-/// A 64-bit hash of a message id, token id or payload, so that millions of records fit in memory.
+/// A 64-bit hash of a message id, envelope id or payload, so that millions of records fit in memory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Digest(pub u64);
 
@@ -25,11 +28,17 @@ impl Digest {
     }
 }
 
+impl From<&PublicManifest> for Digest {
+    fn from(manifest: &PublicManifest) -> Self {
+        Self::new(&EnvelopeId::from(manifest))
+    }
+}
+
 /// One envelope of a saved message.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SavedEnvelope {
-    /// The token id.
-    pub token: Digest,
+    /// The envelope id.
+    pub id: Digest,
     /// The epoch of the mailbox address.
     pub epoch: Epoch,
     /// The relays that acknowledged a fragment.
@@ -51,7 +60,7 @@ impl Save {
     /// Converts the `report` of a send that is saved at `time`. A relay that is not in `relays` is omitted.
     pub fn new(time: Time, report: &SendReport, relays: &BTreeMap<NodeId, RelayInstance>) -> Self {
         let envelopes = report.envelopes.iter().map(|envelope| SavedEnvelope {
-            token: Digest::new(&envelope.token_id),
+            id: Digest::new(&envelope.id),
             epoch: envelope.epoch,
             relays: envelope.relays.iter().filter_map(|id| relays.get(id).copied()).collect(),
         });
@@ -92,15 +101,15 @@ pub struct Delivery {
     pub id: Digest,
     /// The payload.
     pub payload: Digest,
-    /// The token ids of the envelopes from which it was rebuilt.
-    pub tokens: Box<[Digest]>,
+    /// The ids of the envelopes from which it was rebuilt.
+    pub envelopes: Box<[Digest]>,
 }
 
 impl Delivery {
     /// Converts a `delivery` that the client of `device` returned at `time`.
     pub fn new(time: Time, device: u32, delivery: &gullwing_client::Delivery) -> Self {
         let (id, payload) = (Digest::new(&delivery.message.id), Digest::new(&delivery.message.body));
-        Self { time, device, id, payload, tokens: delivery.token_ids.iter().map(Digest::new).collect() }
+        Self { time, device, id, payload, envelopes: delivery.envelope_ids.iter().map(Digest::new).collect() }
     }
 }
 
@@ -130,8 +139,16 @@ impl CompletePoll {
 pub struct Inventory {
     /// The relay's workload index.
     pub relay: u32,
-    /// The token id of each fragment.
-    pub tokens: Vec<Digest>,
+    /// The envelope id of each fragment.
+    pub envelopes: Vec<Digest>,
+}
+
+impl Inventory {
+    /// Lists the fragments in the files on `disk`, which belongs to `relay`.
+    pub fn read(relay: u32, disk: &dyn Disk) -> Result<Self, StoreError> {
+        let envelopes = list_stored_manifests(disk)?.iter().map(|(manifest, _)| manifest.into()).collect();
+        Ok(Self { relay, envelopes })
+    }
 }
 
 /// Everything observed during the load and drain stages.

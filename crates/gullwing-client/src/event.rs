@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::contact_link::ContactLink;
+use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Epoch;
-use gullwing_protocol::token::TokenId;
 use serde::Serialize;
 
 use crate::history::{Message, SenderOrder};
@@ -51,7 +51,7 @@ pub struct Delivery {
     /// The message, as the history lists it.
     pub message: Message,
     /// The envelopes that carried it.
-    pub token_ids: Vec<TokenId>,
+    pub envelope_ids: Vec<EnvelopeId>,
     pub(crate) order: SenderOrder,
 }
 

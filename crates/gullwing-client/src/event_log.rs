@@ -96,7 +96,7 @@ fn load_event(
 ) -> Result<Option<Event>, StoreError> {
     Ok(match entry {
         Entry::Delivered(id, order) => find_message(transaction, (MessageDirection::Incoming, id), oldest_epoch)?
-            .map(|message| Event::Delivered(Delivery { message, token_ids: Vec::new(), order })),
+            .map(|message| Event::Delivered(Delivery { message, envelope_ids: Vec::new(), order })),
         Entry::Saved(id, relays) => Some(Event::Saved(SendReport::from_relays(id, relays))),
         Entry::DeliveryChanged(id) => {
             find_message(transaction, (MessageDirection::Outgoing, id), oldest_epoch)?.map(Event::DeliveryChanged)

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::envelope::OpenedEnvelope;
+use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart};
 use gullwing_protocol::time::Epoch;
-use gullwing_protocol::token::TokenId;
 
 use crate::Client;
 use crate::contacts::{Arrival, CONTACTS, ContactId, ContactRecord, EARLY_MOVES, FORMER_MAILBOXES};
@@ -34,7 +34,8 @@ pub(crate) const BACKUP_TABLES: &[&str] = &[DELIVERED_IDS.name(), MISSING_IDS.na
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct PartialMessage {
     newest_epoch: Epoch,
-    parts: BTreeMap<u16, (TokenId, Vec<u8>)>,
+    /// Each body with its envelope. Older stores have the token id there, which is only reported.
+    parts: BTreeMap<u16, (EnvelopeId, Vec<u8>)>,
 }
 
 /// Applies `envelope`, which arrived in `mailbox` for `epoch`. Returns the events to emit after the commit.
@@ -44,7 +45,7 @@ pub(crate) fn accept_envelope(
     mailbox: &MailboxRecord,
     epoch: Epoch,
     envelope: &OpenedEnvelope,
-    token_id: TokenId,
+    envelope_id: EnvelopeId,
 ) -> Result<Vec<Event>, StoreError> {
     let (arrival, part) = (Arrival { envelope, mailbox_id: mailbox.id, epoch }, &envelope.part);
     let (id, is_content) = (part.seed.derive_id(), part.kind == MessageKind::Content);
@@ -62,7 +63,7 @@ pub(crate) fn accept_envelope(
     // A message that another conversation has delivered is acknowledged like a new one, so that its sender cannot tell.
     let is_unacknowledged = part.header.as_ref().is_some_and(|header| !conversation.received.contains(header.sequence));
     let parts = match is_content && !contact.is_blocked && (is_new_content || is_unacknowledged) {
-        true => add_part(transaction, contact.id, arrival, token_id)?,
+        true => add_part(transaction, contact.id, arrival, envelope_id)?,
         false => None,
     };
     arrival.update_contact(transaction, &mut contact, is_new_content && parts.is_some(), &mut events)?;
@@ -82,7 +83,7 @@ pub(crate) fn accept_envelope(
         order = SenderOrder::from_sequence(conversation.id, conversation.received.generation(), header.sequence);
     }
     if let Some(parts) = parts.filter(|_| is_new_content) {
-        let (token_ids, bodies): (Vec<_>, Vec<_>) = parts.parts.into_values().unzip();
+        let (envelope_ids, bodies): (Vec<_>, Vec<_>) = parts.parts.into_values().unzip();
         let (key, body) = ((MessageDirection::Incoming, id), bodies.concat());
         let (mailbox, timestamp) = (mailbox.name.clone(), part.sent_at);
         let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order: Some(order) };
@@ -90,7 +91,7 @@ pub(crate) fn accept_envelope(
         DELIVERED_IDS.put(transaction, &id, &())?;
         events.push(Event::Delivered(Delivery {
             message: record.into_message(key, contact.name, body),
-            token_ids,
+            envelope_ids,
             order,
         }));
     }
@@ -102,13 +103,13 @@ fn add_part(
     transaction: &mut dyn Transaction,
     contact_id: ContactId,
     arrival: Arrival<'_>,
-    token_id: TokenId,
+    envelope_id: EnvelopeId,
 ) -> Result<Option<PartialMessage>, StoreError> {
     let MessagePart { seed, part_index, part_count, ref body, .. } = arrival.envelope.part;
     let build_key = |mailbox_id| (contact_id, mailbox_id, seed.derive_id(), part_count);
     let mut partial = PARTIAL_MESSAGES.get(transaction, &build_key(arrival.mailbox_id))?.unwrap_or_default();
     partial.newest_epoch = partial.newest_epoch.max(arrival.epoch);
-    partial.parts.insert(part_index, (token_id, body.clone()));
+    partial.parts.insert(part_index, (envelope_id, body.clone()));
     if partial.parts.len() < part_count.into() {
         return PARTIAL_MESSAGES.put(transaction, &build_key(arrival.mailbox_id), &partial).map(|()| None);
     }

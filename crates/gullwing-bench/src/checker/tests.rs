@@ -9,11 +9,11 @@ use crate::timeline::RelayInstance;
 /// Device 0 sends to device 1 at 10 s, and relays 0 to 4 have acknowledged at 11 s.
 fn build_history(delivery_times_s: &[f64]) -> History {
     let relays = (0..5).map(|index| RelayInstance { index, generation: 0 }).collect();
-    let envelopes = [SavedEnvelope { token: Digest(3), epoch: Epoch(0), relays }].into();
+    let envelopes = [SavedEnvelope { id: Digest(3), epoch: Epoch(0), relays }].into();
     let save = Some(Save { time: Time::from_seconds(11.0), id: Digest(1), envelopes });
     let build_delivery = |&time_s| {
         let time = Time::from_seconds(time_s);
-        Delivery { time, device: 1, id: Digest(1), payload: Digest(2), tokens: [Digest(3)].into() }
+        Delivery { time, device: 1, id: Digest(1), payload: Digest(2), envelopes: [Digest(3)].into() }
     };
     History {
         messages: vec![SentMessage {
@@ -80,7 +80,7 @@ fn an_impairment_postpones_neither_a_qualifying_poll_nor_the_deletion_deadline()
         let text = format!("day_length_s = 60\nevent = [{{relay_range = [0, 24], kind = {kind}}}]");
         assert_eq!(compute_verdict(&build_history(&[]), &text, 20.0).violations.lost, 1, "{kind}");
         let mut history = build_history(&[22.0]);
-        history.inventories.push(Inventory { relay: 0, tokens: vec![Digest(3)] });
+        history.inventories.push(Inventory { relay: 0, envelopes: vec![Digest(3)] });
         assert_eq!(compute_verdict(&history, &text, 20.0).violations.late_deletion, 1, "{kind}");
     }
 }
@@ -149,7 +149,7 @@ fn detects_a_wrong_payload_device_or_id() {
 fn starts_the_deletion_deadline_after_the_delivery_and_the_last_fault() {
     for (delivery_s, pause_end_s, late_count) in [(104.0, 104, 1), (106.0, 104, 0), (104.0, 106, 0)] {
         let mut history = build_history(&[delivery_s]);
-        history.inventories.push(Inventory { relay: 0, tokens: vec![Digest(3), Digest(4)] });
+        history.inventories.push(Inventory { relay: 0, envelopes: vec![Digest(3), Digest(4)] });
         let text =
             format!("day_length_s = 60\nevent = [{{kind = 'pause', relay_range = [0, 1], end_s = {pause_end_s}}}]");
         let verdict = compute_verdict(&history, &text, 20.0);
@@ -163,8 +163,8 @@ fn starts_the_deletion_deadline_at_the_first_qualifying_poll_only_for_a_seal_sav
         [(10.5, 5.0, 0), (10.5, 104.0, 1), (10.5, 106.0, 0), (12.0, 5.0, 1), (12.0, 106.0, 1)]
     {
         let mut history = build_history(&[delivery_s]);
-        history.deliveries[0].tokens = [Digest(7)].into();
-        history.inventories.push(Inventory { relay: 0, tokens: vec![Digest(3)] });
+        history.deliveries[0].envelopes = [Digest(7)].into();
+        history.inventories.push(Inventory { relay: 0, envelopes: vec![Digest(3)] });
         let verdict = compute_verdict(&history, "day_length_s = 60", poll_s);
         assert_eq!((verdict.counts.undeleted_fragments, verdict.violations.late_deletion), (1, late_count));
     }

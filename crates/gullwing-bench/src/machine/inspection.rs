@@ -7,14 +7,14 @@ use std::time::Instant;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::token::IssuerKeyId;
-use gullwing_relay::store::{list_stored_receipts, list_stored_tokens};
+use gullwing_relay::store::list_stored_receipts;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::STATE_DIRECTORY_NAME;
 
 use super::MachineState;
 use super::supervisor::{NodeState, get_node_state};
 use crate::checker::HeldReceipts;
-use crate::history::{Digest, Inventory};
+use crate::history::Inventory;
 use crate::plan::NodeRole;
 use crate::time::Time;
 
@@ -32,9 +32,8 @@ impl MachineState {
             if let Some(instance) = node.role.to_relay()
                 && get_node_state(&self.emulator.timeline, node.role, last_time) == NodeState::Running
             {
-                let fragments = list_stored_tokens(&open_state_directory(&self.run_directory, node.role)?)?;
-                let tokens = fragments.iter().map(|(token_id, _)| Digest::new(token_id)).collect();
-                inventories.push(Inventory { relay: instance.index, tokens });
+                inventories
+                    .push(Inventory::read(instance.index, &open_state_directory(&self.run_directory, node.role)?)?);
             }
         }
         Ok(inventories)

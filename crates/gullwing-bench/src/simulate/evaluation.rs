@@ -1,9 +1,7 @@
 //! Runs one seed, and checks its history and its settlements.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gullwing_relay::store::{list_stored_manifests, list_stored_receipts};
 use gullwing_testnet::network::Machine;
 use serde::Serialize;
 
@@ -13,7 +11,7 @@ use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Scenario};
 use super::settlement::settle_credit;
 use super::world::{World, run_simulation};
 use crate::checker::{Conditions, Forwarder, Rules, Verdict, check_history};
-use crate::history::{Digest, Inventory};
+use crate::history::Inventory;
 use crate::plan::Defect;
 use crate::time::Time;
 use crate::timeline::{Endpoint, RelayInstance, Timeline};
@@ -106,30 +104,10 @@ fn build_timeline(faults: &[Fault]) -> Timeline {
     timeline
 }
 
-/// Omits the envelopes that only share their token with an acknowledged one, as after a sender's rollback.
-fn list_inventories(world: &World, relay_count: u32) -> anyhow::Result<Vec<Inventory>> {
-    let mut acknowledged = Vec::new();
-    for relay in 0..relay_count {
-        acknowledged.extend(
-            list_stored_receipts(&world.get_disk(Machine::Relay(relay)))?.into_iter().map(|record| record.manifest),
-        );
-    }
-    let build_inventory = |relay| {
-        let manifests = list_stored_manifests(&world.get_disk(Machine::Relay(relay)))?.into_iter();
-        let tokens: BTreeSet<_> = manifests
-            .filter(|(manifest, _)| {
-                acknowledged.contains(manifest) || acknowledged.iter().all(|other| other.token != manifest.token)
-            })
-            .map(|(manifest, _)| Digest::new(&manifest.token.compute_id()))
-            .collect();
-        Ok(Inventory { relay, tokens: tokens.into_iter().collect() })
-    };
-    (0..relay_count).map(build_inventory).collect()
-}
-
 fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<Verdict> {
     let (genesis, history) = (&execution.world.genesis, &mut execution.recorder.lock().history);
-    history.inventories = list_inventories(&execution.world, scenario.plan.relay_count)?;
+    let read_inventory = |relay| Inventory::read(relay, &execution.world.get_disk(Machine::Relay(relay)));
+    history.inventories = (0..scenario.plan.relay_count).map(read_inventory).collect::<Result<_, _>>()?;
     let timeline = build_timeline(&scenario.faults);
     let forwarders = genesis.directory.relays.iter().map(|relay| Forwarder {
         relay: relay.index.0,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::genesis::Coding;
-use gullwing_relay::store::{StoreError, list_stored_receipts, list_stored_tokens};
+use gullwing_relay::store::{StoreError, list_stored_manifests, list_stored_receipts};
 use gullwing_testnet::network::Machine;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
@@ -41,7 +41,7 @@ pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule
     let has_receipt = |envelope: &SavedEnvelope| {
         let read_receipts = |index| list_stored_receipts(&disks.lock()[&Machine::Relay(index)]).unwrap_or_default();
         let mut receipts = envelope.relays.iter().flat_map(|relay| read_receipts(relay.index));
-        receipts.any(|record| Digest::new(&record.manifest.token.compute_id()) == envelope.token)
+        receipts.any(|record| Digest::from(&record.manifest) == envelope.id)
     };
     for (_, envelope) in
         list_unread_envelopes(history).filter(|(save, envelope)| save.time == now && !has_receipt(envelope))
@@ -49,9 +49,9 @@ pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule
         for machine in
             envelope.relays.iter().map(|relay| Machine::Relay(relay.index)).filter(|&machine| !has_disk_fault(machine))
         {
-            let disk = disks.lock()[&machine].copy_after_power_loss(&mut StdRng::seed_from_u64(envelope.token.0));
-            if !list_stored_tokens(&disk)
-                .is_ok_and(|tokens| tokens.iter().any(|(id, _)| Digest::new(id) == envelope.token))
+            let disk = disks.lock()[&machine].copy_after_power_loss(&mut StdRng::seed_from_u64(envelope.id.0));
+            if !list_stored_manifests(&disk)
+                .is_ok_and(|stored| stored.iter().any(|(manifest, _)| envelope.id == manifest.into()))
             {
                 descriptions.push(format!("unsynchronized_save: {machine} at {} s: {envelope:?}", now.as_seconds()));
             }
@@ -71,9 +71,9 @@ pub(super) fn check_repairs(
 ) -> Result<Vec<String>, StoreError> {
     let is_byzantine = |machine: &Machine| schedule.get_byzantine_strategy(*machine).is_some();
     let has_byzantine_member = disks.lock().keys().any(is_byzantine);
-    let holders_by_token = list_holders(disks)?;
+    let holders_by_envelope = list_holders(disks)?;
     let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
-        let holders = holders_by_token.get(&envelope.token)?;
+        let holders = holders_by_envelope.get(&envelope.id)?;
         let honest_holders = Vec::from_iter(holders.iter().copied().filter(|(machine, _)| !is_byzantine(machine)));
         let byzantine_count = (holders.len() - honest_holders.len()).max(has_byzantine_member.into());
         let expected_count = usize::from(coding.fragment_count).saturating_sub(byzantine_count);
@@ -84,15 +84,15 @@ pub(super) fn check_repairs(
     Ok(list_unread_envelopes(history).filter_map(describe_envelope).collect())
 }
 
-/// Returns the machine and the index of each stored fragment, by token.
+/// Returns the machine and the index of each stored fragment, by envelope.
 fn list_holders(disks: &Disks) -> Result<BTreeMap<Digest, Vec<(Machine, u8)>>, StoreError> {
-    let mut holders_by_token: BTreeMap<Digest, Vec<(Machine, u8)>> = BTreeMap::new();
+    let mut holders_by_envelope: BTreeMap<Digest, Vec<(Machine, u8)>> = BTreeMap::new();
     for (machine, disk) in &*disks.lock() {
-        for (token_id, index) in list_stored_tokens(disk)? {
-            holders_by_token.entry(Digest::new(&token_id)).or_default().push((*machine, index));
+        for (manifest, index) in list_stored_manifests(disk)? {
+            holders_by_envelope.entry(Digest::from(&manifest)).or_default().push((*machine, index));
         }
     }
-    Ok(holders_by_token)
+    Ok(holders_by_envelope)
 }
 
 fn count_indexes(holders: &[(Machine, u8)]) -> usize {

@@ -1,9 +1,9 @@
 //! The results of sends.
 
+use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
-use gullwing_protocol::token::TokenId;
 use serde::Serialize;
 
 use crate::ClientError;
@@ -37,8 +37,8 @@ pub struct SendReport {
 /// The acknowledgements of one envelope.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct EnvelopeReport {
-    /// The token that paid for it.
-    pub token_id: TokenId,
+    /// The hash of its public manifest.
+    pub id: EnvelopeId,
     /// The epoch of the address to which it was sent.
     pub epoch: Epoch,
     /// One relay per acknowledged fragment, in index order.
@@ -46,7 +46,7 @@ pub struct EnvelopeReport {
 }
 
 impl SendReport {
-    /// Returns the report of an earlier save. Token ids are not stored, because they tie a message to relays' records.
+    /// Returns the report of an earlier save. Envelope ids are not stored: they tie a message to relays' records.
     pub(crate) fn from_relays(id: MessageId, relays: Vec<NodeId>) -> Self {
         Self { relays, ..Self::new(id, SendStatus::Saved, None) }
     }
@@ -57,7 +57,7 @@ impl SendReport {
             report.relays = relays;
             report.envelopes = envelopes
                 .into_iter()
-                .map(|envelope| EnvelopeReport { token_id: envelope.token_id, epoch, relays: envelope.relays })
+                .map(|envelope| EnvelopeReport { id: envelope.id, epoch, relays: envelope.relays })
                 .collect();
         }
         report

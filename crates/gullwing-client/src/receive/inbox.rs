@@ -114,7 +114,7 @@ fn open_assembly(
     let (events, receipt_signer) = match content {
         Ok(envelope) => {
             let events =
-                accept_envelope(client, transaction, &plan.mailbox, plan.address.epoch, &envelope, assembly.token_id)?;
+                accept_envelope(client, transaction, &plan.mailbox, plan.address.epoch, &envelope, assembly.id)?;
             discard_other_seals(transaction, plan, assembly.id, &envelope.part)?;
             (events, Some(envelope.receipt_signer))
         }

@@ -2,11 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::fragment::{Fragment, Manifest};
+use gullwing_protocol::fragment::{EnvelopeId, Fragment, Manifest};
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
-use gullwing_protocol::token::TokenId;
 
 use crate::store::{StoreError, Table, Transaction};
 
@@ -26,8 +25,8 @@ pub struct Saved {
 /// The acknowledgements of one envelope.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SavedEnvelope {
-    /// The token that paid for it.
-    pub token_id: TokenId,
+    /// The hash of its public manifest.
+    pub id: EnvelopeId,
     /// One distinct relay per acknowledged fragment, in index order.
     pub relays: Vec<NodeId>,
 }
@@ -95,7 +94,7 @@ impl Progress {
 
     pub(crate) fn build_summary(&self) -> Saved {
         let summarize_envelope = |envelope: &EnvelopeProgress| SavedEnvelope {
-            token_id: envelope.fragments[0].manifest.public.token.compute_id(),
+            id: EnvelopeId::from(&envelope.fragments[0].manifest.public),
             relays: envelope.holders.iter().flatten().copied().collect(),
         };
         let envelopes: Vec<_> = self.envelopes.iter().map(summarize_envelope).collect();

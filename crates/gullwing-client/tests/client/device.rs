@@ -136,8 +136,10 @@ impl Device {
             assert_eq!(BTreeSet::from_iter(&envelope.relays).len(), 5);
             for (index, relay) in (0..).zip(&envelope.relays) {
                 let mut fragments = nodes.fragments[&nodes.directory.find_relay(relay).unwrap().index].iter();
-                assert!(fragments.any(|fragment| (fragment.manifest.public.token.compute_id(), fragment.index)
-                    == (envelope.token_id, index)));
+                assert!(
+                    fragments
+                        .any(|fragment| envelope.id == (&fragment.manifest.public).into() && fragment.index == index)
+                );
             }
         }
     }
