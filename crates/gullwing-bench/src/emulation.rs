@@ -2,6 +2,7 @@
 
 mod access_link;
 mod datagrams;
+mod delay_line;
 mod device_channel;
 mod path;
 mod slow_disk;
@@ -10,13 +11,15 @@ mod stages;
 mod tcp_flow;
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
 
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::clock::Clock;
 use gullwing_transport::host::Host;
 use tokio::time::Instant;
 
+pub(crate) use self::delay_line::DelayLine;
 pub(crate) use self::sockets::EmulatedSockets;
 use self::sockets::Server;
 pub(crate) use self::stages::{RunClock, Stages, get_unix_time_us};
@@ -37,6 +40,8 @@ pub(crate) struct Emulator {
     pub layout: Layout,
     /// The stage boundaries.
     pub clock: RunClock,
+    /// The input of the [`DelayLine`] of this process's relay.
+    pub delay_line_address: OnceLock<SocketAddr>,
     servers_by_address: HashMap<String, Server>,
 }
 
@@ -48,7 +53,14 @@ impl Emulator {
         let servers = layout.nodes.iter().map(|node| {
             (plan.hosts[node.machine_index].format_address(node.port), Server::new(node.role.to_endpoint()))
         });
-        Ok(Arc::new(Self { servers_by_address: servers.collect(), plan, timeline, layout, clock: RunClock::default() }))
+        Ok(Arc::new(Self {
+            servers_by_address: servers.collect(),
+            plan,
+            timeline,
+            layout,
+            clock: RunClock::default(),
+            delay_line_address: OnceLock::new(),
+        }))
     }
 
     /// Returns whether an event of `kind` applies to `endpoint` now.
@@ -73,7 +85,8 @@ impl Emulator {
         Arc::new(EmulatedClock { emulator: Arc::clone(self), endpoint })
     }
 
-    fn has_emulated_servers(&self) -> bool {
+    /// Returns whether the workload delays or drops packets between servers.
+    pub(crate) fn has_emulated_servers(&self) -> bool {
         use EventKind::{Bandwidth, BlockUdp, BurstLoss, Delay, Jitter, Loss, Partition};
         let (workload, kinds) = (&self.plan.workload, [Partition, Delay, Jitter, Loss, BurstLoss, Bandwidth, BlockUdp]);
         workload.relay_rtt_ms > 0.0 || kinds.into_iter().any(|kind| workload.has_event(kind))

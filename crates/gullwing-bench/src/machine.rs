@@ -24,7 +24,7 @@ pub use self::assignment::{Assignment, NodeFiles};
 pub use self::inspection::open_state_directory;
 use self::supervisor::{Supervisor, UsageMeter};
 use self::workers::start_workers;
-use crate::emulation::{Emulator, Stages};
+use crate::emulation::{DelayLine, Emulator, Stages};
 use crate::load_series::{self, CoreUsage, count_open_files, measure_longest_stall};
 use crate::plan::NodePlacement;
 use crate::records::{Records, Usage};
@@ -32,6 +32,9 @@ use crate::time::{Time, split_interval};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(300);
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A machine has one delay line for this many relays, but at most one for [`CORES_PER_DELAY_LINE`] cores.
+const RELAYS_PER_DELAY_LINE: usize = 32;
+const CORES_PER_DELAY_LINE: usize = 4;
 
 /// Returns the monitoring address of `node` on a machine whose nodes listen on `listen_ip`.
 pub fn get_metrics_address(listen_ip: IpAddr, node: &NodePlacement) -> SocketAddr {
@@ -50,6 +53,7 @@ pub struct MachineState {
     stages: watch::Sender<Option<Stages>>,
     records: Mutex<Records>,
     nodes: Vec<(NodePlacement, Arc<UsageMeter>)>,
+    delay_lines: Vec<DelayLine>,
     is_finished: AtomicBool,
 }
 
@@ -80,6 +84,10 @@ impl MachineState {
     /// Returns the monitoring addresses of the relays.
     pub fn list_relay_metrics_addresses(&self) -> impl Iterator<Item = SocketAddr> {
         self.list_relays().map(|(node, _)| get_metrics_address(self.assignment.listen_ip, node))
+    }
+
+    fn get_delay_line_address(&self, node_index: usize) -> Option<SocketAddr> {
+        Some(self.delay_lines[node_index.checked_rem(self.delay_lines.len())?].input_address)
     }
 
     fn count_relay_files(&self) -> u64 {
@@ -174,7 +182,15 @@ impl Machine {
     pub fn start_nodes(assignment: Assignment, run_directory: &Path, stages: Option<Stages>) -> anyhow::Result<Self> {
         let emulator = Emulator::new(assignment.plan.clone())?;
         let (node_indexes, nodes): (Vec<_>, Vec<_>) = emulator.layout.list_nodes(assignment.machine_index).unzip();
+        let relay_count = nodes.iter().filter(|node| node.role.to_relay().is_some()).count();
+        let delay_line_count = match emulator.has_emulated_servers() {
+            true => relay_count.div_ceil(RELAYS_PER_DELAY_LINE).min(count_cores().div_ceil(CORES_PER_DELAY_LINE)),
+            false => 0,
+        };
         let state = Arc::new(MachineState {
+            delay_lines: (0..delay_line_count)
+                .map(|_| DelayLine::start(assignment.listen_ip))
+                .collect::<Result<_, _>>()?,
             emulator,
             assignment,
             run_directory: run_directory.to_owned(),

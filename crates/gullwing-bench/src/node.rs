@@ -6,6 +6,7 @@ pub(crate) mod dishonest_store;
 mod relay_faults;
 pub(crate) mod validator_votes;
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -26,12 +27,14 @@ pub(crate) struct NodeSetup {
     pub node_index: usize,
     /// The parent of the machine's data directories.
     pub run_directory: String,
+    pub delay_line_address: Option<SocketAddr>,
 }
 
 /// Runs the node that the agent names, until the agent closes `channel`.
 pub(crate) async fn run_node(mut channel: Channel) -> anyhow::Result<()> {
-    let NodeSetup { plan, node_index, run_directory } = channel.receive_message().await?;
+    let NodeSetup { plan, node_index, run_directory, delay_line_address } = channel.receive_message().await?;
     let emulator = Emulator::new(plan)?;
+    delay_line_address.inspect(|&address| _ = emulator.delay_line_address.set(address));
     let role = emulator.layout.nodes[node_index].role;
     enter_partition(emulator.plan.relay_core_count, role.to_relay().is_some())?;
     let mut receive_stages = async || {

@@ -1,4 +1,4 @@
-//! A relay's UDP with the workload's network events. Between relays, the sender applies them.
+//! A relay's UDP with the workload's network events. Between relays, the sender draws them, and its delay line waits.
 
 use std::collections::HashMap;
 use std::io;
@@ -14,19 +14,25 @@ use gullwing_transport::socket::DatagramSocket;
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
+use super::delay_line::append_route;
 use super::path::{LocalEndpoint, Path};
 use crate::timeline::Endpoint;
 
 /// Ends a datagram from a device, which emulates both directions itself.
 pub(super) const DEVICE_TRAILER: [u8; 4] = u32::MAX.to_le_bytes();
 
-/// Ends each datagram with the sender's relay index, from which the receiver knows the path of its answer.
+/// Ends each datagram with the sender's port and relay index, from which the receiver knows its answer's path.
 pub(super) struct EmulatedDatagramSocket {
     socket: Box<dyn DatagramSocket>,
     local: Arc<LocalEndpoint>,
     relay_index: u32,
+    port: u16,
     /// The addresses of relays. Any other is a device's.
     endpoints: Arc<parking_lot::Mutex<HashMap<SocketAddr, Endpoint>>>,
+    /// The destination of the previous datagram, and the buffer in which it was built.
+    last_destination: Option<SocketAddr>,
+    send_buffer: Vec<u8>,
+    /// The datagrams for devices that wait in the queue of the uplink.
     in_flight: ArrivalQueue<(Vec<u8>, SocketAddr)>,
     downlink: Path,
     /// The received datagrams that wait in the queue of `downlink`.
@@ -34,10 +40,21 @@ pub(super) struct EmulatedDatagramSocket {
 }
 
 impl EmulatedDatagramSocket {
-    pub(super) fn new(socket: Box<dyn DatagramSocket>, local: Arc<LocalEndpoint>, relay_index: u32) -> Self {
+    pub(super) fn new(socket: Box<dyn DatagramSocket>, local: Arc<LocalEndpoint>, relay_index: u32, port: u16) -> Self {
         let ([_, downlink], in_flight, queued) =
             (local.build_paths(None), ArrivalQueue::default(), ArrivalQueue::default());
-        Self { socket, local, relay_index, endpoints: Arc::default(), in_flight, downlink, queued }
+        Self {
+            socket,
+            local,
+            relay_index,
+            port,
+            endpoints: Arc::default(),
+            last_destination: None,
+            send_buffer: Vec::new(),
+            in_flight,
+            downlink,
+            queued,
+        }
     }
 }
 
@@ -57,12 +74,27 @@ impl DatagramSocket for EmulatedDatagramSocket {
         let (destination, now) = (self.endpoints.lock().get(&address).copied(), Instant::now());
         let [path, _] = self.local.build_paths(destination);
         let Some(arrival) = path.draw_datagram_arrival(now, datagram.len()) else { return };
-        let datagram = match destination {
+        match destination {
             None if arrival <= now => return self.socket.send_to(datagram, address),
-            None => datagram.to_vec(),
-            Some(_) => [datagram, &self.relay_index.to_le_bytes()].concat(),
-        };
-        self.in_flight.insert_item(arrival, (datagram, address));
+            None => {
+                self.in_flight.insert_item(arrival, (datagram.to_vec(), address));
+                return;
+            }
+            Some(_) => self.send_buffer.clear(),
+        }
+        for field in [datagram, &self.port.to_le_bytes(), &self.relay_index.to_le_bytes()] {
+            self.send_buffer.extend_from_slice(field);
+        }
+        if arrival <= now {
+            return self.socket.send_to(&self.send_buffer, address);
+        }
+        // Datagrams for different relays must not share a system call because they share the delay line.
+        if self.last_destination.replace(address) != Some(address) {
+            self.socket.flush();
+        }
+        append_route(&mut self.send_buffer, address, arrival - now);
+        let delay_line = self.local.emulator.delay_line_address.get().expect("the agent assigns a delay line");
+        self.socket.send_to(&self.send_buffer, *delay_line);
     }
 
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
@@ -76,9 +108,12 @@ impl DatagramSocket for EmulatedDatagramSocket {
                 return Poll::Ready(Ok(source));
             }
             let mut extended = ReadBuf::uninit(&mut storage);
-            let source = ready!(self.socket.poll_receive(context, &mut extended))?;
-            let (datagram, &trailer) = extended.filled().split_last_chunk().ok_or(io::ErrorKind::InvalidData)?;
+            let mut source = ready!(self.socket.poll_receive(context, &mut extended))?;
+            let (mut datagram, &trailer) = extended.filled().split_last_chunk().ok_or(io::ErrorKind::InvalidData)?;
             if trailer != DEVICE_TRAILER {
+                let (payload, &port) = datagram.split_last_chunk().ok_or(io::ErrorKind::InvalidData)?;
+                datagram = payload;
+                source.set_port(u16::from_le_bytes(port));
                 self.endpoints.lock().insert(source, Endpoint::Relay(u32::from_le_bytes(trailer)));
             }
             let now = Instant::now();

@@ -136,7 +136,9 @@ impl Sockets for EmulatedSockets {
     async fn bind_datagrams(&self, address: &str) -> io::Result<Option<Box<dyn DatagramSocket>>> {
         let Endpoint::Relay(index) = self.local.endpoint else { return Ok(None) };
         let socket = SystemSockets::default().bind_datagrams(address).await?;
-        Ok(socket.map(|socket| Box::new(EmulatedDatagramSocket::new(socket, Arc::clone(&self.local), index)) as _))
+        let port = resolve_address(address).await?.port();
+        Ok(socket
+            .map(|socket| Box::new(EmulatedDatagramSocket::new(socket, Arc::clone(&self.local), index, port)) as _))
     }
 
     async fn connect_datagrams(&self, address: &str) -> io::Result<Box<dyn DatagramChannel>> {

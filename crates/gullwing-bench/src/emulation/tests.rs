@@ -91,6 +91,28 @@ async fn receive_datagram(channel: &mut dyn DatagramChannel) -> std::io::Result<
 }
 
 #[tokio::test]
+async fn delays_a_datagram_between_relays_without_its_sender() {
+    let fixture = start_fixture("relay_rtt_ms = 200").await;
+    let line = DelayLine::start(fixture.address.parse::<SocketAddr>().unwrap().ip()).unwrap();
+    fixture.emulator.delay_line_address.set(line.input_address).unwrap();
+    let mut receiver = bind_relay_socket(&fixture).await;
+    let mut servers = fixture.emulator.servers_by_address.iter();
+    let (sender_address, _) = servers.find(|(_, server)| server.endpoint == Endpoint::Relay(1)).unwrap();
+    let sockets = fixture.emulator.build_server_host(Endpoint::Relay(1)).sockets;
+    let mut sender = sockets.bind_datagrams(sender_address).await.unwrap().unwrap();
+    let (destination, sent_at) = (sender.resolve_address(&fixture.address).await.unwrap(), Instant::now());
+    sender.send_to(&[2, 3], destination);
+    sender.flush();
+    drop(sender);
+
+    let mut storage = [0; 16];
+    let mut buffer = ReadBuf::new(&mut storage);
+    let source = poll_fn(|context| receiver.poll_receive(context, &mut buffer)).await.unwrap();
+    assert_eq!((buffer.filled(), &source.to_string()), (&[2, 3][..], sender_address));
+    assert!(sent_at.elapsed() >= Duration::from_millis(99));
+}
+
+#[tokio::test]
 async fn delays_and_counts_datagrams_in_both_directions() {
     for workload_text in ["relay_rtt_ms = 0", "relay_rtt_ms = 50"] {
         let fixture = start_fixture(workload_text).await;

@@ -216,8 +216,14 @@ impl Supervisor {
         let (child, mut channel) = spawn_child(kind, self.role.format_name())?;
         self.meter.set_process(child.id());
         let run_directory = run_directory.to_string_lossy().into_owned();
+        let delay_line_address = self.machine.get_delay_line_address(self.node_index);
         channel
-            .send_message(&NodeSetup { plan: emulator.plan.clone(), node_index: self.node_index, run_directory })
+            .send_message(&NodeSetup {
+                plan: emulator.plan.clone(),
+                node_index: self.node_index,
+                run_directory,
+                delay_line_address,
+            })
             .await?;
         let stages = *self.stages.borrow_and_update();
         channel.send_message(&stages).await?;
