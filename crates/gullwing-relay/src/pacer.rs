@@ -13,6 +13,8 @@ const SEND_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest interval of a relay that has seen no sender's request for [`SEND_IDLE_TIMEOUT`]. A poll waits up to
 /// five times, which together must not exceed the margin of a client's hedge timer.
 const MAX_RECEIVE_INTERVAL: Duration = Duration::from_millis(25);
+/// Replaces that interval at a storage relay that defers polls. A poll waits there only once, and most relays store.
+const MAX_DEFERRAL_INTERVAL: Duration = Duration::from_millis(40);
 /// The least such interval at [`BUSY_FRAGMENT_RATE`].
 const BUSY_RECEIVE_INTERVAL: Duration = Duration::from_millis(12);
 /// A shorter interval is not used: on so fast a network, pauses cost more than their batches save.
@@ -52,6 +54,7 @@ pub(crate) struct Pacer {
     /// The events per second of the last period.
     event_rate: f64,
     receive_interval: Duration,
+    deferral_interval: Duration,
     carries_sends_until: Instant,
 }
 
@@ -65,6 +68,7 @@ impl Pacer {
             input: InputCounts::default(),
             event_rate: 0.0,
             receive_interval: Duration::ZERO,
+            deferral_interval: Duration::ZERO,
             carries_sends_until: now,
         }
     }
@@ -85,10 +89,15 @@ impl Pacer {
             self.event_rate = event_count as f64 / elapsed_time.as_secs_f64();
             let is_busy = fragment_count as f64 >= BUSY_FRAGMENT_RATE * elapsed_time.as_secs_f64();
             let fill_time_s = MAX_BUFFER_SHARE * self.receive_capacity as f64 / self.event_rate;
+            let fill_time = Duration::from_secs_f64(fill_time_s.min(1.0));
             let interval = (get_round_trip_time() / ROUND_TRIP_DIVISOR)
                 .clamp(BUSY_RECEIVE_INTERVAL * is_busy.into(), MAX_RECEIVE_INTERVAL)
-                .min(Duration::from_secs_f64(fill_time_s.min(1.0)));
+                .min(fill_time);
             self.receive_interval = if interval < MIN_RECEIVE_INTERVAL { Duration::ZERO } else { interval };
+            self.deferral_interval = match self.receive_interval {
+                MAX_RECEIVE_INTERVAL => MAX_DEFERRAL_INTERVAL.min(fill_time),
+                interval => interval,
+            };
         }
         if has_send_request {
             self.carries_sends_until = now + SEND_IDLE_TIMEOUT;
@@ -104,7 +113,7 @@ impl Pacer {
 
     /// Returns the interval at which a relay that cannot pause for that long reads polls, if it defers them.
     pub(crate) fn get_deferral_interval(&self, now: Instant) -> Option<Duration> {
-        Some(self.receive_interval)
+        Some(self.deferral_interval)
             .filter(|&interval| now < self.carries_sends_until && self.is_batch_expected(interval))
     }
 
@@ -155,7 +164,7 @@ mod tests {
         pacer.record_input(InputCounts { event_count: 60, fragment_count: 0 }, true, now, || Duration::from_millis(50));
         assert_eq!(
             [now, now + SEND_IDLE_TIMEOUT].map(|time| pacer.get_deferral_interval(time)),
-            [Some(MAX_RECEIVE_INTERVAL), None]
+            [Some(MAX_DEFERRAL_INTERVAL), None]
         );
     }
 
