@@ -7,11 +7,14 @@ mod dispatch;
 mod timer;
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt as _;
+use futures::stream::{self, BoxStream, SelectAll};
+use futures::{FutureExt as _, StreamExt as _};
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::signature::NodeId;
 use tokio::sync::{mpsc, watch};
@@ -19,7 +22,7 @@ use tokio::task::coop::unconstrained;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use self::timer::{LoopTimer, TimerEvent};
+use self::timer::LoopTimer;
 use crate::context::RelayContext;
 use crate::directory_server::DirectoryServer;
 use crate::guard::Guard;
@@ -27,7 +30,7 @@ use crate::links::{LinkEvent, TICK_INTERVAL};
 use crate::mailbox::MailboxService;
 use crate::middle::Middle;
 use crate::pacer::{InputCounts, Pacer};
-use crate::request_queue::RequestQueue;
+use crate::request_queue::{RequestQueue, SealedRequest};
 
 /// The queueing delays after which a request is refused. A refused poll costs its client less than a refused put.
 const MAX_SEND_DELAY: Duration = Duration::from_secs(2);
@@ -43,12 +46,23 @@ pub(crate) struct EventSources {
     pub(crate) directory: watch::Receiver<Arc<DirectoryView>>,
     pub(crate) to_replication: mpsc::Sender<(NodeId, Bytes)>,
     pub(crate) from_replication: mpsc::Receiver<(RelayIndex, Bytes)>,
+    pub(crate) shutdown: CancellationToken,
+}
+
+/// Input from the relay's other tasks.
+enum TaskEvent {
+    Directory(Arc<DirectoryView>),
+    Replication((RelayIndex, Bytes)),
+    Shutdown,
 }
 
 /// Dispatches cells to the relay's roles.
 pub(crate) struct EventLoop {
     context: RelayContext,
-    sources: EventSources,
+    /// Polls only the sources that have woken it. They are rare, so their state is not in the CPU's caches.
+    task_events: SelectAll<BoxStream<'static, TaskEvent>>,
+    to_replication: mpsc::Sender<(NodeId, Bytes)>,
+    is_stopping: bool,
     guard: Guard,
     middle: Middle,
     mailboxes: MailboxService,
@@ -56,17 +70,32 @@ pub(crate) struct EventLoop {
     /// Requests on senders' circuits. They have their own queue, so polls cannot starve them.
     send_requests: RequestQueue,
     receive_requests: RequestQueue,
+    /// Empty between batches, and kept for its allocation.
+    storage_requests: Vec<SealedRequest>,
     idle_tick_interval: Duration,
 }
 
 impl EventLoop {
     pub(crate) fn new(mut context: RelayContext, sources: EventSources, mailboxes: MailboxService) -> Self {
         let epoch_duration = context.directory.parameters().calendar.epoch_duration();
+        let EventSources { directory, to_replication, mut from_replication, shutdown } = sources;
+        let directories = stream::unfold(directory, |mut directory| async {
+            directory.changed().await.ok()?;
+            let view = Arc::clone(&directory.borrow_and_update());
+            Some((TaskEvent::Directory(view), directory))
+        });
         Self {
+            task_events: stream::select_all([
+                directories.boxed(),
+                stream::poll_fn(move |task| from_replication.poll_recv(task)).map(TaskEvent::Replication).boxed(),
+                shutdown.cancelled_owned().map(|()| TaskEvent::Shutdown).into_stream().boxed(),
+            ]),
             idle_tick_interval: MAX_IDLE_TICK_INTERVAL.min(epoch_duration / MIN_TICKS_PER_EPOCH).max(TICK_INTERVAL),
             middle: Middle::new(context.directory.parameters().coding, &mut context.rng),
             context,
-            sources,
+            to_replication,
+            is_stopping: false,
+            storage_requests: Vec::new(),
             guard: Guard::default(),
             mailboxes,
             directory_server: DirectoryServer::new(),
@@ -75,36 +104,23 @@ impl EventLoop {
         }
     }
 
-    /// Serves until `shutdown`, then answers the requests whose writes have started.
-    pub(crate) async fn run(mut self, mut pacer: Option<Pacer>, shutdown: CancellationToken) {
+    /// Serves until the shutdown, then answers the requests whose writes have started.
+    pub(crate) async fn run(mut self, mut pacer: Option<Pacer>) {
         let mut timer = LoopTimer::new();
-        let mut shutdown = std::pin::pin!(shutdown.cancelled());
         let mut events = Vec::new();
         loop {
-            let has_backlog = self.has_backlog();
-            if has_backlog {
+            if self.has_backlog() {
                 // Lets the other tasks run, and the runtime poll the sockets.
                 tokio::task::yield_now().await;
             }
-            let deadlines = [
-                self.middle.get_flush_deadline(),
-                self.mailboxes.get_response_deadline(),
-                self.context.links.get_flush_deadline(),
-            ];
-            timer.schedule_wake_up(self.get_max_tick_interval(), deadlines.into_iter().flatten().min());
-            let mut is_tick_due = false;
-            tokio::select! {
-                biased;
-                () = &mut shutdown => break,
-                event = poll_fn(|task| timer.poll_event(task)) => is_tick_due = event == TimerEvent::Tick,
-                result = self.mailboxes.wait_for_commit() => self.mailboxes.finish_commit(&mut self.context, result),
-                Some(message) = self.sources.from_replication.recv() => self.send_peer_cell(message),
-                () = receive_events(&mut self.context, &mut events) => {}
-                () = std::future::ready(()), if has_backlog => {}
+            // The sources have their own limits, so Tokio's budget does not apply.
+            unconstrained(poll_fn(|task| self.poll_input(task, &mut timer, &mut events))).await;
+            if self.is_stopping {
+                break;
             }
             self.run_iteration(&mut events, pacer.as_mut());
             // The tick follows the input, so that a response that has arrived does not count as silence.
-            if is_tick_due {
+            if timer.start_tick_if_due(self.get_max_tick_interval(), self.context.now) {
                 self.handle_tick();
             }
             let pause = pacer.as_ref().filter(|_| !self.has_backlog()).and_then(|pacer| {
@@ -128,6 +144,34 @@ impl EventLoop {
         self.stop().await;
     }
 
+    /// Appends the input of the links to `events`, and applies that of the other sources. Ready if there was any, or if
+    /// a deadline has passed. The timer is set only before a wait.
+    fn poll_input(&mut self, task: &mut Context<'_>, timer: &mut LoopTimer, events: &mut Vec<LinkEvent>) -> Poll<()> {
+        let mut has_input = false;
+        while let Poll::Ready(Some(event)) = self.task_events.poll_next_unpin(task) {
+            has_input = true;
+            match event {
+                TaskEvent::Directory(directory) => self.context.directory = directory,
+                TaskEvent::Replication(message) => self.send_peer_cell(message),
+                TaskEvent::Shutdown => self.is_stopping = true,
+            }
+        }
+        if self.mailboxes.is_committing() {
+            let commit = pin!(self.mailboxes.wait_for_commit()).poll(task);
+            has_input |= commit.map(|responses| self.mailboxes.finish_commit(&mut self.context, responses)).is_ready();
+        }
+        has_input |= self.context.links.poll_events(task, &self.context.directory, events).is_ready();
+        if has_input || self.has_backlog() {
+            return Poll::Ready(());
+        }
+        let deadlines = [
+            self.middle.get_flush_deadline(),
+            self.mailboxes.get_response_deadline(),
+            self.context.links.get_flush_deadline(),
+        ];
+        timer.poll_wake_up(task, self.get_max_tick_interval(), deadlines.into_iter().flatten().min())
+    }
+
     fn get_max_tick_interval(&self) -> Duration {
         self.context.links.get_tick_interval().unwrap_or(self.idle_tick_interval)
     }
@@ -143,18 +187,10 @@ impl EventLoop {
         events.drain(..).for_each(|event| self.handle_link_event(event));
         let has_send_request = !self.send_requests.is_empty();
         self.serve_requests();
-        while let Ok(message) = self.sources.from_replication.try_recv() {
-            self.send_peer_cell(message);
-        }
         has_send_request
     }
 
     fn run_iteration(&mut self, events: &mut Vec<LinkEvent>, pacer: Option<&mut Pacer>) {
-        self.refresh_directory();
-        if events.is_empty() {
-            // Another source that is always ready must not starve the links.
-            receive_events(&mut self.context, events).now_or_never();
-        }
         let (input, now) = (count_input(events), Instant::now());
         let carries_sends = self.handle_batch(now, events) || self.context.links.is_forwarding_sends();
         if let Some(pacer) = pacer {
@@ -164,8 +200,8 @@ impl EventLoop {
     }
 
     async fn stop(self) {
-        let Self { mut context, mut mailboxes, sources, .. } = self;
-        drop(sources);
+        let Self { mut context, mut mailboxes, task_events, to_replication, .. } = self;
+        drop((task_events, to_replication));
         let flush = async {
             mailboxes.flush_writes(&mut context);
             while mailboxes.is_committing() {
@@ -176,12 +212,6 @@ impl EventLoop {
         };
         if tokio::time::timeout(SHUTDOWN_TIMEOUT, flush).await.is_err() {
             tracing::debug!(timeout = ?SHUTDOWN_TIMEOUT, "stopped with unsent cells");
-        }
-    }
-
-    fn refresh_directory(&mut self) {
-        if self.sources.directory.has_changed().unwrap_or(false) {
-            self.context.directory = Arc::clone(&self.sources.directory.borrow_and_update());
         }
     }
 
@@ -220,9 +250,4 @@ fn count_input(events: &[LinkEvent]) -> InputCounts {
         _ => false,
     };
     InputCounts { event_count: events.len(), fragment_count: events.iter().filter(is_fragment).count() }
-}
-
-/// Waits for the input of the links. They have their own limits, so Tokio's budget does not apply.
-fn receive_events(context: &mut RelayContext, events: &mut Vec<LinkEvent>) -> impl Future<Output = ()> {
-    unconstrained(poll_fn(|task| context.links.poll_events(task, &context.directory, events)))
 }

@@ -1,13 +1,11 @@
 //! The first hop of a circuit, which sees the client and the middle.
 
-use std::collections::HashMap;
-use std::hash::RandomState;
 use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_transport::cell::{Cell, CircuitTag, Congestion, ForwardFailure, SESSION_IDLE_TIMEOUT};
-use hashlink::LinkedHashMap;
+use hashbrown::HashMap;
 use rand::Rng;
 use tokio::time::Instant;
 
@@ -42,7 +40,7 @@ struct ClientCircuit {
 #[derive(Default)]
 pub(crate) struct Guard {
     /// The tag towards the middle of each circuit of each connection, least recently used first.
-    clients: HashMap<LinkId, LinkedHashMap<ClientCircuit, CircuitTag, RandomState>>,
+    clients: HashMap<LinkId, Vec<(ClientCircuit, CircuitTag)>>,
     /// The inverse of `clients`.
     routes: HashMap<CircuitTag, (LinkId, ClientCircuit)>,
     sessions: HashMap<LinkId, ClientSession>,
@@ -89,18 +87,18 @@ impl Guard {
 
     fn translate_tag(&mut self, link: LinkId, circuit: ClientCircuit, rng: &mut impl Rng) -> CircuitTag {
         let circuits = self.clients.entry(link).or_default();
-        if let Some(tag) = circuits.to_back(&circuit) {
-            return *tag;
+        if let Some(position) = circuits.iter().rposition(|(other, _)| *other == circuit) {
+            let entry = circuits.remove(position);
+            circuits.push(entry);
+            return entry.1;
         }
         let max_circuit_count =
             if self.routes.len() < SHARED_CIRCUIT_COUNT { MAX_CLIENT_CIRCUIT_COUNT } else { RESERVED_CIRCUIT_COUNT };
-        if circuits.len() >= max_circuit_count
-            && let Some((_, evicted_tag)) = circuits.pop_front()
-        {
-            self.routes.remove(&evicted_tag);
+        if circuits.len() >= max_circuit_count {
+            self.routes.remove(&circuits.remove(0).1);
         }
         let tag = CircuitTag(rng.next_u64());
-        circuits.insert(circuit, tag);
+        circuits.push((circuit, tag));
         self.routes.insert(tag, (link, circuit));
         tag
     }

@@ -15,12 +15,14 @@ mod send;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
 use gullwing_protocol::signature::NodeId;
+use gullwing_transport::cell::FrameArena;
 use gullwing_transport::datagram::{ClientId, DatagramEndpoint, Delivery};
 use gullwing_transport::link::{Link, LinkProtocol, Network};
 use hashlink::LinkedHashMap;
@@ -61,6 +63,8 @@ pub(crate) struct LinkId(pub(crate) u64);
 impl LinkId {
     /// Marks the id of a client's datagram session.
     const SESSION_FLAG: u64 = 1 << 63;
+    /// Stands for the queue of accepted links in the [`ReadyQueue`].
+    const LISTENER: Self = Self(Self::SESSION_FLAG - 1);
 
     fn from_session(ClientId(index): ClientId) -> Self {
         Self(index | Self::SESSION_FLAG)
@@ -89,6 +93,7 @@ pub(crate) struct Links {
     datagrams: Option<DatagramEndpoint>,
     has_unread_datagrams: bool,
     accepted_links: mpsc::Receiver<Link>,
+    listener_waker: Waker,
     ready_links: Arc<ReadyQueue>,
     /// In order of `received_at`.
     entries: LinkedHashMap<LinkId, LinkEntry>,
@@ -97,6 +102,9 @@ pub(crate) struct Links {
     replicating_peers: BTreeSet<NodeId>,
     /// The cells for each node since the last flush, unless they are in its link's queue.
     staged_frames: BTreeMap<NodeId, (Vec<Bytes>, Delivery)>,
+    /// Empty lists for `staged_frames`, kept for their allocations.
+    spare_frame_lists: Vec<Vec<Bytes>>,
+    frame_arena: FrameArena,
     unflushed_links: Vec<LinkId>,
     closed_links: Vec<LinkId>,
     warm_up: WarmUp,
@@ -135,17 +143,23 @@ impl Links {
     ) -> Self {
         let (link_sender, accepted_links) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
         let bytes_per_second = config.bandwidth_limit_per_second.as_u64();
+        let ready_links = Arc::<ReadyQueue>::default();
+        let listener_waker = ready_links.create_waker(LinkId::LISTENER);
+        listener_waker.wake_by_ref();
         Self {
             listener: AbortOnDropHandle::new(tokio::spawn(accept_links(incoming, link_sender))),
             network,
             datagrams,
             has_unread_datagrams: false,
             accepted_links,
-            ready_links: Arc::default(),
+            listener_waker,
+            ready_links,
             entries: LinkedHashMap::new(),
             peers: PeerTable::default(),
             replicating_peers: BTreeSet::new(),
             staged_frames: BTreeMap::new(),
+            spare_frame_lists: Vec::new(),
+            frame_arena: FrameArena::default(),
             unflushed_links: Vec::new(),
             closed_links: Vec::new(),
             warm_up: WarmUp::default(),

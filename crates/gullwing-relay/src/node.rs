@@ -218,9 +218,10 @@ impl Node {
         let (store, retirement) = (Arc::clone(&self.store), self.inputs.retirement.clone());
         let verifier = select_verifier(self.inputs.config.ifma_signature_verification);
         let mailboxes = MailboxService::new(store, self.catch_up.clone(), retirement, verifier, &mut context.rng);
-        let sources = EventSources { directory: self.directory.subscribe(), to_replication, from_replication };
+        let sources =
+            EventSources { directory: self.directory.subscribe(), to_replication, from_replication, shutdown };
         let pacer = self.inputs.sleep_thread.map(|sleep_thread| Pacer::new(sleep_thread, receive_capacity));
-        Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes).run(pacer, shutdown)).id())
+        Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes).run(pacer)).id())
     }
 
     fn spawn_replication(

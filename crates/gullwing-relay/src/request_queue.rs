@@ -6,13 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure};
-use hashlink::LinkedHashMap;
+use hashlink::linked_hash_map::{Entry, LinkedHashMap};
 use tokio::time::Instant;
 
 /// Requests in one queue, at most 12 MB. Beyond it, only peers with less than an equal share are admitted, so
 /// the queue never exceeds twice this length.
 const FAIR_SHARE_LENGTH: usize = 8192;
 const MIN_WAITING_PEER_COUNT: usize = 3;
+/// A longer queue is freed once it is empty.
+const MAX_SPARE_CAPACITY: usize = 16;
 
 /// The role in which the relay opens a request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -46,13 +48,15 @@ pub(crate) struct SealedRequest {
 pub(crate) struct RequestQueue {
     /// No queue is empty.
     peers: LinkedHashMap<RelayIndex, VecDeque<SealedRequest>>,
+    /// Empty queues, kept for their allocations.
+    spare_queues: Vec<VecDeque<SealedRequest>>,
     length: usize,
     max_delay: Duration,
 }
 
 impl RequestQueue {
     pub(crate) fn new(max_delay: Duration) -> Self {
-        Self { peers: LinkedHashMap::new(), length: 0, max_delay }
+        Self { peers: LinkedHashMap::new(), spare_queues: Vec::new(), length: 0, max_delay }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -76,9 +80,9 @@ impl RequestQueue {
             }
         }
         self.length += 1;
-        match self.peers.get_mut(&request.peer) {
-            Some(requests) => requests.push_back(request),
-            None => _ = self.peers.insert(request.peer, [request].into()),
+        match self.peers.entry(request.peer) {
+            Entry::Occupied(entry) => entry.into_mut().push_back(request),
+            Entry::Vacant(entry) => entry.insert(self.spare_queues.pop().unwrap_or_default()).push_back(request),
         }
         Ok(())
     }
@@ -89,6 +93,8 @@ impl RequestQueue {
         let request = requests.pop_front()?;
         if !requests.is_empty() {
             self.peers.insert(peer, requests);
+        } else if requests.capacity() <= MAX_SPARE_CAPACITY {
+            self.spare_queues.push(requests);
         }
         self.length -= 1;
         Some(if now - request.received_at > self.max_delay { Err(request) } else { Ok(request) })

@@ -5,6 +5,7 @@
 //! client <-FromGuard- guard <-FromMiddle- middle <-FromDestination-
 //! ```
 
+mod arena;
 mod relay_set;
 
 use std::io;
@@ -15,16 +16,11 @@ use bytes::{Buf as _, Bytes};
 use gullwing_protocol::directory::{IssuerIndex, RelayIndex};
 use gullwing_protocol::time::Timestamp;
 
+pub use self::arena::FrameArena;
 pub use self::relay_set::RelaySet;
 
 /// The longest encoded [`Cell`]. With a session's header it fits a 1,406-byte datagram.
 pub const MAX_CELL_LENGTH: usize = 1374;
-
-/// The offset of the onion layer in an encoded [`Cell::ToGuard`].
-pub(crate) const MAX_LAYER_OFFSET: usize = 17;
-/// Its offsets in a response, in a request between relays, and in a client's request.
-const LAYER_OFFSETS: [usize; 3] = [RESPONSE_LAYER_OFFSET, 13, MAX_LAYER_OFFSET];
-const RESPONSE_LAYER_OFFSET: usize = 14;
 
 /// The most bytes in a [`Cell::DirectoryChunk`] or [`Cell::Peer`].
 pub const MAX_CHUNK_LENGTH: usize = 1344;
@@ -180,72 +176,50 @@ impl Cell {
         borsh::from_slice(frame)
     }
 
-    fn get_layer_mut(&mut self) -> Option<&mut Bytes> {
-        match self {
-            Self::ToGuard { layer, .. } | Self::ToMiddle { layer, .. } | Self::ToDestination { layer, .. } => {
-                Some(layer)
-            }
-            Self::FromDestination { layer, .. } | Self::FromMiddle { layer, .. } | Self::FromGuard { layer, .. } => {
-                layer.as_mut().ok()
-            }
-            _ => None,
-        }
+    /// Returns the frame for the cell.
+    pub fn into_frame(self) -> Bytes {
+        self.encode()
     }
 
-    /// Like [`Self::encode`], but reuses the buffer of an onion layer. A new buffer would miss the CPU cache.
-    pub fn into_frame(mut self) -> Bytes {
-        let Some(layer) = self.get_layer_mut().map(std::mem::take) else { return self.encode() };
-        let mut header = io::Cursor::new([0; MAX_LAYER_OFFSET]);
-        self.serialize(&mut header).expect("every header fits MAX_LAYER_OFFSET");
-        let (layer_offset, mut header) = (header.position() as usize, header.into_inner());
-        header[layer_offset - size_of::<u32>()..layer_offset].copy_from_slice(&(layer.len() as u32).to_le_bytes());
-        let mut frame = Vec::from(layer);
-        frame.reserve_exact(layer_offset);
-        frame.splice(..0, header[..layer_offset].iter().copied());
-        // The layer may have been the last part of a large receive buffer.
-        frame.shrink_to(MAX_CELL_LENGTH);
-        frame.into()
-    }
-
-    /// Like [`Self::decode`], but an onion layer keeps the buffer of `frame`.
+    /// Like [`Self::decode`], but an onion layer shares the buffer of `frame`.
     pub fn from_frame(mut frame: Bytes) -> io::Result<Self> {
-        for layer_offset in LAYER_OFFSETS {
-            if let Some(mut cell) = Self::decode_header(&frame, layer_offset)
-                && let Some(layer) = cell.get_layer_mut().filter(|layer| layer.is_empty())
-            {
-                frame.advance(layer_offset);
-                *layer = frame;
-                return Ok(cell);
-            }
+        let cell = Self::read_from_packet(&mut frame)?;
+        if frame.is_empty() {
+            return Ok(cell);
         }
-        Self::decode(&frame)
+        Err(io::Error::new(io::ErrorKind::InvalidData, format!("{} bytes follow the cell", frame.len())))
     }
 
-    /// Parses the first cell of `packet` and removes it. An onion layer gets a buffer with room for the next header.
-    pub(crate) fn read_from_packet(packet: &mut &[u8]) -> io::Result<Self> {
-        let header = packet.get(..RESPONSE_LAYER_OFFSET).filter(|header| Self::is_relay_response(header));
-        // The tag of `Ok` precedes the layer's length.
-        let Some(([.., 1], layer_length)) = header.and_then(<[u8]>::split_last_chunk) else {
-            return Self::deserialize(packet);
+    /// Parses the first cell of `packet` and removes it. An onion layer shares the buffer of `packet`.
+    pub(crate) fn read_from_packet(packet: &mut Bytes) -> io::Result<Self> {
+        let mut rest = &packet[..];
+        let read_layer = |rest: &mut &[u8]| {
+            let length = u32::deserialize(rest)? as usize;
+            io::Result::Ok(packet.slice_ref(rest.split_off(..length).ok_or(io::ErrorKind::UnexpectedEof)?))
         };
-        let length = RESPONSE_LAYER_OFFSET.saturating_add(u32::from_le_bytes(*layer_length) as usize);
-        Self::from_frame(Bytes::copy_from_slice(packet.split_off(..length).ok_or(io::ErrorKind::UnexpectedEof)?))
+        let read_result = |rest: &mut &[u8]| match bool::deserialize(rest)? {
+            true => read_layer(rest).map(Ok),
+            false => ForwardFailure::deserialize(rest).map(Err),
+        };
+        let reader = &mut rest;
+        let cell = match reader {
+            [0..=5, ..] => match <(u8, CircuitTag)>::deserialize(reader)? {
+                (0, tag) => Self::ToGuard { tag, middle: RelayIndex::deserialize(reader)?, layer: read_layer(reader)? },
+                (1, tag) => Self::ToMiddle { tag, layer: read_layer(reader)? },
+                (2, tag) => Self::ToDestination { tag, layer: read_layer(reader)? },
+                (3, tag) => Self::FromDestination { tag, layer: read_result(reader)? },
+                (4, tag) => Self::FromMiddle { tag, layer: read_result(reader)? },
+                (_, tag) => Self::FromGuard { tag, layer: read_result(reader)? },
+            },
+            _ => Self::deserialize(reader)?,
+        };
+        packet.advance(packet.len() - rest.len());
+        Ok(cell)
     }
 
     /// Returns whether `frame` encodes a [`Cell::FromDestination`] or a [`Cell::FromMiddle`].
     pub(crate) fn is_relay_response(frame: &[u8]) -> bool {
         matches!(frame, [3 | 4, ..])
-    }
-
-    /// Parses `frame` without the bytes from `layer_offset` on, if their count precedes them.
-    fn decode_header(frame: &[u8], layer_offset: usize) -> Option<Self> {
-        let (fields, layer_length) = frame.get(..layer_offset)?.split_last_chunk()?;
-        if u32::from_le_bytes(*layer_length) as usize != frame.len() - layer_offset {
-            return None;
-        }
-        let mut header = [0; MAX_LAYER_OFFSET];
-        header[..fields.len()].copy_from_slice(fields);
-        Self::decode(&header[..layer_offset]).ok()
     }
 }
 
@@ -281,7 +255,7 @@ mod tests {
             (Cell::FromDestination { tag, layer: Ok(layer) }, true),
         ];
         let frames = cells.each_ref().map(|(cell, _)| cell.encode());
-        let mut packet = &*[&frames.concat(), &frames[3][..69]].concat();
+        let mut packet = Bytes::from([&frames.concat(), &frames[3][..69]].concat());
         for (cell, is_response) in cells {
             assert_eq!(Cell::is_relay_response(&cell.encode()), is_response);
             assert_eq!(Cell::read_from_packet(&mut packet).unwrap(), cell);

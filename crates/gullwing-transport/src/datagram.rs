@@ -51,6 +51,7 @@ use self::peer::Peer;
 use self::session::{LossRate, Output, SESSION_LIFETIME, Session};
 pub use self::session::{MAX_WINDOW_PACKET_COUNT, MIN_WINDOW_PACKET_COUNT};
 pub use self::ticket::{Ticket, TicketSlot};
+use crate::cell::FrameArena;
 use crate::socket::DatagramSocket;
 
 /// For how long frames wait for a handshake, and the most that this is extended.
@@ -88,6 +89,7 @@ pub struct DatagramEndpoint {
     returned_frames: Vec<(NodeId, Vec<Bytes>)>,
     /// The datagram that is being built.
     send_buffer: Vec<u8>,
+    received_cells: FrameArena,
     swept_at: Instant,
     starts_deferrable_sessions: bool,
     rng: StdRng,
@@ -109,6 +111,7 @@ impl DatagramEndpoint {
             lookups: FuturesUnordered::new(),
             returned_frames: Vec::new(),
             send_buffer: Vec::new(),
+            received_cells: FrameArena::default(),
             swept_at: Instant::now(),
             starts_deferrable_sessions: false,
             rng: rand::make_rng(),
@@ -165,6 +168,13 @@ impl DatagramEndpoint {
     pub fn flush(&mut self, now: Instant) {
         self.batch_time = None;
         self.deadline = self.flush_clients(now);
+        if !self.timed_sessions.is_empty() {
+            self.send_due_packets(now);
+        }
+        self.socket.flush();
+    }
+
+    fn send_due_packets(&mut self, now: Instant) {
         let output = &mut Output { socket: &mut *self.socket, buffer: &mut self.send_buffer, now };
         self.timed_sessions.retain(|id| {
             let Some(session) = self.sessions.get_mut(id) else { return false };
@@ -173,7 +183,6 @@ impl DatagramEndpoint {
             self.deadline = self.deadline.into_iter().chain(deadline).min();
             deadline.is_some()
         });
-        output.socket.flush();
     }
 
     /// Returns when [`Self::flush`] must next be called if nothing arrives.

@@ -34,7 +34,7 @@ use zeroize::Zeroizing;
 use self::replay::ReplayWindow;
 use self::shared_prefix::{FOLLOWER_LENGTH, LEADER_LENGTH};
 pub use self::shared_prefix::{PrefixTable, RequestBatch};
-use crate::cell::{Forward, MAX_LAYER_OFFSET, Reply};
+use crate::cell::{Forward, Reply};
 
 const CHANNEL_ID_LENGTH: usize = 32;
 const REQUEST_HEADER_LENGTH: usize = CHANNEL_ID_LENGTH + size_of::<u32>();
@@ -345,7 +345,7 @@ fn seal_layer(
     associated_data: &[u8],
     length: usize,
 ) -> Bytes {
-    let mut layer = Vec::with_capacity(MAX_LAYER_OFFSET + length);
+    let mut layer = Vec::with_capacity(length);
     header.iter().for_each(|field| layer.extend_from_slice(field));
     let header_length = layer.len();
     content.serialize(&mut layer).expect("a vector accepts every write");

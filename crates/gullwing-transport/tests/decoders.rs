@@ -9,7 +9,7 @@ use gullwing_protocol::request::Request;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::{IssuerKeyId, VoucherSecret};
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, FrameArena, Reply};
 use gullwing_transport::onion::{
     ClientChannel, DestinationLayer, Layer, MiddleLayer, OnionError, OnionSecret, ServerChannel,
 };
@@ -54,7 +54,7 @@ proptest! {
             Cell::Peer(layer()),
         ] {
             let [changed, truncated, extended] = list_corruptions(&cell.encode(), index, difference);
-            prop_assert_eq!(cell.clone().into_frame(), cell.encode());
+            prop_assert_eq!(FrameArena::default().encode_cell(&cell), cell.encode());
             prop_assert_eq!(&Cell::from_frame(cell.encode()).unwrap(), &cell);
             prop_assert_eq!(Cell::decode(&cell.encode()).unwrap(), cell);
             prop_assert!(Cell::decode(&truncated).is_err() && Cell::decode(&extended).is_err());
@@ -62,7 +62,7 @@ proptest! {
                 prop_assert!(Cell::decode(frame).ok().is_none_or(|cell| cell.encode() == frame));
                 let cell = Cell::from_frame(frame.to_vec().into()).ok();
                 prop_assert_eq!(&cell, &Cell::decode(frame).ok());
-                prop_assert!(cell.is_none_or(|cell| cell.into_frame() == frame));
+                prop_assert!(cell.is_none_or(|cell| cell.encode() == frame));
             }
         }
     }
@@ -102,7 +102,7 @@ fn opens_the_specified_request_cell() {
 }
 
 #[test]
-fn decodes_and_encodes_a_layer_in_the_buffer_of_its_frame() {
+fn decodes_a_layer_in_the_buffer_of_its_frame() {
     let (tag, layer) = (CircuitTag(1), bytes::Bytes::from(vec![2; 80]));
     for cell in [
         Cell::ToGuard { tag, middle: RelayIndex(3), layer: layer.clone() },
@@ -110,7 +110,12 @@ fn decodes_and_encodes_a_layer_in_the_buffer_of_its_frame() {
         Cell::FromMiddle { tag, layer: Ok(layer) },
     ] {
         let frame = cell.encode();
-        let expected_address = frame.as_ptr();
-        assert_eq!(Cell::from_frame(frame).unwrap().into_frame().as_ptr(), expected_address);
+        let expected_address = frame[frame.len() - 80..].as_ptr();
+        let (Cell::ToGuard { layer, .. } | Cell::ToMiddle { layer, .. } | Cell::FromMiddle { layer: Ok(layer), .. }) =
+            Cell::from_frame(frame).unwrap()
+        else {
+            panic!("expected {cell:?}")
+        };
+        assert_eq!(layer.as_ptr(), expected_address);
     }
 }

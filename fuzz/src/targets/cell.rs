@@ -29,7 +29,7 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
     decode_canonical::<Vec<Reply>>(bytes);
     let cell = decode_canonical(bytes);
     assert_eq!(Cell::from_frame(bytes.to_vec().into()).ok(), cell);
-    assert!(cell.clone().is_none_or(|cell| cell.into_frame() == bytes));
+    assert!(cell.as_ref().is_none_or(|cell| cell.encode() == bytes));
     if let Some(Cell::ToMiddle { layer, .. } | Cell::ToDestination { layer, .. }) = &cell {
         let _ = (open_layer::<MiddleLayer>(layer), open_layer::<DestinationLayer>(layer));
     }

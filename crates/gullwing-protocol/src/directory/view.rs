@@ -1,10 +1,11 @@
 //! A trusted directory version with its lookup tables.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::{fmt, io};
 
 use borsh::BorshDeserialize as _;
+use foldhash::HashMap;
 
 use super::update::DirectoryUpdate;
 use super::{

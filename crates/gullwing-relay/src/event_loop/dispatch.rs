@@ -125,7 +125,7 @@ impl EventLoop {
             }
             (Cell::Peer(bytes), Some(Destination::Relay(_))) => {
                 self.context.links.record_replication(peer);
-                let is_dropped = self.sources.to_replication.try_send((peer, bytes)).is_err();
+                let is_dropped = self.to_replication.try_send((peer, bytes)).is_err();
                 self.context.metrics.dropped_cells.inc_by(is_dropped.into());
             }
             (Cell::FailureHint(relays), Some(Destination::Relay(index))) => {
@@ -166,7 +166,6 @@ impl EventLoop {
     /// Serves one batch from each request queue.
     pub(super) fn serve_requests(&mut self) {
         let context = &mut self.context;
-        let mut storage_requests = Vec::new();
         for (direction, queue) in
             [(Direction::Send, &mut self.send_requests), (Direction::Receive, &mut self.receive_requests)]
         {
@@ -180,12 +179,13 @@ impl EventLoop {
                 served_count += usize::from(request.is_ok());
                 match request {
                     Ok(request) if request.role == Role::Middle => self.middle.forward_request(context, &request),
-                    Ok(request) => storage_requests.push(request),
+                    Ok(request) => self.storage_requests.push(request),
                     Err(request) => refuse_late_request(context, &request),
                 }
             }
         }
-        self.mailboxes.serve_batch(context, &storage_requests);
+        self.mailboxes.serve_batch(context, &self.storage_requests);
+        self.storage_requests.clear();
         self.mailboxes.send_delayed_responses(context);
         self.middle.flush_replies(context);
         context.links.drain_closed_links().for_each(|link| self.guard.remove_client(link));

@@ -1,9 +1,9 @@
 //! The nodes that have a link, owe an answer or have failed.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gullwing_protocol::signature::NodeId;
+use hashlink::linked_hash_map::{Entry, LinkedHashMap};
 use rand::Rng;
 use tokio::time::Instant;
 
@@ -12,7 +12,8 @@ use super::peer::{Peer, PeerAction, Timeouts};
 
 #[derive(Default)]
 pub(super) struct PeerTable {
-    peers: BTreeMap<NodeId, Peer>,
+    /// In order of insertion, which a simulation reproduces.
+    peers: LinkedHashMap<NodeId, Peer>,
     /// The peers that have a running timeout.
     timeout_count: usize,
     /// Whether a peer was silent at the last tick. The relay's status then lists it until the next.
@@ -38,7 +39,10 @@ impl PeerTable {
 
     /// Calls `update` with the entry of `node`, which is created if needed.
     pub(super) fn update_peer<T>(&mut self, node: NodeId, update: impl FnOnce(&mut Peer) -> T) -> T {
-        let peer = self.peers.entry(node).or_default();
+        let peer = match self.peers.entry(node) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(Peer::default()),
+        };
         self.timeout_count -= usize::from(!peer.is_idle());
         let result = update(peer);
         self.timeout_count += usize::from(!peer.is_idle());

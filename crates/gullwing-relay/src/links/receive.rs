@@ -42,9 +42,6 @@ impl Links {
         directory: &DirectoryView,
         events: &mut Vec<LinkEvent>,
     ) -> Poll<()> {
-        while let Poll::Ready(Some(link)) = self.accepted_links.poll_recv(context) {
-            self.insert_link(link.peer, ConnectionState::Open(link));
-        }
         self.poll_datagrams(context, directory, events);
         self.ready_links.task.register(context.waker());
         let max_event_count = events.len() + MAX_EVENT_COUNT;
@@ -52,7 +49,10 @@ impl Links {
             if events.len() < max_event_count
                 && let Some(id) = self.ready_links.pop_link()
             {
-                self.update_connection(id, |connection| connection.poll_events(id, events));
+                match id {
+                    LinkId::LISTENER => self.insert_accepted_links(),
+                    _ => self.update_connection(id, |connection| connection.poll_events(id, events)),
+                }
             }
         }
         let is_ready = !events.is_empty() || !self.staged_frames.is_empty() || self.has_unread_input();
@@ -62,6 +62,14 @@ impl Links {
     /// Returns whether [`Self::poll_events`] has stopped at one of its limits, or a link has become ready since.
     pub(crate) fn has_unread_input(&self) -> bool {
         self.has_unread_datagrams || self.ready_links.len() > 0
+    }
+
+    fn insert_accepted_links(&mut self) {
+        while let Poll::Ready(Some(link)) =
+            self.accepted_links.poll_recv(&mut Context::from_waker(&self.listener_waker))
+        {
+            self.insert_link(link.peer, ConnectionState::Open(link));
+        }
     }
 
     fn poll_datagrams(&mut self, context: &mut Context<'_>, directory: &DirectoryView, events: &mut Vec<LinkEvent>) {

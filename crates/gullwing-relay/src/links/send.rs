@@ -21,6 +21,8 @@ use super::{LinkId, Links, find_node};
 const SEND_QUEUE_LENGTH: usize = 4096;
 /// Cells in all send queues beyond their reserves, about 45 MB.
 const SHARED_CELL_COUNT: usize = 32_768;
+/// The lists of staged frames that are kept between batches, at most 0.5 MB.
+const MAX_SPARE_LIST_COUNT: usize = 256;
 
 /// A user waits for each cell of a send. Polls are many and can wait, so they get no extra packets.
 fn select_delivery(is_send: bool) -> Delivery {
@@ -58,9 +60,14 @@ impl Links {
         }
     }
 
+    /// A session copies a frame at once. A link's queue can keep one for long, so that frame has its own buffer.
+    fn encode_for_link(&mut self, id: LinkId, cell: &Cell) -> Bytes {
+        if id.to_session().is_some() { self.frame_arena.encode_cell(cell) } else { cell.encode() }
+    }
+
     /// Sends `cell` on link `id`, or drops it.
     pub(crate) fn send_on_link(&mut self, id: LinkId, cell: Cell) {
-        let frame = cell.into_frame();
+        let frame = self.encode_for_link(id, &cell);
         let length = frame.len();
         self.entries.get_mut(&id).into_iter().for_each(|entry| entry.client_bandwidth.spend_tokens(length));
         match self.enqueue_frame(id, frame) {
@@ -72,7 +79,7 @@ impl Links {
     /// Sends the refusal `cell` to the client on link `id`, or drops it. It is not charged to the bandwidth limit: a
     /// client can cause any number of refusals, and would exhaust that limit for all others.
     pub(crate) fn send_refusal(&mut self, id: LinkId, cell: Cell) {
-        let frame = cell.into_frame();
+        let frame = self.encode_for_link(id, &cell);
         let length = frame.len() as u64;
         match self.enqueue_frame(id, frame) {
             Ok(()) => _ = self.metrics.sent_bytes.inc_by(length),
@@ -105,17 +112,18 @@ impl Links {
         cell: Cell,
         delivery: Delivery,
     ) -> Result<(), ForwardFailure> {
-        let frame = cell.into_frame();
+        let frame = self.frame_arena.encode_cell(&cell);
         let length = frame.len();
         if self.staged_frames.get(&node.id).is_some_and(|(frames, _)| frames.len() >= MAX_WINDOW_PACKET_COUNT) {
             let (frames, _) = self.staged_frames.remove(&node.id).unwrap_or_default();
-            self.move_to_link(node, frames);
+            self.move_to_link(node, &frames);
         }
         if self.get_connection(&node.id).is_some_and(Connection::is_backlogged) {
             let id = self.get_or_open_link(node)?;
-            self.enqueue_frame(id, frame)?;
+            self.enqueue_frame(id, cell.encode())?;
         } else {
-            let (frames, staged_delivery) = self.staged_frames.entry(node.id).or_default();
+            let create_list = || (self.spare_frame_lists.pop().unwrap_or_default(), delivery);
+            let (frames, staged_delivery) = self.staged_frames.entry(node.id).or_insert_with(create_list);
             frames.push(frame);
             *staged_delivery = delivery.max(*staged_delivery);
         }
@@ -138,10 +146,10 @@ impl Links {
         is_admitted.then(|| self.open_link(node, DialReason::Cells)).flatten().ok_or(ForwardFailure::Unreachable)
     }
 
-    fn move_to_link(&mut self, node: &NodeDescriptor, frames: Vec<Bytes>) {
+    fn move_to_link(&mut self, node: &NodeDescriptor, frames: &[Bytes]) {
         let link = self.get_or_open_link(node);
         for frame in frames {
-            if link.and_then(|id| self.enqueue_frame(id, frame)).is_err() {
+            if link.and_then(|id| self.enqueue_frame(id, Bytes::copy_from_slice(frame))).is_err() {
                 self.metrics.dropped_cells.inc();
             }
         }
@@ -178,14 +186,18 @@ impl Links {
 
     /// Writes the cells that were sent since the last call.
     pub(crate) fn flush_cells(&mut self, directory: &DirectoryView, now: Instant) {
-        while let Some((id, (frames, delivery))) = self.staged_frames.pop_first() {
+        while let Some((id, (mut frames, delivery))) = self.staged_frames.pop_first() {
             let is_open = self.get_connection(&id).is_some_and(|link| matches!(link.state, ConnectionState::Open(_)));
             if let Some((endpoint, relay)) = self.datagrams.as_mut().zip(directory.find_relay(&id))
                 && endpoint.try_send(&relay.node, &frames, delivery, is_open, now)
             {
                 self.metrics.datagram_cells.inc_by(frames.len() as u64);
             } else if let Some(node) = find_node(directory, &id) {
-                self.move_to_link(node, frames);
+                self.move_to_link(node, &frames);
+            }
+            frames.clear();
+            if self.spare_frame_lists.len() < MAX_SPARE_LIST_COUNT {
+                self.spare_frame_lists.push(frames);
             }
         }
         while let Some(id) = self.unflushed_links.pop() {

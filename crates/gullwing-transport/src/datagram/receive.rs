@@ -33,8 +33,9 @@ impl DatagramEndpoint {
         let result = ready!(self.socket.poll_receive(context, &mut buffer));
         let now = *self.batch_time.insert(batch_time.unwrap_or_else(Instant::now));
         if let Ok(source) = result
-            && let Some((peer, mut cells)) = self.handle_datagram(buffer.filled_mut(), source, is_relay, now)
+            && let Some((peer, cells @ [_, ..])) = self.handle_datagram(buffer.filled_mut(), source, is_relay, now)
         {
+            let mut cells = self.received_cells.copy_bytes(cells);
             let mut remaining_length = cells.len();
             while !cells.is_empty()
                 && let Ok(cell) = Cell::read_from_packet(&mut cells)
@@ -94,7 +95,9 @@ impl DatagramEndpoint {
         source: SocketAddr,
         now: Instant,
     ) -> Option<(NodeId, &'a [u8])> {
-        if let Some(clients) = &mut self.clients
+        // A client can draw the id of a relay's session, but has another address.
+        if self.sessions.get(&id).is_none_or(|session| session.address != source)
+            && let Some(clients) = &mut self.clients
             && clients.handle_data(&mut *self.socket, (id, source), packet, 0, now)
         {
             return None;

@@ -59,7 +59,7 @@ pub(super) struct Output<'a> {
 pub(super) struct Session {
     id: SessionId,
     pub peer: NodeId,
-    address: SocketAddr,
+    pub address: SocketAddr,
     pub cipher: PacketCipher,
     pub created_at: Instant,
     pub received_at: Instant,

@@ -22,7 +22,7 @@ use hashlink::linked_hash_map::Entry;
 use zeroize::Zeroizing;
 
 use super::{MAX_DESTINATION_LAYER_LENGTH, OnionError, build_nonce, open_layer, seal_layer};
-use crate::cell::{Forward, MAX_LAYER_OFFSET};
+use crate::cell::Forward;
 
 /// A put's variant number and its manifest for n = 5. With a smaller n the prefixes differ, so every put is a leader.
 const PREFIX_LENGTH: usize = 765;
@@ -172,7 +172,7 @@ impl<K: Copy + Eq + Hash> PrefixTable<K> {
 }
 
 fn restore_follower(follower: &Forward, ciphertext: &[u8]) -> Forward {
-    let mut layer = Vec::with_capacity(MAX_LAYER_OFFSET + FOLLOWER_LENGTH);
+    let mut layer = Vec::with_capacity(FOLLOWER_LENGTH);
     layer.extend_from_slice(&follower.layer[..FOLLOWER_LENGTH - PREFIX_LENGTH]);
     layer.extend_from_slice(ciphertext);
     Forward { destination: follower.destination, layer: layer.into() }

@@ -35,6 +35,21 @@ pub(super) fn bind_odd_socket(first: &socket2::Socket) -> io::Result<socket2::So
     Ok(second)
 }
 
+/// Turns off the control messages that `quinn_udp` requests and that a relay does not use: each datagram's local
+/// address, traffic class and timestamp. An IPv4 socket refuses the options of IPv6.
+#[cfg(target_os = "linux")]
+pub(super) fn disable_packet_metadata(socket: &impl AsFd) {
+    for (level, name) in [
+        (libc::IPPROTO_IP, libc::IP_PKTINFO),
+        (libc::IPPROTO_IP, libc::IP_RECVTOS),
+        (libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO),
+        (libc::IPPROTO_IPV6, libc::IPV6_RECVTCLASS),
+        (libc::SOL_SOCKET, libc::SO_TIMESTAMPNS),
+    ] {
+        set_option(socket, level, name, &c_int::from(false)).ok();
+    }
+}
+
 /// Has `socket`, which is connected to `address`, keep the datagrams that ICMP errors quote.
 pub(super) fn enable_error_queue(socket: &impl AsFd, address: SocketAddr) -> io::Result<()> {
     let (level, name) =

@@ -58,6 +58,8 @@ impl Receiver {
         let _ = socket.set_recv_buffer_size(BUFFER_LENGTH);
         let _ = socket.set_send_buffer_size(BUFFER_LENGTH);
         let state = UdpSocketState::new((&socket).into())?;
+        #[cfg(target_os = "linux")]
+        super::options::disable_packet_metadata(&socket);
         let socket = Arc::new(socket.into());
         Ok(Self { trigger: ReadTrigger::register_socket(&socket)?, socket, state, batch: ReceiveBatch::new() })
     }

@@ -48,9 +48,11 @@ struct Entry {
 #[derive(Default)]
 pub(crate) struct SessionTable {
     pub events: Vec<(ClientId, ClientEvent)>,
-    entries: HashMap<ClientId, Box<Entry>>,
+    entries: foldhash::HashMap<ClientId, Box<Entry>>,
     ids: HashMap<SessionKey, ClientId>,
     deadlines: BTreeSet<(Instant, ClientId)>,
+    /// The first of `deadlines` at the last flush.
+    first_deadline: Option<Instant>,
     /// The resumed sessions, with the times at which they end unless they are validated.
     validation_deadlines: VecDeque<(Instant, ClientId)>,
     unflushed_ids: Vec<ClientId>,
@@ -132,13 +134,17 @@ impl SessionTable {
 
     /// Sends the packets of the sessions that have had input or whose timer has expired. Returns the next deadline.
     pub(crate) fn flush_sessions(&mut self, socket: &mut dyn DatagramSocket, now: Instant) -> Option<Instant> {
+        if self.unflushed_ids.is_empty() && self.first_deadline.is_none_or(|time| now < time) {
+            return self.first_deadline;
+        }
         self.unflushed_ids.extend(self.deadlines.iter().take_while(|(time, _)| *time <= now).map(|(_, id)| id));
         while let Some(id) = self.unflushed_ids.pop() {
             if self.flush_session(socket, id, now).is_err() {
                 self.fail_session(socket, id);
             }
         }
-        self.deadlines.first().map(|&(time, _)| time)
+        self.first_deadline = self.deadlines.first().map(|&(time, _)| time);
+        self.first_deadline
     }
 
     fn flush_session(&mut self, socket: &mut dyn DatagramSocket, id: ClientId, now: Instant) -> io::Result<()> {
