@@ -101,7 +101,7 @@ impl DatagramSocket for EmulatedDatagramSocket {
         while let Poll::Ready((datagram, address)) = self.in_flight.poll_arrival(context) {
             self.socket.send_to(&datagram, address);
         }
-        let mut storage = [std::mem::MaybeUninit::uninit(); size_of::<u32>() + MAX_DATAGRAM_LENGTH];
+        let mut storage = [std::mem::MaybeUninit::uninit(); MAX_DATAGRAM_LENGTH + size_of::<u16>() + size_of::<u32>()];
         loop {
             if let Poll::Ready((datagram, source)) = self.queued.poll_arrival(context) {
                 buffer.put_slice(&datagram);

@@ -2,6 +2,7 @@ use std::future::poll_fn;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use gullwing_transport::datagram::MAX_DATAGRAM_LENGTH;
 use gullwing_transport::socket::{ByteStream, DatagramChannel, DatagramSocket, Sockets as _};
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _, ReadBuf};
 
@@ -101,14 +102,14 @@ async fn delays_a_datagram_between_relays_without_its_sender() {
     let sockets = fixture.emulator.build_server_host(Endpoint::Relay(1)).sockets;
     let mut sender = sockets.bind_datagrams(sender_address).await.unwrap().unwrap();
     let (destination, sent_at) = (sender.resolve_address(&fixture.address).await.unwrap(), Instant::now());
-    sender.send_to(&[2, 3], destination);
+    sender.send_to(&[2; MAX_DATAGRAM_LENGTH], destination);
     sender.flush();
     drop(sender);
 
-    let mut storage = [0; 16];
+    let mut storage = [0; MAX_DATAGRAM_LENGTH];
     let mut buffer = ReadBuf::new(&mut storage);
     let source = poll_fn(|context| receiver.poll_receive(context, &mut buffer)).await.unwrap();
-    assert_eq!((buffer.filled(), &source.to_string()), (&[2, 3][..], sender_address));
+    assert_eq!((buffer.filled(), &source.to_string()), (&[2; MAX_DATAGRAM_LENGTH][..], sender_address));
     assert!(sent_at.elapsed() >= Duration::from_millis(99));
 }
 
