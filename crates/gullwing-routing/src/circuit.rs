@@ -2,13 +2,15 @@
 //!
 //! Nothing that a middle or destination can influence is shared between circuits.
 
+use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use bytes::Bytes;
-use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayIndex};
+use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
+use gullwing_protocol::request::Response;
 use gullwing_protocol::time::{Epoch, Timestamp};
-use gullwing_transport::cell::{CircuitTag, Destination, ForwardFailure};
+use gullwing_transport::cell::{CircuitTag, Destination, ForwardFailure, Reply};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
@@ -16,28 +18,72 @@ use crate::circuit_id::CircuitId;
 use crate::clock::ClockReading;
 use crate::error::RoutingError;
 use crate::guard_link::LinkId;
-use crate::path::{AttemptId, Delivery, Path, PathId};
+use crate::path::{AttemptId, Path, PathId};
 use crate::sample::{Growth, Samples};
-use crate::silent_hops::{Hop, SilentHops};
 use crate::timers::{RoundTripEstimator, Timers};
 
 /// The most circuits kept without an exchange, at about 1 KB each. An evicted circuit costs new key encapsulations.
 const MAX_IDLE_CIRCUIT_COUNT: usize = 32;
 
+/// A node in the role that it has on a circuit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Hop {
+    Guard(RelayIndex),
+    Middle(RelayIndex),
+    Destination(Destination),
+}
+
+/// What came back on a path.
+pub(crate) enum Outcome {
+    Response(AttemptId, Response),
+    /// The middle did not reach the destination, or the destination shed the request. Without a destination, the guard
+    /// did not reach the middle, or one of them shed a cell.
+    Failure(PathId, Option<Destination>, ForwardFailure),
+}
+
 pub(crate) struct Circuit {
     pub id: CircuitId,
-    exchange_count: usize,
     pub paths: Vec<Path>,
     middles: Vec<RelayIndex>,
     /// The directory version from which `middles` was computed.
     middles_version: Option<u64>,
     growth: Growth,
-    pub silent_hops: SilentHops,
+    /// When each hop was last late or unreachable, unless it has responded since.
+    pub failure_times: BTreeMap<Hop, Instant>,
     /// From the guard to a destination and back.
     pub relay_round_trip: RoundTripEstimator,
 }
 
 impl Circuit {
+    fn new(id: CircuitId) -> Self {
+        Self {
+            id,
+            paths: Vec::new(),
+            middles: Vec::new(),
+            middles_version: None,
+            growth: Growth::default(),
+            failure_times: BTreeMap::new(),
+            relay_round_trip: RoundTripEstimator::new(Timers::RELAY_ROUND_TRIP),
+        }
+    }
+
+    /// Returns when `hop` failed, if that was within [`Timers::FAILURE_MEMORY`].
+    pub fn get_failure_time(&self, hop: Hop, now: Instant) -> Option<Instant> {
+        self.failure_times.get(&hop).copied().filter(|&time| now < time + Timers::FAILURE_MEMORY)
+    }
+
+    pub fn is_silent(&self, hop: Hop, now: Instant) -> bool {
+        self.get_failure_time(hop, now).is_some()
+    }
+
+    pub fn list_silent_guards(&self, now: Instant) -> Vec<RelayIndex> {
+        let get_guard = |&hop| match hop {
+            Hop::Guard(guard) if self.is_silent(hop, now) => Some(guard),
+            _ => None,
+        };
+        self.failure_times.keys().filter_map(get_guard).collect()
+    }
+
     /// Returns the middle sample in order of preference. It grows if every member is silent.
     pub fn get_middles(
         &mut self,
@@ -46,7 +92,7 @@ impl Circuit {
         ClockReading { device_time, instant: now }: ClockReading,
     ) -> &[RelayIndex] {
         let is_current = self.middles_version == Some(directory.version());
-        let are_all_silent = self.middles.iter().all(|&middle| self.silent_hops.contains(Hop::Middle(middle), now));
+        let are_all_silent = self.middles.iter().all(|&middle| self.is_silent(Hop::Middle(middle), now));
         if !is_current || (are_all_silent && self.growth.try_grow(device_time)) {
             self.middles = samples.get_middles(directory, self.id, self.growth.get_sample_length());
             self.middles_version = Some(directory.version());
@@ -75,11 +121,8 @@ impl Circuit {
         }
     }
 
-    /// Ignores further outcomes of the attempt `id`.
-    pub fn remove_route(&mut self, destination: Destination, id: AttemptId) {
-        if let Some(path) = self.get_path(id.path_id) {
-            path.remove_route(destination, id.sequence_number);
-        }
+    pub fn get_last_reply_time(&self, id: PathId) -> Option<Instant> {
+        self.paths.iter().find(|path| path.id == id)?.last_reply_at
     }
 
     pub fn get_path(&mut self, id: PathId) -> Option<&mut Path> {
@@ -95,78 +138,75 @@ impl Circuit {
         now: Instant,
     ) -> Result<&mut Path, RoutingError> {
         if self.get_path(id).is_none() {
-            let mark_silent = |_: &RoutingError| self.silent_hops.insert(Hop::Middle(id.middle), now);
+            let mark_silent = |_: &RoutingError| _ = self.failure_times.insert(Hop::Middle(id.middle), now);
             let path = Path::new(id, directory, rng).inspect_err(mark_silent)?;
             self.paths.reserve_exact(1);
             self.paths.push(path);
         }
         Ok(self.get_path(id).expect("the path was just inserted"))
     }
+
+    /// Returns the outcomes in a cell from the middle of the path at `path_index`, or the guard's refusal.
+    fn open_replies(&mut self, path_index: usize, layer: Result<Bytes, ForwardFailure>, now: Instant) -> Vec<Outcome> {
+        let (path_id, path) = (self.paths[path_index].id, &mut self.paths[path_index]);
+        let log_error = |error: &_| tracing::debug!(%error, "ignored a layer that does not open");
+        let replies = match layer.map(|layer| path.middle_channel.open_response(&layer).inspect_err(log_error)) {
+            Ok(Ok(replies)) => replies,
+            Ok(Err(_)) => return Vec::new(),
+            Err(failure) => return vec![Outcome::Failure(path_id, None, failure)],
+        };
+        path.last_reply_at = Some(now);
+        self.failure_times.remove(&Hop::Guard(path_id.guard));
+        self.failure_times.remove(&Hop::Middle(path_id.middle));
+        let open_reply = |Reply { destination, layer }| match layer {
+            Ok(layer) => {
+                let (sequence_number, response) =
+                    path.get_channel(destination)?.open_response(&layer).inspect_err(log_error).ok()?;
+                self.failure_times.remove(&Hop::Destination(destination));
+                Some(Outcome::Response(AttemptId { sequence_number, destination, path_id }, response))
+            }
+            Err(failure) => Some(Outcome::Failure(path_id, Some(destination), failure)),
+        };
+        replies.into_iter().filter_map(open_reply).collect()
+    }
 }
 
-/// A client's circuits, least recently opened first.
+/// A client's circuits, most recently opened first.
 #[derive(Default)]
 pub(crate) struct CircuitTable(Vec<Circuit>);
 
 impl CircuitTable {
-    /// Creates the circuit `id` if necessary, and keeps it until the matching [`Self::release_circuit`].
-    pub fn acquire_circuit(&mut self, id: CircuitId) {
-        let mut circuit = match self.0.iter().position(|circuit| circuit.id == id) {
-            Some(index) => self.0.remove(index),
-            None => Circuit {
-                id,
-                exchange_count: 0,
-                paths: Vec::new(),
-                middles: Vec::new(),
-                middles_version: None,
-                growth: Growth::default(),
-                silent_hops: SilentHops::default(),
-                relay_round_trip: RoundTripEstimator::new(Timers::RELAY_ROUND_TRIP),
-            },
-        };
-        circuit.exchange_count += 1;
+    /// Creates the circuit `id` if necessary, and moves it to the front.
+    pub fn open_circuit(&mut self, id: CircuitId) {
+        let circuit = self.0.extract_if(.., |circuit| circuit.id == id).next();
         self.0.reserve_exact(1);
-        self.0.push(circuit);
+        self.0.insert(0, circuit.unwrap_or_else(|| Circuit::new(id)));
     }
 
-    pub fn release_circuit(&mut self, id: CircuitId) {
-        self[id].exchange_count -= 1;
-        let mut idle_indexes = (0..self.0.len()).filter(|&index| self.0[index].exchange_count == 0);
-        if let Some(oldest_index) = idle_indexes.next()
-            && idle_indexes.count() >= MAX_IDLE_CIRCUIT_COUNT
-        {
-            self.0.remove(oldest_index);
-        }
+    /// Erases the keys of the unused circuits that are too many, or whose epoch is before `oldest_epoch`.
+    pub fn evict_circuits(&mut self, oldest_epoch: Epoch, is_used: impl Fn(CircuitId) -> bool) {
+        let mut free_slots = 0..MAX_IDLE_CIRCUIT_COUNT;
+        self.0.retain(|circuit| {
+            is_used(circuit.id) || (circuit.id.epoch() >= oldest_epoch && free_slots.next().is_some())
+        });
     }
 
-    /// Returns whether an exchange is using the guards of `class`.
-    pub fn has_exchange(&self, class: OperatorClass) -> bool {
-        self.0.iter().any(|circuit| circuit.exchange_count > 0 && circuit.id.guard_set.class == class)
-    }
-
-    /// Erases the keys of the idle circuits of epochs before `epoch`.
-    pub fn remove_idle_before(&mut self, epoch: Epoch) {
-        self.0.retain(|circuit| circuit.exchange_count > 0 || circuit.id.epoch() >= epoch);
-    }
-
-    /// Returns the outcomes in the content of a `FromGuard` cell.
+    /// Returns the circuit of a `FromGuard` cell, and the outcomes in its `layer`.
     pub fn open_replies(
         &mut self,
         link_id: LinkId,
         tag: CircuitTag,
         layer: Result<Bytes, ForwardFailure>,
         now: Instant,
-    ) -> Vec<Delivery> {
-        for circuit in self.0.iter_mut().rev() {
-            if let Some(path) = circuit.paths.iter_mut().find(|path| path.has_tag(link_id, tag)) {
-                return path.open_replies(layer, &mut circuit.silent_hops, now);
-            }
-        }
-        Vec::new()
+    ) -> Option<(CircuitId, Vec<Outcome>)> {
+        let has_tag = |path: &Path| path.tag == Some((link_id, tag));
+        let (path_index, circuit) =
+            self.0.iter_mut().find_map(|circuit| Some((circuit.paths.iter().position(has_tag)?, circuit)))?;
+        Some((circuit.id, circuit.open_replies(path_index, layer, now)))
     }
 
     fn find_circuit(&self, id: CircuitId) -> usize {
-        self.0.iter().rposition(|circuit| circuit.id == id).expect("an acquired circuit is never evicted")
+        self.0.iter().position(|circuit| circuit.id == id).expect("a circuit with an exchange is never evicted")
     }
 }
 

@@ -4,29 +4,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::AbortRegistration;
 use gullwing_protocol::directory::{DirectoryView, GuardHalf, NodeDescriptor};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_transport::datagram::Ticket;
 use rand::rngs::StdRng;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::circuit::CircuitTable;
 use crate::clock::{ClockOffset, ClockReading};
-use crate::dial_budget::DialBudget;
 use crate::guard_link::{GuardStatus, LinkPlan};
 use crate::link_table::LinkTable;
 use crate::options::RoutingOptions;
 use crate::overlap::ContactLog;
 use crate::refusals::Refusals;
-use crate::resumption::Resumption;
 use crate::sample::Samples;
-use crate::task_handle::TaskHandle;
 use crate::timers::Timers;
 
 /// The age, in directory intervals, at which a guard is suspected of withholding newer versions.
 const STALE_INTERVAL_COUNT: u32 = 60;
+/// The fewest dials of a directory recovery, so that each includes mirrors.
+const MIN_DIAL_COUNT: u64 = 8;
+/// The growth of the budget for those dials: two a minute with the default calendar. An offline device cannot be told
+/// from one whose relays have left, and must not dial them all after each failure.
+const DIALS_PER_EPOCH: u64 = 2880;
 
 /// Work that needs the network.
 pub(crate) enum Task {
@@ -56,16 +58,17 @@ pub(crate) struct Context {
     pub guard_half: GuardHalf,
     pub links: LinkTable,
     pub refusals: Refusals,
-    pub resumption: Resumption,
+    /// Whether a guard has responded, and agreed with the clock, since a message was last sealed without waiting for one.
+    pub may_seal_early: bool,
     pub circuits: CircuitTable,
     pub contacts: ContactLog,
     /// The epoch and the time of the last delivery that came from a phase that might carry the next send.
     pub late_delivery: Option<(Epoch, Timestamp)>,
-    pub dial_budget: DialBudget,
-    pub synchronization_task: Option<TaskHandle>,
-    pub recovery_task: Option<TaskHandle>,
-    /// The tasks that the driver has yet to start.
-    pub new_tasks: Vec<(Task, AbortRegistration)>,
+    /// The device time since which the dial budget has grown. At first it is so distant that there is no limit.
+    pub dial_budget_start: Timestamp,
+    pub synchronization_task: Option<AbortOnDropHandle<()>>,
+    pub recovery_task: Option<AbortOnDropHandle<()>>,
+    pub start_task: Box<dyn Fn(Task) -> AbortOnDropHandle<()> + Send>,
     /// Whether a link, the directory or a task has changed, so that the driver must wake every operation.
     pub has_changed: bool,
 }
@@ -92,24 +95,19 @@ impl Context {
         ClockReading { device_time: self.device_time, instant: self.now }
     }
 
-    pub fn start_task(&mut self, task: Task) -> TaskHandle {
-        let (handle, registration) = TaskHandle::new();
-        self.new_tasks.push((task, registration));
-        handle
-    }
-
     pub fn stop_tasks(&mut self) {
         self.links.close_matching(|_| true);
         (self.synchronization_task, self.recovery_task, self.has_changed) = (None, None, true);
     }
 
-    /// Starts a directory recovery, unless one is running or the dial budget is spent.
+    /// Spends the whole dial budget on a directory recovery, unless one is running or the budget is too small.
     pub fn start_recovery(&mut self) {
-        if self.recovery_task.is_none()
-            && let Some(dial_count) =
-                self.dial_budget.take_dials(self.device_time, &self.directory.parameters().calendar)
-        {
-            self.recovery_task = Some(self.start_task(Task::RecoverDirectory(dial_count)));
+        let elapsed_ms = self.dial_budget_start.0.abs_diff(self.device_time.0);
+        let dial_count = elapsed_ms.saturating_mul(DIALS_PER_EPOCH) / self.calendar().epoch_ms;
+        if self.recovery_task.is_none() && dial_count >= MIN_DIAL_COUNT {
+            self.dial_budget_start = self.device_time;
+            self.recovery_task =
+                Some((self.start_task)(Task::RecoverDirectory(dial_count.try_into().unwrap_or(usize::MAX))));
         }
     }
 
@@ -120,17 +118,19 @@ impl Context {
 
     /// Starts a synchronization if `status` contradicts the clock or announces a newer directory.
     pub fn handle_status(&mut self, status: GuardStatus) {
-        self.resumption.may_seal_early = !self.is_clock_disputed(&status);
+        self.may_seal_early = !self.is_clock_disputed(&status);
         if !self.is_directory_stale() {
-            (self.dial_budget, self.recovery_task) = (DialBudget::ConnectedAt(self.device_time), None);
+            let min_budget_ms = (MIN_DIAL_COUNT * self.calendar().epoch_ms).div_ceil(DIALS_PER_EPOCH);
+            (self.dial_budget_start, self.recovery_task) =
+                (self.device_time - Duration::from_millis(min_budget_ms), None);
         }
         if self.synchronization_task.is_some() {
             return;
         }
         if self.is_clock_disputed(&status) {
-            self.synchronization_task = Some(self.start_task(Task::CompareGuards));
+            self.synchronization_task = Some((self.start_task)(Task::CompareGuards));
         } else if status.directory_version > self.directory.version() {
-            self.synchronization_task = Some(self.start_task(Task::UpdateDirectory(status)));
+            self.synchronization_task = Some((self.start_task)(Task::UpdateDirectory(status)));
         }
     }
 

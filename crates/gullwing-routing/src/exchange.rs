@@ -10,15 +10,14 @@ use gullwing_protocol::request::{ChannelBinding, Request};
 use gullwing_transport::cell::Destination;
 use tokio::time::{Sleep, sleep_until};
 
+use crate::circuit::Hop;
 use crate::circuit_id::CircuitId;
 use crate::context::Context;
 use crate::driver::SharedOwner;
 use crate::overlap::Overlap;
-use crate::path::{ExchangeId, RequestId};
 use crate::refusals::Priority;
-use crate::request::Event;
-use crate::request_table::{RequestTable, Step};
-use crate::silent_hops::Hop;
+use crate::request::{Event, RequestId};
+use crate::request_table::{ExchangeId, RequestTable, Step};
 
 /// Delivers requests on one circuit despite lost, repeated and reordered cells and failed guards and middles.
 ///
@@ -38,7 +37,7 @@ impl Exchange {
         self.shared.update_state(|state| {
             let (requests, context) = state.get_exchange(self.id);
             let output = handle_event(requests, context);
-            state.wake_blocked_exchanges(self.id);
+            state.wake_unblocked_exchanges();
             output
         })
     }
@@ -61,7 +60,7 @@ impl Exchange {
 
     /// Stops a request or subscription. No further event names it.
     pub fn cancel(&mut self, request_id: RequestId) {
-        self.update_requests(|requests, context| requests.cancel_request(request_id, context));
+        self.update_requests(|requests, context| requests.cancel_request(request_id, context.now));
     }
 
     /// Returns the most harmful role in which the operator of `relay` knows this client.
@@ -72,7 +71,7 @@ impl Exchange {
     /// Returns whether `relay` was recently late or unreachable on this circuit.
     pub fn is_silent(&self, relay: RelayIndex) -> bool {
         let hop = Hop::Destination(Destination::Relay(relay));
-        self.shared.update_context(|context| context.circuits[self.circuit_id].silent_hops.contains(hop, context.now))
+        self.shared.update_context(|context| context.circuits[self.circuit_id].is_silent(hop, context.now))
     }
 
     /// Returns those of `relays` that the connected guard reports as silent. The guard may be lying.

@@ -13,12 +13,11 @@ use gullwing_transport::datagram::stream::MAX_RESPONSE_WAIT;
 use gullwing_transport::link::LossMonitor;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::clock::{ClockReading, ClockSample};
 use crate::guard_set::GuardSet;
-use crate::task_handle::TaskHandle;
 use crate::timers::{RoundTripEstimator, Timers};
-use crate::transport::Transport;
 use crate::window::Window;
 
 /// A handshake waits for a busy device's CPU about four times. The rest is a margin.
@@ -44,6 +43,15 @@ pub(crate) struct GuardStatus {
     pub received_at: ClockReading,
     pub clock_sample: ClockSample,
     pub directory_version: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Transport {
+    Tcp,
+    /// TCP is dialed only if the datagram handshake is late or fails.
+    Datagrams,
+    /// Both start at once.
+    Both,
 }
 
 /// How a link is opened.
@@ -102,11 +110,11 @@ pub(crate) struct GuardLink {
     /// When the first probe after the last received cell was sent.
     probed_at: Option<Instant>,
     queue: mpsc::Sender<Bytes>,
-    _task: TaskHandle,
+    _task: AbortOnDropHandle<()>,
 }
 
 impl GuardLink {
-    pub fn new(plan: LinkPlan, queue: mpsc::Sender<Bytes>, task: TaskHandle, now: Instant) -> Self {
+    pub fn new(plan: LinkPlan, queue: mpsc::Sender<Bytes>, task: AbortOnDropHandle<()>, now: Instant) -> Self {
         Self {
             id: plan.id,
             guard: plan.guard,

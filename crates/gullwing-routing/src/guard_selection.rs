@@ -6,6 +6,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::context::{Context, Task};
+use crate::error::RoutingError;
 use crate::guard_link::{CellPosition, GuardLink, LinkId, LinkPlan};
 use crate::guard_set::GuardSet;
 use crate::link_table::{MAX_HELLO_COUNT, OVERLOAD_BACKOFF_FACTOR};
@@ -38,15 +39,12 @@ pub(crate) enum LinkSelection {
     Ready(LinkId),
     /// Repeat the query at this time, or when a link changes.
     Waiting(Instant),
-    /// Every guard has failed, and the sample cannot grow yet, or the query has timed out.
-    Unavailable,
-    /// The backoff after a refusal outlasts the query.
-    Refused,
 }
 
 impl Context {
-    /// Returns the link to the most preferred responsive guard, or starts the connections that are due.
-    pub fn select_link(&mut self, query: &LinkQuery) -> LinkSelection {
+    /// Returns the link to the most preferred responsive guard, or starts the connections that are due. Fails if no
+    /// guard is left, if the query has timed out, or if the backoff after a refusal outlasts it.
+    pub fn select_link(&mut self, query: &LinkQuery) -> Result<LinkSelection, RoutingError> {
         let (now, deadline) = (self.now, query.started_at + Timers::LINK_TIMEOUT);
         // The cause of an overdue probe may be a change of the device's network, so that guard is not marked as failed.
         self.has_changed |= self
@@ -54,30 +52,26 @@ impl Context {
             .close_matching(|link| link.get_probe_deadline().is_some_and(|time| now >= time + Timers::LINK_TIMEOUT));
         let retry_time = self.refusals.get_record(query.set, now).map(|record| record.get_retry_time(query.priority));
         let selection = match retry_time.filter(|&time| now < time) {
-            Some(time) if time < deadline => LinkSelection::Waiting(time),
-            Some(_) => LinkSelection::Refused,
+            Some(time) if time >= deadline => return Err(RoutingError::Overloaded),
+            Some(time) => Some(LinkSelection::Waiting(time)),
             None => self.advance_connections(query),
         };
-        let has_failed = match selection {
-            LinkSelection::Ready(_) | LinkSelection::Refused => return selection,
-            LinkSelection::Waiting(_) => now >= query.started_at + Timers::RECOVERY_DELAY,
-            LinkSelection::Unavailable => true,
-        };
-        if has_failed
+        if let Some(selection @ LinkSelection::Ready(_)) = selection {
+            return Ok(selection);
+        }
+        if (selection.is_none() || now >= query.started_at + Timers::RECOVERY_DELAY)
             && query.excluded_guards.is_empty()
             && retry_time.is_none()
             && !self.refusals.is_send_overload_confirmed(now)
         {
             self.start_recovery();
         }
-        match selection {
-            _ if now >= deadline => LinkSelection::Unavailable,
-            LinkSelection::Unavailable if self.recovery_task.is_some() => LinkSelection::Waiting(deadline),
-            _ => selection,
-        }
+        let selection = selection.or(self.recovery_task.is_some().then_some(LinkSelection::Waiting(deadline)));
+        selection.filter(|_| now < deadline).ok_or_else(|| self.refusals.get_link_error(query.set, now))
     }
 
-    fn advance_connections(&mut self, query: &LinkQuery) -> LinkSelection {
+    /// Returns `None` if every guard has failed, and the sample cannot grow yet.
+    fn advance_connections(&mut self, query: &LinkQuery) -> Option<LinkSelection> {
         let now = self.now;
         loop {
             let mut guards = self.samples.get_guards(&self.directory, query.set);
@@ -93,10 +87,10 @@ impl Context {
             let open_link =
                 self.links.find_responsive_link(&guards, now).map(|link| (link.id, get_refusal_rank(link.guard)));
             if let Some((link_id, None)) = open_link {
-                return self.select_open_link(link_id);
+                return Some(self.select_open_link(link_id));
             }
             if let Some(hedge_time) = self.get_hedge_time(&guards, query) {
-                return LinkSelection::Waiting(hedge_time);
+                return Some(LinkSelection::Waiting(hedge_time));
             }
             let can_dial = |&guard: &RelayIndex| {
                 self.links.find_link(guard).is_none() && self.links.get_failure_time(guard) < Some(query.started_at)
@@ -114,11 +108,9 @@ impl Context {
                 self.start_link(guard, query);
             } else if !(can_grow && self.samples.try_grow_guards(query.set, self.device_time)) {
                 return match open_link {
-                    Some((link_id, _)) => self.select_open_link(link_id),
-                    None if guards.iter().all(|&guard| self.links.find_link(guard).is_none()) => {
-                        LinkSelection::Unavailable
-                    }
-                    None => LinkSelection::Waiting(now + self.links.transports.get_step_timeout()),
+                    Some((link_id, _)) => Some(self.select_open_link(link_id)),
+                    None if guards.iter().all(|&guard| self.links.find_link(guard).is_none()) => None,
+                    None => Some(LinkSelection::Waiting(now + self.links.network.get_step_timeout())),
                 };
             }
         }
@@ -145,12 +137,20 @@ impl Context {
     fn start_link(&mut self, guard: RelayIndex, &LinkQuery { set, priority, .. }: &LinkQuery) {
         let node = self.directory.get_relay(guard).expect("a sample contains only listed relays").node.clone();
         let follows_refusal = self.refusals.get_record(set, self.now).is_some();
-        let plan = self.links.plan_link(guard, set, self.get_epoch(), priority, follows_refusal, self.now);
-        let ticket = self.take_ticket(&plan).map(Box::new);
+        // If datagrams are blocked, the fallback of an earlier hello succeeds first.
+        let has_backoff = follows_refusal
+            || priority == Priority::Background
+            || self
+                .links
+                .iter()
+                .any(|link| link.set == set && link.has_unanswered_hello() && link.started_at < self.now);
+        let (id, transport) = (self.links.next_id, self.links.select_transport(guard, set, self.now));
+        let plan = LinkPlan { id, guard, set, epoch: self.get_epoch(), transport, follows_refusal, has_backoff };
+        let ticket = self.links.take_ticket(&plan).map(Box::new);
         // No second guard is dialed beside a link whose handshake has started.
         let handshake_started_at = ticket.is_some().then_some(self.now);
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
-        let task = self.start_task(Task::RunLink(plan, node, ticket, frames));
+        let task = (self.start_task)(Task::RunLink(plan, node, ticket, frames));
         let mut link = GuardLink::new(plan, queue, task, self.now);
         link.handshake_started_at = handshake_started_at;
         self.links.insert_link(link);
@@ -208,14 +208,14 @@ impl Context {
         };
         let exponent = unanswered_count.saturating_sub(if follows_refusal { 0 } else { exempt_count });
         let factor = OVERLOAD_BACKOFF_FACTOR.saturating_pow(exponent as u32).clamp(min_factor, MAX_BACKOFF_FACTOR);
-        let mut hedge_time = latest_step_time + self.links.transports.get_step_timeout() * factor;
+        let mut hedge_time = latest_step_time + self.links.network.get_step_timeout() * factor;
         // The backoff already limits a routine poll to three hellos.
         if query.priority == Priority::Foreground
             && awaited_links().count() >= PRIMARY_GUARD_COUNT
-            && !self.links.transports.is_round_trip_current(self.now)
+            && !self.links.network.is_round_trip_current(self.now)
         {
             hedge_time = hedge_time
-                .max(links().map(|link| link.started_at).min()? + self.links.transports.get_primary_guard_period());
+                .max(links().map(|link| link.started_at).min()? + self.links.network.get_primary_guard_period());
         }
         (self.now < hedge_time).then_some(hedge_time)
     }
@@ -246,7 +246,10 @@ impl Context {
     /// Removes the link without blaming its guard, and backs off unless another guard has admitted the client.
     pub fn handle_refused_connection(&mut self, plan: &LinkPlan, congestion: Congestion) {
         self.links.close_matching(|link| link.id == plan.id);
-        self.links.transports.record_refusal(plan.guard);
+        // The overload explains the guard's late datagrams, unless the network is known to block them.
+        if !self.links.network.may_block_datagrams {
+            self.links.clear_session_failures(plan.guard);
+        }
         let guards = self.samples.get_guards(&self.directory, plan.set);
         if !guards.iter().filter_map(|&guard| self.links.find_link(guard)).any(|link| link.is_admitted(self.now)) {
             self.refusals.record_refusal(plan.set, plan.guard, congestion, &mut self.rng, self.now);

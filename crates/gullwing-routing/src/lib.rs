@@ -18,7 +18,7 @@ mod circuit;
 mod circuit_id;
 mod clock;
 mod context;
-mod dial_budget;
+mod device_network;
 mod directory;
 mod driver;
 mod error;
@@ -33,16 +33,12 @@ mod path;
 mod refusals;
 mod request;
 mod request_table;
-mod resumption;
 mod retry;
 mod roles;
 mod router;
 mod sample;
-mod silent_hops;
 mod state;
-mod task_handle;
 mod timers;
-mod transport;
 mod window;
 
 pub use gullwing_runtime::backoff::Backoff;
@@ -54,9 +50,8 @@ pub use self::exchange::Exchange;
 pub use self::guard_set::GuardSet;
 pub use self::options::RoutingOptions;
 pub use self::overlap::Overlap;
-pub use self::path::RequestId;
 pub use self::refusals::Priority;
-pub use self::request::{Event, EventKind};
+pub use self::request::{Event, EventKind, RequestId};
 pub use self::router::{Environment, PushRequirement, Router};
 
 /// The tables that a backup includes. The clock offset is excluded, because it belongs to the device.

@@ -1,35 +1,64 @@
-//! A client's links, at most one per guard, and the guards whose last link failed.
+//! A client's links, at most one per guard, and what earlier links have shown about each guard.
 //!
 //! Only a guard's own link can mark it as failed here. What a middle or storage relay can cause is recorded per
 //! circuit, so that neither can recognize the client by its effect on another address.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::time::Epoch;
+use gullwing_transport::datagram::{Ticket, TicketSlot};
 use tokio::time::Instant;
 
-use crate::guard_link::{GuardLink, LinkId, LinkPlan};
+use crate::device_network::DeviceNetwork;
+use crate::guard_link::{GuardLink, LinkId, LinkPlan, Transport};
 use crate::guard_set::GuardSet;
-use crate::refusals::Priority;
 use crate::timers::Timers;
-use crate::transport::{Transport, TransportHistory};
 
+/// The most links to one guard that use only TCP before datagrams are tried again.
+const MAX_SKIP_COUNT: u8 = 31;
 /// The most guards of one sample that are sent a hello while none responds.
 pub(crate) const MAX_HELLO_COUNT: usize = 3;
 /// The multiple of a handshake's timeouts if it is more likely queued at an overloaded guard than lost.
 pub(crate) const OVERLOAD_BACKOFF_FACTOR: u32 = 4;
 
+#[derive(Default)]
+struct GuardHistory {
+    /// When its last link failed, unless one has opened since.
+    failed_at: Option<Instant>,
+    /// The number of links that skip datagrams after the last failure of a session. It doubles with each failure.
+    skip_count: u8,
+    remaining_skip_count: u8,
+    /// A ticket lets a guard recognize the client, so it is used only where its session could have stayed open. It is
+    /// never stored: a restored copy of the store would use it twice.
+    ticket: Option<(GuardSet, Epoch, TicketSlot)>,
+}
+
+impl GuardHistory {
+    fn record_session_failure(&mut self) {
+        self.skip_count = MAX_SKIP_COUNT.min(self.skip_count * 2 + 1);
+        self.remaining_skip_count = self.skip_count;
+    }
+}
+
 pub(crate) struct LinkTable {
     links: Vec<GuardLink>,
-    failures: Vec<(RelayIndex, Instant)>,
-    next_id: u64,
-    pub transports: TransportHistory,
+    histories: BTreeMap<RelayIndex, GuardHistory>,
+    pub next_id: LinkId,
+    pub network: DeviceNetwork,
+    uses_datagrams: bool,
+    pub push_requirement_count: usize,
 }
 
 impl LinkTable {
-    pub fn new(transports: TransportHistory) -> Self {
-        Self { links: Vec::new(), failures: Vec::new(), next_id: 0, transports }
+    pub fn new(network: DeviceNetwork, uses_datagrams: bool) -> Self {
+        let (links, histories, push_requirement_count) = Default::default();
+        Self { links, histories, next_id: LinkId(0), network, uses_datagrams, push_requirement_count }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &GuardLink> {
+        self.links.iter()
     }
 
     pub fn get_link(&self, id: LinkId) -> Option<&GuardLink> {
@@ -44,16 +73,8 @@ impl LinkTable {
         self.links.iter().find(|link| link.guard == guard)
     }
 
-    pub fn has_link_in_set(&self, set: GuardSet) -> bool {
-        self.links.iter().any(|link| link.set == set)
-    }
-
-    pub fn has_resuming_link(&self, set: GuardSet, now: Instant) -> bool {
-        self.links.iter().any(|link| link.set == set && link.is_resuming && link.is_responsive(now))
-    }
-
-    pub fn list_guards(&self) -> impl Iterator<Item = RelayIndex> {
-        self.links.iter().map(|link| link.guard)
+    pub fn is_resuming(&self, id: LinkId) -> bool {
+        self.get_link(id).is_some_and(|link| link.is_resuming)
     }
 
     /// Returns the link to the first responsive one of `guards` that has not refused the client, or else refused earliest.
@@ -63,7 +84,7 @@ impl LinkTable {
     }
 
     pub fn get_failure_time(&self, guard: RelayIndex) -> Option<Instant> {
-        self.failures.iter().find(|&&(relay, _)| relay == guard).map(|&(_, time)| time)
+        self.histories.get(&guard)?.failed_at
     }
 
     pub fn has_recent_failure(&self, guard: RelayIndex, now: Instant) -> bool {
@@ -77,32 +98,14 @@ impl LinkTable {
         closed_count > 0
     }
 
-    /// Decides how to connect to `guard`.
-    pub fn plan_link(
-        &mut self,
-        guard: RelayIndex,
-        set: GuardSet,
-        epoch: Epoch,
-        priority: Priority,
-        follows_refusal: bool,
-        now: Instant,
-    ) -> LinkPlan {
-        self.next_id += 1;
-        // If datagrams are blocked, the fallback of an earlier hello succeeds first.
-        let has_backoff = follows_refusal
-            || priority == Priority::Background
-            || self.links.iter().any(|link| link.set == set && link.has_unanswered_hello() && link.started_at < now);
-        let transport = self.select_transport(guard, set, now);
-        LinkPlan { id: LinkId(self.next_id), guard, set, epoch, transport, follows_refusal, has_backoff }
-    }
-
     /// Only the first links of `set` try datagrams. A hello makes a guard compute a handshake, whereas a dial can still
     /// be cancelled.
-    fn select_transport(&mut self, guard: RelayIndex, set: GuardSet, now: Instant) -> Transport {
-        let (mut unresponsive_count, mut requires_tcp) = (0, false);
+    pub fn select_transport(&mut self, guard: RelayIndex, set: GuardSet, now: Instant) -> Transport {
+        let needs_pushes = set.class.direction == Direction::Receive && self.push_requirement_count > 0;
+        let (mut unresponsive_count, mut requires_tcp) = (0, needs_pushes || !self.uses_datagrams);
         for link in self.links.iter().filter(|link| link.set == set && !link.is_responsive(now)) {
             if link.opened_at.is_some() && link.transport == Transport::Datagrams && !link.is_resuming {
-                self.transports.record_failure(link.guard);
+                self.histories.entry(link.guard).or_default().record_session_failure();
                 // Some firewalls pass only the first packets of each flow.
                 requires_tcp |= Some(link.last_received_at) <= link.opened_at;
             }
@@ -110,13 +113,45 @@ impl LinkTable {
             // A session would overtake the TCP connection to a preferred guard.
             requires_tcp |= link.transport == Transport::Tcp;
         }
-        if requires_tcp || unresponsive_count >= MAX_HELLO_COUNT {
-            return Transport::Tcp;
+        match self.histories.get_mut(&guard).filter(|history| history.skip_count > 0) {
+            _ if requires_tcp || unresponsive_count >= MAX_HELLO_COUNT => Transport::Tcp,
+            Some(history) if history.remaining_skip_count > 0 => {
+                history.remaining_skip_count -= 1;
+                Transport::Tcp
+            }
+            None if !self.network.may_block_datagrams => Transport::Datagrams,
+            _ => Transport::Both,
         }
-        self.transports.select_transport(guard, set.class.direction)
     }
 
+    /// Records that `guard` has responded only over TCP.
+    pub fn record_session_failure(&mut self, guard: RelayIndex) {
+        self.histories.entry(guard).or_default().record_session_failure();
+    }
+
+    pub fn clear_session_failures(&mut self, guard: RelayIndex) {
+        self.histories.entry(guard).and_modify(|history| history.skip_count = 0);
+    }
+
+    /// Removes the ticket for the link of `plan` and those of other epochs. Returns it if the link may use it.
+    pub fn take_ticket(&mut self, plan: &LinkPlan) -> Option<Ticket> {
+        for history in self.histories.values_mut() {
+            history.ticket.take_if(|(_, epoch, _)| *epoch != plan.epoch);
+        }
+        let (.., slot) = self.histories.get_mut(&plan.guard)?.ticket.take_if(|(set, ..)| *set == plan.set)?;
+        // After one guard has failed, only a handshake shows whether datagrams arrive at all.
+        let is_first_attempt = !plan.follows_refusal && self.iter().all(|link| link.set != plan.set);
+        slot.take_ticket().filter(|_| is_first_attempt && plan.transport == Transport::Datagrams)
+    }
+
+    /// Keeps the ticket that the session of `plan` has or will get.
+    pub fn keep_ticket(&mut self, plan: &LinkPlan, slot: TicketSlot) {
+        self.histories.entry(plan.guard).or_default().ticket = Some((plan.set, plan.epoch, slot));
+    }
+
+    /// Adds `link`, which has [`Self::next_id`].
     pub fn insert_link(&mut self, link: GuardLink) {
+        self.next_id.0 += 1;
         self.links.reserve_exact(1);
         self.links.push(link);
     }
@@ -128,7 +163,7 @@ impl LinkTable {
             (link.started_at, link.scheduled_at) = (link.started_at + lookup_duration, Some(now));
             link.get_scheduling_allowance(now)
         });
-        self.transports.get_step_timeout() + allowance.unwrap_or_default()
+        self.network.get_step_timeout() + allowance.unwrap_or_default()
     }
 
     /// Starts the handshake of link `id`, whose dial has succeeded, and cancels the dials to the guards in
@@ -150,7 +185,7 @@ impl LinkTable {
         let Some(link) = self.get_link_mut(id) else { return };
         let guard = link.guard;
         link.opened_at = Some(now);
-        self.failures.retain(|&(relay, _)| relay != guard);
+        self.histories.entry(guard).and_modify(|history| history.failed_at = None);
         self.close_matching(|link| !link.is_selected && less_preferred.contains(&link.guard));
     }
 
@@ -169,8 +204,7 @@ impl LinkTable {
     /// Closes link `id`, and ranks its guard after the others.
     pub fn fail_link(&mut self, id: LinkId, failure_time: Instant) {
         if let Some(&GuardLink { guard, .. }) = self.get_link(id) {
-            self.failures.retain(|&(relay, _)| relay != guard);
-            self.failures.push((guard, failure_time));
+            self.histories.entry(guard).or_default().failed_at = Some(failure_time);
             self.close_matching(|link| link.id == id);
         }
     }
@@ -183,7 +217,7 @@ impl LinkTable {
             // A guard that has restarted no longer has the ticket. It is judged by the handshake that follows.
         } else if link.loss.is_some() && lifetime < Timers::LINK_TIMEOUT {
             // A NAT or firewall may end every session, so the guard is judged by its next link, over TCP.
-            self.transports.record_failure(link.guard);
+            self.record_session_failure(link.guard);
         } else if lifetime < Timers::MIN_LINK_LIFETIME {
             self.fail_link(id, link.started_at);
         }

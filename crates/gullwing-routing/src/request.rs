@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::error::RoutingError;
 use crate::guard_link::{CellPosition, LinkId};
-use crate::path::{AttemptId, RequestId};
+use crate::path::AttemptId;
 use crate::window::Reservation;
 
 /// The most fragments accepted for one attempt, which bounds what a dishonest relay can make the client hold.
@@ -20,6 +20,10 @@ const MAX_PAGE_LENGTH: usize = 1024;
 pub(crate) const SHORT_RESPONSE_LENGTH: usize = 100;
 
 pub(crate) type RequestBuilder = Box<dyn Fn(ChannelBinding) -> Request + Send + Sync>;
+
+/// Identifies a request within its [`crate::Exchange`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub(crate) u64);
 
 /// Progress of one request.
 #[derive(Debug)]

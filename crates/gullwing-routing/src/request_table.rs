@@ -16,18 +16,19 @@ use crate::circuit_id::CircuitId;
 use crate::context::Context;
 use crate::error::RoutingError;
 use crate::guard_link::LinkId;
-use crate::link_table::LinkTable;
 use crate::overlap::RelayContact;
-use crate::path::{ExchangeId, RequestId};
 use crate::refusals::Priority;
-use crate::request::{Attempt, Event, EventKind, RequestBuilder, RequestState};
+use crate::request::{Event, EventKind, RequestBuilder, RequestId, RequestState};
 use crate::timers::Timers;
-use crate::window::Window;
+use crate::window::ReservedLength;
 
 /// While events are queued, requests are sent only before each this many, so that the caller's submissions share cells.
 const EVENT_BATCH_LENGTH: usize = 64;
 /// The number of requests for which [`Timers::SCAN_INTERVAL`] is given.
 const SCAN_BATCH_LENGTH: usize = 64;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ExchangeId(pub u64);
 
 /// What the caller of an exchange does next.
 pub(crate) enum Step {
@@ -52,8 +53,7 @@ pub(crate) struct RequestTable {
     /// The requests whose next attempt is due, oldest first. Some may have ended since the last scan.
     due_requests: VecDeque<RequestId>,
     events: VecDeque<Event>,
-    /// The sum of the attempts' reservations.
-    reserved_length: usize,
+    reserved_length: ReservedLength,
     /// The sum of the stalled requests' backoff counts.
     stalled_backoff_count: usize,
     scanned_at: Instant,
@@ -66,11 +66,7 @@ pub(crate) struct RequestTable {
 }
 
 impl RequestTable {
-    pub fn open(id: ExchangeId, circuit_id: CircuitId, context: &mut Context) -> Self {
-        context.circuits.acquire_circuit(circuit_id);
-        context.circuits.remove_idle_before(context.get_epoch() - 1);
-        context.contacts.remove_expired(context.now);
-        context.record_expected_contacts(circuit_id);
+    pub fn new(id: ExchangeId, circuit_id: CircuitId, now: Instant) -> Self {
         Self {
             id,
             circuit_id,
@@ -82,21 +78,13 @@ impl RequestTable {
             subscriptions: BTreeMap::new(),
             due_requests: VecDeque::new(),
             events: VecDeque::new(),
-            reserved_length: 0,
+            reserved_length: ReservedLength::default(),
             stalled_backoff_count: 0,
-            scanned_at: context.now,
+            scanned_at: now,
             scan_time: None,
             link_wait_started_at: None,
             has_response: false,
         }
-    }
-
-    pub fn close(mut self, context: &mut Context) {
-        let requests = std::mem::take(&mut self.requests).into_values();
-        for mut request in requests.chain(std::mem::take(&mut self.subscriptions).into_values()) {
-            self.remove_attempts(&mut request, context);
-        }
-        context.circuits.release_circuit(self.circuit_id);
     }
 
     pub fn submit_request(
@@ -126,12 +114,10 @@ impl RequestTable {
         id
     }
 
-    pub fn cancel_request(&mut self, request_id: RequestId, context: &mut Context) {
+    pub fn cancel_request(&mut self, request_id: RequestId, now: Instant) {
         self.events.retain(|event| event.request_id != request_id);
-        if let Some(mut request) = self.requests.remove(&request_id).or_else(|| self.subscriptions.remove(&request_id))
-        {
-            self.remove_attempts(&mut request, context);
-            self.schedule_scan(context.now);
+        if self.requests.remove(&request_id).or_else(|| self.subscriptions.remove(&request_id)).is_some() {
+            self.schedule_scan(now);
         }
     }
 
@@ -150,7 +136,7 @@ impl RequestTable {
     }
 
     fn has_capacity(&self, link_id: LinkId, context: &Context) -> bool {
-        context.links.get_link(link_id).is_some_and(|link| link.window.has_capacity(self.reserved_length))
+        context.links.get_link(link_id).is_some_and(|link| link.window.has_capacity(self.reserved_length.get()))
     }
 
     /// Handles expired timers and sends what is due. The exchange is finished once no request is outstanding, unless
@@ -192,36 +178,16 @@ impl RequestTable {
     }
 
     /// Returns whether subscriptions exist and can all receive pushes. If one cannot, all are removed.
-    fn check_subscriptions(&mut self, context: &mut Context) -> bool {
-        let is_connected = |request: &RequestState| {
-            request.attempts.last().is_some_and(|attempt| context.links.get_link(attempt.link_id).is_some())
-        };
-        if !self.subscriptions.values().all(is_connected) {
-            for mut request in std::mem::take(&mut self.subscriptions).into_values() {
-                self.remove_attempts(&mut request, context);
-            }
+    fn check_subscriptions(&mut self, context: &Context) -> bool {
+        if self.subscriptions.values().any(|request| request.get_link(&context.links).is_none()) {
+            self.subscriptions.clear();
         }
         !self.subscriptions.is_empty()
     }
 
-    fn fail_request(&mut self, request_id: RequestId, error: RoutingError, context: &mut Context) {
+    fn fail_request(&mut self, request_id: RequestId, error: RoutingError) {
         let Some(mut request) = self.requests.remove(&request_id) else { return };
-        self.remove_attempts(&mut request, context);
         self.events.extend(request.mark_late());
         self.events.push_back(request.build_event(EventKind::Failed(error)));
     }
-
-    /// Frees the reservations of `request`, and ignores further responses to it.
-    fn remove_attempts(&mut self, request: &mut RequestState, context: &mut Context) {
-        for mut attempt in request.attempts.drain(..) {
-            self.reserved_length -= release_reservation(&mut attempt, usize::MAX, &mut context.links);
-            context.circuits[self.circuit_id].remove_route(request.destination, attempt.id);
-        }
-    }
-}
-
-/// Frees up to `length` bytes of the window for `attempt`, and returns their number.
-fn release_reservation(attempt: &mut Attempt, length: usize, links: &mut LinkTable) -> usize {
-    let window = links.get_link_mut(attempt.link_id).map(|link| &mut link.window);
-    Window::release(window, &mut attempt.reservation, length)
 }

@@ -18,13 +18,13 @@ use gullwing_transport::cell::{Destination, ForwardFailure};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use crate::circuit::Circuit;
+use crate::circuit::{Circuit, Hop};
 use crate::guard_link::GuardLink;
-use crate::path::PathId;
+use crate::link_table::LinkTable;
+use crate::path::{AttemptId, PathId};
 use crate::refusals::Priority;
 use crate::request::{Attempt, AttemptState, RequestKind, RequestState};
 use crate::sample::SAMPLE_LENGTH;
-use crate::silent_hops::Hop;
 use crate::timers::Timers;
 
 /// The most transmissions of one request.
@@ -48,19 +48,25 @@ pub(crate) enum SuspectedHop {
     Destination,
 }
 
-/// Returns whether the guard reports the middle of `path_id`, or the storage relay of a put, as silent. Fetches ignore
-/// reports about storage, because a guard could steer them to relays that hold nothing.
-fn is_reported(link: &GuardLink, path_id: PathId, destination: Destination) -> bool {
+/// Returns the first hop of attempt `id` that the guard reports as silent. Fetches ignore reports about storage, because
+/// a guard could steer them to relays that hold nothing.
+fn get_reported_hop(link: &GuardLink, id: AttemptId) -> SuspectedHop {
     let is_send = link.set.class.direction == Direction::Send;
-    link.silent_relays
-        .iter()
-        .any(|&relay| relay == path_id.middle || (is_send && destination == Destination::Relay(relay)))
+    match id.destination {
+        _ if link.silent_relays.contains(&id.path_id.middle) => SuspectedHop::Middle,
+        Destination::Relay(relay) if is_send && link.silent_relays.contains(&relay) => SuspectedHop::Destination,
+        _ => SuspectedHop::None,
+    }
 }
 
 impl Attempt {
     /// Returns whether its middle has replied to any request since it was sent.
     fn has_path_replied(&self, circuit: &Circuit) -> bool {
-        circuit.paths.iter().any(|path| path.id == self.id.path_id && path.last_reply_at > Some(self.position.sent_at))
+        circuit.get_last_reply_time(self.id.path_id) > Some(self.position.sent_at)
+    }
+
+    fn get_new_report(&self, link: &GuardLink) -> SuspectedHop {
+        if self.ignores_report { SuspectedHop::None } else { get_reported_hop(link, self.id) }
     }
 }
 
@@ -75,9 +81,11 @@ impl RequestState {
 
     /// Returns whether the next attempt is sent in spite of a report. After a change of guard, the report about its
     /// destination is new to the caller.
-    pub fn is_report_known(&self, link: &GuardLink, path_id: PathId) -> bool {
-        link.silent_relays.contains(&path_id.middle)
-            || ((self.attempts.is_empty() || self.is_late) && is_reported(link, path_id, self.destination))
+    pub fn is_report_known(&self, link: &GuardLink, id: AttemptId) -> bool {
+        match get_reported_hop(link, id) {
+            SuspectedHop::Destination => self.attempts.is_empty() || self.is_late,
+            hop => hop == SuspectedHop::Middle,
+        }
     }
 
     /// Returns the number of attempts that have backed off, or `None` if the next one does not.
@@ -101,10 +109,7 @@ impl RequestState {
 
     /// Returns when `attempt` times out.
     fn get_timeout_time(&self, attempt: &Attempt, circuit: &Circuit, link: &GuardLink) -> Instant {
-        if attempt.state == AttemptState::Sent
-            && !attempt.ignores_report
-            && is_reported(link, attempt.id.path_id, self.destination)
-        {
+        if attempt.state == AttemptState::Sent && attempt.get_new_report(link) != SuspectedHop::None {
             return attempt.timer_started_at;
         }
         let guard_time = attempt.timer_started_at + self.get_relay_timeout(circuit) + attempt.backoff;
@@ -160,27 +165,23 @@ impl RequestState {
         let is_unanswered =
             |attempt: &Attempt| attempt.id.path_id.guard == link.guard && !attempt.has_path_replied(circuit);
         if can_suspect_guard && self.count_attempts(is_unanswered) >= MAX_PATH_FAILURE_COUNT {
-            circuit.silent_hops.insert(Hop::Guard(link.guard), now);
+            circuit.failure_times.insert(Hop::Guard(link.guard), now);
         }
         let has_path_replied = attempt.has_path_replied(circuit);
-        let is_destination_reported = !attempt.ignores_report
-            && is_reported(link, attempt.id.path_id, self.destination)
-            && !link.silent_relays.contains(&attempt.id.path_id.middle);
+        let is_destination_reported = attempt.get_new_report(link) == SuspectedHop::Destination;
         // Substitutes for all followers of a lost leader would hide their envelope from routine polls.
         let may_lack_leader = attempt.unconfirmed_leader.is_some() && has_path_replied && !is_destination_reported;
         if attempt.state == AttemptState::Shed || may_lack_leader {
             return SuspectedHop::None;
         }
-        if has_path_replied || is_destination_reported || circuit.silent_hops.contains(destination_hop, now) {
+        if has_path_replied || is_destination_reported || circuit.is_silent(destination_hop, now) {
             // The caller now asks a substitute, which usually makes the retry unnecessary.
             if !self.is_late && self.kind != RequestKind::Acknowledgement {
                 self.transmit_time = Some(now + link.get_request_timeout() + circuit.get_relay_timeout());
             }
-            circuit.silent_hops.insert(destination_hop, now);
-            if !is_destination_reported
-                && circuit.get_path(attempt.id.path_id).is_some_and(|path| path.last_reply_at.is_none())
-            {
-                circuit.silent_hops.insert(Hop::Middle(attempt.id.path_id.middle), now);
+            circuit.failure_times.insert(destination_hop, now);
+            if !is_destination_reported && circuit.get_last_reply_time(attempt.id.path_id).is_none() {
+                circuit.failure_times.insert(Hop::Middle(attempt.id.path_id.middle), now);
             }
             return SuspectedHop::Destination;
         }
@@ -208,11 +209,11 @@ impl RequestState {
     ) -> bool {
         self.attempts[attempt_index].state = state;
         let PathId { guard, middle } = self.attempts[attempt_index].id.path_id;
-        circuit.silent_hops.insert(Hop::Middle(middle), now);
+        circuit.failure_times.insert(Hop::Middle(middle), now);
         let has_failed_at_guard =
             |attempt: &Attempt| attempt.state.is_path_failure() && attempt.id.path_id.guard == guard;
         if self.count_attempts(has_failed_at_guard) >= MAX_PATH_FAILURE_COUNT {
-            circuit.silent_hops.insert(Hop::Guard(guard), now);
+            circuit.failure_times.insert(Hop::Guard(guard), now);
         }
         if self.attempts[attempt_index..].iter().all(|attempt| attempt.state.is_path_failure()) {
             self.transmit_time = Some(now);
@@ -231,7 +232,7 @@ impl RequestState {
     ) -> bool {
         let attempt = &mut self.attempts[attempt_index];
         (attempt.state, attempt.timer_started_at) = (AttemptState::DestinationFailed, now);
-        circuit.silent_hops.insert(Hop::Destination(self.destination), now);
+        circuit.failure_times.insert(Hop::Destination(self.destination), now);
         let is_optional = failure == ForwardFailure::Overloaded && priority == Priority::Background;
         let failure_count = self.count_attempts(|attempt| attempt.state == AttemptState::DestinationFailed);
         attempt_index + 1 == MAX_ATTEMPT_COUNT
@@ -255,9 +256,17 @@ impl RequestState {
             && circuit.paths.iter().all(|path| path.last_reply_at <= Some(self.attempts[0].position.sent_at))
     }
 
-    /// Returns whether an attempt is due, by the timer or because `link`, that of the last attempt, is lost.
-    pub fn is_due(&self, link: Option<&GuardLink>, now: Instant) -> bool {
-        self.transmit_time.map_or_else(|| !link.is_some_and(|link| link.is_responsive(now)), |time| time <= now)
+    /// Returns the link of the last attempt, unless it is closed.
+    pub fn get_link<'a>(&self, links: &'a LinkTable) -> Option<&'a GuardLink> {
+        links.get_link(self.attempts.last()?.link_id)
+    }
+
+    /// Returns whether an attempt is due, by the timer or because the link of the last one is lost.
+    pub fn is_due(&self, links: &LinkTable, now: Instant) -> bool {
+        match self.transmit_time {
+            Some(time) => time <= now,
+            None => !self.get_link(links).is_some_and(|link| link.is_responsive(now)),
+        }
     }
 
     pub fn can_retry(&self) -> bool {

@@ -5,6 +5,7 @@ use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use itertools::Itertools as _;
 
+use crate::circuit::Hop;
 use crate::circuit_id::{CircuitId, CircuitKey};
 use crate::context::Context;
 use crate::guard_link::{GuardLink, LinkId};
@@ -12,7 +13,6 @@ use crate::guard_set::GuardSet;
 use crate::overlap::{MiddleUse, Overlap, RelayContact};
 use crate::path::PathId;
 use crate::sample::PRIMARY_GUARD_COUNT;
-use crate::silent_hops::Hop;
 use crate::timers::Timers;
 
 impl Context {
@@ -71,7 +71,7 @@ impl Context {
     pub fn get_overlap(&self, key: CircuitKey, relay: RelayIndex) -> Option<Overlap> {
         let entry = self.directory.get_relay(relay).filter(|_| self.options.avoids_overlaps)?;
         // A link may be idle for longer than a contact is remembered.
-        let mut guards = self.links.list_guards().filter_map(|guard| self.directory.get_relay(guard));
+        let mut guards = self.links.iter().filter_map(|link| self.directory.get_relay(link.guard));
         if entry.class.phase == self.calendar().get_forwarding_phase(self.get_time())
             && guards.any(|guard| guard.operator == entry.operator)
         {
@@ -87,7 +87,7 @@ impl Context {
         let Some(&GuardLink { guard, ref silent_relays, .. }) = self.links.get_link(link_id) else { return Vec::new() };
         let get_operator = |relay| self.directory.get_relay(relay).map(|entry| entry.operator);
         let rank_middle = |middle| {
-            let failure_time = self.circuits[id].silent_hops.get_failure_time(Hop::Middle(middle), self.now);
+            let failure_time = self.circuits[id].get_failure_time(Hop::Middle(middle), self.now);
             (
                 (failure_time, silent_relays.contains(&middle), self.get_middle_use(id.key, middle)),
                 PathId { guard, middle },

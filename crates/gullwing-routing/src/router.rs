@@ -17,16 +17,17 @@ use tokio::time::Instant;
 use crate::circuit_id::{CircuitId, CircuitKey};
 use crate::clock::ClockOffset;
 use crate::context::Context;
+use crate::device_network::DeviceNetwork;
 use crate::directory::{DirectoryCache, load_directory};
 use crate::driver::{Shared, SharedOwner, spawn_task};
 use crate::error::RoutingError;
 use crate::exchange::Exchange;
+use crate::guard_link::Transport;
 use crate::guard_set::GuardSet;
 use crate::link_table::LinkTable;
 use crate::options::RoutingOptions;
 use crate::sample::Samples;
 use crate::state::State;
-use crate::transport::{Transport, TransportHistory};
 
 /// A copy of [`Context::late_delivery`].
 const LATE_DELIVERY: Table<(), (Epoch, Timestamp)> = Table::new("late_delivery");
@@ -57,40 +58,38 @@ impl Router {
     pub fn open(environment: Environment) -> Result<Self, StoreError> {
         let Environment { clock, network, store, mut rng, directory_cache, routing_options: options } = environment;
         let directory = load_directory(&*store, &directory_cache)?;
-        let context = Context {
-            now: Instant::now(),
-            device_time: clock.now(),
-            options: options.clone(),
-            clock_offset: ClockOffset::load(&*store)?,
-            clock_confirmed_at: None,
-            samples: Samples::load_or_create(&*store, &directory, &mut rng)?,
-            guard_half: GuardHalf(rng.random()),
-            links: LinkTable::new(TransportHistory::load(&*store, options.uses_datagrams)?),
-            refusals: Default::default(),
-            resumption: Default::default(),
-            circuits: Default::default(),
-            contacts: Default::default(),
-            late_delivery: store.read(|transaction| LATE_DELIVERY.get(transaction, &()))?,
-            dial_budget: Default::default(),
-            synchronization_task: None,
-            recovery_task: None,
-            new_tasks: Vec::new(),
-            has_changed: false,
-            directory,
-            rng,
-        };
-        Ok(Self(Arc::new(SharedOwner(Arc::new_cyclic(|weak_self| Shared {
-            clock,
-            network,
-            store,
-            directory_cache,
-            options,
-            state: Mutex::new(State::new(context)),
-            changes: Default::default(),
-            download_lock: Default::default(),
-            spawn_task,
-            weak_self: weak_self.clone(),
-        })))))
+        let clock_offset = ClockOffset::load(&*store)?;
+        let samples = Samples::load_or_create(&*store, &directory, &mut rng)?;
+        let links = LinkTable::new(DeviceNetwork::load(&*store)?, options.uses_datagrams);
+        let late_delivery = store.read(|transaction| LATE_DELIVERY.get(transaction, &()))?;
+        let shared = Arc::new_cyclic(|shared| {
+            let shared = shared.clone();
+            let context = Context {
+                now: Instant::now(),
+                device_time: clock.now(),
+                options: options.clone(),
+                clock_offset,
+                clock_confirmed_at: None,
+                samples,
+                guard_half: GuardHalf(rng.random()),
+                links,
+                refusals: Default::default(),
+                may_seal_early: false,
+                circuits: Default::default(),
+                contacts: Default::default(),
+                late_delivery,
+                dial_budget_start: Timestamp(u64::MAX),
+                synchronization_task: None,
+                recovery_task: None,
+                start_task: Box::new(move |task| spawn_task(shared.upgrade().expect("the state is locked"), task)),
+                has_changed: false,
+                directory,
+                rng,
+            };
+            let (state, (changes, download_lock)) = (Mutex::new(State::new(context)), Default::default());
+            Shared { clock, network, store, directory_cache, options, state, changes, download_lock }
+        });
+        Ok(Self(Arc::new(SharedOwner(shared))))
     }
 
     /// Returns the corrected calendar time, which is never before the directory's timestamp.
@@ -198,10 +197,15 @@ impl Router {
     /// Like [`Self::connect`], but a resumed link counts as connected before its guard has responded. That holds only
     /// once between two responses, so the caller risks one seal if the device has silently lost its network.
     pub async fn connect_early(&self, set: GuardSet) -> Result<(), RoutingError> {
+        let take_permission = |context: &mut Context| {
+            let has_resumed =
+                context.links.iter().any(|link| link.set == set && link.is_resuming && link.is_responsive(context.now));
+            has_resumed && std::mem::take(&mut context.may_seal_early)
+        };
         tokio::select! {
             biased;
             result = self.connect(set) => result,
-            () = self.0.wait_for_resumption(set) => Ok(()),
+            () = self.0.wait_until(take_permission) => Ok(()),
         }
     }
 
@@ -209,10 +213,13 @@ impl Router {
     /// download is using them.
     pub fn close_idle_links(&self, is_selected: impl Fn(OperatorClass) -> bool) {
         let Ok(_download_lock) = self.0.download_lock.try_lock() else { return };
-        self.0.update_context(|Context { links, circuits, has_changed, .. }| {
-            *has_changed = links.close_matching(|link| {
-                let is_unused = is_selected(link.set.class) && !circuits.has_exchange(link.set.class);
-                is_unused && link.opened_at.is_some() && link.get_probe_deadline().is_none()
+        self.0.update_state(|State { context, exchanges, .. }| {
+            context.has_changed = context.links.close_matching(|link| {
+                let is_used = exchanges.iter().any(|exchange| exchange.circuit_id.guard_set.class == link.set.class);
+                is_selected(link.set.class)
+                    && !is_used
+                    && link.opened_at.is_some()
+                    && link.get_probe_deadline().is_none()
             });
         });
     }
@@ -220,7 +227,7 @@ impl Router {
     /// Replaces the datagram sessions with receive guards, for a caller that subscribes.
     pub fn require_pushes(&self) -> PushRequirement {
         self.0.update_context(|Context { links, has_changed, .. }| {
-            links.transports.push_requirement_count += 1;
+            links.push_requirement_count += 1;
             *has_changed = links.close_matching(|link| {
                 link.set.class.direction == Direction::Receive && link.transport != Transport::Tcp
             });
@@ -249,7 +256,7 @@ impl Router {
 
     /// Waits for the end of a background synchronization or directory recovery, which [`Self::suspend`] would abort.
     pub async fn wait_for_synchronization(&self) {
-        self.0.wait_for_synchronization().await;
+        self.0.wait_until(|context| context.synchronization_task.is_none() && context.recovery_task.is_none()).await;
     }
 
     /// Verifies a certified directory file, and uses it if it is newer than the current directory.
@@ -269,6 +276,6 @@ pub struct PushRequirement(Router);
 
 impl Drop for PushRequirement {
     fn drop(&mut self) {
-        self.0.0.update_context(|context| context.links.transports.push_requirement_count -= 1);
+        self.0.0.update_context(|context| context.links.push_requirement_count -= 1);
     }
 }

@@ -3,19 +3,19 @@
 use gullwing_transport::cell::Cell;
 use tokio::sync::mpsc;
 
+use crate::circuit::Outcome;
 use crate::circuit_id::CircuitId;
 use crate::clock::ClockReading;
 use crate::context::Context;
 use crate::guard_link::LinkId;
-use crate::path::ExchangeId;
-use crate::request_table::RequestTable;
+use crate::request_table::{ExchangeId, RequestTable};
 
 pub(crate) struct State {
     pub context: Context,
     /// The link of the directory download in progress, and the receiver of its chunks.
     pub download: Option<(LinkId, mpsc::WeakSender<Cell>)>,
     /// Sorted by id.
-    exchanges: Vec<RequestTable>,
+    pub exchanges: Vec<RequestTable>,
     next_exchange_id: u64,
 }
 
@@ -27,7 +27,13 @@ impl State {
     pub fn open_exchange(&mut self, circuit_id: CircuitId) -> ExchangeId {
         let id = ExchangeId(self.next_exchange_id);
         self.next_exchange_id += 1;
-        self.exchanges.push(RequestTable::open(id, circuit_id, &mut self.context));
+        let Self { context, exchanges, .. } = self;
+        exchanges.push(RequestTable::new(id, circuit_id, context.now));
+        let is_used = |circuit_id| exchanges.iter().any(|exchange| exchange.circuit_id == circuit_id);
+        context.circuits.evict_circuits(context.get_epoch() - 1, is_used);
+        context.circuits.open_circuit(circuit_id);
+        context.contacts.remove_expired(context.now);
+        context.record_expected_contacts(circuit_id);
         id
     }
 
@@ -37,25 +43,42 @@ impl State {
     }
 
     pub fn close_exchange(&mut self, id: ExchangeId) {
-        self.exchanges.remove(self.find_exchange(id)).close(&mut self.context);
-        self.wake_blocked_exchanges(id);
+        self.exchanges.remove(self.find_exchange(id));
+        self.wake_unblocked_exchanges();
         if self.exchanges.is_empty() {
             self.exchanges = Vec::new();
         }
     }
 
     fn find_exchange(&self, id: ExchangeId) -> usize {
-        self.exchanges.binary_search_by_key(&id, |exchange| exchange.id).expect("only open exchanges have routes")
+        self.exchanges
+            .binary_search_by_key(&id, |exchange| exchange.id)
+            .expect("an exchange is open until it is dropped")
     }
 
     pub fn wake_exchanges(&mut self) {
         self.exchanges.iter_mut().for_each(|exchange| exchange.handle_change(self.context.now));
     }
 
-    /// Wakes the exchanges that wait for a window of which exchange `releasing_id` may have freed a part.
-    pub fn wake_blocked_exchanges(&mut self, releasing_id: ExchangeId) {
-        for exchange in self.exchanges.iter_mut().filter(|exchange| exchange.id != releasing_id) {
-            exchange.wake_if_unblocked(&self.context);
+    /// Wakes the exchanges that wait for a window that now has room.
+    pub fn wake_unblocked_exchanges(&mut self) {
+        self.exchanges.iter_mut().for_each(|exchange| exchange.wake_if_unblocked(&self.context));
+    }
+
+    fn handle_outcome(&mut self, circuit_id: CircuitId, outcome: Outcome) {
+        let mut exchanges = self.exchanges.iter_mut().filter(|exchange| exchange.circuit_id == circuit_id);
+        match outcome {
+            Outcome::Response(id, response) => {
+                if let Some((key, exchange)) =
+                    exchanges.find_map(|exchange| Some((exchange.find_attempt(id)?, exchange)))
+                {
+                    exchange.handle_response(key, response, &mut self.context);
+                }
+            }
+            Outcome::Failure(path_id, destination, failure) => {
+                exchanges
+                    .for_each(|exchange| exchange.handle_failure(path_id, destination, failure, &mut self.context));
+            }
         }
     }
 
@@ -65,16 +88,15 @@ impl State {
         link.record_arrival(received_at.instant);
         if link.opened_at.is_some() && link.loss.is_some() {
             let guard = link.guard;
-            self.context.links.transports.record_success(guard);
+            self.context.links.clear_session_failures(guard);
         }
         match cell {
             Cell::FromGuard { tag, layer } => {
-                let mut last_exchange_id = None;
-                for delivery in self.context.circuits.open_replies(link_id, tag, layer, received_at.instant) {
-                    let (exchange, context) = self.get_exchange(*last_exchange_id.insert(delivery.route.exchange_id));
-                    exchange.handle_delivery(delivery, context);
+                if let Some((id, outcomes)) = self.context.circuits.open_replies(link_id, tag, layer, self.context.now)
+                {
+                    outcomes.into_iter().for_each(|outcome| self.handle_outcome(id, outcome));
+                    self.wake_unblocked_exchanges();
                 }
-                last_exchange_id.inspect(|&id| self.wake_blocked_exchanges(id));
             }
             Cell::Status { .. } => {
                 self.context.has_changed = true;

@@ -3,6 +3,8 @@
 //! The estimate lives as long as its link. A guard can therefore not mark a client with a rate that it would recognize
 //! later as storage.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use gullwing_transport::cell::MAX_CELL_LENGTH;
@@ -19,22 +21,46 @@ pub(crate) const RESERVED_LENGTH: usize = 4_400;
 /// The number of window periods after which a lower sample replaces the rate.
 const RATE_LIFETIME_PERIOD_COUNT: u32 = 4;
 
-/// One attempt's share of the window: its request, and the response that it is expected to get.
+/// The sum of the reservations of one link, or of one exchange.
+#[derive(Clone, Default)]
+pub(crate) struct ReservedLength(Arc<AtomicUsize>);
+
+impl ReservedLength {
+    pub fn get(&self) -> usize {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+/// One attempt's share of the window: its request, and the response that it is expected to get. Dropping it frees that.
 pub(crate) struct Reservation {
     length: usize,
+    totals: [ReservedLength; 2],
     sent_at: Instant,
     /// [`Window::delivered_length`] at `sent_at`.
     prior_delivered_length: u64,
 }
 
 impl Reservation {
-    pub fn len(&self) -> usize {
-        self.length
+    pub fn release_all(&mut self) {
+        self.release_bytes(self.length);
+    }
+
+    fn release_bytes(&mut self, length: usize) {
+        self.length -= length;
+        for total in &self.totals {
+            total.0.fetch_sub(length, Ordering::Relaxed);
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.release_all();
     }
 }
 
 pub(crate) struct Window {
-    reserved_length: usize,
+    reserved_length: ReservedLength,
     delivered_length: u64,
     min_round_trip_time: Duration,
     /// The highest recent delivery rate in bytes per second, and when it was measured.
@@ -43,36 +69,35 @@ pub(crate) struct Window {
 
 impl Window {
     pub fn new(round_trip_time: Duration) -> Self {
-        Self { reserved_length: 0, delivered_length: 0, min_round_trip_time: round_trip_time, rate: None }
+        Self {
+            reserved_length: ReservedLength::default(),
+            delivered_length: 0,
+            min_round_trip_time: round_trip_time,
+            rate: None,
+        }
     }
 
     /// Returns whether an exchange that has `own_length` bytes in flight may send more. One with few may exceed the
     /// window, so that neither a long message nor a slow holder stalls it.
     pub fn has_capacity(&self, own_length: usize) -> bool {
-        self.reserved_length < self.get_length() * if own_length < RESERVED_LENGTH { 2 } else { 1 }
+        self.reserved_length.get() < self.get_length() * if own_length < RESERVED_LENGTH { 2 } else { 1 }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.reserved_length == 0
+        self.reserved_length.get() == 0
     }
 
-    pub fn reserve(&mut self, length: usize, now: Instant) -> Reservation {
-        self.reserved_length += length;
-        Reservation { length, sent_at: now, prior_delivered_length: self.delivered_length }
-    }
-
-    /// Frees up to `length` bytes of `reservation`, and returns their number.
-    pub fn release(window: Option<&mut Self>, reservation: &mut Reservation, length: usize) -> usize {
-        let length = length.min(reservation.length);
-        reservation.length -= length;
-        if let Some(window) = window {
-            window.reserved_length -= length;
+    pub fn reserve(&self, length: usize, exchange_total: &ReservedLength, now: Instant) -> Reservation {
+        let totals = [self.reserved_length.clone(), exchange_total.clone()];
+        for total in &totals {
+            total.0.fetch_add(length, Ordering::Relaxed);
         }
-        length
+        Reservation { length, totals, sent_at: now, prior_delivered_length: self.delivered_length }
     }
 
-    /// Records that `length` bytes of the attempt with `reservation` have crossed the link.
-    pub fn record_delivery(&mut self, reservation: &Reservation, length: usize, now: Instant) {
+    /// Records that `length` bytes of the attempt with `reservation` have crossed the link, and frees them.
+    pub fn record_delivery(&mut self, reservation: &mut Reservation, length: usize, now: Instant) {
+        reservation.release_bytes(length.min(reservation.length));
         self.delivered_length += length as u64;
         let (sample_length, duration) =
             (self.delivered_length - reservation.prior_delivered_length, now - reservation.sent_at);
@@ -119,17 +144,16 @@ mod tests {
             let (mut window, mut in_flight) = (Window::new(round_trip_time), VecDeque::new());
             let (mut now, mut busy_until) = (started_at, started_at);
             while now < started_at + Duration::from_secs(30) {
-                while window.has_capacity(window.reserved_length) {
+                while window.has_capacity(window.reserved_length.get()) {
                     busy_until = busy_until.max(now) + Duration::from_secs(1000) / bytes_per_second;
                     let arrival_time = busy_until + round_trip_time + Duration::from_millis(100);
-                    in_flight.push_back((arrival_time, window.reserve(1000, now)));
+                    in_flight.push_back((arrival_time, window.reserve(1000, &ReservedLength::default(), now)));
                 }
                 let max_length = (MIN_WINDOW_LENGTH + 1000).max(2 * bytes_per_second as usize);
-                assert!(window.reserved_length <= max_length, "bytes_per_second={bytes_per_second}");
+                assert!(window.reserved_length.get() <= max_length, "bytes_per_second={bytes_per_second}");
                 let (arrival_time, mut reservation) = in_flight.pop_front().unwrap();
                 now = arrival_time;
-                window.record_delivery(&reservation, 1000, now);
-                Window::release(Some(&mut window), &mut reservation, 1000);
+                window.record_delivery(&mut reservation, 1000, now);
             }
             assert!(window.delivered_length > u64::from(bytes_per_second) * 27, "bytes_per_second={bytes_per_second}");
         }

@@ -8,13 +8,13 @@ use futures::{FutureExt as _, StreamExt as _};
 use gullwing_protocol::directory::{Direction, NodeDescriptor};
 use gullwing_transport::cell::Cell;
 use gullwing_transport::datagram::Ticket;
-use gullwing_transport::link::{DatagramLink, FrameStream, Link, LinkProtocol, LossMonitor, SessionOptions};
+use gullwing_transport::link::{FrameStream, Link, LinkProtocol, SessionOptions};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::shared::Shared;
-use crate::guard_link::LinkPlan;
+use crate::context::Context;
+use crate::guard_link::{LinkPlan, Transport};
 use crate::link_table::OVERLOAD_BACKOFF_FACTOR;
-use crate::transport::Transport;
 
 /// A guard whose host has accepted the fallback dial gets the dial's duration divided by this to respond to the hello.
 /// An overloaded guard would otherwise do both handshakes.
@@ -22,21 +22,6 @@ const HELLO_GRACE_DIVISOR: u32 = 2;
 /// A connection waits for its own duration divided by this for that of a preferred guard. Otherwise the order of the
 /// sample would not decide between two guards that were dialed together.
 const PREFERENCE_DELAY_DIVISOR: u32 = 16;
-
-/// A link whose handshake is complete, or was replaced by a ticket.
-struct Connection {
-    link: Link,
-    round_trip_time: Duration,
-    /// `None` over TCP.
-    loss: Option<LossMonitor>,
-    is_resumed: bool,
-}
-
-/// The reason that a hello opened no session.
-enum HelloFailure {
-    Unsupported,
-    Undelivered,
-}
 
 pub(super) struct Dialer<'a> {
     pub shared: &'a Shared,
@@ -47,29 +32,15 @@ pub(super) struct Dialer<'a> {
 impl Dialer<'_> {
     /// Connects to the guard and reads its greeting, unless `ticket` resumes a session.
     pub async fn open_link(self, ticket: Option<Ticket>) -> io::Result<Link> {
-        let lookup_started_at = Instant::now();
-        if ticket.is_none() {
+        let (lookup_started_at, has_ticket) = (Instant::now(), ticket.is_some());
+        if !has_ticket {
             self.shared.network.prefetch_address(&self.node.address).await?;
         }
         let started_at = Instant::now();
-        let Connection { mut link, round_trip_time, loss, is_resumed } =
-            self.connect_to_guard(ticket, started_at - lookup_started_at).await?;
-        if is_resumed {
-            self.shared.update_context(|context| {
-                if let Some(link) = context.links.get_link_mut(self.plan.id) {
-                    link.record_handshake(round_trip_time, loss);
-                    link.record_resumption(context.now);
-                }
-                context.has_changed = true;
-            });
+        let mut link = self.connect_to_guard(ticket, started_at - lookup_started_at).await?;
+        if has_ticket && self.shared.read_context(|context| context.links.is_resuming(self.plan.id)) {
             return Ok(link);
         }
-        self.shared.update_context(|context| {
-            context.links.transports.record_step(round_trip_time, context.now);
-            if let Some(link) = context.links.get_link_mut(self.plan.id) {
-                link.record_handshake(round_trip_time, loss);
-            }
-        });
         let greeting = read_cell(&mut link.stream).await?;
         let received_at = self.shared.update_context(|context| context.get_clock_reading());
         if self.keeps_other_dials() {
@@ -94,7 +65,7 @@ impl Dialer<'_> {
         }
     }
 
-    async fn connect_to_guard(&self, ticket: Option<Ticket>, lookup_duration: Duration) -> io::Result<Connection> {
+    async fn connect_to_guard(&self, ticket: Option<Ticket>, lookup_duration: Duration) -> io::Result<Link> {
         let LinkPlan { id, transport, has_backoff, .. } = self.plan;
         let hello_timeout =
             self.shared.update_context(|context| context.links.handle_task_start(id, lookup_duration, context.now));
@@ -104,59 +75,55 @@ impl Dialer<'_> {
         let hello_timeout = hello_timeout * if has_backoff { OVERLOAD_BACKOFF_FACTOR } else { 1 };
         let dial_delay = if transport == Transport::Datagrams { hello_timeout } else { Duration::ZERO };
         let mut session = pin!(self.connect_datagrams(hello_timeout, ticket).fuse());
+        // A refusal is the guard's response too, so TCP is not tried after it.
+        let is_response = |result: &io::Result<Link>| {
+            result.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::ResourceBusy)
+        };
         let has_sent_hello = match timeout(dial_delay, &mut session).await {
-            Ok(Ok(result)) => return result,
-            Ok(Err(HelloFailure::Unsupported)) => false,
-            Ok(Err(HelloFailure::Undelivered)) | Err(_) => true,
+            Ok(result) if is_response(&result) => return result,
+            Ok(Err(error)) => error.kind() != io::ErrorKind::Unsupported,
+            _ => true,
         };
         tokio::select! {
             biased;
-            Ok(result) = session => result,
+            Some(result) = session.map(|result| Some(result).filter(is_response)) => result,
             result = self.connect_tcp(has_sent_hello) => result,
         }
     }
 
-    /// Returns the session, or the guard's refusal.
-    async fn connect_datagrams(
-        &self,
-        hello_timeout: Duration,
-        ticket: Option<Ticket>,
-    ) -> Result<io::Result<Connection>, HelloFailure> {
+    async fn connect_datagrams(&self, hello_timeout: Duration, ticket: Option<Ticket>) -> io::Result<Link> {
         // Polls are many, and no user waits for most. An overloaded guard needs no further packets.
         let is_redundant = self.plan.set.class.direction == Direction::Send && !self.plan.follows_refusal;
         let options = SessionOptions { hello_timeout, is_redundant };
         let result = self.shared.network.connect_datagrams(self.node, options, ticket).await;
-        match result.as_ref().map_err(io::Error::kind) {
-            Ok(_) | Err(io::ErrorKind::ResourceBusy) => {}
-            Err(io::ErrorKind::Unsupported) => {
-                self.shared.update_context(|context| context.links.transports.has_proxy = true);
-                return Err(HelloFailure::Unsupported);
+        self.shared.update_context(|Context { links, now, has_changed, .. }| {
+            let link = links.get_link_mut(self.plan.id).ok_or(io::ErrorKind::ConnectionAborted)?;
+            match &result {
+                Ok(session) if session.is_resumed => {
+                    link.record_handshake(session.round_trip_time, Some(session.loss.clone()));
+                    link.record_resumption(*now);
+                    *has_changed = true;
+                }
+                Ok(session) => {
+                    link.record_handshake(session.round_trip_time, Some(session.loss.clone()));
+                    links.network.record_step(session.round_trip_time, *now);
+                    links.network.may_block_datagrams = false;
+                }
+                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => links.network.may_block_datagrams = false,
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => links.network.has_proxy = true,
+                Err(_) => (link.has_failed_hello, *has_changed) = (self.plan.transport == Transport::Datagrams, true),
             }
-            Err(_) => {
-                self.shared.update_context(|context| {
-                    if let Some(link) = context.links.get_link_mut(self.plan.id) {
-                        link.has_failed_hello = self.plan.transport == Transport::Datagrams;
-                    }
-                    context.has_changed = true;
-                });
-                return Err(HelloFailure::Undelivered);
-            }
-        }
-        if !result.as_ref().is_ok_and(|session| session.is_resumed) {
-            self.shared.update_context(|context| context.links.transports.record_hello_outcome(true));
-        }
-        Ok(result.map(|DatagramLink { link, round_trip_time, loss, is_resumed, next_ticket }| {
-            self.shared.update_context(|context| context.keep_ticket(&self.plan, next_ticket));
-            Connection { link, round_trip_time, loss: Some(loss), is_resumed }
-        }))
+            let session = result?;
+            links.keep_ticket(&self.plan, session.next_ticket);
+            Ok(session.link)
+        })
     }
 
-    async fn connect_tcp(&self, has_sent_hello: bool) -> io::Result<Connection> {
+    async fn connect_tcp(&self, has_sent_hello: bool) -> io::Result<Link> {
         let (NodeDescriptor { id, address, .. }, started_at) = (self.node, Instant::now());
         let isolation_key = self.shared.derive_isolation_key(Some(self.plan.set));
         let handshake = self.shared.network.dial_isolated(*id, address, LinkProtocol::Cells, isolation_key).await?;
-        self.shared
-            .update_context(|context| context.links.transports.record_step(context.now - started_at, context.now));
+        self.shared.update_context(|context| context.links.network.record_step(context.now - started_at, context.now));
         let is_fallback = has_sent_hello && self.plan.transport == Transport::Datagrams;
         if !self.keeps_other_dials() {
             self.wait_for_preferred_guard(started_at).await;
@@ -171,16 +138,19 @@ impl Dialer<'_> {
             sleep(started_at.elapsed() / HELLO_GRACE_DIVISOR).await;
         }
         if has_sent_hello {
-            self.shared.update_context(|context| context.links.transports.record_failure(self.plan.guard));
+            self.shared.update_context(|context| context.links.record_session_failure(self.plan.guard));
         }
         let handshake_started_at = Instant::now();
         // An overloaded guard delays hellos too, so its refusal says nothing about the device's network.
         let link = handshake.await?;
-        let round_trip_time = handshake_started_at.elapsed();
-        if has_sent_hello {
-            self.shared.update_context(|context| context.links.transports.record_hello_outcome(false));
-        }
-        Ok(Connection { link, round_trip_time, loss: None, is_resumed: false })
+        self.shared.update_context(|Context { links, now, .. }| {
+            links.network.may_block_datagrams |= has_sent_hello;
+            links.network.record_step(*now - handshake_started_at, *now);
+            if let Some(link) = links.get_link_mut(self.plan.id) {
+                link.record_handshake(*now - handshake_started_at, None);
+            }
+        });
+        Ok(link)
     }
 }
 

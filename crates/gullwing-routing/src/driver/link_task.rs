@@ -57,7 +57,7 @@ async fn transfer_cells(
         loop {
             let cell = read_cell(&mut stream).await?;
             shared.update_state(|state| {
-                let is_greeting = state.context.links.get_link(plan.id).is_some_and(|link| link.is_resuming);
+                let is_greeting = state.context.links.is_resuming(plan.id);
                 state.handle_cell(plan.id, cell, state.context.get_clock_reading());
                 if is_greeting {
                     state.context.handle_open(&plan);
@@ -75,7 +75,7 @@ async fn transfer_cells(
 /// Stores the guard samples and what is known about the device's network, if they have changed. Both rarely do.
 fn save_changes(shared: &Shared) {
     let (samples, profile) =
-        shared.update_context(|context| (context.samples.take_modified(), context.links.transports.take_modified()));
+        shared.update_context(|context| (context.samples.take_modified(), context.links.network.take_modified()));
     let results =
         [samples.map(|samples| samples.save(&*shared.store)), profile.map(|profile| profile.save(&*shared.store))];
     for error in results.into_iter().flatten().filter_map(Result::err) {

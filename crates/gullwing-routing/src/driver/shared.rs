@@ -1,9 +1,8 @@
 //! The routing state behind its lock, with the clock, network and store.
 
 use std::ops::Deref;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use futures::future::AbortRegistration;
 use gullwing_protocol::directory::{DirectoryView, RelayEntry};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_runtime::clock::Clock;
@@ -15,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use crate::clock::ClockReading;
-use crate::context::{Context, Task};
+use crate::context::Context;
 use crate::directory::{DirectoryCache, save_directory};
 use crate::error::RoutingError;
 use crate::guard_link::GuardStatus;
@@ -37,8 +36,6 @@ pub(crate) struct Shared {
     /// Signals [`Context::has_changed`].
     pub changes: Notify,
     pub download_lock: tokio::sync::Mutex<()>,
-    pub spawn_task: fn(Arc<Self>, Task, AbortRegistration),
-    pub weak_self: Weak<Self>,
 }
 
 /// Stops the tasks, which hold references to the [`Shared`], when no router or exchange is left.
@@ -59,19 +56,14 @@ impl Drop for SharedOwner {
 }
 
 impl Shared {
-    /// Runs `handle_event` at the current time, and then starts the tasks and wakes the operations that it asks for.
+    /// Runs `handle_event` at the current time, and then wakes every operation if it asks for that.
     pub fn update_state<T>(&self, handle_event: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         (state.context.now, state.context.device_time) = (Instant::now(), self.clock.now());
         let output = handle_event(&mut state);
-        let new_tasks = std::mem::take(&mut state.context.new_tasks);
         if std::mem::take(&mut state.context.has_changed) {
             state.wake_exchanges();
             self.changes.notify_waiters();
-        }
-        drop(state);
-        for (task, registration) in new_tasks {
-            (self.spawn_task)(self.weak_self.upgrade().expect("the caller holds a reference"), task, registration);
         }
         output
     }
@@ -116,13 +108,11 @@ impl Shared {
         Ok(())
     }
 
-    /// Waits until a link of `set` is resumed and the permission to seal early can be taken.
-    pub async fn wait_for_resumption(&self, set: GuardSet) {
+    /// Calls `condition` now and after each change, until it returns true.
+    pub async fn wait_until(&self, condition: impl Fn(&mut Context) -> bool) {
         loop {
             let change = self.changes.notified();
-            if self.update_context(|Context { links, resumption, now, .. }| {
-                links.has_resuming_link(set, *now) && std::mem::take(&mut resumption.may_seal_early)
-            }) {
+            if self.update_context(&condition) {
                 return;
             }
             change.await;
@@ -141,10 +131,7 @@ impl Shared {
         loop {
             let mut retry_time = started_at;
             let change = self.changes.notified();
-            let status = self.update_context(|context| match context.select_link(&query) {
-                LinkSelection::Unavailable | LinkSelection::Refused => {
-                    Err(context.refusals.get_link_error(set, context.now))
-                }
+            let status = self.update_context(|context| match context.select_link(&query)? {
                 LinkSelection::Ready(_) if context.now >= started_at + Timers::LINK_TIMEOUT => {
                     Err(RoutingError::NoGuard)
                 }

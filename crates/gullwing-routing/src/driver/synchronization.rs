@@ -4,7 +4,6 @@ use futures::future::join_all;
 use gullwing_protocol::directory::OperatorClass;
 
 use super::shared::Shared;
-use crate::context::Context;
 use crate::error::RoutingError;
 use crate::guard_link::GuardStatus;
 use crate::guard_set::GuardSet;
@@ -26,15 +25,11 @@ impl Shared {
         self.compare_guards().await
     }
 
-    pub async fn wait_for_synchronization(&self) {
-        let is_running = |context: &Context| context.synchronization_task.is_some() || context.recovery_task.is_some();
-        loop {
-            let change = self.changes.notified();
-            if !self.read_context(is_running) {
-                return;
-            }
-            change.await;
+    pub(super) fn end_synchronization(&self, result: Result<(), RoutingError>) {
+        if let Err(error) = result {
+            tracing::debug!(%error, "the background synchronization failed");
         }
+        self.update_context(|context| (context.synchronization_task, context.has_changed) = (None, true));
     }
 
     /// Returns a new status from the first working guard of `class`.

@@ -5,9 +5,10 @@ use std::time::Duration;
 use gullwing_protocol::directory::Direction;
 use itertools::Itertools as _;
 
-use super::{RequestTable, release_reservation};
+use super::RequestTable;
 use crate::context::Context;
 use crate::error::RoutingError;
+use crate::guard_link::GuardLink;
 use crate::request::{RequestKind, RequestState};
 use crate::retry::SuspectedHop;
 
@@ -25,9 +26,9 @@ impl RequestTable {
         let (circuit, is_silence_ambiguous) = (&mut circuits[self.circuit_id], self.is_silence_ambiguous());
         for request in self.requests.values_mut() {
             request.resume_slow_attempt(circuit);
-            let mut link = request.attempts.last().and_then(|attempt| links.get_link_mut(attempt.link_id));
+            let link = request.attempts.last().and_then(|attempt| links.get_link_mut(attempt.link_id));
             let mut timeout_time = None;
-            if let Some(link) = link.as_mut().filter(|_| request.transmit_time.is_none()) {
+            if let Some(link) = link.filter(|_| request.transmit_time.is_none()) {
                 timeout_time = request.check_timer(circuit, link, now);
                 if timeout_time.is_none() {
                     let suspect = request.handle_timeout(circuit, link, !self.has_response, now);
@@ -42,22 +43,18 @@ impl RequestTable {
                     }
                 }
             }
-            if !request.can_retry() && request.is_due(link.as_deref(), now) {
+            if !request.can_retry() && request.is_due(links, now) {
                 request.start_deadline(circuit, Duration::ZERO, now);
             }
-            let timers = [
-                timeout_time,
-                request.transmit_time,
-                request.deadline,
-                link.and_then(|link| link.get_probe_deadline()),
-            ];
+            let probe_deadline = request.get_link(links).and_then(GuardLink::get_probe_deadline);
+            let timers = [timeout_time, request.transmit_time, request.deadline, probe_deadline];
             self.scan_time = timers.into_iter().flatten().filter(|&time| time > now).chain(self.scan_time).min();
             // A failed attempt occupies the window until its cell is known to have left.
             let failed_count = request.attempts.len() - usize::from(request.transmit_time.is_none());
-            for attempt in request.attempts[..failed_count].iter_mut().filter(|attempt| attempt.reservation.len() > 0) {
+            for attempt in &mut request.attempts[..failed_count] {
                 if links.get_link(attempt.link_id).is_none_or(|link| link.confirmed_position >= Some(attempt.position))
                 {
-                    self.reserved_length -= release_reservation(attempt, usize::MAX, links);
+                    attempt.reservation.release_all();
                 }
             }
         }
@@ -67,7 +64,7 @@ impl RequestTable {
         let is_expired = |request: &&RequestState| request.deadline.is_some_and(|deadline| deadline <= context.now);
         let expired_ids: Vec<_> = self.requests.values().filter(is_expired).map(|request| request.id).collect();
         for request_id in expired_ids {
-            self.fail_request(request_id, RoutingError::Timeout, context);
+            self.fail_request(request_id, RoutingError::Timeout);
             context.circuits[self.circuit_id].try_grow_middles(context.device_time);
         }
     }
@@ -79,9 +76,8 @@ impl RequestTable {
         let next_stalled =
             stalled_requests.min_by_key(|request| (request.transmit_time.is_some(), request.attempts.len()));
         let due_requests = self.requests.values().filter(|request| {
-            let link = request.attempts.last().and_then(|attempt| context.links.get_link(attempt.link_id));
             request.can_retry()
-                && request.is_due(link, context.now)
+                && request.is_due(&context.links, context.now)
                 && (!request.is_stalled(circuit) || next_stalled.is_some_and(|other| other.id == request.id))
         });
         self.due_requests.clear();

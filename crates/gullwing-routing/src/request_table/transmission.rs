@@ -2,19 +2,28 @@
 
 use gullwing_protocol::directory::Direction;
 use gullwing_transport::cell::Forward;
+use gullwing_transport::onion::{RequestBatch, pack_entries};
 use rand::RngExt as _;
 use tokio::time::Instant;
 
 use super::RequestTable;
+use crate::circuit::Hop;
 use crate::context::Context;
 use crate::error::RoutingError;
 use crate::guard_link::{CellPosition, LinkId};
 use crate::guard_selection::{LinkQuery, LinkSelection};
 use crate::overlap::RelayContact;
-use crate::path::{PathId, RequestId, Route};
-use crate::request::{Attempt, AttemptState, Page, RequestKind, SHORT_RESPONSE_LENGTH};
+use crate::path::{AttemptId, PathId};
+use crate::request::{Attempt, AttemptState, Page, RequestId, RequestKind, SHORT_RESPONSE_LENGTH};
 use crate::timers::Timers;
 use crate::window::RESERVED_LENGTH;
+
+/// The attempts that leave together on one path.
+struct Batch {
+    path_id: PathId,
+    forwards: Vec<(RequestId, Forward)>,
+    prefix: RequestBatch,
+}
 
 impl RequestTable {
     /// Returns when to call again if the requests have to wait for a guard link.
@@ -22,22 +31,19 @@ impl RequestTable {
         let started_at = self.link_wait_started_at.take().unwrap_or(context.now);
         self.blocking_link = None;
         self.find_due_request(context)?;
-        let excluded_guards = &context.circuits[self.circuit_id].silent_hops.list_guards(context.now);
+        let excluded_guards = &context.circuits[self.circuit_id].list_silent_guards(context.now);
         let (set, priority) = (self.circuit_id.guard_set, self.priority);
         let query = LinkQuery { set, priority, started_at, parallel_count: set.get_dial_count(), excluded_guards };
         match context.select_link(&query) {
-            LinkSelection::Ready(link_id) => self.transmit_requests(link_id, context),
-            LinkSelection::Waiting(retry_time) => {
+            Ok(LinkSelection::Ready(link_id)) => self.transmit_requests(link_id, context),
+            Ok(LinkSelection::Waiting(retry_time)) => {
                 self.link_wait_started_at = Some(started_at);
                 return Some(retry_time);
             }
-            selection => {
-                if matches!(selection, LinkSelection::Unavailable) {
-                    context.circuits[self.circuit_id].silent_hops.remove_guards();
-                }
-                let error = context.refusals.get_link_error(set, context.now);
+            Err(error) => {
+                context.circuits[self.circuit_id].failure_times.retain(|hop, _| !matches!(hop, Hop::Guard(_)));
                 while let Some(&request_id) = self.requests.keys().next() {
-                    self.fail_request(request_id, error.clone(), context);
+                    self.fail_request(request_id, error.clone());
                 }
             }
         }
@@ -47,11 +53,9 @@ impl RequestTable {
     /// Removes the requests that are no longer due from the front of the queue, and returns the first that is.
     fn find_due_request(&mut self, context: &Context) -> Option<RequestId> {
         loop {
-            if let Some(request) = self.requests.get(self.due_requests.front()?) {
-                let link = request.attempts.last().and_then(|attempt| context.links.get_link(attempt.link_id));
-                if request.is_due(link, context.now) {
-                    return Some(request.id);
-                }
+            let id = *self.due_requests.front()?;
+            if self.requests.get(&id).is_some_and(|request| request.is_due(&context.links, context.now)) {
+                return Some(id);
             }
             self.due_requests.pop_front();
         }
@@ -59,43 +63,55 @@ impl RequestTable {
 
     /// The window is checked between groups of n small requests, so that the puts of an envelope share their prefix.
     fn transmit_requests(&mut self, link_id: LinkId, context: &mut Context) {
-        let mut paths = Vec::new();
+        let mut batches = Vec::new();
         let fragment_count = context.directory.parameters().coding.fragment_count;
         let (mut group_count, mut group_end) = (0, 0);
         while let Some(request_id) = self.find_due_request(context) {
-            if group_count == fragment_count || self.reserved_length >= group_end {
+            if group_count == fragment_count || self.reserved_length.get() >= group_end {
                 if !self.has_capacity(link_id, context) {
                     self.blocking_link = Some(link_id);
                     break;
                 }
-                (group_count, group_end) = (0, self.reserved_length + RESERVED_LENGTH);
+                (group_count, group_end) = (0, self.reserved_length.get() + RESERVED_LENGTH);
             }
-            if paths.is_empty() {
-                paths.extend(context.rank_paths(self.circuit_id, link_id).into_iter().map(|id| (id, Vec::new())));
+            if batches.is_empty() {
+                let create_batch = |path_id| Batch { path_id, forwards: Vec::new(), prefix: RequestBatch::default() };
+                batches.extend(context.rank_paths(self.circuit_id, link_id).into_iter().map(create_batch));
                 self.check_guard_status(link_id, context);
                 self.schedule_scan(context.now);
             }
             self.due_requests.pop_front();
             group_count += u8::from(self.requests[&request_id].attempts.is_empty());
-            if let Err(error) = self.seal_attempt(request_id, &mut paths, link_id, context) {
-                self.fail_request(request_id, error, context);
+            if let Err(error) = self.seal_attempt(request_id, &mut batches, link_id, context) {
+                self.fail_request(request_id, error);
             }
         }
-        for (path_id, forwards) in paths.into_iter().filter(|(_, forwards)| !forwards.is_empty()) {
-            context.record_contact(path_id.middle, RelayContact::Middle(self.circuit_id.key));
-            let link = context.links.get_link_mut(link_id).expect("a selected link exists");
-            let path = context.circuits[self.circuit_id].get_path(path_id).expect("a sealed request has a path");
-            let record_position = |request_id, position| {
-                if let Some(attempt) =
-                    self.requests.get_mut(&request_id).and_then(|request| request.attempts.last_mut())
-                {
-                    attempt.position = position;
-                }
-            };
-            if let Err(error) = path.send_forwards(forwards, link, record_position, &mut context.rng, context.now) {
+        for batch in batches.into_iter().filter(|batch| !batch.forwards.is_empty()) {
+            if let Err(error) = self.send_batch(batch, link_id, context) {
                 tracing::debug!(%error, "a cell was not sent");
             }
         }
+    }
+
+    /// Sends `batch` in as few cells as possible, and records each attempt's cell.
+    fn send_batch(&mut self, mut batch: Batch, link_id: LinkId, context: &mut Context) -> Result<(), RoutingError> {
+        context.record_contact(batch.path_id.middle, RelayContact::Middle(self.circuit_id.key));
+        let link = context.links.get_link_mut(link_id).expect("a selected link exists");
+        let path = context.circuits[self.circuit_id].get_path(batch.path_id).expect("a sealed request has a path");
+        // A routine poll asks the relays of the leader and the first two followers, so no two of those share a cell.
+        let follower_runs = batch.forwards.split_mut(|(_, forward)| !forward.is_abbreviated());
+        follower_runs.flat_map(|run| run.chunks_exact_mut(4)).for_each(|followers| followers.swap(1, 2));
+        let (request_ids, forwards): (Vec<_>, Vec<_>) = batch.forwards.into_iter().unzip();
+        let mut request_ids = request_ids.iter();
+        for entries in pack_entries(forwards) {
+            let entry_ids = request_ids.by_ref().take(entries.len());
+            let position = link.send_cell(path.seal_cell(entries, link_id, &mut context.rng)?, context.now);
+            for id in entry_ids {
+                let attempt = self.requests.get_mut(id).and_then(|request| request.attempts.last_mut());
+                attempt.expect("a sealed request has an attempt").position = position;
+            }
+        }
+        Ok(())
     }
 
     /// Records a report of overload. Sends a probe ahead of the requests if the guard has been silent, or if its status
@@ -117,11 +133,11 @@ impl RequestTable {
         }
     }
 
-    /// Adds an attempt on the first of `paths` that the request has used least, and appends it to that path's list.
+    /// Adds an attempt to the first of `batches` whose path the request has used least.
     fn seal_attempt(
         &mut self,
         request_id: RequestId,
-        paths: &mut [(PathId, Vec<(RequestId, Forward)>)],
+        batches: &mut [Batch],
         link_id: LinkId,
         &mut Context { now, ref directory, ref mut links, ref mut circuits, ref mut rng, ref refusals, .. }: &mut Context,
     ) -> Result<(), RoutingError> {
@@ -129,8 +145,7 @@ impl RequestTable {
         let (circuit, link) =
             (&mut circuits[self.circuit_id], links.get_link_mut(link_id).expect("a selected link exists"));
         let count_uses = |path_id| request.count_attempts(|attempt| attempt.id.path_id == path_id);
-        let (path_id, forwards) =
-            paths.iter_mut().min_by_key(|(id, _)| count_uses(*id)).ok_or(RoutingError::NoMiddle)?;
+        let batch = batches.iter_mut().min_by_key(|batch| count_uses(batch.path_id)).ok_or(RoutingError::NoMiddle)?;
         let mut backoff = request.draw_backoff(circuit, link, self.stalled_backoff_count, rng);
         if link.is_resuming && self.circuit_id.direction() == Direction::Receive {
             // The guard withholds a long response until the client has proved its address.
@@ -140,22 +155,21 @@ impl RequestTable {
         if is_overloaded {
             backoff += rng.random_range(Timers::OVERLOAD_BACKOFF);
         }
-        let path = circuit.get_or_create_path(*path_id, directory, rng, now)?;
+        let (path_id, destination) = (batch.path_id, request.destination);
+        let path = circuit.get_or_create_path(path_id, directory, rng, now)?;
+        let channel = path.get_or_create_channel(destination, directory, rng)?;
         if !request.attempts.is_empty() {
             // A retry depends on no other cell.
-            path.end_batch();
+            batch.prefix = RequestBatch::default();
         }
-        let build_request = |binding| {
-            let content = (request.build_request)(binding);
-            request.kind = RequestKind::new(&content);
-            content
-        };
-        let route = Route { exchange_id: self.id, request_id };
-        let (id, forward) = path.seal_request(request.destination, build_request, route, directory, rng)?;
+        let content = (request.build_request)(channel.binding());
+        request.kind = RequestKind::new(&content);
+        let (sequence_number, layer) = channel.seal_batched_request(&content, &mut batch.prefix)?;
+        let (id, forward) = (AttemptId { sequence_number, destination, path_id }, Forward { destination, layer });
+        let leader = batch.forwards.iter().rfind(|(_, other)| !other.is_abbreviated());
         let reserved_length = forward.layer.len() + SHORT_RESPONSE_LENGTH + request.kind.estimate_page_length();
-        self.reserved_length += reserved_length;
         request.transmit_time = None;
-        let ignores_report = is_overloaded || request.is_report_known(link, *path_id);
+        let ignores_report = is_overloaded || request.is_report_known(link, id);
         request.attempts.reserve_exact(1);
         request.attempts.push(Attempt {
             id,
@@ -165,12 +179,12 @@ impl RequestTable {
             backoff,
             state: AttemptState::Sent,
             request_length: forward.layer.len(),
-            reservation: link.window.reserve(reserved_length, now),
-            unconfirmed_leader: path.leader_id.filter(|_| forward.is_abbreviated()),
+            reservation: link.window.reserve(reserved_length, &self.reserved_length, now),
+            unconfirmed_leader: leader.map(|&(id, _)| id).filter(|_| forward.is_abbreviated()),
             ignores_report,
             page: Page::default(),
         });
-        forwards.push((request_id, forward));
+        batch.forwards.push((request_id, forward));
         Ok(())
     }
 }

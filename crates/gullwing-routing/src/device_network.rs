@@ -1,8 +1,9 @@
-//! What earlier links have shown about the device's network, and the choice between a datagram session and TCP.
+//! What earlier links have shown about the device's network.
+//!
+//! It affects only how links are opened, which no middle or storage relay sees.
 
 use std::time::Duration;
 
-use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_runtime::store::{Store, StoreError, Table};
 use tokio::time::Instant;
 
@@ -12,29 +13,8 @@ const MAY_BLOCK_DATAGRAMS: Table<(), bool> = Table::new("may_block_datagrams");
 const ROUND_TRIP_MULTIPLE: Table<(), u32> = Table::new("round_trip_multiple");
 /// Bounds the effect of a guard that delays its handshake.
 const MAX_ROUND_TRIP_MULTIPLE: u32 = 10;
-/// The most links to one guard that use only TCP before datagrams are tried again.
-const MAX_SKIP_COUNT: u8 = 31;
 
-/// How a link is opened.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Transport {
-    Tcp,
-    /// TCP is dialed only if the datagram handshake is late or fails.
-    Datagrams,
-    /// Both start at once.
-    Both,
-}
-
-/// A guard that answered over TCP and not in datagrams, or whose session became unresponsive.
-struct DatagramFailure {
-    guard: RelayIndex,
-    /// Doubles with each consecutive failure.
-    skip_count: u8,
-    remaining_skip_count: u8,
-}
-
-/// The part of the history that is stored, for clients that run once per operation. It affects only how links are
-/// opened, which no middle or storage relay sees.
+/// The part that is stored, for clients that run once per operation.
 #[derive(Clone, Copy)]
 pub(crate) struct NetworkProfile {
     may_block_datagrams: bool,
@@ -51,13 +31,10 @@ impl NetworkProfile {
     }
 }
 
-pub(crate) struct TransportHistory {
-    uses_datagrams: bool,
+pub(crate) struct DeviceNetwork {
     /// Whether the last guard that was tried with both transports responded only over TCP. A guard that responds to
     /// neither is down, which says nothing about the device's network.
-    may_block_datagrams: bool,
-    failures: Vec<DatagramFailure>,
-    pub push_requirement_count: usize,
+    pub may_block_datagrams: bool,
     /// Whether the device has no datagram sockets, which indicates a proxy.
     pub has_proxy: bool,
     /// Of one step that opens a link: a dial or a handshake.
@@ -66,8 +43,8 @@ pub(crate) struct TransportHistory {
     stored_profile: NetworkProfile,
 }
 
-impl TransportHistory {
-    pub fn load(store: &dyn Store, uses_datagrams: bool) -> Result<Self, StoreError> {
+impl DeviceNetwork {
+    pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
         let stored_profile = store.read(|transaction| {
             Ok::<_, StoreError>(NetworkProfile {
                 may_block_datagrams: MAY_BLOCK_DATAGRAMS.get(transaction, &())?.unwrap_or_default(),
@@ -75,10 +52,7 @@ impl TransportHistory {
             })
         })?;
         Ok(Self {
-            uses_datagrams,
             may_block_datagrams: stored_profile.may_block_datagrams,
-            failures: Vec::new(),
-            push_requirement_count: 0,
             has_proxy: false,
             round_trip: RoundTripEstimator::new(Timers::LINK_ROUND_TRIP * stored_profile.round_trip_multiple),
             measured_at: None,
@@ -121,43 +95,5 @@ impl TransportHistory {
     /// Returns whether the round-trip time was measured so recently that the device is probably on the same network.
     pub fn is_round_trip_current(&self, now: Instant) -> bool {
         self.measured_at.is_some_and(|time| now < time + Timers::FAILURE_MEMORY)
-    }
-
-    /// Records whether a running guard has responded to a hello.
-    pub fn record_hello_outcome(&mut self, has_response: bool) {
-        self.may_block_datagrams = !has_response;
-    }
-
-    /// Returns the transport of the next link to `guard`, which carries the circuits of `direction`.
-    pub fn select_transport(&mut self, guard: RelayIndex, direction: Direction) -> Transport {
-        if !self.uses_datagrams || (direction == Direction::Receive && self.push_requirement_count > 0) {
-            return Transport::Tcp;
-        }
-        match self.failures.iter_mut().find(|failure| failure.guard == guard) {
-            Some(failure) if failure.remaining_skip_count > 0 => {
-                failure.remaining_skip_count -= 1;
-                Transport::Tcp
-            }
-            None if !self.may_block_datagrams => Transport::Datagrams,
-            _ => Transport::Both,
-        }
-    }
-
-    pub fn record_failure(&mut self, guard: RelayIndex) {
-        let previous_failure = self.failures.extract_if(.., |failure| failure.guard == guard).next();
-        let skip_count = MAX_SKIP_COUNT.min(previous_failure.map_or(0, |failure| failure.skip_count) * 2 + 1);
-        self.failures.push(DatagramFailure { guard, skip_count, remaining_skip_count: skip_count });
-    }
-
-    /// Records that `guard` is overloaded. That explains its late datagrams, unless the network is known to block them.
-    pub fn record_refusal(&mut self, guard: RelayIndex) {
-        if !self.may_block_datagrams {
-            self.record_success(guard);
-        }
-    }
-
-    /// Records that a session with `guard` has carried cells in both directions.
-    pub fn record_success(&mut self, guard: RelayIndex) {
-        self.failures.retain(|failure| failure.guard != guard);
     }
 }
