@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt as _, stream};
 use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, timeout};
 
 use super::cipher::Side;
@@ -79,17 +80,17 @@ async fn exchange_hellos(
     channel: &mut dyn DatagramChannel,
     id: SessionId,
     first_flight: &[u8],
-    SessionOptions { mut hello_timeout, is_redundant }: SessionOptions,
+    SessionOptions { hello_timeout, is_redundant }: SessionOptions,
 ) -> io::Result<(Vec<u8>, Duration)> {
     let (mut cookie, mut send_times) = (None, Vec::new());
+    let mut backoff = Backoff::new(hello_timeout, Duration::MAX);
     for attempt_index in 0..MAX_HELLO_COUNT {
         send_times.push(Instant::now());
         channel
             .send(&ControlMessage::ClientHello { attempt_index, cookie, flight: first_flight.to_vec() }.encode(id))?;
         let is_copied = is_redundant && attempt_index == 0;
-        let delay = if is_copied { REDUNDANCY_DELAY } else { hello_timeout };
+        let delay = if is_copied { REDUNDANCY_DELAY } else { backoff.next_upper_bound() };
         let Ok(answer) = timeout(delay, receive_message(channel, id)).await else {
-            hello_timeout *= if is_copied { 1 } else { 2 };
             continue;
         };
         match answer? {

@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use gullwing_runtime::backoff::Backoff;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
@@ -12,8 +13,8 @@ use super::congestion::CongestionWindow;
 use super::packet::{ACKNOWLEDGEMENT_DELAY, Acknowledgement, AcknowledgementMode, PacketKind, SegmentHeader};
 use super::path_estimate::PathEstimate;
 
-/// The most doublings of the retransmission timeout.
-const MAX_BACKOFF_EXPONENT: u32 = 5;
+/// The most by which backoff multiplies the retransmission timeout.
+const MAX_BACKOFF_FACTOR: u32 = 32;
 /// A stream fails at the first repeated timeout after this long without a new acknowledgement.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 /// The least time without a transmission after which a large congestion window is out of date.
@@ -52,7 +53,7 @@ pub(super) struct Recovery {
     latest_delivery: (u64, Duration),
     recovered_count: u8,
     /// The timeouts since the last sample of the round-trip time (Karn's algorithm).
-    backoff_exponent: u32,
+    timeout_count: u32,
     /// The time of the last new acknowledgement, or of a later transmission that found nothing unacknowledged.
     progress_time: Instant,
     /// The last timeout since then.
@@ -71,7 +72,7 @@ impl Recovery {
             last_probe: None,
             latest_delivery: (0, round_trip_time),
             recovered_count: 0,
-            backoff_exponent: 0,
+            timeout_count: 0,
             progress_time: now,
             timed_out_at: None,
         }
@@ -86,7 +87,7 @@ impl Recovery {
     }
 
     pub(super) fn needs_round_trip_sample(&self) -> bool {
-        self.backoff_exponent > 0
+        self.timeout_count > 0
     }
 
     /// Returns the number of segments for which the congestion window has room.
@@ -175,7 +176,7 @@ impl Recovery {
         self.latest_delivery = (number, now - transmission.sent_at);
         if transmission.is_sample {
             self.path.add_sample(now - transmission.sent_at, transmission.in_flight_count);
-            self.backoff_exponent = 0;
+            self.timeout_count = 0;
         }
     }
 
@@ -203,7 +204,9 @@ impl Recovery {
             Some(time) => (time, Duration::ZERO),
             None => (*sent_at, segment.header.mode.get_delay()?),
         };
-        let timeout = self.path.round_trip.get_timeout() * (1 << self.backoff_exponent) + acknowledgement_delay;
+        let min_timeout = self.path.round_trip.get_timeout();
+        let backoff = Backoff::new(min_timeout, min_timeout * MAX_BACKOFF_FACTOR).with_retry_count(self.timeout_count);
+        let timeout = backoff.get_upper_bound() + acknowledgement_delay;
         // On a slow link the acknowledgements of one flight arrive one by one.
         Some((start + timeout).max(self.progress_time + timeout / 2))
     }
@@ -220,7 +223,7 @@ impl Recovery {
             }
             self.window.record_loss(u64::MAX, self.last_transmission.number);
         }
-        (self.backoff_exponent, self.last_loss_time) = (MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1), Some(now));
+        (self.timeout_count, self.last_loss_time) = (self.timeout_count + 1, Some(now));
         if self.in_flight.len() > 1 {
             return Ok(Some((PacketKind::Probe { transmission_id: self.transmit_probe(true, now) }, Bytes::new())));
         }
