@@ -5,7 +5,9 @@ mod byte_counters;
 mod device;
 mod dishonest;
 mod resumption;
+mod trace;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -61,6 +63,8 @@ struct Worker {
     lag: Mutex<Histogram>,
     byte_counters: ByteCounters,
     save_count: AtomicU64,
+    /// The number of slow operations, by their kind and their minute of the schedule.
+    trace_counts: Mutex<BTreeMap<(&'static str, u32), u32>>,
 }
 
 impl Worker {
@@ -100,6 +104,7 @@ pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
         records: Mutex::default(),
         lag: Mutex::default(),
         save_count: AtomicU64::new(0),
+        trace_counts: Mutex::default(),
     });
     for (index, load) in (first_device..).zip(loads) {
         let tokens = mint.mint_tokens(&count_tokens(&worker.emulator.plan, &load.sends))?;

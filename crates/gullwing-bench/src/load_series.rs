@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+use crate::plan::MachineShare;
 use crate::report::round_hundredths;
 use crate::time::Time;
 
@@ -34,10 +35,18 @@ pub(crate) struct IntervalLoad {
 
 impl IntervalLoad {
     /// Returns the index of the relay with the most CPU time, and that time divided by the relays' mean.
-    fn find_busiest_relay(&self) -> Option<(u32, f64)> {
+    pub(crate) fn find_busiest_relay(&self) -> Option<(u32, f64)> {
         let (&index, cpu_s) = self.cpu_s_by_relay.iter().max_by(|left, right| left.1.total_cmp(right.1))?;
         let ratio = cpu_s * self.cpu_s_by_relay.len() as f64 / self.relay_cpu_s;
         ratio.is_finite().then(|| (index, round_hundredths(ratio)))
+    }
+
+    /// Returns the relays' CPU time on the machine that has the most, divided by the mean of the machines with relays.
+    pub(crate) fn compute_busiest_machine_ratio(&self, machines: &[MachineShare]) -> Option<f64> {
+        let ranges = machines.iter().map(|share| share.relays.clone()).filter(|relays| !relays.is_empty());
+        let totals = ranges.clone().map(|relays| self.cpu_s_by_relay.range(relays).map(|(_, cpu_s)| cpu_s).sum());
+        let ratio = totals.reduce(f64::max)? * ranges.count() as f64 / self.relay_cpu_s;
+        ratio.is_finite().then(|| round_hundredths(ratio))
     }
 
     fn summarize_utilization(&self) -> Value {
@@ -90,14 +99,13 @@ impl LoadSeries {
         self.0.values().map(|load| load.longest_stall_ms).max().unwrap_or_default()
     }
 
-    /// Returns the busiest relay's CPU time divided by the mean, in the interval in which all relays used the most.
-    pub(crate) fn get_peak_cpu_ratio(&self) -> Option<f64> {
-        let peak = self.0.values().max_by(|left, right| left.relay_cpu_s.total_cmp(&right.relay_cpu_s))?;
-        peak.find_busiest_relay().map(|(_, ratio)| ratio)
+    /// Returns the interval in which all relays together used the most CPU time.
+    pub(crate) fn find_peak_load(&self) -> Option<&IntervalLoad> {
+        self.0.values().max_by(|left, right| left.relay_cpu_s.total_cmp(&right.relay_cpu_s))
     }
 
     /// Returns one JSON object per interval, in time order.
-    pub(crate) fn list_rows(&self) -> impl Iterator<Item = Value> {
+    pub(crate) fn list_rows(&self, machines: &[MachineShare]) -> impl Iterator<Item = Value> {
         self.0.iter().map(|(index, load)| {
             let (busiest_relay, busiest_relay_cpu_ratio) = load.find_busiest_relay().unzip();
             json!({
@@ -107,6 +115,7 @@ impl LoadSeries {
                 "relay_cpu_s": round_hundredths(load.relay_cpu_s),
                 "busiest_relay": busiest_relay,
                 "busiest_relay_cpu_ratio": busiest_relay_cpu_ratio,
+                "busiest_machine_cpu_ratio": load.compute_busiest_machine_ratio(machines),
                 "service_cpu_s": round_hundredths(load.service_cpu_s),
                 "device_cpu_s": round_hundredths(load.device_cpu_s),
                 "relay_file_count": load.relay_file_count,
@@ -174,9 +183,17 @@ mod tests {
                 IntervalLoad { poll_count: 3, machine_utilization: vec![utilization], ..IntervalLoad::default() };
             total.merge(series);
         }
-        let row = total.list_rows().last().unwrap();
+        let row = total.list_rows(&[]).last().unwrap();
         assert_eq!([&row["time_s"], &row["poll_count"]], [5, 6]);
         assert_eq!(row["machine_utilization"], json!({"p50": 0.3, "p95": 0.9, "max": 0.9}));
+    }
+
+    #[test]
+    fn compares_the_busiest_machine_with_those_that_have_relays() {
+        let cpu_s_by_relay = (0..).zip([1.0, 5.0, 4.0, 6.0]).collect();
+        let load = IntervalLoad { cpu_s_by_relay, relay_cpu_s: 16.0, ..IntervalLoad::default() };
+        let machines = [0..2, 0..0, 2..4].map(|relays| MachineShare { relays, devices: 0..0 });
+        assert_eq!(load.compute_busiest_machine_ratio(&machines), Some(1.25));
     }
 
     #[tokio::test(start_paused = true)]

@@ -81,6 +81,8 @@ pub(crate) struct RunPlan {
     pub relay_core_count: Option<NonZero<u16>>,
     /// The devices' packet loss and access to UDP.
     pub device_network: DeviceNetwork,
+    /// Whether devices report the link events of their slow operations.
+    pub has_traces: bool,
 }
 
 impl RunPlan {
@@ -93,6 +95,7 @@ impl RunPlan {
             defect: None,
             relay_core_count: None,
             device_network: DeviceNetwork::default(),
+            has_traces: false,
         }
     }
 

@@ -23,6 +23,8 @@ pub(crate) struct Records {
     pub lag_buckets: Vec<(u64, u64)>,
     /// The schedule index of each send that resumed a session.
     pub resumed_sends: Vec<u32>,
+    /// The link events of slow operations, as JSON lines.
+    pub traces: Vec<String>,
     /// Polls issued.
     pub poll_count: u64,
     /// TCP and UDP payload bytes that devices sent and received.
@@ -77,6 +79,7 @@ impl Records {
         self.inventories.extend(batch.inventories);
         self.lag_buckets.extend(batch.lag_buckets);
         self.resumed_sends.extend(batch.resumed_sends);
+        self.traces.extend(batch.traces);
         self.poll_count += batch.poll_count;
         self.byte_count += batch.byte_count;
         for (range_index, byte_count) in batch.range_byte_counts {

@@ -47,6 +47,8 @@ pub struct Details {
     pub ineligible_message_count: u64,
     /// The CPU time of the busiest relay divided by the mean, in the 5 s in which all relays used the most.
     pub busiest_relay_cpu_ratio: Option<f64>,
+    /// The same for the relays of the busiest machine together.
+    pub busiest_machine_cpu_ratio: Option<f64>,
     /// Send to saved over the messages during whose send the device resumed a session with a ticket.
     pub resumed_send_to_saved_ms: Percentiles,
     /// The CPU seconds of the simulated devices.

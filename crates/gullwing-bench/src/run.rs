@@ -3,6 +3,7 @@
 mod collection;
 mod evaluation;
 mod machine_faults;
+mod rows;
 mod settle;
 
 use std::collections::BTreeSet;
@@ -60,6 +61,9 @@ pub struct RunOptions {
     /// Write the slowest twentieth of the sends after the warm-up to this file, as JSON lines.
     #[arg(long, value_name = "FILE")]
     slow_sends: Option<PathBuf>,
+    /// Write the link events of operations that took over 3 s, and the undelivered and undeleted messages, to this file.
+    #[arg(long, value_name = "FILE")]
+    traces: Option<PathBuf>,
     /// Confine the relays to this many cores, and the devices and services to the others, to overload only the relays.
     #[arg(long)]
     relay_core_count: Option<NonZero<u16>>,
@@ -86,8 +90,14 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<Report> {
 
 async fn run_on_hosts(options: &RunOptions, workload: Workload, hosts: Vec<HostEntry>) -> anyhow::Result<Report> {
     let RunOptions { defect, relay_core_count, device_network, .. } = *options;
-    let emulator =
-        Emulator::new(RunPlan { defect, relay_core_count, device_network, ..RunPlan::new(workload, hosts) })?;
+    let has_traces = options.traces.is_some();
+    let emulator = Emulator::new(RunPlan {
+        defect,
+        relay_core_count,
+        device_network,
+        has_traces,
+        ..RunPlan::new(workload, hosts)
+    })?;
     check_event_placement(&emulator)?;
     let connections = emulator.plan.hosts.iter().map(|host| AgentClient::connect(host.format_address(host.port)));
     let (agents, listen_ips): (Vec<_>, Vec<_>) = try_join_all(connections).await?.into_iter().unzip();

@@ -11,6 +11,7 @@ use gullwing_protocol::token::SpendableToken;
 use gullwing_transport::host::Host;
 use tokio_util::sync::CancellationToken;
 
+use super::trace::DeviceTrace;
 use super::{ResumptionControl, Worker, build_environment, derive_mailbox, send_payload};
 use crate::emulation::{EmulatedSockets, Emulator};
 use crate::history::{CompletePoll, Delivery, Save};
@@ -41,6 +42,7 @@ pub(super) struct Device {
     client: Client,
     sockets: Arc<EmulatedSockets>,
     resumption: Arc<ResumptionControl>,
+    trace: Option<Arc<DeviceTrace>>,
     undelivered_count: Arc<AtomicI64>,
     /// Ends the running sends and polls, as the death of the app's process would.
     termination: CancellationToken,
@@ -72,7 +74,9 @@ impl Device {
         let store = Arc::new(store);
         let environment = Environment { store: store.clone(), ..build_environment(host, &worker.directory_cache) };
         let resumption = Arc::<ResumptionControl>::default();
-        let environment = resumption.attach_to(environment);
+        let mut environment = resumption.attach_to(environment);
+        let trace =
+            emulator.plan.has_traces.then(|| DeviceTrace::attach_to(&mut environment, Arc::clone(&worker), index));
         let client = Client::with_mailbox(environment, derive_mailbox(emulator.plan.workload.seed, index))?;
         let (recorder, counter) = (Arc::clone(&worker), Arc::clone(&undelivered_count));
         client.set_event_handler(move |event| {
@@ -88,6 +92,7 @@ impl Device {
             client,
             sockets,
             resumption,
+            trace,
             undelivered_count,
             termination: CancellationToken::new(),
         }))
@@ -163,8 +168,13 @@ impl Device {
             Operation::TakeBackup { .. } | Operation::RestoreBackup { .. } => {}
             Operation::Poll(PollKind::Drain)
                 if self.undelivered_count.load(Ordering::Relaxed) <= 0 && !self.has_rollback() => {}
-            Operation::Poll(kind) => return self.spawn_request(time, Arc::clone(self).poll_mailbox(kind)),
-            Operation::Send(message) => return self.spawn_request(time, Arc::clone(self).send_message(message)),
+            Operation::Poll(kind) => {
+                let name = if kind == PollKind::Drain { "explicit_poll" } else { "routine_poll" };
+                return self.spawn_request(name, time, Arc::clone(self).poll_mailbox(kind));
+            }
+            Operation::Send(message) => {
+                return self.spawn_request("send", time, Arc::clone(self).send_message(message));
+            }
         }
         false
     }
@@ -175,13 +185,20 @@ impl Device {
     }
 
     /// A client reports network faults as a pending result, so an error is a failure of the run.
-    fn spawn_request(&self, time: Time, request: impl Future<Output = anyhow::Result<()>> + Send + 'static) -> bool {
+    fn spawn_request(
+        &self,
+        name: &'static str,
+        time: Time,
+        request: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+    ) -> bool {
         let (worker, index, request) = (
             Arc::clone(&self.worker),
             self.index,
             Box::pin(self.termination.clone().run_until_cancelled_owned(request)),
         );
+        let trace = self.trace.clone();
         tokio::spawn(async move {
+            let _operation = trace.as_ref().map(|trace| trace.start_operation(name, time));
             worker.lag.lock().record_latency(Some(worker.emulator.clock.now() - time));
             if let Some(Err(error)) = request.await {
                 let failure = format!("device {index}, operation scheduled at {} s: {error:#}", time.as_seconds());

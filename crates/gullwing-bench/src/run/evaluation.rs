@@ -1,18 +1,14 @@
 //! Joins the schedule with the machines' records, and builds the report.
 
-use std::cmp::Reverse;
-use std::path::Path;
-use std::time::Duration;
-
 use gullwing_protocol::directory::DirectoryView;
-use gullwing_runtime::files::WithPath as _;
 
 use super::Coordinator;
 use super::collection::Collection;
+use super::rows::{list_latency_rows, list_slow_send_rows, list_unfinished_message_rows, write_rows};
 use crate::checker::{Conditions, CreditTally, Forwarder, Rules, Verdict, check_history};
 use crate::emulation::Emulator;
 use crate::histogram::Histogram;
-use crate::history::{History, SentMessage};
+use crate::history::History;
 use crate::report::{Counts, Details, DeviceRangeReport, Report, Violations, round_hundredths};
 use crate::schedule::{ScheduledMessage, draw_polls};
 use crate::time::Time;
@@ -20,41 +16,6 @@ use crate::workload::Event;
 
 /// The number of failures that a report lists.
 const MAX_FAILURE_COUNT: usize = 10;
-/// The share of the sends that `--slow-sends` lists.
-const SLOW_SEND_PERCENT: usize = 5;
-
-fn list_latency_rows(messages: &[SentMessage]) -> impl Iterator<Item = serde_json::Value> {
-    let get_second = |message: &SentMessage| message.time.as_seconds() as u64;
-    messages.chunk_by(move |first, second| get_second(first) == get_second(second)).map(move |messages| {
-        let mut histogram = Histogram::default();
-        messages.iter().for_each(|message| histogram.record_latency(message.get_save_latency()));
-        serde_json::json!({"time_s": get_second(&messages[0]), "send_to_saved": histogram.compute_percentiles()})
-    })
-}
-
-/// Lists the slowest sends from `warmup_end` on, the unsaved ones first.
-fn list_slow_send_rows(messages: &[SentMessage], warmup_end: Time) -> impl Iterator<Item = serde_json::Value> {
-    let mut messages: Vec<_> = messages.iter().filter(|message| message.time >= warmup_end).collect();
-    messages.sort_by_cached_key(|message| Reverse(message.get_save_latency().unwrap_or(Duration::MAX)));
-    messages.truncate((messages.len() * SLOW_SEND_PERCENT).div_ceil(100));
-    messages.into_iter().map(|message| {
-        let envelopes = message.save.iter().flat_map(|save| &save.envelopes);
-        let relays: Vec<_> = envelopes.flat_map(|envelope| &envelope.relays).map(|relay| relay.index).collect();
-        serde_json::json!({
-            "time_s": message.time.as_seconds(),
-            "sender": message.sender,
-            "recipient": message.recipient,
-            "send_to_saved_ms": message.get_save_latency().map(|latency| latency.as_millis() as u64),
-            "storage_relays": relays,
-        })
-    })
-}
-
-/// Writes `rows` as JSON lines, if there is a `path`.
-fn write_rows(path: Option<&Path>, rows: impl Iterator<Item = serde_json::Value>) -> anyhow::Result<()> {
-    let Some(path) = path else { return Ok(()) };
-    Ok(std::fs::write(path, rows.map(|row| format!("{row}\n")).collect::<String>()).with_path(path)?)
-}
 
 impl Coordinator<'_> {
     /// Returns the founders, and the replacements that `directory` lists.
@@ -98,15 +59,18 @@ impl Coordinator<'_> {
         directory: &DirectoryView,
         credit: &CreditTally,
     ) -> Report {
-        let workload = &self.emulator.plan.workload;
+        let (workload, machines) = (&self.emulator.plan.workload, &self.emulator.layout.machines);
         let Collection { mut records, lag, events, lost_machine_count, overloaded_machine_count } = collection;
         let history = records.take_history(workload.seed, messages);
         let verdict = self.compute_verdict(&history, events, directory);
         let warmup_end = Time::from_seconds(workload.warmup_s);
         let results = [
-            write_rows(self.options.series.as_deref(), list_latency_rows(&history.messages)),
-            write_rows(self.options.load_series.as_deref(), records.load_series.list_rows()),
-            write_rows(self.options.slow_sends.as_deref(), list_slow_send_rows(&history.messages, warmup_end)),
+            write_rows(self.options.series.as_deref(), || list_latency_rows(&history.messages)),
+            write_rows(self.options.load_series.as_deref(), || records.load_series.list_rows(machines)),
+            write_rows(self.options.slow_sends.as_deref(), || list_slow_send_rows(&history.messages, warmup_end)),
+            write_rows(self.options.traces.as_deref(), || {
+                list_unfinished_message_rows(&history).map(|row| row.to_string()).chain(records.traces)
+            }),
         ];
         records.failures.extend(results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
         records.failures.truncate(MAX_FAILURE_COUNT);
@@ -120,6 +84,7 @@ impl Coordinator<'_> {
             let bytes_per_device = round_hundredths(byte_count as f64 / range.len() as f64);
             DeviceRangeReport { device_range: [range.start, range.end], bytes_per_device, latency_ms }
         });
+        let peak_load = records.load_series.find_peak_load();
         Report {
             workload: self.options.workload.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
             seed: workload.seed,
@@ -142,7 +107,8 @@ impl Coordinator<'_> {
                 overloaded_machine_count,
                 longest_machine_stall_ms: records.load_series.get_longest_stall_ms(),
                 ineligible_message_count: verdict.ineligible_count,
-                busiest_relay_cpu_ratio: records.load_series.get_peak_cpu_ratio(),
+                busiest_relay_cpu_ratio: peak_load.and_then(|load| Some(load.find_busiest_relay()?.1)),
+                busiest_machine_cpu_ratio: peak_load.and_then(|load| load.compute_busiest_machine_ratio(machines)),
                 resumed_send_to_saved_ms: resumed_sends.compute_percentiles(),
                 device_cpu_s: round_hundredths(records.device_usage.cpu_s),
                 relay_peak_resident_mib: round_hundredths(records.relay_usage.peak_resident_mib),
@@ -157,24 +123,5 @@ impl Coordinator<'_> {
                 failures: records.failures,
             },
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::history::{Digest, Save};
-
-    #[test]
-    fn lists_the_unsaved_and_then_the_slowest_sends_after_the_warmup() {
-        let build_message = |sender: u32| {
-            let (time, save_time) = (Time::from_seconds(sender.into()), Time::from_seconds((2 * sender).into()));
-            let save = Save { time: save_time, id: Digest(0), envelopes: Box::default() };
-            let save = (!sender.is_multiple_of(25)).then_some(save);
-            SentMessage { time, sender, recipient: 0, payload: Digest(0), save }
-        };
-        let messages: Vec<_> = (0..50).map(build_message).collect();
-        let rows = list_slow_send_rows(&messages, Time::from_seconds(10.0));
-        assert_eq!(rows.map(|row| row["sender"].clone()).collect::<Vec<_>>(), [25, 49]);
     }
 }
