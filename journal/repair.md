@@ -189,3 +189,23 @@ The first version of that test passed without the fix in two cases: its liar ans
 
 Inventories are keyed by token. If a rolled-back sender saves two envelopes of one token in one group, which needs all the first
 holders to be silent, each hides the other's missing indexes until one is delivered. Both still have n holders.
+
+## Honest suspects, and a sole witness
+
+Three simulator seeds ended `unrepaired` through faults of the rules above. A log of the decoded replication messages showed why.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 2442 | A member claimed the missing index only to the one candidate. That candidate caught the contradiction, but an exclusion needs two operators | A relay stops counting a member that it has caught itself. The helpers still check every request, so this grants nothing new |
+| 4324 | Two envelopes shared a token. The holders of one reported index 0 as a gap, and the honest holder of the other's index 0 listed it. It was excluded, and its whole store was copied, which used up the candidates | An index that a member holds of another envelope is not reported |
+| 3351 | One candidate, two absent grantees: one replaced 58 s earlier, and one partitioned for 31 s. It took the lower index, whose holder returned | It takes the index whose grantee left first |
+
+My first guess for 2442 was a candidate bound to the wrong index. It had never sent a request.
+
+Reading the rule again for other ways to suspect an honest member gave two more, and a test reproduced each. A holder that the
+directory lists as inactive does not count, so its index is a gap that it truthfully claims. And a relay that stops scanning, as
+an inactive one does, published its last gaps for ever, so two of them made the next honest repair look like a false claim.
+Claims of uncounted members are now ignored, and reports expire.
+
+With 4-of-7, an operator could have two indexes and still fewer than k, which would let the holder of a duplicate take a lost
+index. That was not built: it does nothing for the default coding, and weakens a privacy rule.

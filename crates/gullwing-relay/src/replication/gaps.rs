@@ -2,9 +2,11 @@
 //!
 //! An audit cannot expose such a member, because it denies the index to the auditor. So the holders publish in their
 //! summaries a sample of the indexes that stay missing, the *gaps*. A member that claims a gap, while several operators
-//! keep reporting it, has contradicted itself.
+//! keep reporting it, has contradicted itself. The relay that heard the claim stops counting it, and so do all others
+//! once a second operator has heard one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::join_all;
 use gullwing_protocol::directory::RelayIndex;
@@ -13,7 +15,7 @@ use tokio::time::Instant;
 
 use super::group_view::GroupView;
 use super::node::Timers;
-use super::probe::{find_corroborated, probe_token};
+use super::probe::{Probe, find_corroborated, probe_token};
 use super::wire::Gap;
 use crate::store::{GroupId, TokenPrefix};
 
@@ -22,10 +24,15 @@ const MAX_GAP_COUNT: usize = 2;
 /// The round intervals for which a contradiction makes a member a suspect. The group's repairs must fit in them.
 const SUSPICION_ROUNDS: u32 = 10;
 
+/// Returns for how long a gap is published unless a later round confirms it. A report can outlast an honest repair by this much.
+fn get_max_report_age(timers: Timers) -> Duration {
+    timers.round_interval + timers.retry_interval
+}
+
 #[derive(Default)]
 struct GroupGaps {
-    /// What this relay publishes.
-    reported: Vec<Gap>,
+    /// What this relay publishes, and until when.
+    reported: Vec<(Gap, Instant)>,
     /// The gaps that several operators report, each with the time of every member's first claim to it.
     claim_times: BTreeMap<Gap, BTreeMap<RelayIndex, Instant>>,
     /// When the suspicion of each member ends.
@@ -38,7 +45,8 @@ pub(super) struct Gaps(BTreeMap<GroupId, GroupGaps>);
 
 impl Gaps {
     pub(crate) fn list_reported(&self, group: GroupId) -> Vec<Gap> {
-        self.0.get(&group).map(|gaps| gaps.reported.clone()).unwrap_or_default()
+        let reported = self.0.get(&group).into_iter().flat_map(|gaps| &gaps.reported);
+        reported.filter(|&&(_, end)| Instant::now() < end).map(|&(gap, _)| gap).collect()
     }
 
     pub(crate) fn list_suspects(&self, group: GroupId) -> impl Iterator<Item = RelayIndex> {
@@ -50,7 +58,8 @@ impl Gaps {
         self.0.get(&group).is_some_and(|gaps| !gaps.claim_times.is_empty())
     }
 
-    /// Records that `relay` says, in a listing or a probe, that it has `index` of a token.
+    /// Records that a counted `relay` says, in a listing or a probe, that it has `index` of a token. The index of an
+    /// uncounted one is rightly a gap.
     pub(crate) fn record_claim(&mut self, group: GroupId, relay: RelayIndex, prefix: TokenPrefix, index: u8) {
         if let Some(times) = self.0.get_mut(&group).and_then(|gaps| gaps.claim_times.get_mut(&Gap { prefix, index })) {
             times.entry(relay).or_insert_with(Instant::now);
@@ -59,22 +68,21 @@ impl Gaps {
 
     /// Takes the gaps of a round's summaries, and suspects the members that claimed one of them long before.
     pub(crate) fn update_corroborated(&mut self, group_view: &GroupView<'_>) {
-        let Timers { round_interval, retry_interval, .. } = group_view.node.timers;
+        let timers = group_view.node.timers;
         let reports = group_view.members.iter().map(|member| (member.operator, member.summary.gaps.as_slice()));
         let gaps = self.0.entry(group_view.group).or_default();
         gaps.claim_times =
             find_corroborated(reports).map(|gap| (gap, gaps.claim_times.remove(&gap).unwrap_or_default())).collect();
-        // A report is as old as its relay's last round, so it can precede an honest repair by this much.
-        let max_report_age = round_interval + retry_interval;
+        let max_report_age = get_max_report_age(timers);
         for (&relay, _) in gaps.claim_times.values().flatten().filter(|(_, time)| time.elapsed() > max_report_age) {
-            gaps.suspicion_ends.insert(relay, Instant::now() + round_interval * SUSPICION_ROUNDS);
+            gaps.suspicion_ends.insert(relay, Instant::now() + timers.round_interval * SUSPICION_ROUNDS);
         }
         gaps.suspicion_ends.retain(|_, end| Instant::now() < *end);
         self.remove_if_empty(group_view.group);
     }
 
-    fn set_reported(&mut self, group: GroupId, reported: Vec<Gap>) {
-        self.0.entry(group).or_default().reported = reported;
+    fn set_reported(&mut self, group: GroupId, gaps: impl Iterator<Item = Gap>, end: Instant) {
+        self.0.entry(group).or_default().reported = gaps.map(|gap| (gap, end)).collect();
         self.remove_if_empty(group);
     }
 
@@ -105,7 +113,8 @@ pub(super) async fn report_gaps(
     let gaps = probes
         .iter()
         .filter(|probe| probe.count_indexes() >= node.required_count())
-        .flat_map(|probe| probe.list_missing_indexes(None).map(|index| Gap { prefix: probe.prefix, index }))
+        .flat_map(Probe::list_gaps)
         .filter(|&gap| Some(gap) != overdue_gap);
-    node.gaps.lock().set_reported(group, overdue_gap.into_iter().chain(gaps.take(MAX_GAP_COUNT)).collect());
+    let end = Instant::now() + get_max_report_age(node.timers);
+    node.gaps.lock().set_reported(group, overdue_gap.into_iter().chain(gaps.take(MAX_GAP_COUNT)), end);
 }

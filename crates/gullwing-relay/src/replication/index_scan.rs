@@ -184,9 +184,6 @@ impl Search<'_> {
 
     fn classify_token(&self, prefix: TokenPrefix, holders: &[(usize, InventoryEntry)]) {
         let GroupView { node, group, ref members, .. } = *self.group_view;
-        for (position, entry) in holders.iter().filter(|(position, _)| !members[*position].is_local) {
-            node.gaps.lock().record_claim(group, members[*position].index, prefix, entry.index);
-        }
         // An operator counts for one index of a token, however many of its relays are members.
         let counted_holders: Vec<_> = holders
             .iter()
@@ -194,6 +191,9 @@ impl Search<'_> {
             .unique_by(|(position, _)| members[*position].operator)
             .collect();
         let counted_holders = || counted_holders.iter().copied();
+        for (position, entry) in counted_holders().filter(|(position, _)| !members[*position].is_local) {
+            node.gaps.lock().record_claim(group, members[*position].index, prefix, entry.index);
+        }
         let has_repair_age = |entry: &InventoryEntry| entry.age_s >= node.timers.min_repair_age_s;
         let missing_count = usize::from(node.fragment_count()) - count_indexes(counted_holders());
         let is_recoverable = count_indexes(holders.iter()) >= node.required_count();

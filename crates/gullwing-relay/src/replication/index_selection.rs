@@ -3,6 +3,7 @@
 //! A relay can only ever have one index of a token, and a silent holder may return with its own. So the choice must
 //! leave, as far as it can be known, an eligible candidate for each index that is really lost.
 
+use gullwing_protocol::time::Timestamp;
 use itertools::Itertools as _;
 
 use super::group_view::{GroupView, Member};
@@ -27,14 +28,33 @@ pub(super) fn select_index(group_view: &GroupView<'_>, probe: &Probe, grants: &[
     let position = free_candidates.iter().position(|member| member.is_local)?;
     indexes.retain(|&index| probe.is_allowed(grants, &free_candidates[position].operator, index));
     // The indexes that another relay can restore go last: a candidate, an uncounted holder, or an absent grantee.
+    // Of two absent grantees, the one that left later is more likely to return.
     indexes.sort_by_key(|&index| {
         (
             claimed_indexes.contains(&index),
             probe.is_index_served(index),
-            grants.iter().any(|grant| grant.index == index),
+            find_last_grantee_activity(group_view, probe, grants, index),
         )
     });
     Some(indexes[position.checked_rem(indexes.len())?])
+}
+
+/// Returns until when the directory listed a grantee of `index` as active, or `None` if the index has no grant.
+fn find_last_grantee_activity(
+    group_view: &GroupView<'_>,
+    probe: &Probe,
+    grants: &[Grant],
+    index: u8,
+) -> Option<Timestamp> {
+    grants.iter().find(|grant| grant.index == index)?;
+    let directory = group_view.node.get_directory();
+    let members = group_view.placement.members.iter().filter_map(|&member| directory.get_relay(member));
+    let grantees = members.filter(|relay| grants.contains(&Grant::new(probe.prefix, &relay.operator, index)));
+    let times = grantees.filter_map(|relay| match relay.is_active() {
+        true => Some(Timestamp(u64::MAX)),
+        false => relay.activity_changes.last().copied(),
+    });
+    Some(times.max().unwrap_or(Timestamp(0)))
 }
 
 /// Returns whether another candidate has a grant of `index`, for which a helper still reserves it. Asking the other

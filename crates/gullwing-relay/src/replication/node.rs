@@ -177,6 +177,9 @@ impl Node {
             true => self.retirement.is_cancelled(),
             false => self.rpc.get_peer_status(relay.index).header.is_retiring,
         };
-        relay.is_active() && !is_retiring && !self.suspicions.lock().is_excluded(group, relay.index)
+        relay.is_active()
+            && !is_retiring
+            && !self.suspicions.lock().is_excluded(group, relay.index)
+            && self.gaps.lock().list_suspects(group).all(|suspect| suspect != relay.index)
     }
 }

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::node::Node;
 use super::tombstones::apply_tombstones;
-use super::wire::{EnvelopeTag, Request, Response};
+use super::wire::{EnvelopeTag, Gap, Request, Response};
 use crate::store::{Grant, GroupId, MAX_GRANT_COUNT, TokenPrefix};
 
 /// The number of operators that must report a grant or a suspect before a relay believes it. One is too few, because
@@ -50,6 +50,8 @@ pub(super) struct Probe {
     /// The index of this relay's own fragment.
     local_index: Option<u8>,
     reserved_mask: u16,
+    /// The indexes that peers say that they have of the token's other envelopes.
+    other_envelope_mask: u16,
     member_operators: Vec<AccountId>,
     /// The grants that several holders have recorded or are considering. They cause refusals, but are not stored,
     /// because that would bind a refused requester to an index that it never received.
@@ -68,9 +70,20 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     let mut absent_peers: Vec<_> = peers.extract_if(.., |relay| get_silence_start(relay).is_some()).collect();
     let responses =
         join_all(peers.iter().map(|peer| node.rpc.call_peer(peer.index, group, Request::ProbeToken(prefix)))).await;
-    let (mut holders, had_fragment) = (Vec::new(), node.has_fragment(group, prefix));
-    let (mut reports, mut reserved_mask) = (Vec::new(), 0);
-    let selected_envelope = select_envelope(node, group, prefix, &peers, &responses);
+    let erased_count = node.metrics.erased_stale_fragments.get();
+    for (peer, response) in std::iter::zip(&peers, &responses) {
+        apply_tombstones(node, group, peer.index, response.as_ref());
+    }
+    if node.metrics.erased_stale_fragments.get() != erased_count {
+        node.maintenance_requested.notify_one();
+    }
+    let local_fragment = node.replica().read_held_fragment(group, prefix).ok().flatten().map(|held| held.fragment);
+    // Fragments of a token's other envelopes cannot help to repair this one, and do not make up for its missing indexes.
+    let selected_envelope = match &local_fragment {
+        Some(fragment) => Some((&fragment.manifest).into()),
+        None => find_most_held_envelope(&peers, &responses),
+    };
+    let (mut holders, mut reports, mut reserved_mask, mut other_envelope_mask) = (Vec::new(), Vec::new(), 0, 0);
     let mut counted_operators = BTreeSet::new();
     for (peer, response) in peers.into_iter().zip(responses) {
         match response {
@@ -78,24 +91,24 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
                 if index < node.fragment_count() && Some(envelope) == selected_envelope =>
             {
                 reserved_mask |= mask;
-                node.gaps.lock().record_claim(group, peer.index, prefix, index);
+                let is_counted = node.is_counted(group, peer) && counted_operators.insert(peer.operator);
+                if is_counted {
+                    node.gaps.lock().record_claim(group, peer.index, prefix, index);
+                }
                 reports.push((peer.operator, [grants.as_slice(), &tentative_grants].concat()));
                 holders.push(Holder {
                     relay: peer.index,
                     operator: peer.operator,
                     index,
                     index_mask,
-                    is_counted: node.is_counted(group, peer) && counted_operators.insert(peer.operator),
+                    is_counted,
                     grants,
                 });
             }
+            Some(Response::Holding { index, .. }) if index < node.fragment_count() => other_envelope_mask |= 1 << index,
+            Some(_) => {}
             None => absent_peers.push(peer),
-            response => _ = apply_tombstones(node, group, peer.index, response.as_ref()),
         }
-    }
-    let local_index = node.replica().list_fragments(group, prefix.into(), 1).pop().map(|entry| entry.index);
-    if had_fragment && local_index.is_none() {
-        node.maintenance_requested.notify_one();
     }
     let possible_grants =
         find_corroborated(reports.iter().map(|(operator, grants)| (*operator, grants.as_slice()))).collect();
@@ -108,25 +121,16 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
         holders,
         is_in_minority,
         fragment_count,
-        local_index,
+        local_index: local_fragment.map(|fragment| fragment.index),
         reserved_mask,
+        other_envelope_mask,
         member_operators,
         possible_grants,
     }
 }
 
-/// Returns the envelope of this relay's fragment, or else the one that the most operators hold. Fragments of a token's
-/// other envelopes cannot help to repair it, and do not make up for its missing indexes.
-fn select_envelope(
-    node: &Node,
-    group: GroupId,
-    prefix: TokenPrefix,
-    peers: &[&RelayEntry],
-    responses: &[Option<Response>],
-) -> Option<EnvelopeTag> {
-    if let Ok(Some(held)) = node.replica().read_held_fragment(group, prefix) {
-        return Some((&held.fragment.manifest).into());
-    }
+/// Returns the envelope that the most operators hold.
+fn find_most_held_envelope(peers: &[&RelayEntry], responses: &[Option<Response>]) -> Option<EnvelopeTag> {
     let claims = std::iter::zip(peers, responses).filter_map(|(peer, response)| match response {
         Some(Response::Holding { envelope, .. }) => Some((*envelope, peer.operator)),
         _ => None,
@@ -178,6 +182,12 @@ impl Probe {
     pub(crate) fn list_missing_indexes(&self, requester: Option<RelayIndex>) -> impl Iterator<Item = u8> {
         (0..self.fragment_count)
             .filter(move |&index| Some(index) != self.local_index && !self.is_index_held(index, requester))
+    }
+
+    /// Returns the missing indexes that no honest member lists. A listing does not name a token's envelope.
+    pub(crate) fn list_gaps(&self) -> impl Iterator<Item = Gap> {
+        let indexes = self.list_missing_indexes(None).filter(|index| self.other_envelope_mask >> index & 1 == 0);
+        indexes.map(|index| Gap { prefix: self.prefix, index })
     }
 
     /// Returns the number of distinct indexes at this relay and at its peers, counted or not.

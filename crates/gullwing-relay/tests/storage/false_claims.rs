@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use gullwing_protocol::directory::RelayIndex;
 use gullwing_relay::replication::wire::{Message, Request, Response};
 use gullwing_relay::store::{InventoryEntry, TokenPrefix};
 use parking_lot::Mutex;
@@ -163,4 +164,70 @@ async fn a_member_that_evades_detection_withholds_at_most_one_index() {
     let strategy: Strategy = |query| query.requested_index.or(query.missing_index).filter(|_| !query.is_reported);
     let index_counts = count_surviving_indexes(strategy, 180).await;
     assert!(index_counts.iter().all(|&count| count >= 4), "index_counts={index_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_candidate_repairs_although_no_other_relay_hears_the_false_claim() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    for rank in [6, 7, 8, 0] {
+        sleep_seconds(120).await;
+        cluster.stop_relay(rank);
+    }
+    let holders = Holders::from([((&envelopes[0].id).into(), cluster.find_holders(&envelopes[0]))]);
+    let strategy: Strategy = |query| query.missing_index.filter(|_| query.receiver_index.is_none());
+    install_byzantine_member(&cluster, &envelopes, Arc::new(Mutex::new(holders)), strategy);
+    sleep_seconds(360).await;
+    cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 5]);
+}
+
+/// Collects the suspects of all later summaries, and prevents all repairs for `blocked_duration_s`.
+fn record_suspects(cluster: &Cluster, blocked_duration_s: u64) -> Arc<Mutex<BTreeSet<RelayIndex>>> {
+    let (suspects, end) =
+        (Arc::new(Mutex::new(BTreeSet::new())), Instant::now() + Duration::from_secs(blocked_duration_s));
+    let reported_suspects = Arc::clone(&suspects);
+    cluster.set_filter(move |_, _, message| {
+        match message {
+            Message::Response { response: Response::Summary(summary), .. } => {
+                reported_suspects.lock().extend(summary.suspects.iter().copied())
+            }
+            Message::Request { request: Request::GetTerm(term), .. } if Instant::now() < end => term.helpers.clear(),
+            _ => {}
+        }
+        true
+    });
+    suspects
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_suspects_the_holder_of_another_envelope_of_the_token() {
+    let (cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+    let suspects = record_suspects(&cluster, 600);
+    cluster.put_fragments(&[envelopes[0].reuse_token(1)], 0, 0).await;
+    for index in 2..5 {
+        cluster.put_fragments(&envelopes, index, index).await;
+    }
+    sleep_seconds(600).await;
+    assert_eq!(*suspects.lock(), BTreeSet::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_suspects_a_holder_that_the_directory_lists_as_inactive() {
+    let (mut cluster, _) = Cluster::start_with_envelopes(1).await;
+    let suspects = record_suspects(&cluster, 600);
+    cluster.toggle_activity(0).await;
+    sleep_seconds(600).await;
+    assert_eq!(*suspects.lock(), BTreeSet::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn holders_that_have_stopped_scanning_withdraw_their_gaps() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let suspects = record_suspects(&cluster, 310);
+    cluster.remove_relay(4).await;
+    sleep_seconds(180).await;
+    cluster.toggle_activity(0).await;
+    cluster.toggle_activity(1).await;
+    sleep_seconds(600).await;
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[0, 1]), 5);
+    assert_eq!(*suspects.lock(), BTreeSet::new());
 }

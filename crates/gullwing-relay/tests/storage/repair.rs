@@ -149,6 +149,20 @@ async fn the_only_candidate_rebuilds_a_lost_index_and_not_the_second_fragment_of
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_only_candidate_rebuilds_the_index_of_the_holder_that_left_first() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    // The audits record each holder's index.
+    sleep_seconds(3600).await;
+    drop_term_requests_above_rank(&cluster, 4);
+    cluster.remove_relay(4).await;
+    let disk = cluster.remove_relay(0).await;
+    drop_term_requests_above_rank(&cluster, 5);
+    sleep_seconds(120).await;
+    cluster.start_relay(0, disk).await;
+    cluster.assert_holders(&envelopes, &[0, 1, 2, 3, 5]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wiped_holder_rebuilds_its_own_index_and_not_that_of_a_silent_holder() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
     drop_term_requests_above_rank(&cluster, 4);
