@@ -21,15 +21,19 @@ use crate::time::Time;
 
 /// An epoch that outlasts the load and the drain, so that no rollover makes a client ask every relay.
 const LONG_EPOCH_MS: u64 = 480_000;
+/// With it no periodic full poll is due in a run, so only a hint reveals a message outside the first n relays.
+const DEFAULT_EPOCH_MS: u64 = 86_400_000;
 /// From this long after the last fault, a routine poll or a subscription must find every saved message.
 pub(super) const RECOVERY_S: f64 = 120.0;
 
 impl Scenario {
-    /// Adds each extension with a probability of a quarter.
+    /// Adds each extension with a probability of a quarter. One seed in 16 also has default epochs and an unnoticed outage.
     pub(super) fn add_extensions(&mut self) -> anyhow::Result<()> {
         let rng = &mut derive_rng(self.plan.seed, Stream::Messages, 1);
-        if rng.random_ratio(1, 4) {
-            self.plan.parameters.calendar = Calendar::new(ORIGIN, LONG_EPOCH_MS);
+        let has_default_epochs = derive_rng(self.plan.seed, Stream::Messages, 2).random_ratio(1, 16);
+        if rng.random_ratio(1, 4) || has_default_epochs {
+            let epoch_ms = if has_default_epochs { DEFAULT_EPOCH_MS } else { LONG_EPOCH_MS };
+            self.plan.parameters.calendar = Calendar::new(ORIGIN, epoch_ms);
             // A list needs 2n relays for a message to be saved beyond the first n.
             let list_length = 2 * u32::from(self.plan.parameters.coding.fragment_count);
             self.plan.relay_count = self.plan.relay_count.max(list_length * Phase::COUNT);
@@ -49,6 +53,9 @@ impl Scenario {
             if rng.random_ratio(1, 4) {
                 add_extension(self, &world, rng);
             }
+        }
+        if has_default_epochs {
+            self.add_unnoticed_outage(&world, rng);
         }
         self.operations.sort_by_key(|(time, ..)| *time);
         Ok(())
