@@ -419,6 +419,15 @@ The checker still cannot see a seal that was neither saved nor delivered. With f
 expires, which the format would count as a late deletion. The recipient could sign its tombstone when it closes the epoch;
 that was not built then. It now deletes a seal that it recognizes, which `check-gap` tests.
 
+Four checks changed when the simulator's last failing seeds were traced.
+
+| Check | Before | Now | Why |
+| --- | --- | --- | --- |
+| `late_deletion`, reused tokens | Only a saved envelope's first holders were checked after its sender's rollback | Every relay is checked, by envelope id | Stricter, and two special cases are gone |
+| `late_deletion`, rolled-back recipients | Any delivery started the deadline | It does not if a rollback undid the message's last delivery and fewer than k indexes remain | Seed 5009: the rollback came 6 s after the delivery, before a tombstone had reached a relay, and disk losses left one fragment. Nobody has the tombstone, and the recipient rightly keeps the envelope as pending |
+| `unrepaired`, small groups | n indexes, or n − 1 beside a lying member | At most one for each honest relay of the phase | Seeds 4814 and 5480: replacements joined other phases, which left five honest relays for 4-of-7. An operator may have only one index |
+| `unrepaired`, lying members | One index was excused if any relay of the network lied | Only if a relay of the envelope's phase lies | Stricter |
+
 ## Open
 
 Up to local 6, the median send took 20 to 40 ms in the first epoch, and 1.1 to 1.9 s after enough failovers, also on idle

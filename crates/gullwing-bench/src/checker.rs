@@ -8,7 +8,7 @@ mod qualification;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -117,6 +117,11 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
     let deliveries = match_deliveries(history, conditions.timeline, &mut verdict);
     let qualifier = Qualifier::new(conditions);
     let mut delivered_envelopes = HashMap::new();
+    let (forgotten_ids, index_masks) =
+        (list_forgotten_messages(history, conditions.timeline), list_stored_indexes(history));
+    let is_recoverable = |envelope: &Digest| {
+        index_masks.get(envelope).is_some_and(|mask| mask.count_ones() >= conditions.rules.coding.required_count.into())
+    };
     let mut messages: Vec<_> = history.messages.iter().zip(deliveries).collect();
     messages.retain(|(message, _)| !is_pending_at_rollback(message, conditions.timeline));
     messages.sort_by_key(|(message, _)| message.recipient);
@@ -126,7 +131,10 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
             let poll = qualifier.find_first_qualifying_poll(message, &polls);
             check_message(conditions.rules, message, poll, delivery.is_some(), &mut verdict);
             if let Some(delivery) = delivery {
-                delivered_envelopes.extend(list_delivered_envelopes(message, poll, delivery));
+                // A rollback can discard unsent tombstones. The recipient signs them again only if it can rebuild the envelope.
+                let envelopes = list_delivered_envelopes(message, poll, delivery);
+                delivered_envelopes
+                    .extend(envelopes.filter(|(id, _)| !forgotten_ids.contains(&delivery.id) || is_recoverable(id)));
             }
             if !conditions.timeline.is_online(message.sender, &(message.time..message.time + ELIGIBILITY_WINDOW)) {
                 verdict.ineligible_count += 1;
@@ -188,6 +196,27 @@ fn list_delivered_envelopes(
     delivery.envelopes.iter().map(|id| (*id, delivery.time)).chain(other_ids.map(move |id| (id, discovery_time)))
 }
 
+/// Returns the ids of the messages whose last delivery a rollback of the recipient has undone.
+fn list_forgotten_messages(history: &History, timeline: &Timeline) -> HashSet<Digest> {
+    let mut ids = HashSet::new();
+    for Delivery { time, device, id, .. } in &history.deliveries {
+        match timeline.is_rolled_back(Endpoint::Device(*device), &time.to_interval(), Time::MAX) {
+            true => ids.insert(*id),
+            false => ids.remove(id),
+        };
+    }
+    ids
+}
+
+/// Returns, for each envelope of which a fragment remains, a mask of its indexes.
+fn list_stored_indexes(history: &History) -> HashMap<Digest, u64> {
+    let mut masks = HashMap::new();
+    for &(id, index) in history.inventories.iter().flat_map(|inventory| &inventory.envelopes) {
+        *masks.entry(id).or_default() |= 1 << index;
+    }
+    masks
+}
+
 fn check_deletion(
     history: &History,
     delivered_envelopes: &HashMap<Digest, Time>,
@@ -200,7 +229,7 @@ fn check_deletion(
         let faults = events.filter(|event| !EventKind::IMPAIRMENTS.contains(&event.kind));
         let past_events = faults.filter(|event| event.interval.start < rules.drain_end);
         let last_fault_end = past_events.map(|event| event.interval.end).max().unwrap_or_default();
-        for (id, &time) in inventory.envelopes.iter().filter_map(|id| delivered_envelopes.get_key_value(id)) {
+        for (id, &time) in inventory.envelopes.iter().filter_map(|(id, _)| delivered_envelopes.get_key_value(id)) {
             verdict.counts.undeleted_fragments += 1;
             if time.max(last_fault_end) + rules.deletion_deadline < rules.drain_end {
                 verdict.add_violation(

@@ -139,14 +139,15 @@ impl CompletePoll {
 pub struct Inventory {
     /// The relay's workload index.
     pub relay: u32,
-    /// The envelope id of each fragment.
-    pub envelopes: Vec<Digest>,
+    /// The envelope id and the index of each fragment.
+    pub envelopes: Vec<(Digest, u8)>,
 }
 
 impl Inventory {
     /// Lists the fragments in the files on `disk`, which belongs to `relay`.
     pub fn read(relay: u32, disk: &dyn Disk) -> Result<Self, StoreError> {
-        let envelopes = list_stored_manifests(disk)?.iter().map(|(manifest, _)| manifest.into()).collect();
+        let envelopes =
+            list_stored_manifests(disk)?.iter().map(|(manifest, index)| (manifest.into(), *index)).collect();
         Ok(Self { relay, envelopes })
     }
 }

@@ -5,6 +5,8 @@ use std::hash::{DefaultHasher, Hash as _, Hasher as _};
 use std::sync::Arc;
 
 use gullwing_client::{Client, Event, PollMode};
+use gullwing_ledger::report::Query;
+use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::signature::NodeId;
 use gullwing_relay::replication::run_replication;
 use gullwing_runtime::disk::Disk as _;
@@ -160,15 +162,7 @@ impl Execution {
             self.wait_until(time).await;
             match step {
                 Step::Operate { device, operation } => self.start_operation(device, operation)?,
-                Step::CheckRepairs => {
-                    let (recorder, coding) = (&mut *self.recorder.lock(), scenario.plan.parameters.coding);
-                    recorder.violations.extend(check_repairs(
-                        &recorder.history,
-                        coding,
-                        &self.schedule,
-                        &self.world.disks,
-                    )?);
-                }
+                Step::CheckRepairs => self.check_repairs().await?,
                 Step::TakeBackups { fault_index } => {
                     let machines = scenario.faults[fault_index].targets.list_machines();
                     machines.for_each(|machine| self.take_backup(machine, fault_index));
@@ -188,6 +182,24 @@ impl Execution {
             }
         }
         self.wait_until(Time::from_seconds(LOAD_S + DRAIN_S)).await;
+        Ok(())
+    }
+
+    async fn check_repairs(&self) -> anyhow::Result<()> {
+        let relays = self.world.ledger.query_state(Query::Relays(KeyPrefix::ALL)).await?.relays;
+        let find_phase = |machine| {
+            let id = self.world.keys.get_node_id(machine)?;
+            Some((machine, relays.iter().find(|relay| relay.node.id == id)?.class?.phase))
+        };
+        let phases = self.world.keys.list_machines().filter_map(find_phase).collect();
+        let (recorder, coding) = (&mut *self.recorder.lock(), self.world.genesis.parameters.coding);
+        recorder.violations.extend(check_repairs(
+            &recorder.history,
+            coding,
+            &self.schedule,
+            &phases,
+            &self.world.disks,
+        )?);
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::genesis::Coding;
+use gullwing_protocol::time::Phase;
 use gullwing_relay::store::{StoreError, list_stored_manifests, list_stored_receipts};
 use gullwing_testnet::network::Machine;
 use rand::SeedableRng as _;
@@ -62,44 +63,59 @@ pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule
 
 /// Describes each unread envelope that could be repaired, but does not have all n indexes.
 ///
-/// A Byzantine member can withhold one index. Each phase has one, unless a replacement has moved a second one into it.
+/// A Byzantine member can withhold one index, and an honest one can have only one. `phases` has each relay's phase.
 pub(super) fn check_repairs(
     history: &History,
     coding: Coding,
     schedule: &FaultSchedule,
+    phases: &BTreeMap<Machine, Phase>,
     disks: &Disks,
 ) -> Result<Vec<String>, StoreError> {
     let is_byzantine = |machine: &Machine| schedule.get_byzantine_strategy(*machine).is_some();
-    let has_byzantine_member = disks.lock().keys().any(is_byzantine);
-    let holders_by_envelope = list_holders(disks)?;
+    let tokens = list_tokens(disks)?;
     let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
-        let holders = holders_by_envelope.get(&envelope.id)?;
-        let honest_holders = Vec::from_iter(holders.iter().copied().filter(|(machine, _)| !is_byzantine(machine)));
-        let byzantine_count = (holders.len() - honest_holders.len()).max(has_byzantine_member.into());
-        let expected_count = usize::from(coding.fragment_count).saturating_sub(byzantine_count);
-        let index_count = count_indexes(&honest_holders);
+        let holders = &tokens.iter().find(|token| token.envelopes.contains(&envelope.id))?.holders;
+        let members = phases.iter().filter(|(_, phase)| **phase == envelope.epoch.phase()).map(|(machine, _)| *machine);
+        let (byzantine_members, honest_members): (Vec<_>, Vec<_>) = members.partition(is_byzantine);
+        let byzantine_holder_count = holders.iter().filter(|(machine, _)| is_byzantine(machine)).count();
+        let withheld_count = byzantine_holder_count.max(byzantine_members.len().min(1));
+        let expected_count =
+            honest_members.len().min(usize::from(coding.fragment_count).saturating_sub(withheld_count));
+        let index_count = count_indexes(holders.iter().filter(|(machine, _)| !is_byzantine(machine)));
         let is_unrepaired = (coding.required_count.into()..expected_count).contains(&index_count);
-        is_unrepaired.then(|| format!("unrepaired: {envelope:?} is held by {holders:?}"))
+        is_unrepaired.then(|| format!("unrepaired: {envelope:?}: holders={holders:?}, honest_members={honest_members:?}, byzantine_members={byzantine_members:?}"))
     };
     Ok(list_unread_envelopes(history).filter_map(describe_envelope).collect())
 }
 
-/// Returns the machine and the index of each stored fragment, by envelope.
-fn list_holders(disks: &Disks) -> Result<BTreeMap<Digest, Vec<(Machine, u8)>>, StoreError> {
-    let mut holders_by_envelope: BTreeMap<Digest, Vec<(Machine, u8)>> = BTreeMap::new();
-    for (machine, disk) in &*disks.lock() {
-        for (manifest, index) in list_stored_manifests(disk)? {
-            holders_by_envelope.entry(Digest::from(&manifest)).or_default().push((*machine, index));
-        }
-    }
-    Ok(holders_by_envelope)
+/// The fragments of one token. Repair counts the indexes of its envelopes together.
+#[derive(Default)]
+struct StoredToken {
+    envelopes: BTreeSet<Digest>,
+    /// The machine and the index of each fragment.
+    holders: Vec<(Machine, u8)>,
 }
 
-fn count_indexes(holders: &[(Machine, u8)]) -> usize {
-    holders.iter().map(|(_, index)| index).collect::<BTreeSet<_>>().len()
+fn list_tokens(disks: &Disks) -> Result<Vec<StoredToken>, StoreError> {
+    let mut tokens: BTreeMap<_, StoredToken> = BTreeMap::new();
+    for (machine, disk) in &*disks.lock() {
+        for (manifest, index) in list_stored_manifests(disk)? {
+            let token = tokens.entry(manifest.token.compute_id()).or_default();
+            token.envelopes.insert(Digest::from(&manifest));
+            token.holders.push((*machine, index));
+        }
+    }
+    Ok(tokens.into_values().collect())
+}
+
+fn count_indexes<'a>(holders: impl Iterator<Item = &'a (Machine, u8)>) -> usize {
+    holders.map(|(_, index)| index).collect::<BTreeSet<_>>().len()
 }
 
 /// Returns the number of envelopes of which the disks hold at least k indexes.
 pub(super) fn count_recoverable_envelopes(coding: Coding, disks: &Disks) -> Result<usize, StoreError> {
-    Ok(list_holders(disks)?.values().filter(|holders| count_indexes(holders) >= coding.required_count.into()).count())
+    Ok(list_tokens(disks)?
+        .iter()
+        .filter(|token| count_indexes(token.holders.iter()) >= coding.required_count.into())
+        .count())
 }
