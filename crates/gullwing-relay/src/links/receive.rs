@@ -35,14 +35,15 @@ pub(crate) enum LinkEvent {
 }
 
 impl Links {
-    /// Appends what has arrived to `events`. Ready if there are events, or cells for [`Self::flush_cells`].
+    /// Appends what has arrived to `events`. Ready if there are events, or if [`Self::flush_cells`] may have work. A
+    /// datagram without cells can cause that: a probe needs an answer, and an acknowledgement opens a window.
     pub(crate) fn poll_events(
         &mut self,
         context: &mut Context<'_>,
         directory: &DirectoryView,
         events: &mut Vec<LinkEvent>,
     ) -> Poll<()> {
-        self.poll_datagrams(context, directory, events);
+        let has_datagram = self.poll_datagrams(context, directory, events);
         self.ready_links.task.register(context.waker());
         let max_event_count = events.len() + MAX_EVENT_COUNT;
         for _ in 0..self.ready_links.len() {
@@ -55,7 +56,7 @@ impl Links {
                 }
             }
         }
-        let is_ready = !events.is_empty() || !self.staged_frames.is_empty() || self.has_unread_input();
+        let is_ready = has_datagram || !events.is_empty() || !self.staged_frames.is_empty() || self.has_unread_input();
         if is_ready { Poll::Ready(()) } else { Poll::Pending }
     }
 
@@ -72,13 +73,21 @@ impl Links {
         }
     }
 
-    fn poll_datagrams(&mut self, context: &mut Context<'_>, directory: &DirectoryView, events: &mut Vec<LinkEvent>) {
-        let Some(endpoint) = &mut self.datagrams else { return };
+    /// Returns whether a datagram has arrived.
+    fn poll_datagrams(
+        &mut self,
+        context: &mut Context<'_>,
+        directory: &DirectoryView,
+        events: &mut Vec<LinkEvent>,
+    ) -> bool {
+        let Some(endpoint) = &mut self.datagrams else { return false };
         let is_relay =
             |id: &NodeId, key: &OnionKey| directory.find_relay(id).is_some_and(|relay| relay.node.onion_key == *key);
         let mut add_event = |peer, cell, length| events.push(LinkEvent::Datagram(peer, cell, length));
-        self.has_unread_datagrams =
-            (0..MAX_DATAGRAM_COUNT).all(|_| endpoint.poll_receive(context, is_relay, &mut add_event).is_ready());
+        let datagram_count = (0..MAX_DATAGRAM_COUNT)
+            .take_while(|_| endpoint.poll_receive(context, is_relay, &mut add_event).is_ready())
+            .count();
+        self.has_unread_datagrams = datagram_count == MAX_DATAGRAM_COUNT;
         for node in endpoint.drain_responsive_peers() {
             self.dial_budget.record_datagram(self.last_tick.0);
             self.peers.record_datagram(node);
@@ -95,6 +104,7 @@ impl Links {
             }
         }
         self.stage_returned_frames();
+        datagram_count > 0
     }
 }
 
