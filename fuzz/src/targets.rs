@@ -11,6 +11,7 @@ mod daemon;
 mod datagram;
 mod directory;
 mod envelope;
+mod handover;
 mod issuer_journal;
 mod key_generation;
 mod key_share;
@@ -18,6 +19,7 @@ mod ledger;
 mod partial_signature;
 mod replication;
 mod request;
+mod resharing;
 mod store;
 mod text;
 mod validator;
@@ -46,6 +48,7 @@ macro_rules! for_all_targets {
             datagram: 256,
             directory: 128,
             envelope: 128,
+            handover: 128,
             issuer_journal: 256,
             key_generation: 32,
             key_share: 128,
@@ -53,6 +56,7 @@ macro_rules! for_all_targets {
             partial_signature: 64,
             replication: 256,
             request: 256,
+            resharing: 64,
             store: 256,
             text: 128,
             validator: 64,
