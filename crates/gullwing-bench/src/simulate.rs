@@ -118,8 +118,6 @@ fn supervise_seed(seed: u64) -> SeedOutcome {
 }
 
 #[cfg(test)]
-mod client_tests;
-#[cfg(test)]
 mod probe_tests;
 #[cfg(test)]
 mod tests;

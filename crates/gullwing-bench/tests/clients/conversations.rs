@@ -1,0 +1,48 @@
+//! What both ends learn about a message.
+
+use std::time::Duration;
+
+use gullwing_bench::simulate::world::Backup;
+use gullwing_client::{DeliveryState, Event, SendOptions};
+use tokio::time::sleep;
+
+use crate::fixture::{TIMEOUT, run_all_seeds};
+
+/// Exceeds the longest random delay of a confirmation or a repeat.
+const REACTION_TIMEOUT: Duration = Duration::from_secs(660);
+
+#[test]
+fn a_following_contact_confirms_on_request() {
+    run_all_seeds(async |mut fixture| {
+        let [mut alice_events, mut bob_events] = fixture.follow_mailboxes();
+        let options = SendOptions { requests_confirmation: true, ..SendOptions::default() };
+        let id = fixture.alice.send_message("bob", b"alert", &options, TIMEOUT).await.unwrap()[0].id;
+        assert_eq!(bob_events.receive_text(TIMEOUT).await.as_deref(), Some("alert"));
+        let select_state = |event| match event {
+            Event::DeliveryChanged(message) => Some((message.id, message.delivery?)),
+            _ => None,
+        };
+        assert_eq!(alice_events.find_event(REACTION_TIMEOUT, select_state).await, Some((id, DeliveryState::Confirmed)));
+    });
+}
+
+#[test]
+fn a_message_whose_holders_all_lose_their_disks_is_reported_and_sent_again() {
+    run_all_seeds(async |mut fixture| {
+        let report = fixture.save_text("lost", TIMEOUT).await;
+        for &relay in &report.relays {
+            let machine = fixture.find_machine(relay);
+            fixture.world.crash_machine(machine);
+            fixture.world.restore_backup(machine, Backup::default());
+            fixture.world.start_machine(machine);
+        }
+        sleep(TIMEOUT).await;
+        fixture.save_text("next", TIMEOUT).await;
+        let [_, mut events] = fixture.follow_mailboxes();
+        assert_eq!(events.receive_text(TIMEOUT).await.as_deref(), Some("next"));
+        let select_id = |event| if let Event::Missing(message) = event { message.id } else { None };
+        assert_eq!(events.find_event(REACTION_TIMEOUT, select_id).await, Some(report.id));
+        fixture.bob.send("alice", b"reply", TIMEOUT).await.unwrap();
+        assert_eq!(events.receive_text(REACTION_TIMEOUT).await.as_deref(), Some("lost"));
+    });
+}

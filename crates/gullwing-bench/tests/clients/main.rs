@@ -1,0 +1,8 @@
+//! Clients against production relays over the default transport, on simulated time.
+//!
+//! Every test runs with many seeds. Each seed gives other keys, and so other guards, middles and holders.
+
+mod access_links;
+mod conversations;
+mod fixture;
+mod relay_failures;

@@ -1,0 +1,78 @@
+//! Relays and the links between them fail.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
+use parking_lot::Mutex;
+use rand::RngExt as _;
+
+use crate::fixture::{RELAY_COUNT, TIMEOUT, run_all_seeds};
+
+/// Each hop takes a handshake and a request: 2 × (150 + 50 + 50) ms. A further device round trip exceeds the bound.
+#[test]
+fn saves_in_two_round_trips_per_hop_without_faults() {
+    run_all_seeds(async |fixture| fixture.carry_message(550).await);
+}
+
+#[test]
+fn saves_in_one_round_trip_per_hop_after_a_suspension() {
+    run_all_seeds(async |fixture| {
+        fixture.save_text("first", TIMEOUT).await;
+        fixture.alice.suspend();
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        fixture.save_text("second", Duration::from_millis(300)).await;
+        fixture.assert_delivered_once(&["first", "second"]).await;
+    });
+}
+
+#[test]
+fn bounds_the_send_latency_after_a_tenth_of_the_relays_crash() {
+    run_all_seeds(async |mut fixture| {
+        let relay_count = RELAY_COUNT as usize;
+        for index in rand::seq::index::sample(&mut fixture.world.fork_rng(), relay_count, relay_count / 10) {
+            fixture.world.crash_machine(Machine::Relay(index as u32));
+        }
+        fixture.carry_message(2500).await;
+    });
+}
+
+#[test]
+fn bounds_the_send_latency_when_five_percent_of_datagrams_are_lost() {
+    run_all_seeds(async |mut fixture| {
+        let mut rng = fixture.world.fork_rng();
+        fixture.world.network.add_tap(move |_: Route, packet: Packet<'_>, transit: &mut Transit| {
+            if matches!(packet, Packet::Datagram { .. }) && rng.random_bool(0.05) {
+                transit.copy_count = 0;
+            }
+        });
+        fixture.carry_message(1200).await;
+    });
+}
+
+#[test]
+fn delivers_after_any_two_holders_are_seized() {
+    run_all_seeds(async |mut fixture| {
+        let holders = fixture.save_text("text", TIMEOUT).await.relays;
+        for index in rand::seq::index::sample(&mut fixture.world.fork_rng(), holders.len(), 2) {
+            fixture.world.crash_machine(fixture.find_machine(holders[index]));
+        }
+        fixture.assert_delivered_once(&["text"]).await;
+    });
+}
+
+#[test]
+fn replaces_guards_that_crash_while_they_are_connected() {
+    run_all_seeds(async |mut fixture| {
+        let guards = Arc::new(Mutex::new(std::collections::BTreeSet::new()));
+        let observed_guards = Arc::clone(&guards);
+        fixture.world.network.add_tap(move |route: Route, _: Packet<'_>, _: &mut Transit| {
+            observed_guards.lock().extend((route.source == Machine::Client(0)).then_some(route.destination));
+        });
+        fixture.save_text("first", TIMEOUT).await;
+        let guards = guards.lock().clone();
+        guards.into_iter().for_each(|guard| fixture.world.crash_machine(guard));
+        fixture.save_text("second", Duration::from_secs(3)).await;
+        fixture.assert_delivered_once(&["first", "second"]).await;
+    });
+}
