@@ -32,3 +32,14 @@ fn stops_every_node_and_resumes_with_the_saved_messages() {
     network.resume();
     assert_eq!(bob.receive_texts(), ["hello"]);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn no_node_can_write_a_core_dump() {
+    let network = TestNetwork::start(&[]);
+    for node in &network.nodes {
+        let limits = std::fs::read_to_string(format!("/proc/{}/limits", node.pid)).unwrap();
+        let values = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+        assert_eq!(Vec::from_iter(values.split_whitespace()), ["0", "0", "bytes"]);
+    }
+}
