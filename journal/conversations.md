@@ -44,6 +44,10 @@ which number everything is saved, and a gap becomes a loss after a complete poll
 
 An automatic repeat stops at a key change. Otherwise whoever takes over a contact could request the unconfirmed messages.
 
+A recipient that is rolled back can miss a message that it has confirmed. Keeping the seed until the retention ends would let the sender
+repeat it, and was rejected. The sender cannot tell a rollback from a seized phone whose owner deleted the conversation, so deletion would protect
+nothing for a week. The user would also get that message a second time.
+
 ## An exhausted voucher
 
 Leaving the message pending would send it by itself after `voucher add`. But version 1 exits with 1 there, and a script that
