@@ -5,7 +5,7 @@ mod connection;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -35,7 +35,6 @@ const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(60);
 const SEARCH_DELAY: Duration = Duration::from_secs(1);
 /// How long a command waits for validators that are catching up.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
-const HANDOVER_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Validators whose state is older than this many directory intervals may have left the committee.
 const STALE_INTERVAL_COUNT: u64 = 4;
 
@@ -64,7 +63,8 @@ struct Shared {
     genesis: Arc<Genesis>,
     network_id: NetworkId,
     committee: KnownCommittee,
-    waits_for_handover: AtomicBool,
+    /// For how long a call is repeated if a validator was catching up.
+    catch_up_timeout: Duration,
     /// Each kind of call rotates by itself, so that no pattern of calls pins one kind to a faulty validator.
     submission_cursor: AtomicUsize,
     query_cursor: AtomicUsize,
@@ -78,6 +78,15 @@ struct Shared {
 impl LedgerClient {
     /// Returns a client that starts with the validators in `genesis`. It connects on first use.
     pub fn new(genesis: Arc<Genesis>, network: Arc<dyn Network>, rng: &mut StdRng) -> Self {
+        Self::with_catch_up_timeout(genesis, network, rng, Duration::ZERO)
+    }
+
+    fn with_catch_up_timeout(
+        genesis: Arc<Genesis>,
+        network: Arc<dyn Network>,
+        rng: &mut StdRng,
+        catch_up_timeout: Duration,
+    ) -> Self {
         let directory = DirectoryView::from_genesis(&genesis);
         let mut draw_cursor = || AtomicUsize::new(rng.random::<u16>().into());
         Self(Arc::new(Shared {
@@ -89,19 +98,15 @@ impl LedgerClient {
             directory_cursor: draw_cursor(),
             certified_height: AtomicU64::new(0),
             submitted_height: AtomicU64::new(0),
-            waits_for_handover: AtomicBool::new(false),
+            catch_up_timeout,
         }))
     }
 
-    /// Returns a client whose links present no identity, as a command line tool needs.
+    /// Returns a client for a command line tool. Its links present no identity. Such a tool does not retry, so each
+    /// call waits while the validators are catching up, as all do briefly at the end of a resharing.
     pub fn without_identity(genesis: Arc<Genesis>, host: Host) -> Self {
-        Self::new(genesis, Arc::new(TlsNetwork::for_client(host.sockets)), &mut rand::make_rng())
-    }
-
-    /// Makes each call wait while the validators are catching up, as all do briefly at the end of a resharing. For a
-    /// caller that does not retry.
-    pub fn enable_handover_wait(&self) {
-        self.0.waits_for_handover.store(true, Ordering::Relaxed);
+        let network = Arc::new(TlsNetwork::for_client(host.sockets));
+        Self::with_catch_up_timeout(genesis, network, &mut rand::make_rng(), HANDOVER_TIMEOUT)
     }
 
     /// Returns the id for which transactions must be signed.
@@ -268,6 +273,7 @@ impl LedgerClient {
         self.0.committee.get_connections().iter().filter(|validator| validator.is_connected()).count()
     }
 
+    /// Asks the known committee, and then each newer one that the relays name, until `check_response` accepts a response.
     async fn call_validators<T>(
         &self,
         cursor: &AtomicUsize,
@@ -275,32 +281,13 @@ impl LedgerClient {
         timeout: Duration,
         mut check_response: impl FnMut(NodeId, Response) -> io::Result<T>,
     ) -> Result<T, LedgerError> {
-        let deadline = Instant::now() + HANDOVER_TIMEOUT;
+        let (committee, catch_up_deadline) = (&self.0.committee, Instant::now() + self.0.catch_up_timeout);
         loop {
             let mut is_catching_up = false;
-            let check_response = |validator, response| {
+            let mut check_first_response = |validator, response| {
                 is_catching_up |= matches!(response, Response::CatchingUp);
                 check_response(validator, response)
             };
-            let result = self.call_committees(cursor, request, timeout, check_response).await;
-            let may_retry = is_catching_up && self.0.waits_for_handover.load(Ordering::Relaxed);
-            if result.is_ok() || !may_retry || Instant::now() >= deadline {
-                return result;
-            }
-            tokio::time::sleep(HANDOVER_RETRY_DELAY).await;
-        }
-    }
-
-    /// Asks the known committee, and then each newer one that the relays name, until `check_response` accepts a response.
-    async fn call_committees<T>(
-        &self,
-        cursor: &AtomicUsize,
-        request: &Request,
-        timeout: Duration,
-        mut check_response: impl FnMut(NodeId, Response) -> io::Result<T>,
-    ) -> Result<T, LedgerError> {
-        let committee = &self.0.committee;
-        loop {
             let connections = committee.get_connections();
             let search_early = async {
                 tokio::time::sleep(SEARCH_DELAY).await;
@@ -311,7 +298,7 @@ impl LedgerClient {
             };
             let error = tokio::select! {
                 biased;
-                result = call_in_turn(&connections, cursor, request, timeout, &mut check_response) => match result {
+                result = call_in_turn(&connections, cursor, request, timeout, &mut check_first_response) => match result {
                     Ok(value) => return Ok(value),
                     Err(error) => error,
                 },
@@ -326,9 +313,15 @@ impl LedgerClient {
                     }
                 }
             };
+            let search_committee = async {
+                committee.search_relays().await;
+                if is_catching_up && !committee.has_changed_since(&connections) {
+                    tokio::time::sleep_until(catch_up_deadline).await;
+                }
+            };
             tokio::select! {
                 biased;
-                () = committee.search_relays() => {}
+                () = search_committee => {}
                 value = repeat_call => return Ok(value),
             }
             if !committee.has_changed_since(&connections) {

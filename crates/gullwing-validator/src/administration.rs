@@ -47,7 +47,6 @@ impl Administrator {
         let genesis = Arc::new(files::read_genesis(&network_path)?);
         let (identity, clock) = (files::read_identity(data_directory)?, Arc::clone(&host.clock));
         let ledger = LedgerClient::without_identity(Arc::clone(&genesis), host);
-        ledger.enable_handover_wait();
         ledger.adopt_directory(&read_bootstrap_directory(&network_path, &genesis)?);
         Ok(Self { identity, ledger, clock })
     }

@@ -67,7 +67,6 @@ pub(super) async fn run_ledger_command(context: &Context, command: LedgerCommand
     let open_reader = |network: &NetworkFile| {
         let genesis = Arc::new(read_genesis(&network.path)?);
         let ledger = LedgerClient::without_identity(Arc::clone(&genesis), context.build_host());
-        ledger.enable_handover_wait();
         ledger.adopt_directory(&read_bootstrap_directory(&network.path, &genesis)?);
         anyhow::Ok(LedgerReader { genesis, ledger, output: context.output })
     };
