@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher as _, RandomState};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::mailbox::MailboxAddress;
 use hashbrown::HashTable;
 use itertools::Itertools as _;
@@ -13,7 +12,7 @@ use siphasher::sip::SipHasher13;
 use tokio::time::Instant;
 
 use super::InventoryEntry;
-use super::fragment_keys::FragmentKeys;
+use super::fragment_keys::{FragmentKeys, MailboxHasher};
 use super::inventory::{Digest, Element, GroupId, KeyRange, OrderedSet, TokenPrefix, prefetch_buckets};
 
 /// The fragment has no weight in its group's digest.
@@ -56,24 +55,6 @@ impl Element for Entry {
     }
 }
 
-/// What the index needs to know of a fragment besides its group.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct SavedEntry {
-    pub slot: u32,
-    prefix: TokenPrefix,
-    mailbox_tag: u32,
-    index: u8,
-}
-
-impl SavedEntry {
-    fn write_to(&self, entries: &mut Vec<Entry>, fragment_count: u8, flags: u8, stored_at_s: u16) {
-        let Self { slot, prefix, mailbox_tag, index } = *self;
-        let flags = flags | (index.wrapping_add(1) % fragment_count);
-        entries.resize(entries.len().max(slot as usize + 1), Entry::default());
-        entries[slot as usize] = Entry { prefix, mailbox_tag, stored_at_s, index, flags };
-    }
-}
-
 #[derive(Default)]
 struct GroupIndex {
     by_token: OrderedSet,
@@ -104,21 +85,20 @@ pub(super) struct FragmentIndex {
     groups: BTreeMap<GroupId, GroupIndex>,
     /// Keyed, because senders choose the hashed values.
     hasher: RandomState,
-    /// The key of the mailbox tags. It must not change once there is an entry.
-    pub mailbox_key: (u64, u64),
+    pub mailbox_hasher: MailboxHasher,
     fragment_count: u8,
     opened_at: Instant,
 }
 
 impl FragmentIndex {
     /// Returns an index for envelopes of `fragment_count` fragments, with memory reserved for `slot_count` slots.
-    pub(crate) fn new(fragment_count: u8, slot_count: u32) -> Self {
+    pub(crate) fn new(fragment_count: u8, slot_count: u32, mailbox_hasher: MailboxHasher) -> Self {
         Self {
             entries: Vec::with_capacity(slot_count as usize),
             slots_by_token: HashTable::with_capacity(slot_count as usize),
             groups: BTreeMap::new(),
             hasher: RandomState::new(),
-            mailbox_key: [0, 1].map(|half| RandomState::new().hash_one(half)).into(),
+            mailbox_hasher,
             fragment_count,
             opened_at: Instant::now(),
         }
@@ -132,13 +112,11 @@ impl FragmentIndex {
         self.opened_at.elapsed().as_secs() as u16
     }
 
-    fn compute_mailbox_tag(&self, address: &MailboxAddress) -> u32 {
-        SipHasher13::new_with_keys(self.mailbox_key.0, self.mailbox_key.1).hash(&address.0) as u32
-    }
-
-    fn describe_fragment(&self, slot: u32, keys: &FragmentKeys) -> SavedEntry {
-        let mailbox_tag = self.compute_mailbox_tag(&keys.address);
-        SavedEntry { slot, prefix: (&keys.token_id).into(), mailbox_tag, index: keys.index }
+    fn write_entry(&mut self, slot: u32, keys: &FragmentKeys, flags: u8, stored_at_s: u16) {
+        let FragmentKeys { prefix, mailbox_tag, index, .. } = *keys;
+        let flags = flags | (index.wrapping_add(1) % self.fragment_count);
+        self.entries.resize(self.entries.len().max(slot as usize + 1), Entry::default());
+        self.entries[slot as usize] = Entry { prefix, mailbox_tag, stored_at_s, index, flags };
     }
 
     /// Makes `slot` findable by its token's prefix, which has `hash`.
@@ -147,11 +125,10 @@ impl FragmentIndex {
     }
 
     pub(crate) fn insert(&mut self, slot: u32, keys: &FragmentKeys) {
-        let prefix = TokenPrefix::from(&keys.token_id);
+        let prefix = keys.prefix;
         // A relay counts for one index of a token.
         let flags = if self.list_token_slots(prefix).next().is_none() { 0 } else { SPARE };
-        let uptime_s = self.get_uptime_s();
-        self.describe_fragment(slot, keys).write_to(&mut self.entries, self.fragment_count, flags, uptime_s);
+        self.write_entry(slot, keys, flags, self.get_uptime_s());
         self.insert_token_entry(slot, self.hasher.hash_one(prefix));
         let group = self.groups.entry(keys.group).or_default();
         group.by_token.insert(&self.entries, slot);
@@ -161,28 +138,12 @@ impl FragmentIndex {
 
     /// Adds a fragment during recovery, which ends with [`Self::finish_loading`].
     pub(crate) fn load_fragment(&mut self, slot: u32, keys: &FragmentKeys) {
-        self.load_group(keys.group, [self.describe_fragment(slot, keys)]);
-    }
-
-    /// Like [`Self::load_fragment`], for a result of [`Self::save_group`].
-    pub(crate) fn load_group(&mut self, id: GroupId, entries: impl IntoIterator<Item = SavedEntry>) {
-        let group = self.groups.entry(id).or_default();
-        for entry in entries {
-            entry.write_to(&mut self.entries, self.fragment_count, RECOVERED, 0);
-            group.by_token.push_unsorted(&self.entries, entry.slot);
-        }
-    }
-
-    pub(crate) fn save_group(&self, id: GroupId) -> Vec<SavedEntry> {
-        let save_entry = |&slot: &u32| {
-            let Entry { prefix, mailbox_tag, index, .. } = self.entries[slot as usize];
-            SavedEntry { slot, prefix, mailbox_tag, index }
-        };
-        self.groups[&id].by_token.ids().iter().map(save_entry).collect()
+        self.write_entry(slot, keys, RECOVERED, 0);
+        self.groups.entry(keys.group).or_default().by_token.push_unsorted(&self.entries, slot);
     }
 
     /// Returns whether recovery has found a fragment in `slot`.
-    pub(crate) fn is_loaded(&self, slot: u32) -> bool {
+    fn is_loaded(&self, slot: u32) -> bool {
         self.entries.get(slot as usize).is_some_and(|entry| entry.flags & RECOVERED != 0)
     }
 
@@ -264,7 +225,7 @@ impl FragmentIndex {
     /// Returns, in token order, the slots from `start` on that may belong to the mailbox `address`.
     pub(crate) fn find_mailbox_slots(&self, id: GroupId, address: &MailboxAddress, start: TokenPrefix) -> &[u32] {
         let Some(group) = self.groups.get(&id) else { return &[] };
-        let tag = self.compute_mailbox_tag(address);
+        let tag = self.mailbox_hasher.compute_tag(address);
         let slots = &group.by_mailbox[group.find_mailbox_position(&self.entries, (tag, start))..];
         let has_tag = |slot: &u32| self.entries[*slot as usize].mailbox_tag == tag;
         // Most polls find nothing, and need no second search.

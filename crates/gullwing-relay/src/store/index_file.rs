@@ -1,130 +1,165 @@
-//! The copy of the fragment index that a relay writes when it stops, so that its next start need not read every slot.
+//! The stored summaries of regions of the slot file, which spare a start from reading those regions, even after a crash.
 //!
-//! The file is valid only while a *marker* in the slot file has its nonce, and any later write erases that marker. The
-//! next start removes the file, so it never describes a deleted fragment. Without a valid file, all slots are read.
+//! A summary is durably erased before any slot of its region is written. So it is never stale, and never describes a
+//! deleted fragment. Each change also gives the file a new nonce, and the file is valid only while a *marker* slot has
+//! that nonce, so it is not used with another version of the slot file.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher as _, RandomState};
 use std::io;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::time::Epoch;
-use gullwing_protocol::token::IssuerKeyId;
-use gullwing_runtime::disk::{Disk, File};
+use gullwing_runtime::disk::Disk;
 
-use super::format::{CHECKSUM_LENGTH, decode_record, encode_record};
-use super::fragment_index::{FragmentIndex, SavedEntry};
-use super::slot_file::{METADATA_SLOT_COUNT, SlotRecord};
-use super::state::State;
-use super::{GroupId, StoreError};
+use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record, encode_record};
+use super::fragment_keys::{FragmentKeys, MailboxHasher};
+use super::slot_scan::{REGION_LENGTH, SlotSummary};
 
-const FILE_NAME: &str = "fragments-v1.index";
-/// A store with fewer fragments is read in milliseconds, which also finds its damaged slots.
-const MIN_FRAGMENT_COUNT: usize = 8192;
+const FILE_NAME: &str = "fragments-v2.index";
+const RECORD_LENGTH: usize =
+    CHECKSUM_LENGTH + size_of::<u32>() + REGION_LENGTH as usize * (1 + FragmentKeys::ENCODED_LENGTH);
+const HEADER_LENGTH: usize = 64;
 
-/// The first record. Each of the `group_count` others is a [`GroupId`] and its [`SavedEntry`] list.
+/// The start of the first record. Record `region + 1` is zero-filled, or has one [`SlotSummary`] per slot of `region`.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
-    nonce: u64,
-    marker_slot: u32,
-    slot_count: u32,
-    /// The slots that are neither zero-filled nor fragments.
-    other_slots: Vec<u32>,
-    mailbox_key: (u64, u64),
-    fragment_counts: BTreeMap<(IssuerKeyId, Epoch), u64>,
-    group_count: u32,
+    marker: Option<Marker>,
+    mailbox_hasher: MailboxHasher,
 }
 
-/// A position in a file of records that each follow their `u32` length.
-struct RecordCursor {
-    file: Arc<dyn File>,
-    offset: u64,
+/// The slot that makes the file valid.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Marker {
+    pub slot_number: u32,
+    pub nonce: u64,
 }
 
-impl RecordCursor {
-    fn write_record(&mut self, value: &impl BorshSerialize) -> Result<(), StoreError> {
-        let mut record = vec![0; CHECKSUM_LENGTH + borsh::object_length(value)?];
-        encode_record(value, &mut record)?;
-        let bytes = borsh::to_vec(&record)?;
-        self.file.write_all_at(&bytes, self.offset)?;
-        self.offset += bytes.len() as u64;
+/// Orders the writes to regions. It is zero for a region that was last written before the store was opened.
+pub(super) type WriteNumber = u64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RegionState {
+    Summarized,
+    Written(WriteNumber),
+}
+
+pub(super) struct IndexFile {
+    /// Created for the first summary.
+    file: Option<RecordFile>,
+    pub marker: Option<Marker>,
+    pub mailbox_hasher: MailboxHasher,
+    regions: Vec<RegionState>,
+    last_write_number: WriteNumber,
+    /// The summaries that are not yet durable, by region. `None` erases.
+    changes: BTreeMap<u32, Option<Vec<SlotSummary>>>,
+}
+
+impl IndexFile {
+    /// Opens the file if `has_marker` accepts its marker. Removes every other index file, of any version.
+    pub(crate) fn open(disk: &dyn Disk, has_marker: impl Fn(Marker) -> bool) -> io::Result<Self> {
+        let (file, marker, regions, last_write_number, changes) = Default::default();
+        let mut index =
+            Self { file, marker, mailbox_hasher: MailboxHasher::new(), regions, last_write_number, changes };
+        for name in disk.list_files()?.iter().filter(|name| name.starts_with("fragments-") && name.ends_with(".index"))
+        {
+            let (file, mut record) = (RecordFile::open(disk, name, RECORD_LENGTH)?, [0; HEADER_LENGTH]);
+            if name == FILE_NAME
+                && file.read_records(&mut record, 0).is_ok()
+                && let Some(Header { marker, mailbox_hasher }) = decode_record(&record)
+                && marker.is_some_and(&has_marker)
+            {
+                // No write would erase an incomplete last record.
+                file.truncate(file.count_records()?.max(1))?;
+                index = Self { file: Some(file), marker, mailbox_hasher, ..index };
+            } else {
+                disk.remove_file(name)?;
+            }
+        }
+        Ok(index)
+    }
+
+    /// Returns the number of regions that have a record.
+    pub(crate) fn count_regions(&self) -> io::Result<u32> {
+        self.file.as_ref().map_or(Ok(0), |file| Ok(file.count_records()? as u32 - 1))
+    }
+
+    /// Returns the summary of `region`, if it is undamaged and within `slot_count` slots. Otherwise the next commit erases it.
+    pub(crate) fn load_summary(&mut self, region: u32, slot_count: u32) -> io::Result<Option<Vec<SlotSummary>>> {
+        let (Some(file), mut record) = (&self.file, [0; RECORD_LENGTH]) else { return Ok(None) };
+        file.read_records(&mut record, u64::from(region) + 1)?;
+        let slots = decode_record(&record).filter(|_| region < slot_count / REGION_LENGTH);
+        if slots.is_some() {
+            *self.get_region_state(region) = RegionState::Summarized;
+        } else if record != [0; RECORD_LENGTH] {
+            self.changes.insert(region, None);
+        }
+        Ok(slots)
+    }
+
+    fn get_region_state(&mut self, region: u32) -> &mut RegionState {
+        self.regions.resize(self.regions.len().max(region as usize + 1), RegionState::Written(0));
+        &mut self.regions[region as usize]
+    }
+
+    /// Returns those of the first `region_count` regions that have no summary, each after the number of its last write.
+    pub(crate) fn list_written_regions(&mut self, region_count: u32) -> impl Iterator<Item = (WriteNumber, u32)> {
+        (0..region_count).filter_map(|region| match *self.get_region_state(region) {
+            RegionState::Written(write_number) => Some((write_number, region)),
+            RegionState::Summarized => None,
+        })
+    }
+
+    /// Adds the summary of the durable `slots` of `region`, unless that has had a write after `write_number`.
+    pub(crate) fn add_summary(
+        &mut self,
+        disk: &dyn Disk,
+        (write_number, region): (WriteNumber, u32),
+        slots: Vec<SlotSummary>,
+    ) -> io::Result<()> {
+        if *self.get_region_state(region) != RegionState::Written(write_number) {
+            return Ok(());
+        }
+        let file = match &self.file {
+            Some(file) => file,
+            None => self.file.insert(RecordFile::open(disk, FILE_NAME, RECORD_LENGTH)?),
+        };
+        // A commit then only overwrites, so a full disk cannot fail it.
+        file.write_zeros(file.count_records()?..u64::from(region) + 2)?;
+        *self.get_region_state(region) = RegionState::Summarized;
+        self.changes.insert(region, Some(slots));
         Ok(())
     }
 
-    fn read_bytes(&mut self, length: u32) -> Option<Vec<u8>> {
-        let end = Some(self.offset + u64::from(length)).filter(|&end| Some(end) <= self.file.get_length().ok())?;
-        let mut bytes = vec![0; length as usize];
-        self.file.read_exact_at(&mut bytes, std::mem::replace(&mut self.offset, end)).ok()?;
-        Some(bytes)
-    }
-
-    fn read_record<T: BorshDeserialize>(&mut self) -> Option<T> {
-        let length = borsh::from_slice(&self.read_bytes(u32::BITS / 8)?).ok()?;
-        decode_record(&self.read_bytes(length)?)
-    }
-}
-
-impl State {
-    /// Writes the index file, which the next commit makes valid.
-    pub(crate) fn write_index_file(&mut self, disk: &dyn Disk) -> Result<(), StoreError> {
-        if self.fragments.len() < MIN_FRAGMENT_COUNT {
-            return Ok(());
+    /// Records that a commit is about to write `slot_number`.
+    pub(crate) fn record_write(&mut self, slot_number: u32) {
+        self.last_write_number += 1;
+        let (region, state) = (slot_number / REGION_LENGTH, RegionState::Written(self.last_write_number));
+        if std::mem::replace(self.get_region_state(region), state) == RegionState::Summarized {
+            self.changes.insert(region, None);
         }
-        let nonce = RandomState::new().hash_one(());
-        let header = Header {
-            nonce,
-            marker_slot: self.slots.write_index_marker(nonce)?,
-            slot_count: self.slots.slot_count(),
-            other_slots: (0..METADATA_SLOT_COUNT)
-                .chain(self.journal_slots.clone())
-                .chain(self.slots.list_stale_slots())
-                .collect(),
-            mailbox_key: self.fragments.mailbox_key,
-            fragment_counts: self.admission.fragment_counts.clone(),
-            group_count: self.fragments.list_groups().count() as u32,
-        };
-        let mut cursor = RecordCursor { file: disk.open_file(FILE_NAME)?, offset: 0 };
-        cursor.write_record(&header)?;
-        self.fragments
-            .list_groups()
-            .try_for_each(|group| cursor.write_record(&(group, self.fragments.save_group(group))))
     }
 
-    /// Loads the slots by the index file, and removes it. Returns `false`, with the state unchanged, if it is not valid.
-    pub(crate) fn load_index_file(&mut self, disk: &dyn Disk) -> io::Result<bool> {
-        if !disk.list_files()?.iter().any(|name| name == FILE_NAME) {
-            return Ok(false);
-        }
-        let index = self.read_index(RecordCursor { file: disk.open_file(FILE_NAME)?, offset: 0 });
-        disk.remove_file(FILE_NAME)?;
-        let Some((header, fragments)) = index else { return Ok(false) };
-        let mut other_slots = header.other_slots;
-        other_slots.sort_unstable();
-        for number in (0..header.slot_count).filter(|&number| !fragments.is_loaded(number)) {
-            match other_slots.binary_search(&number) {
-                Ok(_) => self.load_other_slot(number, self.slots.read_slot(number)?.as_bytes()),
-                Err(_) => self.slots.release_slot(number),
+    pub(crate) fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    /// Writes the changes and `marker`, and returns the file to synchronize before [`Self::finish_changes`].
+    pub(crate) fn write_changes(&self) -> io::Result<RecordFile> {
+        let file = self.file.clone().expect("only an open file has changes");
+        let mut record = vec![0; RECORD_LENGTH];
+        let header = Header { marker: self.marker, mailbox_hasher: self.mailbox_hasher };
+        encode_record(&header, &mut record[..HEADER_LENGTH]).expect("the header fits HEADER_LENGTH");
+        file.write_records(&record[..HEADER_LENGTH], 0)?;
+        for (&region, slots) in &self.changes {
+            record.fill(0);
+            if let Some(slots) = slots {
+                encode_record(slots, &mut record).expect("the summary of a region fits RECORD_LENGTH");
             }
+            file.write_records(&record, u64::from(region) + 1)?;
         }
-        self.slots.erase_slot(header.marker_slot);
-        (self.fragments, self.admission.fragment_counts) = (fragments, header.fragment_counts);
-        Ok(true)
+        Ok(file)
     }
 
-    fn read_index(&self, mut cursor: RecordCursor) -> Option<(Header, FragmentIndex)> {
-        let header = cursor.read_record().filter(|header: &Header| header.slot_count == self.slots.slot_count())?;
-        let marker = self.slots.read_slot(header.marker_slot).ok()?.decode();
-        marker.filter(|record| matches!(record, SlotRecord::IndexMarker(nonce) if *nonce == header.nonce))?;
-        let mut fragments = FragmentIndex::new(self.parameters.coding.fragment_count, header.slot_count);
-        fragments.mailbox_key = header.mailbox_key;
-        for _ in 0..header.group_count {
-            let (group, entries): (GroupId, Vec<SavedEntry>) = cursor.read_record()?;
-            if entries.iter().any(|entry| entry.slot >= header.slot_count) {
-                return None;
-            }
-            fragments.load_group(group, entries);
-        }
-        Some((header, fragments))
+    pub(crate) fn finish_changes(&mut self) {
+        self.changes.clear();
     }
 }

@@ -10,12 +10,11 @@ use super::admission::{Admission, IssuerTag};
 use super::format::{RecordFile, read_header};
 use super::fragment_index::FragmentIndex;
 use super::fragment_keys::FragmentKeys;
+use super::index_file::IndexFile;
 use super::metadata::Metadata;
 use super::record_log::{LogName, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
-use super::slot_file::{
-    JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, SlotFile, SlotRecord, decode_slot,
-};
-use super::slot_scan::{SlotBatch, scan_slots};
+use super::slot_file::{JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, SlotFile, SlotRecord};
+use super::slot_scan::{REGION_LENGTH, SlotSummary};
 use super::state::State;
 use super::tombstone_table::{TombstoneRecord, TombstoneTable};
 use super::{StoreError, StoreLimits};
@@ -76,10 +75,13 @@ pub(super) async fn recover_state(
 ) -> Result<State, StoreError> {
     repair_headers(disk, parameters)?;
     let (file, slot_count) = open_slot_file(disk).await?;
+    let slots = SlotFile::new(file.clone(), slot_count, limits.capacity_bytes);
+    let index_file = IndexFile::open(disk, |marker| slots.has_marker(marker))?;
     let mut state = State {
         parameters: parameters.clone(),
-        slots: SlotFile::new(file.clone(), slot_count, limits.capacity_bytes),
-        fragments: FragmentIndex::new(parameters.coding.fragment_count, slot_count),
+        fragments: FragmentIndex::new(parameters.coding.fragment_count, slot_count, index_file.mailbox_hasher),
+        slots,
+        index_file,
         tombstones: BTreeMap::new(),
         receipts: BTreeMap::new(),
         journal_slots: Vec::new(),
@@ -90,10 +92,7 @@ pub(super) async fn recover_state(
         damaged_record_count: 0,
     };
     state.load_logs(disk)?;
-    if !state.load_index_file(disk)? {
-        scan_slots(&file, slot_count, |batch| state.load_batch(batch))?;
-    }
-    state.fragments.finish_loading();
+    state.load_slots()?;
     state.durable_metadata = state.metadata.clone();
     for slot_number in state.journal_slots.clone() {
         if let Some(SlotRecord::Journal(record)) = state.slots.read_slot(slot_number)?.decode() {
@@ -126,28 +125,47 @@ impl State {
         Ok(())
     }
 
-    fn load_batch(&mut self, batch: SlotBatch) -> io::Result<()> {
-        let list_keys = || batch.fragments.iter().map(|(_, keys)| keys);
-        for (epoch, table) in &self.tombstones {
-            table.prefetch_tokens(
-                list_keys().filter(|keys| keys.group.epoch == *epoch).map(|keys| (&keys.token_id).into()),
-            );
-        }
-        for (slot_number, keys) in &batch.fragments {
-            if self.has_logged_deletion(*slot_number, keys)? {
-                self.slots.erase_slot(*slot_number);
-            } else {
-                self.fragments.load_fragment(*slot_number, keys);
-                self.admission.add_fragment(keys);
+    /// Loads each region from its summary, or else from the slot file.
+    fn load_slots(&mut self) -> io::Result<()> {
+        let reader = self.slots.create_region_reader(self.fragments.mailbox_hasher);
+        for region in 0..self.index_file.count_regions()? {
+            if let Some(slots) = self.index_file.load_summary(region, reader.slot_count)? {
+                self.load_region(region, &slots)?;
             }
         }
-        batch.other_slots.iter().for_each(|(slot_number, bytes)| self.load_other_slot(*slot_number, bytes));
+        let regions = self.index_file.list_written_regions(reader.slot_count.div_ceil(REGION_LENGTH));
+        let regions: Vec<_> = regions.map(|(_, region)| region).collect();
+        reader.scan_regions(&regions, |region, slots| self.load_region(region, slots))?;
+        self.fragments.finish_loading();
+        Ok(())
+    }
+
+    fn load_region(&mut self, region: u32, slots: &[SlotSummary]) -> io::Result<()> {
+        for (epoch, table) in &self.tombstones {
+            table.prefetch_tokens(slots.iter().filter_map(|slot| match slot {
+                SlotSummary::Fragment(keys) if keys.group.epoch == *epoch => Some(keys.prefix),
+                _ => None,
+            }));
+        }
+        for (slot, slot_number) in slots.iter().zip(region * REGION_LENGTH..) {
+            match slot {
+                SlotSummary::Empty => self.slots.release_slot(slot_number),
+                SlotSummary::Fragment(keys) if self.has_logged_deletion(slot_number, keys)? => {
+                    self.slots.erase_slot(slot_number);
+                }
+                SlotSummary::Fragment(keys) => {
+                    self.fragments.load_fragment(slot_number, keys);
+                    self.admission.add_fragment(keys);
+                }
+                SlotSummary::Other => self.load_other_slot(slot_number)?,
+            }
+        }
         Ok(())
     }
 
     /// In a backup of a running relay, the slot file can be older than the logs.
     fn has_logged_deletion(&self, slot_number: u32, keys: &FragmentKeys) -> io::Result<bool> {
-        let prefix = (&keys.token_id).into();
+        let prefix = keys.prefix;
         let Some(table) = self.tombstones.get(&keys.group.epoch).filter(|table| table.may_contain(prefix)) else {
             return Ok(false);
         };
@@ -157,11 +175,10 @@ impl State {
         Ok(table.find_records(prefix)?.iter().any(|record| record.is_deletion_of((&fragment.manifest.public).into())))
     }
 
-    pub(crate) fn load_other_slot(&mut self, slot_number: u32, bytes: &[u8]) {
-        if bytes == [0; SLOT_LENGTH] {
-            return self.slots.release_slot(slot_number);
-        }
-        match (decode_slot(bytes), slot_number < METADATA_SLOT_COUNT) {
+    fn load_other_slot(&mut self, slot_number: u32) -> io::Result<()> {
+        let is_marker = self.index_file.marker.is_some_and(|marker| marker.slot_number == slot_number);
+        match (self.slots.read_slot(slot_number)?.decode(), slot_number < METADATA_SLOT_COUNT) {
+            _ if is_marker => {}
             (Some(SlotRecord::Journal(_)), false) => self.journal_slots.push(slot_number),
             (Some(SlotRecord::IndexMarker(_)), false) => self.slots.erase_slot(slot_number),
             (Some(SlotRecord::Metadata(metadata)), true) => {
@@ -174,6 +191,7 @@ impl State {
                 self.slots.erase_slot(slot_number);
             }
         }
+        Ok(())
     }
 
     fn replay_journal_record(&mut self, slot_number: u32, record: JournalRecord) -> io::Result<()> {

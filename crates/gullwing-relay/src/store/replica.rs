@@ -11,6 +11,7 @@ use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::tombstone::Tombstone;
 
+use super::slot_store::{ACTIVE_REGION_COUNT, MAINTENANCE_REGION_COUNT};
 use super::state::{State, StoredFragment};
 use super::tombstone_table::{TombstoneRecord, TombstoneTable};
 use super::{Digest, GroupId, Inventory, KeyRange, PutOutcome, SlotStore, Store as _, StoreError, TokenPrefix};
@@ -99,10 +100,11 @@ pub trait Replica: Send + Sync {
     fn set_issuers(&self, issuers: &[IssuerEntry]);
 
     /// Closes the epochs whose put cutoff has passed at `now`, erases the expired ones, writes a checkpoint if one is
-    /// due, and commits, so that an erasure that no request waits for reaches the files. Calls must not overlap.
+    /// due, extends the index file, and commits, so that an erasure that no request waits for reaches the files. Calls must
+    /// not overlap.
     async fn run_maintenance(&self, now: Timestamp) -> Result<(), StoreError>;
 
-    /// Commits, and saves the fragment index. That shortens the next start, unless the store changes before it.
+    /// Commits, and adds the recently written slots to the index file too. That shortens the next start.
     async fn save_index(&self) -> Result<(), StoreError>;
 }
 
@@ -197,13 +199,13 @@ impl Replica for SlotStore {
         self.update_metadata(now).await?;
         self.erase_expired_epochs(now).await?;
         self.write_checkpoint_if_due().await?;
-        self.commit().await
+        let result = self.summarize_regions(ACTIVE_REGION_COUNT, MAINTENANCE_REGION_COUNT).await;
+        self.commit().await.and(result)
     }
 
     async fn save_index(&self) -> Result<(), StoreError> {
-        // A power loss must not keep the marker and discard an earlier write.
         self.commit().await?;
-        self.state.lock().write_index_file(self.disk.as_ref())?;
+        self.summarize_regions(0, ACTIVE_REGION_COUNT + MAINTENANCE_REGION_COUNT).await?;
         self.commit().await
     }
 }

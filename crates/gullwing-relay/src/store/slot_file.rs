@@ -4,6 +4,7 @@
 //! without a metadata update, and a deletion needs no free disk space.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher as _, RandomState};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,9 +13,11 @@ use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::request::MAX_PAYLOAD_LENGTH;
 
 use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record, encode_record, verify_record};
-use super::fragment_keys::FragmentKeys;
+use super::fragment_keys::{FragmentKeys, MailboxHasher};
 use super::free_slots::FreeSlots;
+use super::index_file::{IndexFile, Marker};
 use super::metadata::Metadata;
+use super::slot_scan::{REGION_LENGTH, RegionReader};
 use super::tombstone_table::TombstoneRecord;
 use super::{Grant, MAX_GRANT_COUNT, StoreError};
 
@@ -38,7 +41,7 @@ pub(super) enum SlotRecord<F = Fragment> {
     Fragment(F),
     Journal(Box<JournalRecord>),
     Metadata(Metadata),
-    /// The nonce of the index file that describes every other slot.
+    /// The nonce of the index file that belongs to this version of the slot file.
     IndexMarker(u64),
 }
 
@@ -63,10 +66,6 @@ impl Slot {
         let mut slot = Self::new_empty();
         encode_record(record, &mut slot.0[..RECORD_LENGTH])?;
         Ok(slot)
-    }
-
-    pub(crate) fn as_bytes(&self) -> &[u8] {
-        &self.0
     }
 
     pub(crate) fn decode(&self) -> Option<SlotRecord> {
@@ -97,13 +96,13 @@ pub(super) fn decode_slot(bytes: &[u8]) -> Option<SlotRecord> {
 }
 
 /// Returns `None` unless the slot holds an undamaged fragment.
-pub(super) fn decode_fragment_keys(bytes: &[u8]) -> Option<FragmentKeys> {
+pub(super) fn decode_fragment_keys(bytes: &[u8], hasher: MailboxHasher) -> Option<FragmentKeys> {
     let [FRAGMENT_TAG, fragment @ ..] = verify_record(bytes.get(..RECORD_LENGTH)?)? else { return None };
-    let keys = FragmentKeys::decode(fragment).ok();
+    let keys = FragmentKeys::decode(fragment, hasher).ok();
     if cfg!(debug_assertions)
         && let Some(SlotRecord::Fragment(fragment)) = decode_slot(bytes)
     {
-        assert_eq!(keys, Some(FragmentKeys::new(fragment.manifest.public.token.compute_id(), &fragment)));
+        assert_eq!(keys, Some(FragmentKeys::new(&fragment.manifest.public.token.compute_id(), &fragment, hasher)));
     }
     keys
 }
@@ -123,7 +122,6 @@ pub(super) struct SlotFile {
     pending_writes: SlotWrites,
     /// The writes of a commit that is in progress, or that failed or was cancelled.
     unsynced_writes: SlotWrites,
-    index_marker: Option<u32>,
 }
 
 impl SlotFile {
@@ -136,29 +134,30 @@ impl SlotFile {
             stale_slots: BTreeSet::new(),
             pending_writes: SlotWrites::new(),
             unsynced_writes: SlotWrites::new(),
-            index_marker: None,
         }
     }
 
-    pub(crate) fn slot_count(&self) -> u32 {
-        self.slot_count
+    pub(crate) fn create_region_reader(&self, mailbox_hasher: MailboxHasher) -> RegionReader {
+        RegionReader { file: self.file.clone(), slot_count: self.slot_count, mailbox_hasher }
     }
 
-    pub(crate) fn list_stale_slots(&self) -> impl Iterator<Item = u32> {
-        self.stale_slots.iter().copied()
+    /// Returns whether every write to `region` is durable.
+    pub(crate) fn is_durable(&self, region: u32) -> bool {
+        let numbers = region * REGION_LENGTH..(region + 1) * REGION_LENGTH;
+        self.pending_writes.range(numbers.clone()).chain(self.unsynced_writes.range(numbers)).next().is_none()
     }
 
-    /// Writes a [`SlotRecord::IndexMarker`], which the next change of any slot erases. Returns its slot.
-    pub(crate) fn write_index_marker(&mut self, nonce: u64) -> Result<u32, StoreError> {
-        let number = self.allocate_slot()?;
-        self.write_slot(number, Slot::encode(&SlotRecord::IndexMarker(nonce))?);
-        Ok(*self.index_marker.insert(number))
+    pub(crate) fn has_marker(&self, marker: Marker) -> bool {
+        let record = self.read_slot(marker.slot_number).ok().and_then(|slot| slot.decode());
+        matches!(record, Some(SlotRecord::IndexMarker(nonce)) if nonce == marker.nonce)
     }
 
-    fn erase_index_marker(&mut self) {
-        if let Some(number) = self.index_marker.take() {
-            self.erase_slot(number);
-        }
+    /// Erases `previous`, and writes a marker with a new nonce. It moves, so that it does not keep the file from shrinking.
+    fn replace_marker(&mut self, previous: Option<Marker>) -> Option<Marker> {
+        previous.inspect(|marker| self.erase_slot(marker.slot_number));
+        let (slot_number, nonce) = (self.allocate_reserved_slot().ok()?, RandomState::new().hash_one(()));
+        self.write_slot(slot_number, Slot::encode(&SlotRecord::IndexMarker(nonce)).expect("a nonce fits a slot"));
+        Some(Marker { slot_number, nonce })
     }
 
     pub(crate) fn read_slot(&self, number: u32) -> io::Result<Slot> {
@@ -192,7 +191,6 @@ impl SlotFile {
     }
 
     pub(crate) fn write_slot(&mut self, number: u32, slot: Slot) {
-        self.erase_index_marker();
         self.stale_slots.remove(&number);
         match self.pending_writes.entry(number).or_default() {
             Some(pending_slot) => **pending_slot = slot,
@@ -202,7 +200,6 @@ impl SlotFile {
 
     /// Overwrites a slot with zeros, and releases it.
     pub(crate) fn erase_slot(&mut self, number: u32) {
-        self.erase_index_marker();
         self.pending_writes.insert(number, None);
         self.release_slot(number);
     }
@@ -267,11 +264,27 @@ impl SlotFile {
         Ok(())
     }
 
-    /// Writes everything that is not known to be durable, and returns the file to synchronize, if there was any.
-    ///
-    /// That includes the writes of a failed commit, whose pages the kernel may have marked clean.
-    pub(crate) fn start_commit(&mut self) -> io::Result<Option<RecordFile>> {
+    /// Selects the writes of a commit, and writes the changes of `index`. If there were any, it returns the file that
+    /// must be synchronized before [`Self::write_slots`].
+    pub(crate) fn start_commit(&mut self, index: &mut IndexFile) -> io::Result<Option<RecordFile>> {
+        self.take_pending_writes(index);
+        if !index.has_changes() {
+            return Ok(None);
+        }
+        index.marker = self.replace_marker(index.marker);
+        self.take_pending_writes(index);
+        index.write_changes().map(Some)
+    }
+
+    fn take_pending_writes(&mut self, index: &mut IndexFile) {
+        self.pending_writes.keys().for_each(|&number| index.record_write(number));
         self.unsynced_writes.append(&mut self.pending_writes);
+    }
+
+    /// Writes the slots of a commit, and returns the file to synchronize, if there were any.
+    ///
+    /// They include those of a failed commit, whose pages the kernel may have marked clean.
+    pub(crate) fn write_slots(&mut self) -> io::Result<Option<RecordFile>> {
         let mut run = Vec::new();
         let mut writes = self.unsynced_writes.iter().peekable();
         while let Some((&number, write)) = writes.next() {
@@ -284,7 +297,7 @@ impl SlotFile {
         Ok((!self.unsynced_writes.is_empty()).then(|| self.file.clone()))
     }
 
-    /// Records that the file was synchronized after [`Self::start_commit`].
+    /// Records that the file was synchronized after [`Self::write_slots`].
     pub(crate) fn finish_commit(&mut self) {
         self.unsynced_writes.clear();
     }

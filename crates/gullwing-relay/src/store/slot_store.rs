@@ -16,6 +16,7 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::{IssuerKeyId, TokenId};
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_runtime::disk::Disk;
+use itertools::Itertools as _;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -23,6 +24,7 @@ use super::checkpoint::write_checkpoint;
 use super::record_log::{LogName, remove_log};
 use super::recovery::recover_state;
 use super::slot_file::{METADATA_SLOT_COUNT, Slot, SlotRecord};
+use super::slot_scan::REGION_LENGTH;
 use super::state::State;
 use super::tombstone_table::TombstoneTable;
 use super::{GroupId, Page, PutOutcome, Replica, Store, StoreError, StoreLimits, StoreStatistics, TombstoneSource};
@@ -32,8 +34,15 @@ const CHECKPOINT_RECORD_COUNT: usize = 1024;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 /// The number of expired fragments after which their erasure is committed. It bounds the delay of concurrent puts.
 const EXPIRY_BATCH_LENGTH: usize = 1024;
+/// The number of most recently written regions that a running relay leaves without a summary. A start reads their 176 MB,
+/// and a commit that writes to another region takes a second `fdatasync`.
+pub(super) const ACTIVE_REGION_COUNT: usize = 512;
+/// The most regions that one run of the maintenance summarizes: 22 MB.
+pub(super) const MAINTENANCE_REGION_COUNT: usize = 64;
+/// A store with fewer regions is read in milliseconds, which also finds its damaged slots.
+const MIN_SUMMARIZED_REGION_COUNT: u32 = 32;
 
-/// The store that relays run. Everything that a client waits for takes one `fdatasync` of one file.
+/// The store that relays run. A commit normally takes one `fdatasync` of one file.
 pub struct SlotStore {
     pub(super) disk: Arc<dyn Disk>,
     pub(super) state: Mutex<State>,
@@ -114,6 +123,32 @@ impl SlotStore {
         self.state.lock().slots.shrink_file()?;
         write_checkpoint(self).await
     }
+
+    /// Gives up to `max_count` of the least recently written regions a summary, and leaves at least `active_count` without
+    /// one. The next commit stores the summaries.
+    pub(super) async fn summarize_regions(&self, active_count: usize, max_count: usize) -> Result<(), StoreError> {
+        let (reader, regions) = {
+            let state = &mut *self.state.lock();
+            let reader = state.slots.create_region_reader(state.fragments.mailbox_hasher);
+            let region_count = reader.slot_count / REGION_LENGTH;
+            if region_count < MIN_SUMMARIZED_REGION_COUNT {
+                return Ok(());
+            }
+            (reader, state.index_file.list_written_regions(region_count).sorted_unstable().dropping_back(active_count))
+        };
+        let (mut summaries, mut buffer) = (Vec::new(), Vec::new());
+        for version @ (_, region) in regions.take(max_count) {
+            if self.state.lock().slots.is_durable(region) {
+                summaries.push((version, reader.read_region(region, &mut buffer)?));
+            }
+            tokio::task::yield_now().await;
+        }
+        let _guard = self.commit_lock.lock().await;
+        let index_file = &mut self.state.lock().index_file;
+        Ok(summaries
+            .into_iter()
+            .try_for_each(|(version, slots)| index_file.add_summary(&*self.disk, version, slots))?)
+    }
 }
 
 #[async_trait]
@@ -165,11 +200,16 @@ impl Store for SlotStore {
             return Ok(());
         }
         let commit_number = self.started_commit_count.fetch_add(1, Ordering::SeqCst) + 1;
-        let file = {
-            let mut state = self.state.lock();
+        let index_file = {
+            let state = &mut *self.state.lock();
             state.open_journal_slots.clear();
-            state.slots.start_commit()?
+            state.slots.start_commit(&mut state.index_file)?
         };
+        if let Some(file) = index_file {
+            file.sync_data().await?;
+            self.state.lock().index_file.finish_changes();
+        }
+        let file = self.state.lock().slots.write_slots()?;
         if let Some(file) = file {
             file.sync_data().await?;
             self.state.lock().slots.finish_commit();

@@ -15,6 +15,7 @@ use gullwing_protocol::tombstone::TombstoneTarget;
 use super::admission::Admission;
 use super::fragment_index::FragmentIndex;
 use super::fragment_keys::FragmentKeys;
+use super::index_file::IndexFile;
 use super::metadata::Metadata;
 use super::record_log::{RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
 use super::slot_file::{SLOT_LENGTH, Slot, SlotFile, SlotRecord};
@@ -39,12 +40,14 @@ impl ReceiptTable {
 
 pub(super) struct StoredFragment {
     pub slot_number: u32,
+    pub token_id: TokenId,
     pub fragment: Fragment,
 }
 
 pub(super) struct State {
     pub parameters: Parameters,
     pub slots: SlotFile,
+    pub index_file: IndexFile,
     pub fragments: FragmentIndex,
     pub tombstones: BTreeMap<Epoch, TombstoneTable>,
     pub receipts: BTreeMap<IssuerKeyId, ReceiptTable>,
@@ -79,8 +82,11 @@ impl State {
 
     /// Reads an indexed slot. A damaged one is erased and removed from the index, so that repair replaces it.
     pub(crate) fn read_fragment(&mut self, slot_number: u32) -> io::Result<Option<StoredFragment>> {
-        if let Some(SlotRecord::Fragment(fragment)) = self.slots.read_slot(slot_number)?.decode() {
-            return Ok(Some(StoredFragment { slot_number, fragment }));
+        if let Some(SlotRecord::Fragment(fragment)) = self.slots.read_slot(slot_number)?.decode()
+            && let token_id = fragment.manifest.public.token.compute_id()
+            && self.fragments.get_prefix(slot_number) == (&token_id).into()
+        {
+            return Ok(Some(StoredFragment { slot_number, token_id, fragment }));
         }
         self.damaged_record_count += 1;
         self.fragments.remove(slot_number, None);
@@ -94,8 +100,7 @@ impl State {
         for slot_number in self.fragments.find_token_slots((&token.to_lower_bound()).into()) {
             let stored = self.read_fragment(slot_number)?;
             fragments.reserve_exact(1);
-            fragments
-                .extend(stored.filter(|stored| token == stored.fragment.manifest.public.token.compute_id().into()));
+            fragments.extend(stored.filter(|stored| token == stored.token_id.into()));
         }
         Ok(fragments)
     }
@@ -128,7 +133,7 @@ impl State {
         let slot = Slot::encode(&SlotRecord::Fragment(fragment))?;
         let slot_number = self.slots.allocate_slot()?;
         self.slots.write_slot(slot_number, slot);
-        let keys = FragmentKeys::new(token_id, fragment);
+        let keys = FragmentKeys::new(&token_id, fragment, self.fragments.mailbox_hasher);
         self.fragments.insert(slot_number, &keys);
         self.admission.add_fragment(&keys);
         Ok(PutOutcome::Stored)
@@ -164,8 +169,9 @@ impl State {
             let slot_numbers: Vec<u32> = runs.by_ref().take(missing_count).flatten().copied().collect();
             next_prefix = runs.next().map(|run| self.fragments.get_prefix(run[0]));
             for slot_number in slot_numbers {
-                let Some(StoredFragment { fragment, .. }) = self.read_fragment(slot_number)? else { continue };
-                let token_id = fragment.manifest.public.token.compute_id();
+                let Some(StoredFragment { token_id, fragment, .. }) = self.read_fragment(slot_number)? else {
+                    continue;
+                };
                 if fragment.manifest.private.address == *address && token_id >= *start {
                     fragments.push((token_id, fragment));
                 }

@@ -1,9 +1,13 @@
 use std::path::{Path, PathBuf};
 
+use futures::FutureExt as _;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
-use gullwing_relay::store::{Grant, Inventory, KeyRange, PutOutcome, Replica as _, SlotStore, Store as _, StoreError};
-use gullwing_runtime::disk::Disk as _;
+use gullwing_relay::store::{
+    Grant, Inventory, KeyRange, PutOutcome, Replica as _, SlotStore, Store as _, StoreError, TokenPrefix,
+    list_stored_tokens,
+};
+use gullwing_runtime::disk::{Disk as _, read_file};
 use gullwing_runtime::memory_disk::MemoryDisk;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
@@ -11,6 +15,7 @@ use rand::rngs::StdRng;
 use crate::fixture::*;
 
 const SAMPLE_GRANT: Grant = Grant { operator_tag: [1, 2, 3], index: 4 };
+const INDEX_FILE_NAME: &str = "fragments-v2.index";
 
 fn get_sample_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/storage/store-v1")
@@ -128,16 +133,22 @@ async fn rewrites_a_retried_request_after_a_failed_sync_and_a_process_restart() 
     assert!(store.has_receipt(&envelopes[0].id));
 }
 
-/// Returns a store that is large enough for concurrent readers and an index file, with its token ids.
-async fn create_large_store() -> (MemoryDisk, SlotStore, Vec<TokenId>) {
-    let (disk, mut fragment) = (MemoryDisk::default(), seal_envelopes(1, 1)[0].fragments[0].clone());
-    let (store, mut token_ids) = (open_store(&disk).await, Vec::new());
-    for number in 0..10_001_u32 {
+/// Commits `fragment_count` fragments of distinct tokens, and returns their ids.
+async fn fill_store(store: &SlotStore, fragment_count: u32) -> Vec<TokenId> {
+    let (mut fragment, mut token_ids) = (seal_envelopes(1, 1)[0].fragments[0].clone(), Vec::new());
+    for number in 0..fragment_count {
         fragment.manifest.public.token.one_time_key[..4].copy_from_slice(&number.to_le_bytes());
         token_ids.push(fragment.manifest.public.token.compute_id());
         store.put_fragment(&fragment).unwrap();
     }
     store.commit().await.unwrap();
+    token_ids
+}
+
+/// Returns a store that is large enough for concurrent readers and an index file, with its token ids.
+async fn create_large_store() -> (MemoryDisk, SlotStore, Vec<TokenId>) {
+    let (disk, store) = create_store(&[]).await;
+    let token_ids = fill_store(&store, 10_001).await;
     (disk, store, token_ids)
 }
 
@@ -151,10 +162,12 @@ async fn an_index_file_gives_the_same_store_without_reading_its_fragments() {
     let damaged_disk = disk.copy_disk();
     damaged_disk.open_file("fragments.slots").unwrap().write_all_at(&[0xff; 8], 64 + 5000 * 1344).unwrap();
     assert_eq!(open_store(&damaged_disk).await.get_statistics(), store.get_statistics());
+    damaged_disk.remove_file(INDEX_FILE_NAME).unwrap();
     assert_eq!(open_store(&damaged_disk).await.get_statistics().damaged_record_count, 1);
 
+    disk.open_file("fragments-v1.index").unwrap();
     let reopened = open_store(&disk).await;
-    assert_eq!(disk.list_files().unwrap(), ["fragments.slots"]);
+    assert_eq!(disk.list_files().unwrap(), [INDEX_FILE_NAME, "fragments.slots"]);
     let describe_store = |store: &SlotStore| {
         let digest = store.compute_digest(GROUP, Inventory::Fragments, KeyRange::ALL);
         (digest, read_mailbox(store, &envelopes[1].address), store.has_receipt(&envelopes[0].id))
@@ -166,24 +179,73 @@ async fn an_index_file_gives_the_same_store_without_reading_its_fragments() {
 
 #[tokio::test]
 async fn ignores_an_index_file_that_is_stale_or_truncated() {
-    const NAME: &str = "fragments-v1.index";
     let ((disk, mut store, _), envelopes) = (create_large_store().await, seal_envelopes(2, 2));
     for (envelope, is_restarted) in envelopes.iter().zip([false, true]) {
         store.save_index().await.unwrap();
-        let content = disk.read_files().remove(NAME).unwrap();
+        let content = disk.read_files().remove(INDEX_FILE_NAME).unwrap();
         if is_restarted {
             store = open_store(&disk).await;
         }
         store.put_fragment(&envelope.fragments[0]).unwrap();
         store.commit().await.unwrap();
-        disk.open_file(NAME).unwrap().write_all_at(&content, 0).unwrap();
+        disk.open_file(INDEX_FILE_NAME).unwrap().write_all_at(&content, 0).unwrap();
         store = open_store(&disk).await;
         assert_eq!(store.read_fragments(&envelope.id).unwrap().len(), 1, "is_restarted={is_restarted}");
     }
     store.save_index().await.unwrap();
-    disk.open_file(NAME).unwrap().set_length(100_000).unwrap();
+    disk.open_file(INDEX_FILE_NAME).unwrap().set_length(100_000).unwrap();
     let statistics = open_store(&disk).await.get_statistics();
     assert_eq!((statistics.fragment_count, statistics.damaged_record_count), (10_003, 0));
+}
+
+#[tokio::test]
+async fn an_index_file_survives_a_power_loss_and_never_describes_a_deleted_fragment() {
+    let (envelopes, mut summarized_count) = (seal_envelopes(2, 2), 0);
+    let (saved_disk, store) = create_store(&envelopes[..1]).await;
+    fill_store(&store, 10_000).await;
+    store.save_index().await.unwrap();
+    let prefix = TokenPrefix::from(&envelopes[0].id).0.to_le_bytes();
+    let has_prefix = |disk: &MemoryDisk| {
+        read_file(disk, INDEX_FILE_NAME).unwrap().windows(prefix.len()).any(|bytes| bytes == prefix)
+    };
+    assert!(has_prefix(&saved_disk));
+    // Each of a commit's two synchronizations takes one poll.
+    for (seed, (poll_count, failure_count, _)) in (0..).zip(itertools::iproduct!(1..=3, 0..2, 0..4)) {
+        let disk = saved_disk.copy_disk();
+        let store = open_store(&disk).await;
+        envelopes[0].acknowledge_at(&store).unwrap();
+        store.put_fragment(&envelopes[1].fragments[0]).unwrap();
+        disk.fail_next_syncs(failure_count);
+        assert!(failure_count == 0 || store.commit().await.is_err());
+        let mut commit = store.commit();
+        let is_committed = (0..poll_count).any(|_| (&mut commit).now_or_never().is_some());
+        assert_eq!(is_committed, poll_count == 3);
+
+        let disk = disk.copy_after_power_loss(&mut StdRng::seed_from_u64(seed));
+        let is_described = has_prefix(&disk);
+        let store = open_store(&disk).await;
+        let [is_kept, is_added] = [0, 1].map(|index| !store.read_fragments(&envelopes[index].id).unwrap().is_empty());
+        assert!(is_kept || !is_described, "seed={seed}");
+        assert!(!is_committed || (!is_kept && is_added && store.has_receipt(&envelopes[0].id)), "seed={seed}");
+        assert_eq!(
+            store.get_statistics().fragment_count,
+            list_stored_tokens(&disk).unwrap().len() as u64,
+            "seed={seed}"
+        );
+        summarized_count += usize::from(is_committed && disk.list_files().unwrap()[0] == INDEX_FILE_NAME);
+    }
+    assert_eq!(summarized_count, 8);
+}
+
+#[tokio::test]
+async fn maintenance_summarizes_the_least_recently_written_slots_of_a_running_store() {
+    let (disk, store) = create_store(&[]).await;
+    fill_store(&store, 135_000).await;
+    store.run_maintenance(GENESIS.directory.timestamp).await.unwrap();
+    for (slot_number, expected_damaged_count) in [(1000, 0), (130_000, 1)] {
+        disk.open_file("fragments.slots").unwrap().write_all_at(&[0xff; 8], 64 + slot_number * 1344).unwrap();
+        assert_eq!(open_store(&disk).await.get_statistics().damaged_record_count, expected_damaged_count);
+    }
 }
 
 #[tokio::test]
