@@ -190,9 +190,14 @@ impl<'a> SignatureBatch<'a> {
     /// its whole equation to single verification.
     const MAX_EQUATION_SIZE: usize = 256;
 
-    /// Adds the signatures of `prepared`.
+    /// Returns whether the batch has no signature.
+    pub fn is_empty(&self) -> bool {
+        self.checks.is_empty()
+    }
+
+    /// Adds those signatures of `prepared` that no earlier batch has accepted.
     pub fn add<T>(&mut self, prepared: &'a mut Prepared<T>) {
-        self.checks.extend(&mut prepared.checks);
+        self.checks.extend(prepared.checks.iter_mut().filter(|check| !check.passed_in_batch));
     }
 
     /// Checks the signatures together with `verifier`. [`Prepared::finish`] then identifies the invalid ones.

@@ -36,6 +36,9 @@ use crate::replication::CatchUpStatus;
 use crate::request_queue::{Role, SealedRequest};
 use crate::store::Store;
 
+/// Up to this many puts join the signature equation of the authorizations, which saves the fixed cost of their own.
+const MAX_SHARING_PUT_COUNT: usize = 4;
+
 /// Names a request, for its responses.
 #[derive(Debug, Clone, Copy)]
 struct RequestId {
@@ -105,9 +108,15 @@ impl MailboxService {
                 None => {}
             }
         }
-        let mut batch = SignatureBatch::default();
+        let (mut batch, mut puts) = (SignatureBatch::default(), Vec::new());
         for (_, operation) in &mut operations {
-            operation.get_new_authorization().into_iter().for_each(|authorization| batch.add(authorization));
+            match operation {
+                Operation::Put(fragment) => puts.push(fragment),
+                _ => operation.get_new_authorization().into_iter().for_each(|authorization| batch.add(authorization)),
+            }
+        }
+        if !batch.is_empty() && puts.len() <= MAX_SHARING_PUT_COUNT {
+            puts.into_iter().for_each(|fragment| batch.add(fragment));
         }
         // Access to a mailbox never depends on another library than the portable one.
         batch.verify(verify_portably, &mut context.rng);
@@ -179,7 +188,7 @@ impl MailboxService {
             }
             Operation::SubmitReceipt(receipt) => {
                 self.store_receipt(context, &receipt.finish()?.into_inner())?;
-                self.commit.defer_response(id, Response::Saved, WriteKind::Real, context.now);
+                self.commit.defer_response(id, Response::Saved, WriteKind::Acknowledgement, context.now);
             }
         }
         Ok(())
@@ -217,21 +226,32 @@ impl MailboxService {
             .min()
     }
 
-    /// Applies the puts, schedules the commit and sends the cover pushes that are due.
+    /// Returns the time before which no put is applied. It is in the past unless the relay is busy with puts.
+    pub(crate) fn get_next_put_time(&self) -> Instant {
+        self.put_batch.get_next_batch_time()
+    }
+
+    /// Applies the puts, schedules the commit and sends the responses and cover pushes that are due.
     pub(crate) fn send_delayed_responses(&mut self, context: &mut RelayContext) {
         if self.put_batch.start_batch_if_due(context.now) {
             self.apply_puts(context);
         }
-        if self.commit.get_deadline().is_some_and(|deadline| deadline <= context.now) {
-            self.commit.schedule_commit();
-        }
+        self.commit.schedule_due_commit(context.now);
+        self.send_committed_responses(context);
         self.send_due_cover_pushes(context);
+    }
+
+    fn send_committed_responses(&mut self, context: &mut RelayContext) {
+        while let Some((id, response)) = self.commit.pop_due_response(context.now) {
+            self.send_response(context, id, response);
+        }
     }
 
     /// Applies every waiting put and schedules every waiting response's commit, before the relay stops.
     pub(crate) fn flush_writes(&mut self, context: &mut RelayContext) {
         self.apply_puts(context);
-        self.commit.schedule_commit();
+        self.commit.start_shutdown();
+        self.send_committed_responses(context);
     }
 
     /// Returns whether a commit is running or scheduled.
@@ -247,7 +267,8 @@ impl MailboxService {
     /// Sends the responses that a commit has released.
     pub(crate) fn finish_commit(&mut self, context: &mut RelayContext, responses: CommittedResponses) {
         context.metrics.commits.inc();
-        responses.0.into_iter().for_each(|(id, response)| self.send_response(context, id, response));
+        self.commit.finish_commit(responses);
+        self.send_committed_responses(context);
     }
 
     pub(crate) fn remove_expired(&mut self, now: Instant) {

@@ -92,10 +92,11 @@ impl Disk for SystemDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut options = fs::File::options();
         options.read(true).write(true).create(true).mode(0o600);
-        Ok(Arc::new(SystemFile {
-            file: Arc::new(options.open(self.directory.join(name))?),
-            sync_policy: SyncPolicy::new(self.inline_sync_limit).into(),
-        }))
+        let file = options.open(self.directory.join(name))?;
+        // Otherwise the first read after each write updates the inode. Only the file's owner may set the flag.
+        #[cfg(target_os = "linux")]
+        rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME).ok();
+        Ok(Arc::new(SystemFile { file: Arc::new(file), sync_policy: SyncPolicy::new(self.inline_sync_limit).into() }))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {

@@ -26,9 +26,14 @@ impl PutBatch {
         Self { puts: Vec::new(), paced_time: Instant::now() }
     }
 
+    /// Returns the earliest time of the next batch.
+    pub(super) fn get_next_batch_time(&self) -> Instant {
+        self.paced_time - BURST_DURATION
+    }
+
     /// Returns when the waiting puts are due.
     pub(super) fn get_deadline(&self) -> Option<Instant> {
-        (!self.puts.is_empty()).then(|| self.paced_time - BURST_DURATION)
+        (!self.puts.is_empty()).then(|| self.get_next_batch_time())
     }
 
     /// Returns whether the caller should apply the waiting puts at `now`, and if so counts the batch.

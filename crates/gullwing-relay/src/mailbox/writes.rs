@@ -22,7 +22,7 @@ impl MailboxService {
         batch.verify(self.verifier, &mut self.verifier_rng);
         for (id, fragment) in puts.drain(..) {
             match fragment.finish().map_err(Refusal::from).and_then(|fragment| self.put_fragment(context, &fragment)) {
-                Ok(()) => self.commit.defer_response(id, Response::Saved, WriteKind::Real, context.now),
+                Ok(()) => self.commit.defer_response(id, Response::Saved, WriteKind::Put, context.now),
                 Err(refusal) => self.send_response(context, id, Response::Refused(refusal)),
             }
         }
@@ -68,7 +68,7 @@ impl MailboxService {
         };
         // Even a refusal tells the client that the deletion is durable.
         let response = result.map_or_else(Response::Refused, |()| Response::Saved);
-        self.commit.defer_response(id, response, WriteKind::Real, context.now);
+        self.commit.defer_response(id, response, WriteKind::Acknowledgement, context.now);
         Ok(())
     }
 
