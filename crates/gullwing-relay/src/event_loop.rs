@@ -124,7 +124,8 @@ impl EventLoop {
                 self.handle_tick();
             }
             let pause = pacer.as_ref().filter(|_| !self.has_backlog()).and_then(|pacer| {
-                Some((pacer.sleep_thread, pacer.get_next_iteration_time(self.context.now, Instant::now())?))
+                let time = pacer.get_next_iteration_time(self.context.now, Instant::now())?;
+                Some((pacer.sleep_thread, time.max(self.mailboxes.get_next_put_time())))
             });
             if pause.is_some() {
                 // The answers of a commit that ends at once share their packets with the iteration's other cells.

@@ -14,9 +14,12 @@ use crate::store::Store;
 
 /// Responses that wait for the next commit. At this count the disk is too slow, and writes are refused.
 const MAX_WAITING_COUNT: usize = 16_384;
+/// The longest wait of an acknowledgement for a put's commit. A storage relay reads its polls at this interval, so the wait
+/// needs no wake-up of its own.
+const MAX_SHARING_DELAY: Duration = Duration::from_millis(40);
 /// The time after which an acknowledgement is answered, unless its commit takes longer.
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(60);
-/// A commit for acknowledgements starts this long, plus twice the last commit's duration, before the first is answered.
+const ACKNOWLEDGEMENT_DELAY: Duration = MAX_SHARING_DELAY.saturating_mul(2);
+/// An acknowledgement's commit starts at least this long, plus twice the last commit's duration, before its answer is due.
 const COMMIT_MARGIN: Duration = Duration::from_millis(10);
 
 /// What a response waits for.
@@ -86,7 +89,8 @@ impl GroupCommit {
 
     /// Withholds `response` until every earlier write is durable.
     pub(super) fn defer_response(&mut self, request: RequestId, response: Response, kind: WriteKind, now: Instant) {
-        let sharing_delay = ACKNOWLEDGEMENT_DELAY.saturating_sub(COMMIT_MARGIN + 2 * self.last_duration);
+        let sharing_delay =
+            ACKNOWLEDGEMENT_DELAY.saturating_sub(COMMIT_MARGIN + 2 * self.last_duration).min(MAX_SHARING_DELAY);
         let commit_delay = match kind {
             WriteKind::Put => Duration::ZERO,
             WriteKind::Acknowledgement => sharing_delay,
@@ -236,11 +240,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn acknowledgements_share_the_commit_of_a_put_and_take_as_long_as_cover_without_one() {
         for (writes, expected) in [
-            (&[(Cover, 0)][..], (vec![60], 0)),
-            (&[(Acknowledgement, 0)], (vec![60], 1)),
-            (&[(Acknowledgement, 0), (Cover, 10), (Acknowledgement, 30)], (vec![60, 70, 90], 1)),
-            (&[(Acknowledgement, 0), (Put, 20)], (vec![60, 23], 1)),
-            (&[(Cover, 0), (Put, 20), (Put, 58)], (vec![60, 23, 61], 2)),
+            (&[(Cover, 0)][..], (vec![80], 0)),
+            (&[(Acknowledgement, 0)], (vec![80], 1)),
+            (&[(Acknowledgement, 0), (Cover, 10), (Acknowledgement, 30)], (vec![80, 90, 110], 1)),
+            (&[(Acknowledgement, 0), (Put, 20)], (vec![80, 23], 1)),
+            (&[(Cover, 0), (Put, 20), (Put, 78)], (vec![80, 23, 81], 2)),
         ] {
             assert_eq!(measure_responses(3, writes).await, expected, "writes={writes:?}");
         }
@@ -248,7 +252,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn on_a_slow_disk_an_acknowledgement_follows_its_commit_and_cover_takes_as_long() {
-        for (sync_latency_ms, expected_ms) in [(20, 60), (50, 60), (200, 200)] {
+        for (sync_latency_ms, expected_ms) in [(30, 80), (70, 80), (200, 200)] {
             for kind in [Acknowledgement, Cover] {
                 assert_eq!(measure_responses(sync_latency_ms, &[(kind, 0)]).await.0, [expected_ms], "kind={kind:?}");
             }
