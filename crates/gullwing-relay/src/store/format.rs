@@ -16,8 +16,9 @@ pub(super) const HEADER_LENGTH: usize = 64;
 /// Linux sizes a page cache folio by the write that creates it, and each later write and writeback visits all blocks of
 /// its folio. So preallocating in long writes would make every slot write slower.
 const ZERO_CHUNK_LENGTH: usize = 32 << 10;
-/// The number of records that a scan reads at a time.
-const SCAN_RECORD_COUNT: u64 = 256;
+/// The bytes that a scan reads at a time. A read of at least half as many adds nothing to the page cache: in a virtual machine,
+/// filling it takes longer than reading and indexing the records.
+const SCAN_LENGTH: usize = 512 << 10;
 
 /// The first record of a file. Its layout is the same in every format version.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -98,11 +99,10 @@ impl RecordFile {
     }
 
     pub(crate) fn read_records(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, self.get_offset(position))
-    }
-
-    pub(crate) fn read_uncached_records(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
-        self.file.read_uncached_at(buffer, self.get_offset(position))
+        match buffer.len() < SCAN_LENGTH / 2 {
+            true => self.file.read_exact_at(buffer, self.get_offset(position)),
+            false => self.file.read_uncached_at(buffer, self.get_offset(position)),
+        }
     }
 
     pub(crate) fn write_records(&self, records: &[u8], position: u64) -> io::Result<()> {
@@ -123,9 +123,9 @@ impl RecordFile {
         positions: Range<u64>,
         mut visit_record: impl FnMut(u64, &[u8]),
     ) -> io::Result<()> {
-        let mut buffer = Vec::new();
-        for first_position in positions.clone().step_by(SCAN_RECORD_COUNT as usize) {
-            buffer.resize(SCAN_RECORD_COUNT.min(positions.end - first_position) as usize * self.record_length, 0);
+        let (mut buffer, batch_length) = (Vec::new(), SCAN_LENGTH.div_ceil(self.record_length));
+        for first_position in positions.clone().step_by(batch_length) {
+            buffer.resize(batch_length.min((positions.end - first_position) as usize) * self.record_length, 0);
             self.read_records(&mut buffer, first_position)?;
             for (position, record) in (first_position..).zip(buffer.chunks_exact(self.record_length)) {
                 visit_record(position, record);

@@ -157,7 +157,8 @@ impl FragmentIndex {
                     self.entries[slot as usize].flags |= SPARE;
                 }
             }
-            group.by_mailbox.sort_by_cached_key(|&slot| self.entries[slot as usize].mailbox_key());
+            // The sort is stable, so each mailbox stays in token order.
+            group.by_mailbox.sort_by_cached_key(|&slot| self.entries[slot as usize].mailbox_tag);
         }
         // With the hashes computed first, the cache misses of the insertions overlap.
         let slot_count = self.entries.len() as u32;

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_runtime::disk::Disk;
@@ -82,17 +83,23 @@ impl IndexFile {
         self.file.as_ref().map_or(Ok(0), |file| Ok(file.count_records()? as u32 - 1))
     }
 
-    /// Returns the summary of `region`, if it is undamaged and within `slot_count` slots. Otherwise the next commit erases it.
-    pub(crate) fn load_summary(&mut self, region: u32, slot_count: u32) -> io::Result<Option<Vec<SlotSummary>>> {
-        let (Some(file), mut record) = (&self.file, [0; RECORD_LENGTH]) else { return Ok(None) };
-        file.read_records(&mut record, u64::from(region) + 1)?;
-        let slots = decode_record(&record).filter(|_| region < slot_count / REGION_LENGTH);
-        if slots.is_some() {
-            *self.get_region_state(region) = RegionState::Summarized;
-        } else if record != [0; RECORD_LENGTH] {
-            self.changes.insert(region, None);
-        }
-        Ok(slots)
+    /// Returns the summaries of `regions` that are undamaged and within `slot_count` slots. The next commit erases the others.
+    pub(crate) fn load_summaries(
+        &mut self,
+        regions: Range<u32>,
+        slot_count: u32,
+    ) -> io::Result<Vec<(u32, Vec<SlotSummary>)>> {
+        let (Some(file), mut summaries) = (self.file.clone(), Vec::new()) else { return Ok(Vec::new()) };
+        file.scan_records(u64::from(regions.start) + 1..u64::from(regions.end) + 1, |position, record| {
+            let region = position as u32 - 1;
+            if let Some(slots) = decode_record(record).filter(|_| region < slot_count / REGION_LENGTH) {
+                *self.get_region_state(region) = RegionState::Summarized;
+                summaries.push((region, slots));
+            } else if record != [0; RECORD_LENGTH] {
+                self.changes.insert(region, None);
+            }
+        })?;
+        Ok(summaries)
     }
 
     fn get_region_state(&mut self, region: u32) -> &mut RegionState {

@@ -52,8 +52,8 @@ pub(super) fn truncate_hash<const LENGTH: usize>(hash: [u8; 32]) -> [u8; LENGTH]
 
 /// Brings the buckets of `hashes` into the CPU cache. In a loop this short, the cache misses overlap.
 pub(super) fn prefetch_buckets(table: &HashTable<u32>, hashes: impl Iterator<Item = u64>) {
-    for hash in Vec::from_iter(hashes) {
-        std::hint::black_box(table.iter_hash(hash).next());
+    for hash in hashes {
+        std::hint::black_box(table.iter_hash(hash));
     }
 }
 

@@ -9,7 +9,6 @@ use gullwing_runtime::disk::Disk;
 use super::admission::{Admission, IssuerTag};
 use super::format::{RecordFile, read_header};
 use super::fragment_index::FragmentIndex;
-use super::fragment_keys::FragmentKeys;
 use super::index_file::IndexFile;
 use super::metadata::Metadata;
 use super::record_log::{LogName, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
@@ -18,6 +17,9 @@ use super::slot_scan::{REGION_LENGTH, SlotSummary};
 use super::state::State;
 use super::tombstone_table::{TombstoneRecord, TombstoneTable};
 use super::{StoreError, StoreLimits};
+
+/// The number of summaries that are read together.
+const SUMMARY_BATCH_LENGTH: u32 = 48;
 
 fn get_record_length(name: LogName, parameters: &Parameters) -> usize {
     match name {
@@ -128,8 +130,10 @@ impl State {
     /// Loads each region from its summary, or else from the slot file.
     fn load_slots(&mut self) -> io::Result<()> {
         let reader = self.slots.create_region_reader(self.fragments.mailbox_hasher);
-        for region in 0..self.index_file.count_regions()? {
-            if let Some(slots) = self.index_file.load_summary(region, reader.slot_count)? {
+        let region_count = self.index_file.count_regions()?;
+        for start in (0..region_count).step_by(SUMMARY_BATCH_LENGTH as usize) {
+            let regions = start..region_count.min(start + SUMMARY_BATCH_LENGTH);
+            for (region, slots) in self.index_file.load_summaries(regions, reader.slot_count)? {
                 self.load_region(region, &slots)?;
             }
         }
@@ -141,16 +145,12 @@ impl State {
     }
 
     fn load_region(&mut self, region: u32, slots: &[SlotSummary]) -> io::Result<()> {
-        for (epoch, table) in &self.tombstones {
-            table.prefetch_tokens(slots.iter().filter_map(|slot| match slot {
-                SlotSummary::Fragment(keys) if keys.group.epoch == *epoch => Some(keys.prefix),
-                _ => None,
-            }));
-        }
-        for (slot, slot_number) in slots.iter().zip(region * REGION_LENGTH..) {
+        let slots = slots.iter().zip(region * REGION_LENGTH..);
+        let deleted_slots = self.find_logged_deletions(slots.clone())?;
+        for (slot, slot_number) in slots {
             match slot {
                 SlotSummary::Empty => self.slots.release_slot(slot_number),
-                SlotSummary::Fragment(keys) if self.has_logged_deletion(slot_number, keys)? => {
+                SlotSummary::Fragment(_) if deleted_slots.contains(&slot_number) => {
                     self.slots.erase_slot(slot_number);
                 }
                 SlotSummary::Fragment(keys) => {
@@ -163,16 +163,32 @@ impl State {
         Ok(())
     }
 
-    /// In a backup of a running relay, the slot file can be older than the logs.
-    fn has_logged_deletion(&self, slot_number: u32, keys: &FragmentKeys) -> io::Result<bool> {
-        let prefix = keys.prefix;
-        let Some(table) = self.tombstones.get(&keys.group.epoch).filter(|table| table.may_contain(prefix)) else {
-            return Ok(false);
-        };
-        let Some(SlotRecord::Fragment(fragment)) = self.slots.read_slot(slot_number)?.decode() else {
-            return Ok(false);
-        };
-        Ok(table.find_records(prefix)?.iter().any(|record| record.is_deletion_of((&fragment.manifest.public).into())))
+    /// Returns those of `slots` whose fragment a tombstone log deletes. In a backup of a running relay, the slot file can be older
+    /// than the logs.
+    fn find_logged_deletions<'a>(
+        &self,
+        slots: impl Iterator<Item = (&'a SlotSummary, u32)> + Clone,
+    ) -> io::Result<Vec<u32>> {
+        let mut slot_numbers = Vec::new();
+        for (epoch, table) in &self.tombstones {
+            let fragments = slots.clone().filter_map(|(slot, slot_number)| match slot {
+                SlotSummary::Fragment(keys) if keys.group.epoch == *epoch => Some((keys.prefix, slot_number)),
+                _ => None,
+            });
+            let matches = table.may_contain(fragments.clone().map(|(prefix, _)| prefix));
+            for ((prefix, slot_number), is_candidate) in fragments.zip(matches) {
+                if is_candidate
+                    && let Some(SlotRecord::Fragment(fragment)) = self.slots.read_slot(slot_number)?.decode()
+                    && table
+                        .find_records(prefix)?
+                        .iter()
+                        .any(|record| record.is_deletion_of((&fragment.manifest.public).into()))
+                {
+                    slot_numbers.push(slot_number);
+                }
+            }
+        }
+        Ok(slot_numbers)
     }
 
     fn load_other_slot(&mut self, slot_number: u32) -> io::Result<()> {

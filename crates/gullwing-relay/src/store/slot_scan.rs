@@ -37,8 +37,7 @@ impl RegionReader {
     pub(crate) fn read_region(&self, region: u32, buffer: &mut Vec<u8>) -> io::Result<Vec<SlotSummary>> {
         let start = region * REGION_LENGTH;
         buffer.resize(REGION_LENGTH.min(self.slot_count - start) as usize * SLOT_LENGTH, 0);
-        // In a virtual machine, filling gigabytes of page cache takes longer than reading and indexing them.
-        self.file.read_uncached_records(buffer, start.into())?;
+        self.file.read_records(buffer, start.into())?;
         let summarize_slot = |(bytes, slot_number): (&[u8], u32)| match decode_fragment_keys(bytes, self.mailbox_hasher)
         {
             Some(keys) if slot_number >= METADATA_SLOT_COUNT => SlotSummary::Fragment(keys),

@@ -20,7 +20,9 @@ use super::format::{decode_record, encode_record};
 use super::inventory::{Digest, Element, GroupId, KeyRange, OrderedSet, TokenPrefix, prefetch_buckets, truncate_hash};
 use super::record_log::{RecordLog, TOMBSTONE_RECORD_LENGTH};
 
-const LOAD_BATCH_LENGTH: u64 = 256;
+/// The records that a start reads together, and those whose hash buckets it prefetches together.
+const LOAD_BATCH_LENGTH: u64 = 3072;
+const PREFETCH_LENGTH: usize = 256;
 
 /// Identifies the manifest that a token paid for, without revealing any of it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -160,19 +162,30 @@ impl TombstoneTable {
             let end = log.record_count().min(start + LOAD_BATCH_LENGTH);
             let records = log.read_records::<LogRecord>(start..end)?;
             *damaged_record_count += end - start - records.len() as u64;
-            table.prefetch_tokens(records.iter().map(|(_, record)| record.tombstone.target.into()));
-            records.iter().try_for_each(|(position, record)| table.load_record(*position, record))?;
+            for records in records.chunks(PREFETCH_LENGTH) {
+                let tags = table.prefetch_tokens(records.iter().map(|(_, record)| record.tombstone.target.into()));
+                for ((position, record), token_tag) in records.iter().zip(tags) {
+                    table.load_record(*position, record, token_tag)?;
+                }
+            }
         }
         table.replicated_sets.values_mut().for_each(|set| set.sort(&table.entries));
         Ok(table)
     }
 
-    pub(crate) fn prefetch_tokens(&self, prefixes: impl Iterator<Item = TokenPrefix>) {
-        prefetch_buckets(&self.ids_by_token, prefixes.map(|prefix| widen_tag(self.hasher.hash_one(prefix) as u32)));
+    fn compute_token_tag(&self, prefix: TokenPrefix) -> u32 {
+        self.hasher.hash_one(prefix) as u32
     }
 
-    fn load_record(&mut self, position: u64, record: &LogRecord) -> io::Result<()> {
-        let (id, is_newly_replicated) = self.index_record(record, position)?;
+    /// Returns the tags of `prefixes`.
+    fn prefetch_tokens(&self, prefixes: impl Iterator<Item = TokenPrefix>) -> Vec<u32> {
+        let tags: Vec<_> = prefixes.map(|prefix| self.compute_token_tag(prefix)).collect();
+        prefetch_buckets(&self.ids_by_token, tags.iter().copied().map(widen_tag));
+        tags
+    }
+
+    fn load_record(&mut self, position: u64, record: &LogRecord, token_tag: u32) -> io::Result<()> {
+        let (id, is_newly_replicated) = self.index_record(record, token_tag, position)?;
         self.entries[id as usize].position = position as u32;
         *self.issuer_record_counts.entry(record.issuer).or_default() += 1;
         if is_newly_replicated {
@@ -224,14 +237,14 @@ impl TombstoneTable {
         ids.iter().filter_map(|&id| self.read_record(id).transpose()).collect()
     }
 
-    /// Returns `false` only if no token with `prefix` has a record. It does not read the log.
-    pub(crate) fn may_contain(&self, prefix: TokenPrefix) -> bool {
-        self.find_ids(self.hasher.hash_one(prefix) as u32).next().is_some()
+    /// Returns one value for each of `prefixes`, which is `false` only if no such token has a record. It does not read the log.
+    pub(crate) fn may_contain(&self, prefixes: impl Iterator<Item = TokenPrefix>) -> impl Iterator<Item = bool> {
+        self.prefetch_tokens(prefixes).into_iter().map(|token_tag| self.find_ids(token_tag).next().is_some())
     }
 
     /// Returns the records of the tokens with `prefix`, oldest first.
     pub(crate) fn find_records(&self, prefix: TokenPrefix) -> io::Result<Vec<TombstoneRecord>> {
-        let mut ids: Vec<_> = self.find_ids(self.hasher.hash_one(prefix) as u32).collect();
+        let mut ids: Vec<_> = self.find_ids(self.compute_token_tag(prefix)).collect();
         ids.sort_unstable();
         ids.dedup();
         let mut records = self.read_records(&ids)?;
@@ -241,9 +254,8 @@ impl TombstoneTable {
 
     /// Finds the entry of `record`, or adds one at `position`, and updates the quota counts. Returns the entry's id,
     /// and whether it must join its group's replicated set.
-    fn index_record(&mut self, record: &LogRecord, position: u64) -> io::Result<(u32, bool)> {
+    fn index_record(&mut self, record: &LogRecord, token_tag: u32, position: u64) -> io::Result<(u32, bool)> {
         let LogRecord { fingerprint, tombstone: ref record, .. } = *record;
-        let token_tag = self.hasher.hash_one(TokenPrefix::from(record.target)) as u32;
         let existing_id = self.find_ids(token_tag).find(|&id| self.entries[id as usize].fingerprint == fingerprint);
         let previous = existing_id.map(|id| self.read_record(id)).transpose()?.flatten();
         let id = existing_id.unwrap_or_else(|| {
@@ -266,7 +278,8 @@ impl TombstoneTable {
     pub(crate) fn write_record(&mut self, record: &TombstoneRecord, issuer: IssuerTag) -> io::Result<()> {
         let (end_position, entry_count) = (self.count_records(), self.entries.len());
         let log_record = LogRecord { fingerprint: record.compute_fingerprint(), tombstone: record.clone(), issuer };
-        let (id, is_newly_replicated) = self.index_record(&log_record, end_position)?;
+        let (id, is_newly_replicated) =
+            self.index_record(&log_record, self.compute_token_tag(record.target.into()), end_position)?;
         let entry = &mut self.entries[id as usize];
         if u64::from(entry.position) < self.first_mutable_position {
             entry.position = end_position as u32;

@@ -249,6 +249,20 @@ async fn maintenance_summarizes_the_least_recently_written_slots_of_a_running_st
 }
 
 #[tokio::test]
+async fn erases_a_summarized_fragment_whose_deletion_is_only_in_a_newer_log() {
+    let envelopes = seal_envelopes(2, 1);
+    let (disk, store) = create_store(&envelopes).await;
+    fill_store(&store, 10_000).await;
+    store.save_index().await.unwrap();
+    let old_files = disk.read_files();
+    envelopes[0].acknowledge_at(&store).unwrap();
+    store.flush_receipts(&get_issuer_key_id()).await.unwrap();
+    old_files.iter().for_each(|(name, content)| disk.open_file(name).unwrap().write_all_at(content, 0).unwrap());
+    assert_eq!(open_store(&disk).await.get_statistics().fragment_count, 10_000);
+    assert_eq!(list_stored_tokens(&disk).unwrap().len(), 10_000);
+}
+
+#[tokio::test]
 async fn recovers_every_fragment_of_a_store_that_is_read_concurrently() {
     let (disk, store, token_ids) = create_large_store().await;
     let reopened = open_store(&disk).await;
