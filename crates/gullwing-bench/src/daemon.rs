@@ -1,9 +1,9 @@
-//! The rate and latency of sends through `gullwing daemon`, with its SQLite store, on a local network.
+//! Sends through one `gullwing daemon` and their delivery as a backlog through another, on a local network.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use gullwing::localnet::VOUCHER_FILE_NAME;
@@ -15,11 +15,14 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt as _, AsyncWriteExt as _, BufReader};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
+use tokio::time::timeout;
 
 use crate::histogram::Histogram;
 use crate::report::Percentiles;
 
 const MESSAGE_LENGTH: usize = 1000;
+/// The time without a notification after which the remaining messages count as lost.
+const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(150);
 
 /// The options of `gullwing-bench daemon`.
 #[derive(Debug, clap::Args)]
@@ -28,18 +31,21 @@ pub struct DaemonOptions {
     #[arg(long)]
     binary: Option<PathBuf>,
     /// The number of 1 kB messages.
-    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..=40_000))]
+    #[arg(long, default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..=40_000))]
     message_count: u32,
     /// The number of unanswered requests.
     #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u8).range(1..=32))]
     concurrency: u8,
 }
 
-/// The result of [`measure_daemon`]. The time includes the issuance of the tokens.
+/// The result of [`measure_daemon`].
 #[derive(Debug, Serialize)]
 pub struct DaemonReport {
+    /// Includes the issuance of the tokens.
     sends_per_second: f64,
     send_to_saved_ms: Percentiles,
+    /// The time from the start of the recipient's daemon to its notification of the last message.
+    backlog_s: f64,
     /// The messages that were not saved, or that the recipient did not get exactly once and intact.
     pub violation_count: u64,
 }
@@ -118,10 +124,17 @@ pub async fn measure_daemon(options: &DaemonOptions) -> anyhow::Result<DaemonRep
     let (latencies, saved_texts) = send_messages(&cli.directory.path().join("sender/daemon.sock"), options).await?;
     let sends_per_second = saved_texts.len() as f64 / start_time.elapsed().as_secs_f64();
     daemon.stop().await?;
-    let records = cli.run_command("recipient", &["receive"]).await?;
+
+    let daemon = Server::start(&mut cli.build_command("recipient", &["daemon"]), "socket").await?;
+    let start_time = Instant::now();
+    let mut records = receive_messages(&cli.directory.path().join("recipient/daemon.sock"), saved_texts.len()).await?;
+    let backlog_s = start_time.elapsed().as_secs_f64();
+    daemon.stop().await?;
+    // The relays still have the fragments that the daemon has not acknowledged. None may be delivered again.
+    records.extend(cli.run_command("recipient", &["receive"]).await?);
     network.stop().await?;
     let violation_count = count_violations(options.message_count as usize, saved_texts, &records) as u64;
-    Ok(DaemonReport { sends_per_second, send_to_saved_ms: latencies.compute_percentiles(), violation_count })
+    Ok(DaemonReport { sends_per_second, send_to_saved_ms: latencies.compute_percentiles(), backlog_s, violation_count })
 }
 
 /// Returns the latencies of the sends, and the texts of the saved ones.
@@ -147,6 +160,21 @@ async fn send_messages(socket_path: &Path, options: &DaemonOptions) -> anyhow::R
             saved_texts.extend(is_saved.then_some(text));
         }
     }
+}
+
+/// Returns the parameters of the daemon's first `message_count` `receive` notifications, or fewer after a timeout.
+async fn receive_messages(socket_path: &Path, message_count: usize) -> anyhow::Result<Vec<Value>> {
+    let mut stream = UnixStream::connect(socket_path).await?;
+    let request = json!({"jsonrpc": "2.0", "id": 0, "method": "subscribe", "params": {"cursor": 0}});
+    stream.write_all(format!("{request}\n").as_bytes()).await?;
+    let (mut lines, mut records) = (BufReader::new(stream).lines(), Vec::new());
+    while records.len() < message_count
+        && let Ok(line) = timeout(NOTIFICATION_TIMEOUT, lines.next_line()).await
+    {
+        let mut notification: Value = line?.context("the daemon closed the connection")?.parse()?;
+        records.extend((notification["method"] == "receive").then(|| notification["params"].take()));
+    }
+    Ok(records)
 }
 
 fn count_violations(message_count: usize, mut saved_texts: BTreeSet<String>, records: &[Value]) -> usize {
