@@ -43,6 +43,7 @@ pub(crate) struct Emulator {
     /// The input of the [`DelayLine`] of this process's relay.
     pub delay_line_address: OnceLock<SocketAddr>,
     servers_by_address: HashMap<String, Server>,
+    outbound_queue: OnceLock<device_channel::OutboundQueue>,
 }
 
 impl Emulator {
@@ -60,6 +61,7 @@ impl Emulator {
             layout,
             clock: RunClock::default(),
             delay_line_address: OnceLock::new(),
+            outbound_queue: OnceLock::new(),
         }))
     }
 

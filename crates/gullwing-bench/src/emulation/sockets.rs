@@ -23,7 +23,7 @@ use tokio_util::sync::{CancellationToken, PollSender};
 
 use super::Emulator;
 use super::datagrams::EmulatedDatagramSocket;
-use super::device_channel::ChannelForwarder;
+use super::device_channel::{DeviceChannel, spawn_outbound_queue};
 use super::path::{LocalEndpoint, Path};
 use super::tcp_flow::{TcpFlow, Write, transmit_syn};
 use crate::plan::UdpAccess;
@@ -153,15 +153,17 @@ impl Sockets for EmulatedSockets {
         }
         let server = self.local.emulator.servers_by_address.get(address).ok_or(io::ErrorKind::HostUnreachable)?;
         let [outbound, inbound] = self.local.build_paths(Some(server.endpoint));
-        let forwarder = ChannelForwarder {
-            socket: connect_udp(self.local.endpoint, server.resolve_address(address).await?).await?,
+        Ok(Box::new(DeviceChannel {
+            socket: connect_udp(self.local.endpoint, server.resolve_address(address).await?).await?.into(),
             outbound,
+            outbound_queue: self.local.emulator.outbound_queue.get_or_init(spawn_outbound_queue).clone(),
             inbound,
+            inbound_queue: Default::default(),
+            disconnection: Box::pin(connectivity.clone().cancelled_owned()),
             has_trailer: self.local.emulator.has_emulated_servers(),
             connectivity,
             byte_count: Arc::clone(&self.byte_count),
-        };
-        Ok(forwarder.open_channel())
+        }))
     }
 }
 
