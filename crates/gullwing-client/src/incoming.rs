@@ -59,7 +59,7 @@ pub(crate) fn accept_envelope(
         record_untracked_sequence(transaction, part.header.as_ref().map_or(0, |header| header.sequence))?;
         return Ok(events);
     };
-    let conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox.id))?;
+    let mut conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox.id))?;
     // A message that another conversation has delivered is acknowledged like a new one, so that its sender cannot tell.
     let is_unacknowledged = part.header.as_ref().is_some_and(|header| !conversation.received.contains(header.sequence));
     let parts = match is_content && !contact.is_blocked && (is_new_content || is_unacknowledged) {
@@ -68,8 +68,10 @@ pub(crate) fn accept_envelope(
     };
     arrival.update_contact(transaction, &mut contact, is_new_content && parts.is_some(), &mut events)?;
 
-    // A move can have changed the conversation.
-    let mut conversation = Conversation::load(transaction, conversation.id)?;
+    if envelope.previous_sender.is_some() {
+        // A move can have changed the conversation.
+        conversation = Conversation::load(transaction, conversation.id)?;
+    }
     let mut order = SenderOrder::from_timestamp(conversation.id, part.sent_at);
     if let Some(header) = &part.header {
         if parts.is_some() {

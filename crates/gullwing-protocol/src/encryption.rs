@@ -7,7 +7,7 @@ use hpke::{Deserializable, HpkeError, OpModeR, OpModeS, Serializable as _};
 use rand::CryptoRng;
 
 use crate::define_bytes_type;
-use crate::kem::X25519Kem;
+use crate::kem::{KeyPair, X25519Kem, compute_x25519};
 use crate::secret::Secret;
 
 const ENCAPSULATION_LENGTH: usize = 32;
@@ -23,7 +23,7 @@ define_bytes_type!(
 
 impl EncryptionKey {
     pub(crate) fn from_private_key(private_key: &Secret) -> Self {
-        Self(MontgomeryPoint::mul_base_clamped(*private_key.as_bytes()).0)
+        Self(KeyPair::new(private_key.clone()).public_key())
     }
 
     /// Returns whether the key is a canonically encoded point of the prime-order subgroup.
@@ -39,7 +39,7 @@ impl EncryptionKey {
     }
 
     pub(crate) fn compute_shared_secret(&self, private_key: &Secret) -> Secret {
-        Secret::new(MontgomeryPoint(self.0).mul_clamped(*private_key.as_bytes()).0)
+        compute_x25519(private_key, &self.0)
     }
 }
 
@@ -66,12 +66,12 @@ pub(crate) fn seal_plaintext(
     Ok((sealed, export_secret(|label, output| context.export(label, output))))
 }
 
-/// Returns the plaintext and the exported secret, if `sealed` was sealed to `private_key` with `info`.
-pub(crate) fn open_ciphertext(private_key: &Secret, info: &[u8], sealed: &[u8]) -> Option<(Vec<u8>, Secret)> {
+/// Returns the plaintext and the exported secret, if `sealed` was sealed to `key_pair` with `info`.
+pub(crate) fn open_ciphertext(key_pair: &KeyPair, info: &[u8], sealed: &[u8]) -> Option<(Vec<u8>, Secret)> {
     let (encapsulation, ciphertext) = sealed.split_at_checked(ENCAPSULATION_LENGTH)?;
     let mut context = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, X25519Kem>(
         &OpModeR::Base,
-        &Deserializable::from_bytes(private_key.as_bytes()).ok()?,
+        key_pair,
         &Deserializable::from_bytes(encapsulation).ok()?,
         info,
     )

@@ -223,7 +223,7 @@ fn decrypt_envelope(
     let mut keys = key_chain.derive_candidate_keys(epoch);
     keys.insert(keys.len().min(1), recipient.derive_decryption_key());
     let (plaintext, envelope_secret) =
-        keys.iter().find_map(|key| open_ciphertext(key, &info, envelope)).ok_or(OpenError::Undecryptable)?;
+        recipient.cache.try_keys(&keys, |key| open_ciphertext(key, &info, envelope)).ok_or(OpenError::Undecryptable)?;
     let Content { sender, previous_sender, advertised_key, part } =
         decode_plaintext(&plaintext, &info, coding, recipient)?;
     let receipt_signer = ReceiptSigner::new(envelope_secret, recipient, token.compute_id());

@@ -34,9 +34,8 @@ pub struct KeyPair {
 }
 
 impl KeyPair {
-    fn new(bytes: Secret) -> Self {
-        let private_key =
-            agreement::PrivateKey::from_private_key(&X25519, bytes.as_bytes()).expect("any 32 bytes are an X25519 key");
+    pub(crate) fn new(bytes: Secret) -> Self {
+        let private_key = parse_private_key(&bytes);
         let public_key = private_key.compute_public_key().ok().and_then(|key| PublicKey::from_bytes(key.as_ref()).ok());
         Self { bytes, private_key: Arc::new(private_key), public_key: public_key.expect("every key has a public key") }
     }
@@ -65,6 +64,17 @@ impl KeyPair {
         self.compute_shared_point(&peer_key.to_bytes().0, extract_and_expand)?.ok()?;
         Some(secret)
     }
+}
+
+fn parse_private_key(bytes: &Secret) -> agreement::PrivateKey {
+    agreement::PrivateKey::from_private_key(&X25519, bytes.as_bytes()).expect("any 32 bytes are an X25519 key")
+}
+
+/// Returns the result of X25519, which is zero if `peer_key` has low order. It computes no public key.
+pub(crate) fn compute_x25519(private_key: &Secret, peer_key: &[u8; 32]) -> Secret {
+    let convert_point = |point: &[u8]| point.try_into().map(Secret::new).map_err(drop);
+    agreement::agree(&parse_private_key(private_key), UnparsedPublicKey::new(&X25519, peer_key), (), convert_point)
+        .unwrap_or_else(|()| Secret::new([0; 32]))
 }
 
 impl ConstantTimeEq for KeyPair {
@@ -152,6 +162,8 @@ mod tests {
             prop_assert_eq!(encapsulate_secret::<X25519Kem>(point, seed), Some(expected));
             let expected = decapsulate_secret::<ReferenceKem>(point, seed).unwrap();
             prop_assert_eq!(decapsulate_secret::<X25519Kem>(point, seed), Some(expected));
+            let expected = curve25519_dalek::MontgomeryPoint(point).mul_clamped(seed).0;
+            prop_assert_eq!(*compute_x25519(&Secret::new(seed), &point).as_bytes(), expected);
         }
     }
 
@@ -160,6 +172,7 @@ mod tests {
         for point in curve25519_dalek::constants::EIGHT_TORSION.map(|point| point.to_montgomery().0) {
             assert_eq!(encapsulate_secret::<X25519Kem>(point, [1; 32]), None);
             assert_eq!(decapsulate_secret::<X25519Kem>(point, [1; 32]), None);
+            assert_eq!(compute_x25519(&Secret::new([1; 32]), &point).as_bytes(), &[0; 32]);
         }
     }
 }

@@ -10,6 +10,7 @@ pub mod coding;
 pub mod compact;
 pub mod contact_link;
 pub mod cover;
+mod decryption_cache;
 pub mod directory;
 pub mod encryption;
 pub mod envelope;

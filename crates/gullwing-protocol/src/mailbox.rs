@@ -5,11 +5,12 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use parking_lot::Mutex;
 use rand::CryptoRng;
 
 use crate::blinding::{BlindedSigningKey, BlindingFactor, derive_root_key};
+use crate::decryption_cache::DecryptionCache;
 use crate::define_bytes_type;
 use crate::directory::GuardHalf;
 use crate::encryption::EncryptionKey;
@@ -42,15 +43,25 @@ impl MailboxKeys {
 
     /// Decodes keys from authenticated local storage, without the subgroup checks that they passed before they were stored.
     pub fn deserialize_trusted(reader: &mut impl io::Read) -> io::Result<Self> {
-        Self::deserialize_with_root_point(reader).map(|(keys, _)| keys)
+        let keys = Self::deserialize_unchecked(reader)?;
+        match CompressedEdwardsY(keys.root_key).decompress() {
+            Some(_) => Ok(keys),
+            None => Err(io::Error::new(io::ErrorKind::InvalidData, "root_key is not a curve point")),
+        }
     }
 
-    fn deserialize_with_root_point(reader: &mut impl io::Read) -> io::Result<(Self, EdwardsPoint)> {
+    /// Unless the keys are this client's own, they must pass [`Self::is_valid`] before any other use.
+    pub(crate) fn deserialize_unchecked(reader: &mut impl io::Read) -> io::Result<Self> {
         let (root_key, encryption_key, blinding_seed) = BorshDeserialize::deserialize_reader(reader)?;
-        let root_point = CompressedEdwardsY(root_key)
-            .decompress()
-            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "root_key is not a curve point"))?;
-        Ok((Self { root_key, encryption_key, blinding_seed }, root_point))
+        Ok(Self { root_key, encryption_key, blinding_seed })
+    }
+
+    /// Returns whether both keys are in the prime-order subgroup. Blinding preserves a torsion component, which would
+    /// mark the mailbox's addresses in every epoch.
+    pub(crate) fn is_valid(&self) -> bool {
+        let root_point = CompressedEdwardsY(self.root_key).decompress();
+        root_point.is_some_and(|point| point.is_torsion_free() && !point.is_small_order())
+            && self.encryption_key.is_valid()
     }
 
     /// Returns the mailbox's address in `epoch`.
@@ -73,9 +84,8 @@ impl MailboxKeys {
 
 impl BorshDeserialize for MailboxKeys {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (keys, root_point) = Self::deserialize_with_root_point(reader)?;
-        // Blinding preserves a torsion component, which would mark the mailbox's addresses in every epoch.
-        if root_point.is_torsion_free() && !root_point.is_small_order() && keys.encryption_key.is_valid() {
+        let keys = Self::deserialize_unchecked(reader)?;
+        if keys.is_valid() {
             Ok(keys)
         } else {
             Err(io::Error::new(io::ErrorKind::InvalidData, "a mailbox key is not in the prime-order subgroup"))
@@ -95,6 +105,8 @@ impl std::fmt::Debug for MailboxKeys {
 pub struct MailboxSecret {
     seed: Secret,
     keys: MailboxKeys,
+    #[borsh(skip)]
+    pub(crate) cache: DecryptionCache,
 }
 
 impl MailboxSecret {
@@ -116,7 +128,7 @@ impl MailboxSecret {
             encryption_key: EncryptionKey::from_private_key(&seed.derive_secret(Self::ENCRYPTION_KEY_LABEL)),
             blinding_seed: compute_hash("gullwing/v1/blinding-seed", &seed),
         };
-        Self { seed, keys }
+        Self { seed, keys, cache: DecryptionCache::default() }
     }
 
     /// Returns the public half.
@@ -133,8 +145,14 @@ impl MailboxSecret {
     /// Returns the half of the send guards through which this mailbox writes to `recipient`, who gets the other half
     /// for the opposite direction. It is random to everyone else, including the holders of both links.
     pub fn derive_guard_half(&self, recipient: &MailboxKeys) -> GuardHalf {
-        let shared_secret = recipient.encryption_key.compute_shared_secret(&self.derive_decryption_key());
+        let shared_secret = self.compute_shared_secret(recipient);
         GuardHalf((compute_hash("gullwing/v1/guard-half", &shared_secret)[0] & 1 == 1) != (self.keys() < recipient))
+    }
+
+    /// Returns the X25519 agreement of this mailbox and `peer`.
+    pub(crate) fn compute_shared_secret(&self, peer: &MailboxKeys) -> Secret {
+        let compute = || peer.encryption_key.compute_shared_secret(&self.derive_decryption_key());
+        self.cache.get_or_compute_shared_secret(peer, compute)
     }
 
     pub(crate) fn blind_root_key(&self, factor: &BlindingFactor) -> BlindedSigningKey {
@@ -148,7 +166,8 @@ impl MailboxSecret {
 
 impl BorshDeserialize for MailboxSecret {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Ok(Self { seed: Secret::deserialize_reader(reader)?, keys: MailboxKeys::deserialize_trusted(reader)? })
+        let (seed, keys) = (Secret::deserialize_reader(reader)?, MailboxKeys::deserialize_unchecked(reader)?);
+        Ok(Self { seed, keys, cache: DecryptionCache::default() })
     }
 }
 

@@ -86,7 +86,10 @@ pub(crate) fn commit_assembly(
     if is_new {
         cover::record_envelope(transaction, plan.address)?;
     }
-    let tombstone = plan.key.sign_tombstone(TombstoneTarget::new(assembly.token_id.into(), assembly.id));
+    let tombstone = match assembly.acknowledgements.first() {
+        Some(entry) => entry.tombstone.clone(),
+        None => plan.key.sign_tombstone(TombstoneTarget::new(assembly.token_id.into(), assembly.id)),
+    };
     for (position, &relay) in assembly.relays.iter().enumerate().skip(assembly.committed_count) {
         let receipt = assembly.fragments.get(position).and_then(|fragment| {
             let receipt = record.issue_receipt(plan, relay, fragment.index)?;

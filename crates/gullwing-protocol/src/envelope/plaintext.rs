@@ -35,7 +35,7 @@ pub(super) const MAX_HEADER_LENGTH: usize = 2 * size_of::<Mac>()
     + (1 + ADVERTISED_KEY_LENGTH)
     + PART_HEADER_LENGTH;
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize)]
 pub(super) struct Content {
     pub(super) sender: MailboxKeys,
     pub(super) previous_sender: Option<MailboxKeys>,
@@ -44,6 +44,22 @@ pub(super) struct Content {
 }
 
 impl Content {
+    /// Reads the Borsh encoding. The keys of a sender are checked once for all its envelopes to `recipient`.
+    fn decode(reader: &mut impl io::Read, recipient: &MailboxSecret) -> io::Result<Self> {
+        let sender = MailboxKeys::deserialize_unchecked(reader)?;
+        let previous_sender =
+            bool::deserialize_reader(reader)?.then(|| MailboxKeys::deserialize_unchecked(reader)).transpose()?;
+        if !previous_sender
+            .iter()
+            .chain([&sender])
+            .all(|keys| recipient.cache.has_shared_secret(keys) || keys.is_valid())
+        {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let (advertised_key, part) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { sender, previous_sender, advertised_key, part })
+    }
+
     /// Drops acknowledged ranges, and then the advertised key, until the encoding has at most `max_length` bytes. A
     /// header without ranges is no longer than that key, so it never costs an envelope.
     fn truncate_to_length(&mut self, max_length: usize) {
@@ -77,7 +93,7 @@ impl BorshSerialize for UnprefixedBytes<'_> {
 }
 
 fn compute_mac(local: &MailboxSecret, remote: &MailboxKeys, digest: &[u8; 32]) -> Mac {
-    let shared_secret = remote.encryption_key().compute_shared_secret(&local.derive_decryption_key());
+    let shared_secret = local.compute_shared_secret(remote);
     let key = hmac::Key::new(hmac::HMAC_SHA256, shared_secret.derive_secret("gullwing/v1/sender-mac-key").as_bytes());
     *hmac::sign(&key, digest).as_ref().first_chunk().expect("HMAC-SHA256 yields 32 bytes")
 }
@@ -107,7 +123,8 @@ pub(super) fn decode_plaintext(
 ) -> Result<Content, OpenError> {
     // The appended byte can only mark the absent header of a full version 1 content.
     let mut reader = plaintext.chain([0].as_slice());
-    let (macs, content) = <([Mac; 2], Content)>::deserialize_reader(&mut reader).map_err(|_| OpenError::Malformed)?;
+    let macs = <[Mac; 2]>::deserialize_reader(&mut reader).map_err(|_| OpenError::Malformed)?;
+    let content = Content::decode(&mut reader, recipient).map_err(|_| OpenError::Malformed)?;
     check_condition(content.part.header.is_none() || !reader.get_ref().1.is_empty(), OpenError::Malformed)?;
     let has_unusable_key = content.advertised_key.is_some_and(|advertised| advertised.key.is_low_order());
     check_condition(content.part.is_valid(coding) && !has_unusable_key, OpenError::Malformed)?;
@@ -161,6 +178,20 @@ mod tests {
         for content in [build_content(&victim, &author), build_content(&author, &victim)] {
             let result = decode_plaintext(&encode_as(&author, &content, &recipient), &INFO, CODING, &recipient);
             assert_eq!(result.err(), Some(OpenError::SenderForged));
+        }
+    }
+
+    #[test]
+    fn rejects_a_low_order_root_key_beside_the_encryption_key_of_a_known_sender() {
+        let [author, _, recipient] = create_mailboxes();
+        let valid_plaintext = encode_as(&author, &build_content(&author, &author), &recipient);
+        assert!(decode_plaintext(&valid_plaintext, &INFO, CODING, &recipient).is_ok());
+        let bytes = [&[0; 32], &encode_value(author.keys())[32..]].concat();
+        let keys = MailboxKeys::deserialize_unchecked(&mut bytes.as_slice()).unwrap();
+        for (sender, previous_sender) in [(keys, None), (*author.keys(), Some(keys)), (keys, None)] {
+            let content = Content { sender, previous_sender, ..build_content(&author, &author) };
+            let result = decode_plaintext(&encode_as(&author, &content, &recipient), &INFO, CODING, &recipient);
+            assert_eq!(result.err(), Some(OpenError::Malformed));
         }
     }
 
