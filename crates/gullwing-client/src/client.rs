@@ -59,7 +59,7 @@ impl Client {
 
     fn load_environment(
         environment: Environment,
-        create_secret: impl FnOnce(&mut StdRng) -> MailboxSecret,
+        create_secret: impl FnOnce(&mut StdRng) -> MailboxSecret + Send,
     ) -> Result<Self, ClientError> {
         let (store, clock) = (environment.store.clone(), environment.clock.clone());
         let router = Router::open(environment)?;

@@ -48,7 +48,7 @@ pub(crate) fn remove_list_member(transaction: &mut dyn Transaction, contact_id: 
 
 impl Client {
     /// Creates a list of at most 256 contacts, to which [`Client::send_message`] can write.
-    pub fn create_broadcast_list(&self, name: &str, members: &[impl AsRef<str>]) -> Result<(), ClientError> {
+    pub fn create_broadcast_list(&self, name: &str, members: &[impl AsRef<str> + Sync]) -> Result<(), ClientError> {
         let name = parse_name(name)?;
         if !(1..=MAX_MEMBER_COUNT).contains(&members.len()) {
             return Err(ClientError::InvalidMemberCount { name, member_count: members.len() });

@@ -8,7 +8,7 @@ mod memory;
 mod sqlite;
 
 pub(crate) use gullwing_runtime::store::Table;
-pub use gullwing_runtime::store::{AccessMode, Store, StoreError, Transaction, Value};
+pub use gullwing_runtime::store::{AccessMode, Store, StoreError, Transaction, Value, WriteOperation};
 
 pub(crate) use self::blocking::run_blocking;
 pub use self::memory::MemoryStore;

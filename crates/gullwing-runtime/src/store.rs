@@ -78,10 +78,19 @@ pub enum AccessMode {
 /// An encoded value, which may contain secrets.
 pub type Value = Zeroizing<Vec<u8>>;
 
+/// The argument of [`Store::run_write`], which calls it at most once.
+pub type WriteOperation<'a> = dyn FnMut(&mut dyn Transaction) -> bool + Send + 'a;
+
 /// Named tables of key-value records with serializable transactions.
 pub trait Store: Send + Sync + 'static {
     /// Starts a transaction. A thread must not start a second one while it has one open.
     fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError>;
+
+    /// Runs `operation` in a write transaction, perhaps on another thread, and commits if it returns true.
+    fn run_write(&self, operation: &mut WriteOperation<'_>) -> Result<(), StoreError> {
+        let mut transaction = self.begin_transaction(AccessMode::Write)?;
+        if operation(transaction.as_mut()) { transaction.commit() } else { Ok(()) }
+    }
 
     /// Removes every remaining copy of the deleted and replaced values, for example from a write-ahead log.
     fn purge_deleted_records(&self) -> Result<(), StoreError> {
@@ -115,20 +124,21 @@ impl dyn Store {
     }
 
     /// Runs `operation`, and commits its changes unless it fails.
-    pub fn write<T, E: From<StoreError>>(
+    pub fn write<T: Send, E: From<StoreError> + Send>(
         &self,
-        operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+        operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E> + Send,
     ) -> Result<T, E> {
-        let mut transaction = self.begin_transaction(AccessMode::Write)?;
-        let output = operation(transaction.as_mut())?;
-        transaction.commit()?;
-        Ok(output)
+        let (mut operation, mut result) = (Some(operation), None);
+        self.run_write(&mut |transaction| {
+            operation.take().is_some_and(|operation| result.insert(operation(transaction)).is_ok())
+        })?;
+        result.expect("a successful `run_write` has called its operation")
     }
 
     /// Like `write`, and leaves no copy of what `operation` deleted.
-    pub fn erase<T, E: From<StoreError>>(
+    pub fn erase<T: Send, E: From<StoreError> + Send>(
         &self,
-        operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+        operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E> + Send,
     ) -> Result<T, E> {
         let output = self.write(operation)?;
         self.purge_deleted_records()?;

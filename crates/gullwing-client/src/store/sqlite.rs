@@ -17,7 +17,7 @@ use rusqlite::{Connection, OpenFlags, OptionalExtension as _};
 use zeroize::Zeroizing;
 
 use self::writer::{Savepoint, Writer};
-use super::{AccessMode, Store, StoreError, Transaction, Value};
+use super::{AccessMode, Store, StoreError, Transaction, Value, WriteOperation};
 use crate::cipher::{Cipher, KeyRecord, StoreKey};
 
 const FILE_NAME: &str = "client.db";
@@ -28,11 +28,15 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// `secure_delete` zeroes the space that a row occupied. Older versions of its page last until
 /// [`Store::purge_deleted_records`] or the close of the last connection.
+///
+/// Each new row changes a random page of the index, so a busy client needs a cache and a log of up to 16 MB each.
 const CONNECTION_SETTINGS: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     PRAGMA secure_delete = ON;
+    PRAGMA cache_size = 4000;
+    PRAGMA wal_autocheckpoint = 4000;
     PRAGMA temp_store = MEMORY;";
 
 const SCHEMA: &str = "
@@ -156,7 +160,8 @@ fn open_existing_database(data_directory: &Path) -> Result<Option<Connection>, S
 }
 
 fn open_connection(path: &Path) -> Result<Connection, StoreError> {
-    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    let connection =
+        Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     // The version is checked first, because the settings could modify a file of a newer format.
     let version = read_format_version(&connection)?;
@@ -174,6 +179,12 @@ fn read_format_version(connection: &Connection) -> rusqlite::Result<u32> {
 impl Store for SqliteStore {
     fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
         Ok(self.start_transaction(mode)?)
+    }
+
+    fn run_write(&self, operation: &mut WriteOperation<'_>) -> Result<(), StoreError> {
+        self.writer.run_transaction(|connection| {
+            operation(&mut SqliteTransaction { connection: Access::Borrowed(connection), cipher: &self.cipher })
+        })
     }
 
     fn purge_deleted_records(&self) -> Result<(), StoreError> {
@@ -207,6 +218,8 @@ fn roll_back_transaction(connection: &Connection) {
 enum Access<'a> {
     Read(Snapshot<'a>),
     Write(Savepoint<'a>),
+    /// The [`Writer`] ends the transaction.
+    Borrowed(&'a Connection),
 }
 
 impl Deref for Access<'_> {
@@ -216,6 +229,7 @@ impl Deref for Access<'_> {
         match self {
             Self::Read(snapshot) => &snapshot.0,
             Self::Write(savepoint) => savepoint.connection(),
+            Self::Borrowed(connection) => connection,
         }
     }
 }
@@ -277,7 +291,7 @@ impl Transaction for SqliteTransaction<'_> {
 
     fn commit(self: Box<Self>) -> Result<(), StoreError> {
         match self.connection {
-            Access::Read(_) => Ok(()),
+            Access::Read(_) | Access::Borrowed(_) => Ok(()),
             Access::Write(savepoint) => savepoint.commit(),
         }
     }

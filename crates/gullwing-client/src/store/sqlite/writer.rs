@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use rusqlite::Connection;
+use tokio::runtime::Handle;
 
 use super::{BUSY_TIMEOUT, execute_statement, roll_back_transaction};
 use crate::store::{StoreError, run_blocking};
@@ -16,16 +18,21 @@ const MAX_GROUP_SIZE: usize = 32;
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(5);
 
+type GroupResult = Arc<OnceLock<Result<(), String>>>;
+
 pub(super) struct Writer {
     state: Mutex<WriterState>,
     /// The transactions that wait for `state`. Each of them ends the open group or leaves it to a later one.
     waiting_count: AtomicUsize,
+    /// Runs the transactions that find `state` locked, one after another. Passing the lock between their own threads
+    /// would leave it unused during each wake-up. It is started on demand, and absent if that fails.
+    thread: OnceLock<Option<ThreadPool>>,
 }
 
 struct WriterState {
     connection: Connection,
     /// Set when the open SQLite transaction has been committed or has failed.
-    group_result: Option<Arc<OnceLock<Result<(), String>>>>,
+    group_result: Option<GroupResult>,
     group_size: usize,
     /// Whether another process prevented the last erasure. Until one succeeds, the next does not wait again.
     is_checkpoint_blocked: bool,
@@ -50,24 +57,50 @@ impl WriterState {
 impl Writer {
     pub(super) fn new(connection: Connection) -> Self {
         let state = WriterState { connection, group_result: None, group_size: 0, is_checkpoint_blocked: false };
-        Self { state: Mutex::new(state), waiting_count: AtomicUsize::new(0) }
+        Self { state: Mutex::new(state), waiting_count: AtomicUsize::new(0), thread: OnceLock::new() }
+    }
+
+    /// Runs `operation`, and if it returns true, waits until its changes are durable.
+    pub(super) fn run_transaction(&self, operation: impl FnOnce(&Connection) -> bool + Send) -> Result<(), StoreError> {
+        let is_contended = self.state.is_locked() || self.waiting_count.load(Ordering::Relaxed) > 0;
+        let (deadline, runtime) = (self.register_transaction(), Handle::try_current().ok());
+        let run_savepoint = || -> Result<_, StoreError> {
+            let _runtime_guard = runtime.as_ref().map(Handle::enter);
+            let savepoint = self.lock_savepoint(deadline)?;
+            Ok(operation(savepoint.connection()).then(|| savepoint.release()))
+        };
+        run_blocking(|| {
+            let start_thread =
+                || ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "store-writer".into()).build().ok();
+            let group_result = match is_contended.then(|| self.thread.get_or_init(start_thread)) {
+                Some(Some(thread)) => thread.install(run_savepoint),
+                _ => run_savepoint(),
+            };
+            group_result?.map_or(Ok(()), wait_for_commit)
+        })
     }
 
     pub(super) fn begin_savepoint(&self) -> Result<Savepoint<'_>, StoreError> {
-        let deadline = Instant::now() + BUSY_TIMEOUT;
+        run_blocking(|| self.lock_savepoint(self.register_transaction()))
+    }
+
+    /// Announces one call of [`Self::lock_savepoint`], and returns its deadline.
+    fn register_transaction(&self) -> Instant {
         self.waiting_count.fetch_add(1, Ordering::Relaxed);
-        run_blocking(|| {
-            let mut state = self.state.lock();
-            self.waiting_count.fetch_sub(1, Ordering::Relaxed);
-            if state.group_result.is_none() {
-                state.connection.busy_timeout(deadline.saturating_duration_since(Instant::now()))?;
-                execute_statement(&state.connection, "BEGIN IMMEDIATE")?;
-                state.group_result = Some(Arc::default());
-            }
-            let savepoint = Savepoint { writer: self, state, is_committed: false };
-            execute_statement(savepoint.connection(), "SAVEPOINT member")?;
-            Ok(savepoint)
-        })
+        Instant::now() + BUSY_TIMEOUT
+    }
+
+    fn lock_savepoint(&self, deadline: Instant) -> Result<Savepoint<'_>, StoreError> {
+        let mut state = self.state.lock();
+        self.waiting_count.fetch_sub(1, Ordering::Relaxed);
+        if state.group_result.is_none() {
+            state.connection.busy_timeout(deadline.saturating_duration_since(Instant::now()))?;
+            execute_statement(&state.connection, "BEGIN IMMEDIATE")?;
+            state.group_result = Some(Arc::default());
+        }
+        let savepoint = Savepoint { writer: self, state, is_committed: false };
+        execute_statement(savepoint.connection(), "SAVEPOINT member")?;
+        Ok(savepoint)
     }
 
     /// Empties the write-ahead log, which has older versions of the pages.
@@ -104,14 +137,18 @@ impl Savepoint<'_> {
     }
 
     /// Returns once the group is durable.
-    pub(super) fn commit(mut self) -> Result<(), StoreError> {
-        self.is_committed = true;
-        let group_result = self.state.group_result.clone().expect("a savepoint belongs to an open group");
-        run_blocking(|| {
-            drop(self);
-            group_result.wait().clone().map_err(|cause| StoreError::Backend(cause.into()))
-        })
+    pub(super) fn commit(self) -> Result<(), StoreError> {
+        run_blocking(|| wait_for_commit(self.release()))
     }
+
+    fn release(mut self) -> GroupResult {
+        self.is_committed = true;
+        self.state.group_result.clone().expect("a savepoint belongs to an open group")
+    }
+}
+
+fn wait_for_commit(group_result: GroupResult) -> Result<(), StoreError> {
+    group_result.wait().clone().map_err(|cause| StoreError::Backend(cause.into()))
 }
 
 impl Drop for Savepoint<'_> {
