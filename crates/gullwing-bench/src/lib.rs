@@ -14,6 +14,7 @@ mod devices;
 mod emulation;
 pub mod histogram;
 pub mod history;
+mod huge_pages;
 pub mod linkability;
 mod load_series;
 mod machine;

@@ -68,6 +68,9 @@ pub(crate) fn signal_child(child: &Child, signal: Signal) -> io::Result<()> {
 pub fn run_child(kind: ChildKind) -> anyhow::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     std::fs::write("/proc/self/comm", format!("bench-{}", kind.as_str())).ok();
+    if kind == ChildKind::Devices {
+        crate::huge_pages::enable_huge_pages();
+    }
     let mut builder = if matches!(kind, ChildKind::Service | ChildKind::SteppedValidator) {
         Builder::new_multi_thread()
     } else {
