@@ -15,8 +15,14 @@ use super::LinkId;
 const DATAGRAM_TIMEOUT: Duration = Duration::from_millis(1100);
 /// The silence after which requests are refused, so that clients use another path at once.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The time between the probes of a peer that is reported as silent.
+/// The least time between the probes of a peer that is reported as silent.
 const SILENT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// In a long silence that time grows to this much for each relay of the network, up to [`MAX_SILENT_PROBE_INTERVAL`].
+/// Thousands of peers would otherwise keep a congested relay's link full with their probes and handshakes.
+const SILENT_PROBE_INTERVAL_PER_RELAY: Duration = Duration::from_millis(4);
+const MAX_SILENT_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// It grows to at most the duration of the silence divided by this.
+const SILENCE_DIVISOR: u32 = 3;
 /// The time after which a link to a silent peer, or the attempt to open one, is replaced.
 const REDIAL_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(8));
 /// A link's handshake takes this many round trips, and a session's takes one.
@@ -39,6 +45,8 @@ pub(super) struct Timeouts {
     pub(super) report: Duration,
     /// Added for each round trip of a handshake, while those with other peers are slow too.
     extension: Duration,
+    /// The size of the network, with which the retries of a long silence back off.
+    relay_count: u32,
 }
 
 impl Timeouts {
@@ -46,7 +54,11 @@ impl Timeouts {
     pub(super) fn new(round_trip_time: Duration, forwards_sends: bool, extension: Duration) -> Self {
         let probe = (3 * round_trip_time).max(Duration::from_millis(if forwards_sends { 200 } else { 700 }));
         let report = probe + round_trip_time + Duration::from_millis(250);
-        Self { probe: probe.min(DATAGRAM_TIMEOUT), report: report.min(UNREACHABLE_TIMEOUT), extension }
+        Self { probe: probe.min(DATAGRAM_TIMEOUT), report: report.min(UNREACHABLE_TIMEOUT), extension, relay_count: 0 }
+    }
+
+    pub(super) fn with_relay_count(self, relay_count: u32) -> Self {
+        Self { relay_count, ..self }
     }
 }
 
@@ -77,6 +89,14 @@ struct Silence {
     next_probe: Option<Duration>,
     next_link: Option<Duration>,
     redial_backoff: Backoff,
+}
+
+impl Silence {
+    /// Returns the time to add to [`SILENT_PROBE_INTERVAL`] in a network of `relay_count` relays.
+    fn get_probe_backoff(&self, relay_count: u32) -> Duration {
+        let max_interval = MAX_SILENT_PROBE_INTERVAL.min(SILENT_PROBE_INTERVAL_PER_RELAY * relay_count);
+        max_interval.min(self.duration / SILENCE_DIVISOR).saturating_sub(SILENT_PROBE_INTERVAL)
+    }
 }
 
 /// The reachability of one node.
@@ -184,8 +204,10 @@ impl Peer {
         silence.duration += elapsed.min(now - silence.started_at);
         let (duration, timeouts) = (silence.duration, get_timeouts());
         silence.is_reported |= duration >= timeouts.report;
+        let backoff = silence.get_probe_backoff(timeouts.relay_count);
         if duration >= silence.next_link.unwrap_or(DATAGRAM_TIMEOUT + timeouts.extension) {
-            let delay = silence.redial_backoff.next_delay(rng) + LINK_ROUND_TRIP_COUNT * timeouts.extension;
+            let delay =
+                silence.redial_backoff.next_delay(rng) + LINK_ROUND_TRIP_COUNT * timeouts.extension.max(backoff);
             if silence.next_link.replace(duration + delay).is_none() {
                 return Some(PeerAction::FallBack);
             }
@@ -195,7 +217,7 @@ impl Peer {
         if duration < silence.next_probe.unwrap_or(timeouts.probe) {
             return None;
         }
-        let next_probe = duration + SILENT_PROBE_INTERVAL * silence.is_reported.into();
+        let next_probe = duration + SILENT_PROBE_INTERVAL * silence.is_reported.into() + backoff;
         Some(if silence.next_probe.replace(next_probe).is_none() { PeerAction::Probe } else { PeerAction::RepeatProbe })
     }
 }
@@ -240,6 +262,20 @@ pub(super) mod tests {
             peer.admit_request();
             let tick = (1..).find(|_| run_tick(&mut peer, Duration::from_secs(extension_s)) == Some(Reconnect));
             assert!(expected_ticks.contains(&tick.unwrap()), "tick={tick:?}");
+        }
+    }
+
+    #[test]
+    fn backs_off_in_a_long_silence_only_in_a_large_network() {
+        for (relay_count, expected_probes, expected_redials) in [(250, 55..=60, 7..=24), (3000, 5..=6, 2..=3)] {
+            let (mut peer, timeouts) = (Peer::default(), build_timeouts().with_relay_count(relay_count));
+            peer.admit_request();
+            let ticks =
+                (0..900).map(|_| peer.handle_tick((Instant::now() + TICK, TICK), || timeouts, &mut rand::rng()));
+            let actions = &ticks.collect::<Vec<_>>()[300..];
+            let counts =
+                [RepeatProbe, Reconnect].map(|kind| actions.iter().flatten().filter(|&action| *action == kind).count());
+            assert!(expected_probes.contains(&counts[0]) && expected_redials.contains(&counts[1]), "counts={counts:?}");
         }
     }
 

@@ -68,6 +68,7 @@ impl Links {
     pub(super) fn check_silent_peers(&mut self, directory: &DirectoryView) {
         let get_timeouts = |node: &NodeId| {
             compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active(), self.queueing_delay)
+                .with_relay_count(directory.directory().relays.len() as u32)
         };
         for (node, link, action) in self.peers.handle_tick(self.last_tick, get_timeouts, &mut self.rng) {
             match (action, find_node(directory, &node)) {
