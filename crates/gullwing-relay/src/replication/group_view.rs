@@ -65,10 +65,9 @@ impl<'a> GroupView<'a> {
             if let Some(Response::Summary(summary)) = response {
                 summaries.push((relay, summary));
             } else if relay.is_active() {
-                let silence = node.rpc.get_peer_status(relay.index).get_silence_duration();
                 group_view.absent_count += 1;
                 group_view.has_refusal |= response.is_some();
-                if response.is_none() && silence.is_none_or(|duration| duration < node.timers.departure_timeout) {
+                if response.is_none() && !has_departed(node, relay.index) {
                     group_view.undecided_members.push(relay.index);
                 }
             }
@@ -112,6 +111,11 @@ impl<'a> GroupView<'a> {
     pub(crate) async fn query_member(&self, member: &Member, request: Request) -> Option<Response> {
         query_relay(self.node, self.group, member.index, member.is_local, request).await
     }
+}
+
+/// Returns whether requests to `relay` have timed out for the whole departure timeout.
+pub(super) fn has_departed(node: &Node, relay: RelayIndex) -> bool {
+    node.rpc.get_peer_status(relay).get_silence_duration() >= Some(node.timers.departure_timeout)
 }
 
 async fn query_relay(

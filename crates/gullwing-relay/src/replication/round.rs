@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{OptionFuture, join_all};
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{RelayEntry, RelayIndex};
 use rand::RngExt as _;
 use rand::seq::IndexedRandom as _;
 use tokio::time::Instant;
 
 use super::audit::{audit_token, list_suspected_peers};
 use super::gaps::report_gaps;
-use super::group_view::GroupView;
+use super::group_view::{GroupView, has_departed};
 use super::index_scan::{IndexScan, scan_indexes};
 use super::node::Node;
 use super::probe::probe_token;
@@ -56,6 +56,7 @@ pub(super) struct GroupHistory {
     scan_failure_times: BTreeMap<RelayIndex, Instant>,
 }
 
+#[derive(Default)]
 pub(super) struct RoundOutcome {
     /// Whether nothing remains to be done. For a retiring relay, that includes the hand-over.
     pub is_finished: bool,
@@ -66,6 +67,9 @@ pub(super) struct RoundOutcome {
 }
 
 pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHistory) -> RoundOutcome {
+    if history.is_still_postponed(node, group).await {
+        return RoundOutcome { is_postponed: true, ..RoundOutcome::default() };
+    }
     node.metrics.replication_rounds.inc();
     let is_retiring = node.retirement.is_cancelled();
     let mut group_view = GroupView::collect(node, group).await;
@@ -94,6 +98,20 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
 }
 
 impl GroupHistory {
+    /// Returns whether the last round was postponed, and all members for which it waited are still undecided. Only they
+    /// are asked: when 5% of the relays fail, half of all groups wait.
+    async fn is_still_postponed(&self, node: &Node, group: GroupId) -> bool {
+        let timeout = node.timers.departure_timeout;
+        let Some(postponed_since) = self.postponed_since.filter(|time| time.elapsed() < timeout) else { return false };
+        let checks = self.undecided_since.iter().map(|(&relay, &undecided_since)| async move {
+            node.get_directory().get_relay(relay).is_some_and(RelayEntry::is_active)
+                && node.rpc.call_peer(relay, group, Request::GetSummary).await.is_none()
+                && !has_departed(node, relay)
+                && postponed_since.min(undecided_since).elapsed() < timeout
+        });
+        !join_all(checks).await.contains(&false)
+    }
+
     /// Treats as departed the members that keep ending their silence, but give no summary.
     fn expire_undecided_members(&mut self, group_view: &mut GroupView<'_>) {
         self.undecided_since.retain(|relay, _| group_view.undecided_members.contains(relay));

@@ -394,6 +394,21 @@ async fn measure_repair_of_a_fleet_sized_group() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_group_does_not_repeat_its_rounds_while_it_waits_for_a_silent_holder() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(2).await;
+    sleep_seconds(120).await;
+    let initial_count = cluster.read_counter("replication_rounds");
+    cluster.stop_relay(0);
+    let start = Instant::now();
+    while cluster.count_indexes(&envelopes[0], &[]) < 5 {
+        assert!(start.elapsed().as_secs() < 120);
+        sleep_seconds(1).await;
+    }
+    let round_count = cluster.read_counter("replication_rounds") - initial_count;
+    assert!(round_count <= 3 * cluster.relays.len() as u64, "round_count={round_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_relays_send_no_more_packets_than_fast_ones() {
     let mut packet_counts = Vec::new();
     for queueing_delay_ms in [0, 800] {
