@@ -83,23 +83,26 @@ impl IndexFile {
         self.file.as_ref().map_or(Ok(0), |file| Ok(file.count_records()? as u32 - 1))
     }
 
-    /// Returns the summaries of `regions` that are undamaged and within `slot_count` slots. The next commit erases the others.
-    pub(crate) fn load_summaries(
-        &mut self,
-        regions: Range<u32>,
-        slot_count: u32,
-    ) -> io::Result<Vec<(u32, Vec<SlotSummary>)>> {
-        let (Some(file), mut summaries) = (self.file.clone(), Vec::new()) else { return Ok(Vec::new()) };
-        file.scan_records(u64::from(regions.start) + 1..u64::from(regions.end) + 1, |position, record| {
+    /// Returns the summaries of `regions` that are readable and within `slot_count` slots. The next commit erases the others.
+    pub(crate) fn load_summaries(&mut self, regions: Range<u32>, slot_count: u32) -> Vec<(u32, Vec<SlotSummary>)> {
+        let (Some(file), mut summaries) = (self.file.clone(), Vec::new()) else { return Vec::new() };
+        self.changes.extend(regions.clone().map(|region| (region, None)));
+        let result = file.scan_records(u64::from(regions.start) + 1..u64::from(regions.end) + 1, |position, record| {
             let region = position as u32 - 1;
-            if let Some(slots) = decode_record(record).filter(|_| region < slot_count / REGION_LENGTH) {
-                *self.get_region_state(region) = RegionState::Summarized;
-                summaries.push((region, slots));
-            } else if record != [0; RECORD_LENGTH] {
-                self.changes.insert(region, None);
+            match decode_record::<Vec<_>>(record) {
+                Some(slots) if slots.len() == REGION_LENGTH as usize && region < slot_count / REGION_LENGTH => {
+                    *self.get_region_state(region) = RegionState::Summarized;
+                    summaries.push((region, slots));
+                }
+                _ if record == [0; RECORD_LENGTH] => {}
+                _ => return,
             }
-        })?;
-        Ok(summaries)
+            self.changes.remove(&region);
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, ?regions, "cannot read part of {FILE_NAME}; reading its slots instead");
+        }
+        summaries
     }
 
     fn get_region_state(&mut self, region: u32) -> &mut RegionState {

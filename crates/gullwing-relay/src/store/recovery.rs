@@ -133,7 +133,7 @@ impl State {
         let region_count = self.index_file.count_regions()?;
         for start in (0..region_count).step_by(SUMMARY_BATCH_LENGTH as usize) {
             let regions = start..region_count.min(start + SUMMARY_BATCH_LENGTH);
-            for (region, slots) in self.index_file.load_summaries(regions, reader.slot_count)? {
+            for (region, slots) in self.index_file.load_summaries(regions, reader.slot_count) {
                 self.load_region(region, &slots)?;
             }
         }
