@@ -143,7 +143,7 @@ impl Samples {
             get_entries(directory, &sample.members).partition(|relay| relay.is_active());
         if guards.len() < length {
             let member_count = guards.len();
-            let ranking = rank_relays(directory, set.class, compute_hash("gullwing/v1/guard-rank", &secret))
+            let ranking = rank_relays(directory, set.class, compute_hash("gullwing/v1/guard-rank", &secret), |_| true)
                 .filter(|relay| set.contains(directory, relay.index));
             guards = guards.into_iter().chain(ranking).unique_by(|relay| relay.operator).take(length).collect();
             sample.members.extend(guards[member_count..].iter().map(|relay| relay.index));
@@ -173,17 +173,15 @@ impl Samples {
         let guard_operators: Vec<_> = get_entries(directory, &guards).map(|guard| guard.operator).collect();
         let put_opening = directory.parameters().calendar.get_put_opening(id.epoch());
         let ranking_key = compute_hash("gullwing/v1/middle-rank", &(self.secret, id));
-        let get_tier = &|relay: &RelayEntry| {
-            let is_newer_than_address = relay.activity_changes.first().is_some_and(|&time| time > put_opening);
-            let penalty = match guard_operators.iter().position(|&operator| operator == relay.operator) {
+        let get_penalty =
+            &|relay: &RelayEntry| match guard_operators.iter().position(|&operator| operator == relay.operator) {
                 None => 0,
                 Some(PRIMARY_GUARD_COUNT..) => 1,
                 Some(_) => 2,
             };
-            (penalty, is_newer_than_address)
-        };
-        let middles = (0..=2).cartesian_product([false, true]).flat_map(|tier| {
-            rank_relays(directory, id.guard_set.class, ranking_key).filter(move |relay| get_tier(relay) == tier)
+        let middles = (0..=2).flat_map(|penalty| {
+            rank_relays(directory, id.guard_set.class, ranking_key, move |time| time <= put_opening)
+                .filter(move |relay| get_penalty(relay) == penalty)
         });
         middles.unique_by(|relay| relay.operator).take(length).map(|relay| relay.index).collect()
     }
@@ -202,13 +200,19 @@ fn get_entries<'a>(directory: &'a DirectoryView, relays: &[RelayIndex]) -> impl 
     relays.iter().filter_map(|&index| directory.get_relay(index))
 }
 
-/// Returns the active relays of `class` in a pseudorandom order that `key` determines. Callers need only the first few
-/// of about a thousand, so the order is produced lazily.
-fn rank_relays(directory: &DirectoryView, class: OperatorClass, key: [u8; 32]) -> impl Iterator<Item = &RelayEntry> {
+/// Returns the active relays of `class` in a pseudorandom order that `key` determines, starting with those whose first
+/// activation `is_preferred`. Callers need only the first few of about a thousand, so the order is produced lazily.
+fn rank_relays(
+    directory: &DirectoryView,
+    class: OperatorClass,
+    key: [u8; 32],
+    is_preferred: impl Fn(Timestamp) -> bool,
+) -> impl Iterator<Item = &RelayEntry> {
     let hasher = SipHasher24::new_with_key(&std::array::from_fn(|index| key[index]));
-    let relays = directory.get_active_relays(class).iter();
-    let mut heap: BinaryHeap<_> = relays.map(|&index| (hasher.hash(&index.0.to_le_bytes()), index)).collect();
-    std::iter::from_fn(move || heap.pop()).filter_map(|(_, index)| directory.get_relay(index))
+    let relays = std::iter::zip(directory.get_active_relays(class), directory.get_first_activations(class));
+    let mut heap: BinaryHeap<_> =
+        relays.map(|(&index, &time)| (is_preferred(time), hasher.hash(&index.0.to_le_bytes()), index)).collect();
+    std::iter::from_fn(move || heap.pop()).filter_map(|(.., index)| directory.get_relay(index))
 }
 
 #[cfg(test)]

@@ -66,15 +66,16 @@ struct TrustAnchor {
 struct RelayTables {
     positions_by_id: HashMap<NodeId, usize>,
     positions_by_index: HashMap<RelayIndex, usize>,
-    active_by_class: BTreeMap<OperatorClass, Vec<RelayIndex>>,
+    /// The indexes, and the time at which each relay first became active.
+    active_by_class: BTreeMap<OperatorClass, (Vec<RelayIndex>, Vec<Timestamp>)>,
     placements: PlacementCache,
 }
 
 impl RelayTables {
     fn new(relays: &[RelayEntry]) -> Self {
-        let mut active_by_class = BTreeMap::<_, Vec<_>>::new();
+        let mut active_by_class = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
         for relay in relays.iter().filter(|relay| relay.is_active()) {
-            active_by_class.entry(relay.class).or_default().push(relay.index);
+            active_by_class.entry(relay.class).or_default().extend([(relay.index, relay.activity_changes[0])]);
         }
         let positions_by_id = relays.iter().map(|relay| relay.node.id).zip(0..).collect();
         let positions_by_index = relays.iter().map(|relay| relay.index).zip(0..).collect();
@@ -222,7 +223,12 @@ impl DirectoryView {
 
     /// Returns the active relays of `class`, in ascending order.
     pub fn get_active_relays(&self, class: OperatorClass) -> &[RelayIndex] {
-        self.relay_tables.active_by_class.get(&class).map_or(&[], Vec::as_slice)
+        self.relay_tables.active_by_class.get(&class).map_or(&[], |(indexes, _)| indexes)
+    }
+
+    /// Returns when each of [`Self::get_active_relays`] first became active.
+    pub fn get_first_activations(&self, class: OperatorClass) -> &[Timestamp] {
+        self.relay_tables.active_by_class.get(&class).map_or(&[], |(_, times)| times)
     }
 
     /// Returns the issuer with `index`.
