@@ -2,7 +2,7 @@
 
 use gullwing_protocol::directory::{Direction, GuardHalf, OperatorClass, RelayIndex};
 use gullwing_protocol::signature::AccountId;
-use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::time::{Epoch, Phase, Timestamp};
 use itertools::Itertools as _;
 
 use crate::circuit::Hop;
@@ -23,9 +23,23 @@ impl Context {
         let phase = self
             .late_delivery
             .filter(|&(_, time)| direction == Direction::Send && (time..time + window).contains(&now))
-            .and_then(|(delivery_epoch, _)| calendar.select_forwarding_phase(now, &[epoch, delivery_epoch]))
-            .or_else(|| calendar.select_forwarding_phase(now, &[epoch]));
-        OperatorClass { phase: phase.expect("one epoch excludes only one phase"), direction }
+            .and_then(|(delivery_epoch, _)| calendar.select_forwarding_phase(now, &[epoch, delivery_epoch]));
+        OperatorClass { phase: phase.unwrap_or_else(|| self.select_default_phase(epoch, direction)), direction }
+    }
+
+    /// Returns the forwarding phase. If its send class has too few active operators for a guard and a middle, sends use
+    /// the other phase that does not store `epoch`. That depends only on the directory, so it distinguishes no client.
+    fn select_default_phase(&self, epoch: Epoch, direction: Direction) -> Phase {
+        let has_path = |phase| {
+            let relays = self.directory.get_active_relays(OperatorClass { phase, direction });
+            !relays.iter().filter_map(|&relay| Some(self.directory.get_relay(relay)?.operator)).all_equal()
+        };
+        let phase =
+            self.calendar().select_forwarding_phase(self.get_time(), &[epoch]).expect("one epoch excludes one phase");
+        if direction == Direction::Receive || has_path(phase) {
+            return phase;
+        }
+        Phase::ALL.into_iter().find(|&other| other != epoch.phase() && has_path(other)).unwrap_or(phase)
     }
 
     /// Records that a message of `epoch` was delivered, and returns [`Self::late_delivery`] if that has changed.

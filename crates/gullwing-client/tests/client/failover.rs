@@ -304,3 +304,21 @@ async fn a_guard_that_reports_itself_costs_no_round_trip() {
     network.lock().faults.reported_relays = vec![route.guard];
     assert!(Device::new(&network, 1).save_message(0).await < Duration::from_millis(600));
 }
+
+#[tokio::test(start_paused = true)]
+async fn sends_through_the_idle_phase_if_the_send_class_has_one_relay_left() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let device = Device::new(&network, 1);
+    let directory = device.router.get_directory();
+    let get_class = |relay| directory.get_relay(relay).unwrap().class;
+    let failed_relays = &directory.get_active_relays(get_class(route.guard))[1..];
+    network.set_silent_relays(failed_relays);
+    sleep(Duration::from_secs(60)).await;
+    network.publish_directory(failed_relays);
+    device.router.synchronize().await.unwrap();
+    assert!(device.save_message(0).await < Duration::from_secs(1));
+    let observations = &network.lock().nodes.observations;
+    assert!(
+        observations.iter().all(|observation| get_class(observation.guard).can_forward(FIRST_EPOCH, Direction::Send))
+    );
+}
