@@ -147,8 +147,10 @@ impl Context {
         let (id, transport) = (self.links.next_id, self.links.select_transport(guard, set, self.now));
         let plan = LinkPlan { id, guard, set, epoch: self.get_epoch(), transport, follows_refusal, has_backoff };
         let ticket = self.links.take_ticket(&plan).map(Box::new);
-        // No second guard is dialed beside a link whose handshake has started.
-        let handshake_started_at = ticket.is_some().then_some(self.now);
+        // No spare guard is dialed beside a link whose handshake has started. A resumed link needs one only if the
+        // directory is too old to show that its guard still works.
+        let needs_spare = ticket.is_none() || self.get_time() >= self.directory.timestamp() + Timers::FAILURE_MEMORY;
+        let handshake_started_at = (!needs_spare).then_some(self.now);
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
         let task = (self.start_task)(Task::RunLink(plan, node, ticket, frames));
         let mut link = GuardLink::new(plan, queue, task, self.now);
@@ -235,6 +237,7 @@ impl Context {
 
     pub fn handle_open(&mut self, plan: &LinkPlan) {
         let (preferred, less_preferred) = self.split_sample(plan);
+        self.links.close_if_unlisted(plan.id, self.now);
         self.links.handle_open(plan.id, &less_preferred, self.now);
         self.refusals.clear_record(plan.set);
         if preferred.len() < SAMPLE_LENGTH {

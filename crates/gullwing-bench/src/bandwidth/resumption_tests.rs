@@ -1,6 +1,7 @@
 //! A production client's use of tickets with production relays, on simulated time.
 
 use clap::Parser;
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use tokio::time::{Instant, sleep};
 
 use super::*;
@@ -91,4 +92,22 @@ fn an_offline_phone_seals_nothing_and_one_that_cannot_know_it_seals_one_message(
             assert_eq!(phone.count_tokens().unwrap(), expected_token_count, "{outage:?}");
         });
     }
+}
+
+#[test]
+fn a_resumed_send_with_an_old_directory_has_a_spare_guard() {
+    run_with_fixture(async |fixture| {
+        fixture.fleet.advance_calendar(DAY - Duration::from_mins(25)).await.unwrap();
+        let mut failed_guard = None;
+        fixture.fleet.datagram_network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            if route.source == Machine::Client(0) && matches!(packet, Packet::Datagram { length: 800.., .. }) {
+                failed_guard.get_or_insert(route.destination);
+            }
+            if failed_guard == Some(route.source) {
+                transit.copy_count = 0;
+            }
+        });
+        let (duration, resumption_count) = fixture.measure_send().await;
+        assert!(duration < Duration::from_millis(550) && resumption_count == 1, "{duration:?}, {resumption_count}");
+    });
 }

@@ -48,7 +48,6 @@ impl Dialer<'_> {
         }
         self.shared.update_state(|state| {
             state.handle_cell(self.plan.id, greeting, received_at);
-            state.context.links.close_if_unlisted(self.plan.id, state.context.now);
             state.context.handle_open(&self.plan);
         });
         Ok(link)
