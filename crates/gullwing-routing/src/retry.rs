@@ -185,7 +185,10 @@ impl RequestState {
             }
             return SuspectedHop::Destination;
         }
-        self.handle_path_failure(attempt_index, AttemptState::PathTimedOut, circuit, now);
+        // A report is no sign of overload, so it does not stall the request.
+        let is_middle_reported = attempt.get_new_report(link) == SuspectedHop::Middle;
+        let state = if is_middle_reported { AttemptState::PathRefused } else { AttemptState::PathTimedOut };
+        self.handle_path_failure(attempt_index, state, circuit, now);
         SuspectedHop::Middle
     }
 

@@ -205,3 +205,15 @@ async fn one_stalled_handshake_does_not_disable_the_fallback_to_tcp() {
     network.lock().faults = Faults { datagrams: DatagramDelivery::Blocked, ..Faults::default() };
     assert!(save_messages(&device, 1..2).await[0] < 3000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_search_for_a_guard_does_not_fail_the_fetches_that_wait_for_it() {
+    let guards = find_receive_guards().await;
+    let (network, alice, bob) = create_conversation();
+    bob.run_poll(PollMode::Routine).await;
+    alice.save_text("bob", "text").await;
+    network.set_silent_relays(&guards[..1]);
+    let relays = network.genesis.directory.relays.iter();
+    network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, Duration::from_secs(6))).collect();
+    assert_eq!(bob.receive_texts(PollMode::Routine).await, ["text"]);
+}

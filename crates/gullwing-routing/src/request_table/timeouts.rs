@@ -45,6 +45,9 @@ impl RequestTable {
             }
             if !request.can_retry() && request.is_due(links, now) {
                 request.start_deadline(circuit, Duration::ZERO, now);
+            } else if request.can_retry() && !request.get_link(links).is_some_and(|link| link.is_responsive(now)) {
+                // The search for another guard has its own timeout, and must not use up the time for the destination.
+                request.deadline = None;
             }
             let probe_deadline = request.get_link(links).and_then(GuardLink::get_probe_deadline);
             let timers = [timeout_time, request.transmit_time, request.deadline, probe_deadline];
