@@ -120,9 +120,9 @@ pub struct DatagramLink {
 /// What a link knows about its packet loss.
 #[derive(Default)]
 pub struct LossStatus {
-    /// When a segment was last retransmitted or arrived out of order.
+    /// When a segment was last retransmitted, or a lost one last arrived.
     pub last_loss_time: Option<Instant>,
-    /// When the acknowledgement of the oldest segment in flight is late.
+    /// When the acknowledgement of the oldest segment in flight is late, or a missing segment is.
     pub overdue_time: Option<Instant>,
 }
 

@@ -194,8 +194,8 @@ impl ReliableStream {
 
     pub(super) fn get_loss_status(&self) -> LossStatus {
         LossStatus {
-            last_loss_time: self.sender.recovery.last_loss_time.max(self.receiver.reordered_at),
-            overdue_time: self.sender.recovery.get_overdue_time(),
+            last_loss_time: self.sender.recovery.last_loss_time.max(self.receiver.repaired_at),
+            overdue_time: self.sender.recovery.get_overdue_time().into_iter().chain(self.receiver.gap_deadline).min(),
         }
     }
 

@@ -12,7 +12,7 @@ use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::cell::{Cell, Congestion, MAX_CELL_LENGTH, RelaySet};
 use gullwing_transport::datagram::MAX_CLIENT_DATAGRAM_LENGTH;
-use gullwing_transport::link::{DatagramLink, Greeting, Link};
+use gullwing_transport::link::{DatagramLink, Greeting, Link, SessionOptions};
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::task::JoinSet;
@@ -106,6 +106,38 @@ async fn repairs_the_loss_of_any_one_datagram_within_the_time_of_a_tcp_timeout()
         assert_eq!(session.round_trip_time, ROUND_TRIP_TIME);
         assert!(lost_index != 2 || session.loss.has_loss_since(start, Instant::now()));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_lost_segment_as_a_loss_but_not_jitter_or_a_lost_acknowledgement() {
+    for (delay_ms, is_loss) in [(Some(20), false), (None, true)] {
+        let ((path, _guard, mut session), mut indexes) = (start_idle_session().await, 0..);
+        path.0.lock().filter = Box::new(move |datagram| {
+            let delay_ms = if indexes.next() == Some(1) { delay_ms } else { Some(0) };
+            Vec::from_iter(
+                delay_ms.map(|delay_ms| (ONE_WAY_DELAY + Duration::from_millis(delay_ms), datagram.to_vec())),
+            )
+        });
+        let start = Instant::now();
+        download_frames(&mut session.link, 3).await.unwrap();
+        assert_eq!(session.loss.has_loss_since(start, Instant::now()), is_loss);
+    }
+    let ((path, _guard, mut session), start) = (start_idle_session().await, Instant::now());
+    path.0.lock().filter = build_loss_filter(0b100);
+    // The guard discards the empty frames, which fill two segments.
+    session.link.sink.send_all(&mut stream::repeat(Bytes::new()).take(900).map(Ok)).await.unwrap();
+    assert!(timeout(Duration::from_secs(1), session.link.stream.next()).await.is_err());
+    assert!(!session.loss.has_loss_since(start, Instant::now()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repairs_a_redundant_flight_that_is_lost_with_its_parity_without_a_timeout() {
+    let (path, _guard) = Path::start(build_greeting(20)).await;
+    let mut session = path.connect_with(SessionOptions { is_redundant: true, ..OPTIONS }, None).await.unwrap();
+    session.link.stream.next().await.unwrap().unwrap();
+    path.0.lock().filter = build_loss_filter(0b11111);
+    let duration = check_echo(&mut session.link, 4, 1000).await.unwrap();
+    assert!(duration < ROUND_TRIP_TIME * 3, "{duration:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf as _, Bytes, BytesMut};
 use tokio::sync::OwnedSemaphorePermit;
@@ -15,12 +16,16 @@ use crate::link::check_frame_length;
 
 /// The segments after which an acknowledgement is not delayed further.
 const MAX_UNACKNOWLEDGED_COUNT: usize = 8;
+/// A gap that is filled within this time was caused by jitter, or repaired by parity, and is not reported as a loss.
+const MAX_REORDERING_DURATION: Duration = Duration::from_millis(50);
 
 pub(super) struct Receiver {
     /// When an acknowledgement is due, unless another packet carries it earlier.
     pub acknowledgement_time: Option<Instant>,
-    /// When a segment last arrived out of order or again.
-    pub reordered_at: Option<Instant>,
+    /// When the gap before `later_segments` counts as a loss.
+    pub gap_deadline: Option<Instant>,
+    /// When a gap was last filled after its deadline.
+    pub repaired_at: Option<Instant>,
     latest_transmission_id: u16,
     unacknowledged_count: usize,
     recovered_count: u8,
@@ -36,7 +41,8 @@ impl Receiver {
     pub(super) fn new(budget: SegmentBudget) -> Self {
         Self {
             acknowledgement_time: None,
-            reordered_at: None,
+            gap_deadline: None,
+            repaired_at: None,
             latest_transmission_id: 0,
             unacknowledged_count: 0,
             recovered_count: 0,
@@ -65,13 +71,10 @@ impl Receiver {
 
     pub(super) fn handle_segment(&mut self, header: SegmentHeader, segment: &[u8], now: Instant) {
         let is_in_order = header.index == self.first_missing_index && self.later_segments.is_empty();
-        if !is_in_order {
-            self.reordered_at = Some(now);
-        }
         self.unacknowledged_count += 1;
         let can_wait = is_in_order && self.unacknowledged_count < MAX_UNACKNOWLEDGED_COUNT;
         self.schedule_acknowledgement(if can_wait { header.mode } else { AcknowledgementMode::Immediate }, now);
-        if self.insert_segment(header.index, segment)
+        if self.insert_segment(header.index, segment, now)
             && let Some(offset) = header.group_offset
         {
             self.update_parity(
@@ -85,7 +88,9 @@ impl Receiver {
     pub(super) fn handle_parity(&mut self, first_index: u16, segment_count: u8, parity: &[u8], now: Instant) {
         if (first_index..first_index.saturating_add(segment_count.into())).any(|index| self.is_missing(index)) {
             self.schedule_acknowledgement(AcknowledgementMode::Immediate, now);
-            self.update_parity(first_index, |group| group.add_parity(segment_count, parity), now);
+            if !parity.is_empty() {
+                self.update_parity(first_index, |group| group.add_parity(segment_count, parity), now);
+            }
         } else {
             self.parity.take_if(|group| group.first_index <= first_index);
         }
@@ -100,22 +105,26 @@ impl Receiver {
         }
         let Some((index, segment)) = group.recover_segment() else { return };
         self.parity = None;
-        if self.insert_segment(index, &segment) {
+        if self.insert_segment(index, &segment, now) {
             self.recovered_count = self.recovered_count.wrapping_add(1);
             self.schedule_acknowledgement(AcknowledgementMode::Immediate, now);
         }
     }
 
     /// Returns whether the segment is new and was kept.
-    fn insert_segment(&mut self, index: u16, segment: &[u8]) -> bool {
+    fn insert_segment(&mut self, index: u16, segment: &[u8], now: Instant) -> bool {
         if index == self.first_missing_index {
             self.append_segment(segment);
             while let Some((segment, _)) = self.later_segments.remove(&self.first_missing_index) {
                 self.append_segment(&segment);
             }
+            if self.gap_deadline.take_if(|_| self.later_segments.is_empty()).is_some_and(|deadline| deadline <= now) {
+                self.repaired_at = Some(now);
+            }
             return true;
         }
         let is_expected = self.is_missing(index) && usize::from(index - self.first_missing_index) < MAX_WINDOW_LENGTH;
+        self.gap_deadline = self.gap_deadline.or(is_expected.then_some(now + MAX_REORDERING_DURATION));
         let permit = is_expected.then(|| self.budget.try_reserve_segment(self.later_segments.len())).flatten();
         permit.map(|permit| self.later_segments.insert(index, (segment.to_vec(), permit))).is_some()
     }

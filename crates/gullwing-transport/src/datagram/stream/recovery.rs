@@ -41,7 +41,7 @@ struct Transmission {
 pub(super) struct Recovery {
     pub path: PathEstimate,
     pub window: CongestionWindow,
-    /// The time of the last retransmission or timeout.
+    /// The time of the last retransmission. A timeout alone may only be a lost acknowledgement, which delays nothing.
     pub last_loss_time: Option<Instant>,
     /// In order of transmission.
     in_flight: VecDeque<(Transmission, Segment)>,
@@ -223,7 +223,7 @@ impl Recovery {
             }
             self.window.record_loss(u64::MAX, self.last_transmission.number);
         }
-        (self.timeout_count, self.last_loss_time) = (self.timeout_count + 1, Some(now));
+        self.timeout_count += 1;
         if self.in_flight.len() > 1 {
             return Ok(Some((PacketKind::Probe { transmission_id: self.transmit_probe(true, now) }, Bytes::new())));
         }

@@ -14,6 +14,10 @@ use super::{MAX_WINDOW_LENGTH, SegmentBudget};
 use crate::cell::MAX_CELL_LENGTH;
 use crate::link::check_frame_length;
 
+/// The time between the parity of several segments and its *reminder*, a copy without the payload. If an outage has
+/// dropped the whole flight and its parity, the reminder saves a timeout. Otherwise it causes no acknowledgement.
+const REMINDER_DELAY: Duration = Duration::from_millis(40);
+
 pub(super) struct Sender {
     pub recovery: Recovery,
     /// A flight of at most this many bytes is followed by its parity.
@@ -23,6 +27,7 @@ pub(super) struct Sender {
     next_index: u16,
     /// The open group, and when its parity is due. It is empty on a link that bandwidth limits, and a probe is sent.
     parity: Option<(ParityGroup, Instant)>,
+    reminder: Option<(PacketKind, Instant)>,
     budget: SegmentBudget,
 }
 
@@ -35,6 +40,7 @@ impl Sender {
             first_unacknowledged_index: 0,
             next_index: 0,
             parity: None,
+            reminder: None,
             budget,
         }
     }
@@ -55,7 +61,9 @@ impl Sender {
         self.first_unacknowledged_index =
             acknowledgement.first_missing_index.clamp(self.first_unacknowledged_index, self.next_index);
         self.recovery.handle_acknowledgement(acknowledgement, now);
-        self.parity.take_if(|_| self.recovery.count_unacknowledged() == 0);
+        if self.recovery.count_unacknowledged() == 0 {
+            (self.parity, self.reminder) = (None, None);
+        }
     }
 
     pub(super) fn get_deadline(&self, now: Instant) -> Option<Instant> {
@@ -63,7 +71,11 @@ impl Sender {
         let is_paced = |time: &Instant| *time > now && has_segment && self.recovery.count_free_segments() > 0;
         let (release_time, parity_time) =
             (self.recovery.window.release_time, self.parity.as_ref().map(|(_, time)| *time));
-        [release_time.filter(is_paced), parity_time, self.recovery.get_deadline()].into_iter().flatten().min()
+        let reminder_time = self.reminder.as_ref().map(|(_, time)| *time);
+        [release_time.filter(is_paced), parity_time, reminder_time, self.recovery.get_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns the next packet that is due. A flight of one segment has `single_segment_mode`.
@@ -84,6 +96,9 @@ impl Sender {
                 return Ok(Some(self.recovery.transmit_segment(segment, now)));
             }
         }
+        if let Some((kind, _)) = self.reminder.take_if(|(_, time)| *time <= now) {
+            return Ok(Some((kind, Bytes::new())));
+        }
         match self.parity.take_if(|(_, time)| *time <= now) {
             Some((group, _)) => Ok(Some(self.build_parity_packet(group, now))),
             None => self.recovery.poll_timeout(now),
@@ -93,10 +108,14 @@ impl Sender {
     fn build_parity_packet(&mut self, group: ParityGroup, now: Instant) -> (PacketKind, Bytes) {
         let (first_index, segment_count) = (group.first_index, group.count_added_segments());
         let transmission_id = self.recovery.transmit_probe(segment_count == 0, now);
-        match segment_count {
-            0 => (PacketKind::Probe { transmission_id }, Bytes::new()),
-            _ => (PacketKind::Parity { transmission_id, first_index, segment_count }, group.sum.into()),
+        if segment_count == 0 {
+            return (PacketKind::Probe { transmission_id }, Bytes::new());
         }
+        let build_kind = || PacketKind::Parity { transmission_id, first_index, segment_count };
+        if segment_count > 1 {
+            self.reminder = Some((build_kind(), now + REMINDER_DELAY));
+        }
+        (build_kind(), group.sum.into())
     }
 
     fn cut_segment(
