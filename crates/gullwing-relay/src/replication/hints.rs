@@ -21,6 +21,13 @@ use crate::store::{Digest, GroupId, Inventory, KeyRange};
 const MAX_HINTED_FRAGMENT_COUNT: usize = 128;
 /// Covers the rounding of a fragment's age.
 const AGE_MARGIN: Duration = Duration::from_secs(2);
+/// The time between hints while a relay gets fragments that a routine poll may miss entirely, as in and after an outage.
+const URGENT_INTERVAL: Duration = Duration::from_secs(1);
+/// For how long after such a fragment that interval applies.
+const URGENT_PERIOD: Duration = Duration::from_secs(30);
+
+/// A group, and one of its first n relays.
+type Target = (GroupId, RelayIndex);
 
 /// The state of a group for which a peer has accepted all hints.
 #[derive(Clone, Copy)]
@@ -31,27 +38,54 @@ struct Confirmation {
 
 /// Sends hints until each is accepted, and removes those of expired epochs. Never returns.
 pub(super) async fn exchange_hints(node: &Node) {
-    let mut confirmations = BTreeMap::new();
+    let mut confirmations = BTreeMap::<Target, Confirmation>::new();
+    let (mut regular_time, mut urgent_until) = (Instant::now(), Instant::now());
     loop {
-        let next_time = Instant::now() + Duration::from_secs(node.timers.min_repair_age_s.into());
+        let now = Instant::now();
         node.hints.remove_epochs_before(Epoch(*node.get_live_epochs().start()));
-        let updates = list_targets(node).into_iter().map(|key @ (group, peer)| {
-            let confirmation = confirmations.get(&key).copied();
-            async move { Some((key, update_peer(node, group, peer, confirmation).await.or(confirmation)?)) }
+        // If none of the n-k+1 relays that a routine poll asks has a fragment, one holder has at least this rank.
+        let coding = node.get_directory().parameters().coding;
+        let urgent_rank = 2 * coding.fragment_count - coding.required_count;
+        let is_urgent = list_targets(node, urgent_rank).into_iter().any(|target @ (group, _)| {
+            confirmations.get(&target).is_none_or(|confirmation| confirmation.digest != compute_digest(node, group))
         });
-        confirmations = join_all(updates).await.into_iter().flatten().collect();
-        sleep_until(next_time).await;
+        if is_urgent {
+            urgent_until = now + URGENT_PERIOD;
+        }
+        if now >= regular_time {
+            regular_time = now + Duration::from_secs(node.timers.min_repair_age_s.into());
+            confirmations = update_peers(node, coding.fragment_count, &confirmations).await;
+        } else {
+            confirmations.extend(update_peers(node, urgent_rank, &confirmations).await);
+        }
+        sleep_until(if now < urgent_until { regular_time.min(now + URGENT_INTERVAL) } else { regular_time }).await;
     }
 }
 
-/// Returns the first n relays of each group in which this relay is not among them.
-fn list_targets(node: &Node) -> Vec<(GroupId, RelayIndex)> {
+async fn update_peers(
+    node: &Node,
+    min_rank: u8,
+    previous: &BTreeMap<Target, Confirmation>,
+) -> BTreeMap<Target, Confirmation> {
+    let updates = list_targets(node, min_rank).into_iter().map(|target @ (group, peer)| {
+        let confirmation = previous.get(&target).copied();
+        async move { Some((target, update_peer(node, group, peer, confirmation).await.or(confirmation)?)) }
+    });
+    join_all(updates).await.into_iter().flatten().collect()
+}
+
+fn compute_digest(node: &Node, group: GroupId) -> Digest {
+    node.replica().compute_digest(group, Inventory::Fragments, KeyRange::ALL)
+}
+
+/// Returns the first n relays of each group in which this relay is not among the first `min_rank`.
+fn list_targets(node: &Node, min_rank: u8) -> Vec<Target> {
     let (directory, mut targets) = (node.get_directory(), Vec::new());
     let Some(entry) = directory.find_relay(&node.id) else { return targets };
     for group in node.replica().list_groups() {
         let placement = directory.get_placement(group.epoch, group.group);
         let first_choices = placement.preference_list.iter().take(node.fragment_count().into());
-        if first_choices.clone().all(|&relay| relay != entry.index) {
+        if placement.preference_list.iter().take(min_rank.into()).all(|&relay| relay != entry.index) {
             targets.extend(first_choices.map(|&relay| (group, relay)));
         }
     }
@@ -65,7 +99,7 @@ async fn update_peer(
     peer: RelayIndex,
     previous: Option<Confirmation>,
 ) -> Option<Confirmation> {
-    let digest = node.replica().compute_digest(group, Inventory::Fragments, KeyRange::ALL);
+    let digest = compute_digest(node, group);
     let confirmation = Confirmation { digest, time: Instant::now() };
     if previous.is_some_and(|previous| previous.digest == digest) {
         return Some(confirmation);

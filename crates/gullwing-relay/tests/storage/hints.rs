@@ -26,3 +26,19 @@ async fn the_first_five_relays_get_one_hint_for_what_was_stored_while_they_were_
         assert!(ages_s.iter().all(|&age_s| (age_s <= 200) == is_other_mailbox_hinted), "ages_s={ages_s:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn envelopes_that_a_routine_poll_would_miss_are_hinted_within_two_seconds() {
+    let (cluster, _) = Cluster::start_with_envelopes(1).await;
+    sleep_seconds(100).await;
+    for seed in 2..16 {
+        let envelopes = seal_envelopes(seed, 1);
+        for index in 0..5 {
+            cluster.put_fragments(&envelopes, index, 3 + index).await;
+        }
+        sleep_seconds(2).await;
+        let ages_s = list_hint_ages_s(&cluster, &envelopes[0]);
+        // The first regular round, within 10 s, starts the urgent ones.
+        assert!(seed < 8 || ages_s.iter().all(|&age_s| age_s <= 2), "seed={seed}, ages_s={ages_s:?}");
+    }
+}
