@@ -66,7 +66,9 @@ pub enum Delivery {
     /// The cell is sent once.
     #[default]
     BestEffort,
-    /// While the endpoint observes packet loss, the cell is sent twice, and retransmitted if neither is acknowledged.
+    /// While the endpoint observes packet loss, the cell is retransmitted if it is not acknowledged.
+    Retransmitted,
+    /// The same, and it is also sent twice at once.
     Urgent,
 }
 
@@ -198,11 +200,12 @@ impl DatagramEndpoint {
 
     fn send_frames(&mut self, id: SessionId, frames: &[Bytes], delivery: Delivery, now: Instant) {
         // Slow handshakes indicate a lack of CPU time, which copies would make worse.
-        let is_protected = delivery == Delivery::Urgent
+        let is_protected = delivery > Delivery::BestEffort
             && self.loss_rate.is_significant()
             && self.get_round_trip_time() < FALLBACK_DELAY;
+        let delivery = if is_protected { delivery } else { Delivery::BestEffort };
         self.update_session(id, now, |session, output| {
-            group_frames(frames).for_each(|group| session.send_packet(group, is_protected, output));
+            group_frames(frames).for_each(|group| session.send_packet(group, delivery, output));
         });
         self.timed_sessions.extend(is_protected.then_some(id));
     }

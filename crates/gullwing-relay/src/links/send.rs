@@ -24,9 +24,21 @@ const SHARED_CELL_COUNT: usize = 32_768;
 /// The lists of staged frames that are kept between batches, at most 0.5 MB.
 const MAX_SPARE_LIST_COUNT: usize = 256;
 
-/// A user waits for each cell of a send. Polls are many and can wait, so they get no extra packets.
-fn select_delivery(is_send: bool) -> Delivery {
-    if is_send { Delivery::Urgent } else { Delivery::BestEffort }
+/// The length of a layer with one compact fragment.
+const MIN_FRAGMENT_LAYER_LENGTH: usize = 648;
+
+/// A user waits for each cell of a send. Empty polls are many and can wait, so they get no extra packets.
+fn select_delivery(cell: &Cell, direction: Direction) -> Delivery {
+    match cell {
+        Cell::Peer(_) => Delivery::BestEffort,
+        _ if direction == Direction::Send => Delivery::Urgent,
+        Cell::FromMiddle { layer: Ok(layer), .. } | Cell::FromDestination { layer: Ok(layer), .. }
+            if layer.len() >= MIN_FRAGMENT_LAYER_LENGTH =>
+        {
+            Delivery::Retransmitted
+        }
+        _ => Delivery::BestEffort,
+    }
 }
 
 impl Links {
@@ -35,14 +47,15 @@ impl Links {
         if !self.peers.update_peer(node.id, Peer::admit_request) {
             return Err(ForwardFailure::Unreachable);
         }
-        let is_send = self.direction == Direction::Send && !matches!(cell, Cell::Peer(_));
-        self.send_to_node(node, cell, select_delivery(is_send))
+        let delivery = select_delivery(&cell, self.direction);
+        self.send_to_node(node, cell, delivery)
     }
 
     /// Sends `cell` to the relay `node`, or drops it.
     pub(crate) fn send_response(&mut self, node: &NodeId, directory: &DirectoryView, cell: Cell) {
         let send_cell = |relay: &RelayEntry| {
-            self.send_to_node(&relay.node, cell, select_delivery(relay.class.direction == Direction::Send))
+            let delivery = select_delivery(&cell, relay.class.direction);
+            self.send_to_node(&relay.node, cell, delivery)
         };
         if directory.find_relay(node).map(send_cell) != Some(Ok(())) {
             self.metrics.dropped_cells.inc();

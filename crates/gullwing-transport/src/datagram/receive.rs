@@ -10,11 +10,11 @@ use gullwing_protocol::signature::NodeId;
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
-use super::DatagramEndpoint;
 use super::handshake::Dial;
 use super::packet::{ControlMessage, MAX_DATAGRAM_LENGTH, Packet, SessionId};
 use super::peer::Peer;
 use super::session::Session;
+use super::{DatagramEndpoint, Delivery};
 use crate::cell::Cell;
 
 impl DatagramEndpoint {
@@ -128,7 +128,7 @@ impl DatagramEndpoint {
         self.insert_session(id, Box::new(session)).reset_backoff(now);
         // The responder completes the handshake with the first data packet.
         if dial.frames.is_empty() {
-            self.update_session(id, now, |session, output| session.send_packet(&[], false, output));
+            self.update_session(id, now, |session, output| session.send_packet(&[], Delivery::BestEffort, output));
         }
         self.send_frames(id, &dial.frames, dial.delivery, now);
     }

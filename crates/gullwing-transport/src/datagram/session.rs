@@ -14,6 +14,7 @@ use tokio::time::Instant;
 pub(super) use self::window::LossRate;
 use self::window::{Acknowledgement, SendWindow};
 pub use self::window::{MAX_WINDOW_PACKET_COUNT, MIN_WINDOW_PACKET_COUNT};
+use super::Delivery;
 use super::cipher::{PacketCipher, Side};
 use super::packet::SessionId;
 use crate::cell::Cell;
@@ -121,7 +122,8 @@ impl Session {
     }
 
     /// Sends `frames`, which fit one packet. The caller has checked [`Self::can_send`].
-    pub(super) fn send_packet(&mut self, frames: &[Bytes], is_protected: bool, output: &mut Output<'_>) {
+    pub(super) fn send_packet(&mut self, frames: &[Bytes], delivery: Delivery, output: &mut Output<'_>) {
+        let is_protected = delivery > Delivery::BestEffort;
         let (number, now) = (self.cipher.sent_count(), output.now);
         self.transmit_packet(frames, is_protected, 0, output);
         if self.unanswered_frames.len() < MAX_WINDOW_PACKET_COUNT {
@@ -129,9 +131,17 @@ impl Session {
             self.unanswered_frames.extend(frames.iter().filter(|frame| !Cell::is_relay_response(frame)).cloned());
         }
         if is_protected {
-            let packet =
-                ProtectedPacket { frames: frames.to_vec(), numbers: vec![number], sent_at: now, next_copy_time: now };
-            self.protected_packets.push(packet);
+            // A skipped transmission repeats the first number.
+            let (numbers, next_copy_time) = match delivery {
+                Delivery::Urgent => (vec![number], now),
+                _ => (vec![number; 2], now + self.round_trip.get_timeout()),
+            };
+            self.protected_packets.push(ProtectedPacket {
+                frames: frames.to_vec(),
+                numbers,
+                sent_at: now,
+                next_copy_time,
+            });
         }
     }
 

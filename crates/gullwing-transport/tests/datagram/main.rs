@@ -125,10 +125,11 @@ async fn lost_packets_do_not_stay_in_the_window() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn delivers_urgent_cells_once_whichever_of_their_copies_are_lost() {
-    for lost_count in 0..=4 {
+async fn delivers_protected_cells_once_whichever_of_their_copies_are_lost() {
+    let cases = [(Delivery::Urgent, 2, 4), (Delivery::Retransmitted, 1, 3)];
+    for ((delivery, min_count, max_count), lost_count) in (0..=4).flat_map(|count| cases.map(|case| (case, count))) {
         let ((mut initiator, mut responder), frames) = (connect_nodes().await, build_frames(1, 9));
-        initiator.delivery = Delivery::Urgent;
+        initiator.delivery = delivery;
         assert!(initiator.try_send(&frames));
         let (mut packet_count, mut received_frames) = (0, Vec::new());
         for _ in 0..9 {
@@ -140,8 +141,8 @@ async fn delivers_urgent_cells_once_whichever_of_their_copies_are_lost() {
             initiator.receive_frames(responder.take_datagrams());
             initiator.advance_time(1).await;
         }
-        assert_eq!(packet_count, (lost_count + 1).clamp(2, 4));
-        assert_eq!(received_frames, frames[..usize::from(lost_count < 4)]);
+        assert_eq!(packet_count, (lost_count + 1).clamp(min_count, max_count));
+        assert_eq!(received_frames, frames[..usize::from(lost_count < max_count)]);
     }
 }
 
