@@ -42,10 +42,9 @@ impl Exchange {
         })
     }
 
-    /// Returns this exchange with `priority` instead of the default.
-    pub fn with_priority(self, priority: Priority) -> Self {
+    /// Sets the priority of the outstanding and later requests.
+    pub fn set_priority(&mut self, priority: Priority) {
         self.update_requests(|requests, _| requests.priority = priority);
-        self
     }
 
     /// Queues a request. `build_request` is called for each attempt, with the binding of that attempt's channel.

@@ -22,7 +22,7 @@ use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::request::ServedFragment;
 use gullwing_protocol::time::Phase;
 use gullwing_transport::cell::Destination;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
 use self::paging::{PAGING_WINDOW, Pager};
@@ -83,15 +83,16 @@ impl<'a> Visit<'a> {
         } else {
             plan.progress.starvation.get_priority(plan.now)
         };
-        let exchange = match forwarding_phase {
+        let mut exchange = match forwarding_phase {
             Some(phase) => client.router().open_exchange_in_phase(circuit_key, phase),
             None => client.router().open_exchange(circuit_key),
         };
+        exchange.set_priority(priority);
         Self {
             client,
             renewal_time: plan.push_duration.map(|duration| Instant::now() + duration + 5 * PUSH_TIMEOUT),
             plan,
-            exchange: exchange.with_priority(priority),
+            exchange,
             sources: Vec::new(),
             pager: Pager::default(),
             backlog_registration: None,
@@ -184,12 +185,12 @@ impl<'a> Visit<'a> {
             if now >= deadline || is_renewal_due || (next_search.is_none() && !self.is_awaiting_responses()) {
                 break;
             }
-            let timers = next_search
-                .into_iter()
-                .chain(self.acknowledgements.get_batch_time(now))
-                .chain(self.get_fallback_time(now, deadline));
-            match timeout_at(timers.fold(deadline, Instant::min), self.wait_for_event()).await {
+            let batch_time = self.acknowledgements.get_batch_time(now);
+            let timers = [next_search, batch_time, self.get_fallback_time(now, deadline)];
+            let wake_time = timers.into_iter().flatten().fold(deadline, Instant::min);
+            match timeout_at(wake_time, self.wait_for_event()).await {
                 Ok(Some(event)) => self.handle_event(event),
+                Ok(None) if batch_time.is_some() && !self.plan.is_subscription() => sleep_until(wake_time).await,
                 Ok(None) => break,
                 Err(_elapsed) => {}
             }
@@ -229,7 +230,7 @@ impl<'a> Visit<'a> {
                 for source in self.sources.iter_mut().filter(|source| Destination::Relay(source.relay) == destination) {
                     source.handle_event(&mut self.exchange, request_id, &kind);
                 }
-                self.acknowledgements.handle_event(request_id, &kind);
+                self.acknowledgements.handle_event(&mut self.exchange, &self.plan, request_id, &kind);
             }
         }
     }

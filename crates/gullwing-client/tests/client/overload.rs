@@ -234,6 +234,32 @@ async fn a_send_repeats_no_queued_put_after_two_guards_have_reported_overload() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_routine_poll_repeats_its_acknowledgements_until_an_overload_ends() {
+    let faults: [fn(&mut Faults) -> &mut BTreeSet<RelayIndex>; 3] = [
+        |faults| &mut faults.guards_refusing_sessions,
+        |faults| &mut faults.shedding_guards,
+        |faults| &mut faults.dropping_guards,
+    ];
+    for (fault_index, select_guards) in faults.into_iter().enumerate() {
+        let (network, alice, bob) = create_conversation();
+        alice.save_text("bob", "text").await;
+        let (overloaded_network, relays) = (network.clone(), list_all_relays(&network));
+        bob.set_event_handler(move |event| {
+            if matches!(event, Event::Delivered(_)) {
+                select_guards(&mut overloaded_network.lock().faults).clone_from(&relays);
+            }
+        });
+        let end_overload = async {
+            sleep(Duration::from_secs(20)).await;
+            network.lock().faults = Faults::default();
+        };
+        let (report, ()) = tokio::join!(bob.poll(PollMode::Routine, Duration::from_secs(30)), end_overload);
+        assert_eq!(report.unwrap().delivered.len(), 1);
+        assert!(network.lock().nodes.count_fragments() <= 2, "fault_index={fault_index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn refused_acknowledgements_wait_for_the_next_routine_poll() {
     // The network starts in the middle of an epoch, so the second delay ends just after a rollover.
     for poll_delay in [Duration::ZERO, DAY / 2 + Duration::from_secs(30)] {

@@ -4,16 +4,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use gullwing_protocol::cover::Padding;
+use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
+use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::cell::Destination;
 use tokio::time::Instant;
 
 use super::source::submit_authorized_request;
 use crate::receive::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
 use crate::receive::plan::Plan;
-use crate::routing::{EventKind, Exchange, RequestId};
+use crate::routing::{EventKind, Exchange, Priority, RequestId, RoutingError};
 use crate::store::{StoreError, Transaction};
 
 /// The most acknowledgements that await a response on one circuit.
@@ -26,6 +28,8 @@ const MAX_WAITING_COUNT: usize = 25_000;
 
 /// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// The delays before a visit repeats acknowledgements whose requests have failed.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(4));
 
 impl Acknowledgement {
     /// Returns the stored tombstone, or replaces one of version 1, whose target is only a token.
@@ -72,8 +76,9 @@ impl Acknowledgement {
 pub(crate) struct AcknowledgementQueue {
     waiting: VecDeque<(Acknowledgement, RequestForm)>,
     in_flight: BTreeMap<RequestId, (Acknowledgement, RequestForm)>,
-    /// Absent until [`Self::start_batching`].
+    /// Absent until [`Self::start_batching`] or a retry.
     next_batch_at: Option<Instant>,
+    retry_count: u32,
     completed: Vec<Acknowledgement>,
     failed: Vec<Acknowledgement>,
 }
@@ -130,7 +135,13 @@ impl AcknowledgementQueue {
     }
 
     /// Handles the event of a request, if it is an acknowledgement.
-    pub(crate) fn handle_event(&mut self, request_id: RequestId, kind: &EventKind) {
+    pub(crate) fn handle_event(
+        &mut self,
+        exchange: &mut Exchange,
+        plan: &Plan,
+        request_id: RequestId,
+        kind: &EventKind,
+    ) {
         if matches!(kind, EventKind::Late | EventKind::Fragment(_)) {
             return;
         }
@@ -146,8 +157,30 @@ impl AcknowledgementQueue {
                 _ => self.completed.push(entry),
             },
             EventKind::Completed(Response::Saved | Response::Refused(Refusal::Invalid)) => self.completed.push(entry),
+            EventKind::Failed(RoutingError::Overloaded | RoutingError::Timeout | RoutingError::NotForwarded(_)) => {
+                let envelope_id = entry.envelope_id;
+                self.failed.push(entry);
+                self.retry_if_recoverable(exchange, plan, envelope_id);
+            }
             _ => self.failed.push(entry),
         }
+    }
+
+    /// Queues the failed acknowledgements of `envelope_id` again if their holders can still rebuild it. The next poll
+    /// may be hours away, and anti-entropy needs a tombstone at some holder.
+    fn retry_if_recoverable(&mut self, exchange: &mut Exchange, plan: &Plan, envelope_id: EnvelopeId) {
+        let failed_count = self.failed.iter().filter(|entry| entry.envelope_id == envelope_id).count();
+        if failed_count < plan.coding().required_count.into() {
+            return;
+        }
+        if self.waiting.is_empty() {
+            self.next_batch_at =
+                Some(Instant::now() + RETRY_BACKOFF.with_retry_count(self.retry_count).get_upper_bound());
+            self.retry_count += 1;
+        }
+        let entries = self.failed.extract_if(.., |entry| entry.envelope_id == envelope_id);
+        self.waiting.extend(entries.map(|entry| (entry, RequestForm::Compact)));
+        exchange.set_priority(Priority::Foreground);
     }
 
     /// Returns whether enough results have accumulated for a transaction of their own. A result that a crash
