@@ -1,13 +1,17 @@
-//! Admission control: a guard refuses as many connections and sessions as keeps its queueing delay near a target.
+//! Admission control: a guard refuses as many connections and sessions as keeps its own queueing delay, and that of the
+//! storage relays, near a target.
 //!
 //! The guard is the cheapest hop at which to refuse, and the only one that can refuse a whole send or poll. A later
 //! hop sees one of its requests, and would waste the work on the others. See `docs/overload.md`.
 
+mod storage_monitor;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_protocol::directory::{Direction, DirectoryView};
+use gullwing_protocol::directory::{Direction, DirectoryView, RelayEntry, RelayIndex};
 use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::median_filter::MedianFilter;
 use gullwing_transport::cell::Congestion;
 use parking_lot::Mutex;
@@ -16,13 +20,19 @@ use rand::rngs::StdRng;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use self::storage_monitor::StorageMonitor;
 use crate::metrics::Metrics;
+use crate::rate_limit::TokenBucket;
 
 /// The queueing delays above which a guard starts to refuse. Senders' guards have the higher one, so polls are
 /// refused first.
-const RECEIVE_TARGET_DELAY: Duration = Duration::from_millis(30);
+const RECEIVE_TARGET_DELAY: Duration = Duration::from_millis(45);
 const SEND_TARGET_DELAY: Duration = Duration::from_millis(200);
-/// The share of arrivals that is always admitted, so that a relay that is slow for another reason still serves.
+/// The sessions that are admitted at any delay, for about 0.2% of a core. A relay with so few is slow for another reason,
+/// and refusing them would not shorten its delay.
+const MIN_SESSIONS_PER_SECOND: u64 = 5;
+const MIN_BURST_SESSION_COUNT: u64 = 10;
+/// Bounds the time in which the probability returns to 1 after an overload.
 const MIN_ADMISSION_PROBABILITY: f64 = 0.02;
 /// The relative change of the base probability per second, at a delay of zero or of twice the target.
 const GAIN_PER_SECOND: f64 = 0.8;
@@ -43,6 +53,10 @@ const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(2500);
 const MIN_EVENTS_PER_IDLE_SAMPLE: usize = 32;
 /// Shorter delays come from ordinary scheduling, and count as zero.
 const MIN_SIGNIFICANT_DELAY: Duration = Duration::from_millis(16);
+/// A slow disk needs up to this long for a commit of any size, so only the rest counts as queueing.
+const USUAL_COMMIT_DURATION: Duration = Duration::from_millis(200);
+/// A request waits once for a commit, and several times for the CPU.
+const COMMIT_DELAY_DIVISOR: u32 = 4;
 /// For how long after refusing a connection a relay expects to refuse more.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(1);
 
@@ -71,13 +85,17 @@ impl Controller {
     }
 
     fn add_sample(&mut self, delay: Duration, target_delay: Duration) {
+        let previous_delay = self.get_queueing_delay();
         self.delays.add_sample(if delay < MIN_SIGNIFICANT_DELAY { Duration::ZERO } else { delay });
         let delay = self.get_queueing_delay();
         let ratio = delay.div_duration_f64(target_delay);
         // Samples become rarer as the delay grows, so each covers more time.
         let elapsed_s = (BUSY_SAMPLE_INTERVAL + delay).as_secs_f64();
         let factor = (GAIN_PER_SECOND * elapsed_s * (1.0 - ratio.min(MAX_DELAY_RATIO))).exp();
-        self.base_probability = (self.base_probability * factor).clamp(MIN_ADMISSION_PROBABILITY, 1.0);
+        // A queue that is draining needs no further refusals, which would leave the relay idle afterwards.
+        if factor > 1.0 || delay >= previous_delay {
+            self.base_probability = (self.base_probability * factor).clamp(MIN_ADMISSION_PROBABILITY, 1.0);
+        }
         self.target_delay = target_delay;
         self.late_arrival_count = 0;
     }
@@ -103,12 +121,17 @@ impl Controller {
 
 struct AdmissionState {
     controller: Controller,
+    storage_monitor: StorageMonitor,
+    /// Has a token while fewer than [`MIN_SESSIONS_PER_SECOND`] are admitted.
+    guaranteed_sessions: TokenBucket,
     next_sample_time: Instant,
     last_refusal_time: Option<Instant>,
     /// The direction of the circuits for which the relay is a guard.
     direction: Direction,
     /// The shortest standing delay of that direction's request queue since the last sample.
     request_delay: Option<Duration>,
+    /// The age of the running commit.
+    commit_delay: Duration,
     /// The sessions and iterations since the last sample.
     event_count: usize,
     /// Notified when `event_count` reaches [`MIN_EVENTS_PER_IDLE_SAMPLE`].
@@ -136,10 +159,13 @@ impl AdmissionControl {
     pub(crate) fn new(rng: StdRng, metrics: Arc<Metrics>) -> Self {
         let state = AdmissionState {
             controller: Controller::new(),
+            storage_monitor: StorageMonitor::default(),
+            guaranteed_sessions: TokenBucket::new(MIN_SESSIONS_PER_SECOND, MIN_BURST_SESSION_COUNT),
             next_sample_time: Instant::now(),
             last_refusal_time: None,
             direction: Direction::Receive,
             request_delay: None,
+            commit_delay: Duration::ZERO,
             event_count: 0,
             activity: Arc::default(),
             rng,
@@ -152,11 +178,13 @@ impl AdmissionControl {
     pub(crate) fn admit_session(&self) -> Result<(), Congestion> {
         let mut state = self.state.lock();
         state.record_event();
-        let AdmissionState { controller, next_sample_time, rng, .. } = &mut *state;
-        let probability = controller.record_arrival(next_sample_time.elapsed());
-        if rng.random_bool(probability) {
+        let (AdmissionState { controller, guaranteed_sessions, next_sample_time, last_refusal_time, rng, .. }, now) =
+            (&mut *state, Instant::now());
+        let probability = controller.record_arrival(now - *next_sample_time);
+        if guaranteed_sessions.try_spend_tokens(1, now) || rng.random_bool(probability) {
             return Ok(());
         }
+        *last_refusal_time = Some(now);
         Err(if rng.random_bool(probability) { Congestion::Mild } else { Congestion::Severe })
     }
 
@@ -167,17 +195,22 @@ impl AdmissionControl {
             self.metrics.admitted_connections.inc();
         } else {
             self.metrics.refused_connections.inc();
-            self.state.lock().last_refusal_time = Some(Instant::now());
         }
         result
     }
 
+    /// Returns whether a connection or session was refused within [`REFUSAL_MEMORY`].
     pub(crate) fn is_refusing_connections(&self, now: Instant) -> bool {
         self.state.lock().last_refusal_time.is_some_and(|time| now < time + REFUSAL_MEMORY)
     }
 
+    /// Returns the delay that an admitted request must expect. While the relay refuses clients, its samples oscillate
+    /// around the target, and it admits most when they are lowest.
     pub(crate) fn get_queueing_delay_ms(&self) -> u16 {
-        self.state.lock().controller.get_queueing_delay().as_millis().try_into().unwrap_or(u16::MAX)
+        let is_refusing = self.is_refusing_connections(Instant::now());
+        let controller = &self.state.lock().controller;
+        let delay = controller.get_queueing_delay().max(controller.target_delay * is_refusing.into());
+        delay.as_millis().try_into().unwrap_or(u16::MAX)
     }
 
     /// Postpones the next sample until the end of a pause of the event loop, which is no sign of overload.
@@ -193,6 +226,38 @@ impl AdmissionControl {
             state.record_event();
             state.request_delay = Some(delay.min(state.request_delay.unwrap_or(delay)));
         }
+    }
+
+    /// Sets the age of the running commit, which is zero if none runs.
+    pub(crate) fn set_commit_delay(&self, delay: Duration) {
+        self.state.lock().commit_delay = delay;
+    }
+
+    /// Returns the storage relay whose status `relay` must request at this tick, if it is a guard at `time`.
+    pub(crate) fn start_storage_probe<'a>(
+        &self,
+        relay: &RelayEntry,
+        directory: &'a DirectoryView,
+        time: Timestamp,
+    ) -> Option<&'a RelayEntry> {
+        let AdmissionState { storage_monitor, rng, .. } = &mut *self.state.lock();
+        let calendar = &directory.parameters().calendar;
+        if relay.class.phase != calendar.get_forwarding_phase(time) {
+            // A storage relay reports only its own delay, so that no report returns to its source.
+            *storage_monitor = StorageMonitor::default();
+            return None;
+        }
+        directory.get_relay(storage_monitor.start_probe(
+            directory,
+            calendar.get_epoch(time).phase(),
+            rng,
+            Instant::now(),
+        )?)
+    }
+
+    /// Records the queueing delay in a status from `relay`.
+    pub(crate) fn record_peer_delay(&self, relay: RelayIndex, queueing_delay_ms: u16, now: Instant) {
+        self.state.lock().storage_monitor.record_status(relay, Duration::from_millis(queueing_delay_ms.into()), now);
     }
 
     /// Waits until the next sample is due, and returns that time.
@@ -222,10 +287,13 @@ impl AdmissionControl {
         loop {
             let sample_time = self.wait_for_sample().await;
             let listed_direction = directory.borrow().find_relay(&id).map(|entry| entry.class.direction);
-            let AdmissionState { controller, direction, request_delay, .. } = &mut *self.state.lock();
+            let AdmissionState { controller, storage_monitor, direction, request_delay, commit_delay, .. } =
+                &mut *self.state.lock();
             *direction = listed_direction.unwrap_or(*direction);
             let target_delay = if *direction == Direction::Send { SEND_TARGET_DELAY } else { RECEIVE_TARGET_DELAY };
-            controller.add_sample(sample_time.elapsed() + request_delay.take().unwrap_or_default(), target_delay);
+            let cpu_delay = sample_time.elapsed() + request_delay.take().unwrap_or_default();
+            let own_delay = cpu_delay.max(commit_delay.saturating_sub(USUAL_COMMIT_DURATION) / COMMIT_DELAY_DIVISOR);
+            controller.add_sample(own_delay.max(storage_monitor.get_delay(Instant::now())), target_delay);
             self.metrics.queueing_delay_ms.set(controller.get_queueing_delay().as_millis() as i64);
             let probability = controller.get_admission_probability(Duration::ZERO);
             self.metrics.refused_client_percent.set((100.0 * (1.0 - probability)) as i64);

@@ -17,6 +17,7 @@ use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt as _, StreamExt as _};
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::signature::NodeId;
+use gullwing_transport::cell::Cell;
 use tokio::sync::{mpsc, watch};
 use tokio::task::coop::unconstrained;
 use tokio::time::Instant;
@@ -34,7 +35,7 @@ use crate::request_queue::{RequestQueue, SealedRequest};
 
 /// The queueing delays after which a request is refused. A refused poll costs its client less than a refused put.
 const MAX_SEND_DELAY: Duration = Duration::from_secs(2);
-const MAX_RECEIVE_DELAY: Duration = Duration::from_millis(500);
+const MAX_RECEIVE_DELAY: Duration = Duration::from_secs(1);
 /// The time between ticks while no input arrives and no peer is awaited. Short epochs reduce it, for the warm-up.
 const MAX_IDLE_TICK_INTERVAL: Duration = Duration::from_secs(3);
 const MIN_TICKS_PER_EPOCH: u32 = 32;
@@ -224,6 +225,10 @@ impl EventLoop {
             links.set_direction(entry.class.direction);
             links.warm_up_links(entry, directory, clock.now());
             links.monitor_next_hops(entry, directory, clock.now());
+            if let Some(relay) = admission.start_storage_probe(entry, directory, clock.now()) {
+                // A refusal means that the relay is known to be unreachable, so the probe times out.
+                links.send_request(&relay.node, Cell::StatusRequest).ok();
+            }
             status_source.set_silent_relays(links.list_silent_relays(entry, directory, clock.now()));
         }
         self.remove_expired(now);

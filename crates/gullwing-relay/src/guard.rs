@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_transport::cell::{Cell, CircuitTag, Congestion, ForwardFailure, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::cell::{Cell, CircuitTag, Congestion, ForwardFailure, MAX_CELL_LENGTH, SESSION_IDLE_TIMEOUT};
 use hashbrown::HashMap;
 use rand::Rng;
 use tokio::time::Instant;
@@ -20,6 +20,11 @@ const RESERVED_CIRCUIT_COUNT: usize = 16;
 const SHARED_CIRCUIT_COUNT: usize = 262_144;
 /// For how long a refusal also covers the cells that follow it. Shorter than a client's first retry delay.
 const REFUSAL_DURATION: Duration = Duration::from_millis(80);
+/// For how long a response of at least [`MIN_DELIVERY_LENGTH`] keeps its session admitted. It covers the retries of a
+/// fragment's acknowledgement, without which the fragment would stay and be fetched again.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(20);
+/// Between the replies of an empty routine poll and one compact fragment.
+const MIN_DELIVERY_LENGTH: usize = MAX_CELL_LENGTH / 3;
 
 /// The admission decision for a connection's recent cells.
 #[derive(Clone, Copy)]
@@ -80,7 +85,7 @@ impl Guard {
             *session = ClientSession { admission: admit_session(), expires_at: now + REFUSAL_DURATION };
         }
         if session.admission.is_ok() {
-            session.expires_at = now + SESSION_IDLE_TIMEOUT;
+            session.expires_at = session.expires_at.max(now + SESSION_IDLE_TIMEOUT);
         }
         session.admission
     }
@@ -116,10 +121,10 @@ impl Guard {
         let layer =
             if matches!(layer, Err(ForwardFailure::NotAdmitted(_))) { Err(ForwardFailure::Overloaded) } else { layer };
         if let Some((link, circuit)) = self.routes.get(&tag).filter(|(_, circuit)| circuit.middle == middle) {
-            // The acknowledgement of a push or of a slow page must not be refused.
-            if layer.is_ok() {
-                self.sessions
-                    .insert(*link, ClientSession { admission: Ok(()), expires_at: context.now + SESSION_IDLE_TIMEOUT });
+            if let (Ok(layer), Some(session)) = (&layer, self.sessions.get_mut(link)) {
+                let timeout = if layer.len() >= MIN_DELIVERY_LENGTH { DELIVERY_TIMEOUT } else { SESSION_IDLE_TIMEOUT };
+                *session =
+                    ClientSession { admission: Ok(()), expires_at: session.expires_at.max(context.now + timeout) };
             }
             context.links.send_on_link(*link, Cell::FromGuard { tag: circuit.tag, layer });
         }

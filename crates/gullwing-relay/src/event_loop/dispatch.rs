@@ -128,6 +128,9 @@ impl EventLoop {
                 let is_dropped = self.to_replication.try_send((peer, bytes)).is_err();
                 self.context.metrics.dropped_cells.inc_by(is_dropped.into());
             }
+            (Cell::Status { queueing_delay_ms, .. }, Some(Destination::Relay(index))) => {
+                self.context.admission.record_peer_delay(index, queueing_delay_ms, self.context.now);
+            }
             (Cell::FailureHint(relays), Some(Destination::Relay(index))) => {
                 let own_class = self.context.get_own_entry().map(|entry| entry.class);
                 if let Some(source) = directory.get_relay(index).filter(|source| Some(source.class) == own_class) {

@@ -87,6 +87,11 @@ impl GroupCommit {
         self.running.is_some() || self.is_due
     }
 
+    /// Returns for how long the running commit has taken at `now`.
+    pub(super) fn get_delay(&self, now: Instant) -> Duration {
+        self.running.as_ref().map_or(Duration::ZERO, |running| now - running.started_at)
+    }
+
     /// Withholds `response` until every earlier write is durable.
     pub(super) fn defer_response(&mut self, request: RequestId, response: Response, kind: WriteKind, now: Instant) {
         let sharing_delay =

@@ -1,11 +1,14 @@
 //! Admission control. A clock that advances in long steps makes every timer late, as a shortage of CPU does.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::SinkExt as _;
 use gullwing_protocol::directory::{Direction, RelayEntry};
+use gullwing_protocol::request::Request;
+use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure};
 use gullwing_transport::link::{Link, LinkProtocol, Network as _};
 
@@ -70,4 +73,64 @@ async fn refuses_new_sessions_and_continues_admitted_ones() {
         assert_eq!(count_refused_cells(active_links, guard).await, 0);
     }
     assert!(count_refused_cells(idle_links, guard).await > CLIENT_COUNT / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_guard_with_few_clients_refuses_none() {
+    let network = TestNetwork::start().await;
+    let node = &network.target.get_forwarders(Direction::Receive)[0].node;
+    for _ in 0..20 {
+        delay_relays(1).await;
+        for _ in 0..3 {
+            network.target.network.connect(node.id, &node.address, LinkProtocol::Cells).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn admits_the_late_acknowledgement_of_a_delivery() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let (mailbox, mut links) = (target.create_mailbox(), Vec::new());
+    target.store_envelope(&mailbox).await;
+    for _ in 0..CLIENT_COUNT {
+        let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+        assert_eq!(circuit.fetch_fragments(&mailbox.key).await.len(), 1);
+        links.push(circuit.link);
+    }
+    delay_relays(10).await;
+    assert_eq!(count_refused_cells(&mut links, target.get_forwarders(Direction::Receive)[0]).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_recipients_while_most_storage_relays_are_overloaded() {
+    for (slow_count, expects_refusals) in [(1, false), (usize::MAX, true)] {
+        let (mut network, mut disks) = (TestNetwork::start().await, Vec::new());
+        let (directory, epoch) = (Arc::clone(&network.target.directory), network.target.epoch);
+        let storage_relays = directory.directory().relays.iter().filter(|relay| relay.class.phase == epoch.phase());
+        for relay in storage_relays.take(slow_count) {
+            let disk = Arc::new(MemoryDisk::default());
+            network.restart_relay(relay, |inputs| inputs.disk = disk.clone()).await;
+            disks.push((relay, disk));
+        }
+        for (relay, disk) in &disks {
+            disk.set_sync_latency(Duration::from_secs(60));
+            let mailbox = std::iter::repeat_with(|| network.target.create_mailbox())
+                .find(|mailbox| directory.get_placement(epoch, mailbox.group).preference_list.contains(&relay.index));
+            let put = Request::Put(Box::new(network.target.seal_envelope(&mailbox.unwrap()).fragments.remove(0)));
+            let mut circuit = network.target.open_circuit(Direction::Send, relay).await;
+            circuit.send_request(&put).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            disk.set_sync_latency(Duration::ZERO);
+        }
+        let guard = network.target.get_forwarders(Direction::Receive)[0];
+        let mut links = [connect_relay(&network.target.network, guard).await];
+        for _ in 0..200 {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            assert_eq!(count_refused_cells(&mut links, guard).await, 0);
+        }
+        let refusal_count = count_refused_connections(&network, Direction::Receive).await;
+        assert_eq!(refusal_count > 0, expects_refusals, "slow_count={}", disks.len());
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        assert_eq!(count_refused_connections(&network, Direction::Receive).await, 0);
+    }
 }

@@ -1,0 +1,118 @@
+//! A guard's estimate of the queueing delay beyond it: at the storage relays, and on the network between relays.
+//!
+//! It is the median over probes of random storage relays. Neither a client nor a minority of relays can raise it, and
+//! the probes say nothing about any request.
+
+use std::time::Duration;
+
+use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayIndex};
+use gullwing_protocol::time::Phase;
+use gullwing_runtime::median_filter::MedianFilter;
+use rand::Rng;
+use rand::seq::IteratorRandom as _;
+use tokio::time::Instant;
+
+const SAMPLE_COUNT: usize = 5;
+/// The time between probes while no recent sample has a delay. Otherwise each tick sends one.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A relay that has not responded by then is down, which counts as no delay.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// By how much distance and batching may make a round trip exceed the baseline.
+const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(150);
+/// The growth of the baseline with each sample, so that it follows a change of route within minutes.
+const BASELINE_GROWTH: Duration = Duration::from_micros(200);
+
+#[derive(Default)]
+pub(super) struct StorageMonitor {
+    /// The unanswered probes, with their times.
+    probes: Vec<(RelayIndex, Instant)>,
+    last_probe_time: Option<Instant>,
+    round_trip_times: MedianFilter<SAMPLE_COUNT>,
+    /// The lowest recent median of `round_trip_times`.
+    baseline: Option<Duration>,
+    delays: MedianFilter<SAMPLE_COUNT>,
+}
+
+impl StorageMonitor {
+    /// Returns zero without a recent probe, because a guard without clients ticks too rarely to follow the delay.
+    pub(super) fn get_delay(&self, now: Instant) -> Duration {
+        let is_current = self.last_probe_time.is_none_or(|time| now < time + IDLE_PROBE_INTERVAL);
+        self.delays.compute_median() * is_current.into()
+    }
+
+    /// Returns the relay of `storage_phase` whose status must be requested at `now`, if a probe is due.
+    pub(super) fn start_probe(
+        &mut self,
+        directory: &DirectoryView,
+        storage_phase: Phase,
+        rng: &mut impl Rng,
+        now: Instant,
+    ) -> Option<RelayIndex> {
+        for _ in self.probes.extract_if(.., |&mut (_, time)| now >= time + PROBE_TIMEOUT) {
+            self.delays.add_sample(Duration::ZERO);
+        }
+        if self.last_probe_time.is_some_and(|time| now >= time + 2 * IDLE_PROBE_INTERVAL) {
+            self.delays = MedianFilter::default();
+        }
+        let is_idle = self.delays.samples().iter().all(Duration::is_zero);
+        if is_idle && self.last_probe_time.is_some_and(|time| now < time + IDLE_PROBE_INTERVAL) {
+            return None;
+        }
+        let list_relays = |direction| directory.get_active_relays(OperatorClass { phase: storage_phase, direction });
+        let &relay = list_relays(Direction::Send).iter().chain(list_relays(Direction::Receive)).choose(rng)?;
+        self.last_probe_time = Some(now);
+        self.add_probe(relay, now).then_some(relay)
+    }
+
+    /// Returns false if `relay` already owes a response, which could then not be attributed.
+    fn add_probe(&mut self, relay: RelayIndex, now: Instant) -> bool {
+        let is_new = self.probes.iter().all(|&(other, _)| other != relay);
+        self.probes.extend(is_new.then_some((relay, now)));
+        is_new
+    }
+
+    /// Records a status in which `relay` reports `queueing_delay`, if a probe has requested it.
+    pub(super) fn record_status(&mut self, relay: RelayIndex, queueing_delay: Duration, now: Instant) {
+        let Some((_, sent_at)) = self.probes.extract_if(.., |&mut (other, _)| other == relay).next() else { return };
+        self.round_trip_times.add_sample(now - sent_at);
+        if !self.round_trip_times.samples().contains(&Duration::ZERO) {
+            let median = self.round_trip_times.compute_median();
+            self.baseline = Some(self.baseline.map_or(median, |baseline| median.min(baseline + BASELINE_GROWTH)));
+        }
+        let excess = self.baseline.map(|baseline| (now - sent_at).saturating_sub(baseline + ROUND_TRIP_TOLERANCE));
+        self.delays.add_sample(queueing_delay.max(excess.unwrap_or_default() / 2));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the delay after one probe for each round-trip time and reported delay in `samples_ms`.
+    fn measure_delay_ms(monitor: &mut StorageMonitor, samples_ms: &[(u64, u64)]) -> u128 {
+        for &(round_trip_ms, reported_ms) in samples_ms {
+            let now = Instant::now();
+            assert!(monitor.add_probe(RelayIndex(0), now));
+            let response_time = now + Duration::from_millis(round_trip_ms);
+            monitor.record_status(RelayIndex(0), Duration::from_millis(reported_ms), response_time);
+        }
+        monitor.get_delay(Instant::now()).as_millis()
+    }
+
+    #[test]
+    fn ignores_the_delay_of_a_minority_and_unrequested_statuses() {
+        let monitor = &mut StorageMonitor::default();
+        assert_eq!(measure_delay_ms(monitor, &[(50, 0), (50, 9000), (50, 0), (4000, 0), (50, 0)].repeat(3)), 0);
+        (0..9).for_each(|_| monitor.record_status(RelayIndex(0), Duration::from_secs(9), Instant::now()));
+        assert_eq!(measure_delay_ms(monitor, &[]), 0);
+        assert_eq!(measure_delay_ms(monitor, &[(50, 300); 3]), 300);
+    }
+
+    #[test]
+    fn counts_the_growth_of_the_round_trip_time_until_it_becomes_the_baseline() {
+        let monitor = &mut StorageMonitor::default();
+        assert_eq!(measure_delay_ms(monitor, &[(700, 0); 9]), 0);
+        assert_eq!(measure_delay_ms(monitor, &[(1250, 0); 3]), 199);
+        assert_eq!(measure_delay_ms(monitor, &[(1250, 0); 2010]), 0);
+    }
+}
