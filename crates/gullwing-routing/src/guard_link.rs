@@ -105,8 +105,11 @@ pub(crate) struct GuardLink {
     sent_cell_count: u64,
     /// From the guard's last status.
     pub queueing_delay: Duration,
+    /// The recent peak of the time that a woken exchange has waited for the device's CPU.
+    scheduling_delay: Duration,
     /// The first probe without a status.
     probe_position: Option<CellPosition>,
+    last_probe_at: Instant,
     /// When the first probe after the last received cell was sent.
     probed_at: Option<Instant>,
     queue: mpsc::Sender<Bytes>,
@@ -139,7 +142,9 @@ impl GuardLink {
             confirmed_position: None,
             sent_cell_count: 0,
             queueing_delay: Duration::ZERO,
+            scheduling_delay: Duration::ZERO,
             probe_position: None,
+            last_probe_at: now,
             probed_at: None,
             queue,
             _task: task,
@@ -155,11 +160,14 @@ impl GuardLink {
 
     /// Asks the guard for its status, unless that of an earlier probe may still be on its way.
     pub fn send_probe(&mut self, now: Instant) {
-        let get_repeat_time = |probe: CellPosition| probe.sent_at.max(self.last_received_at) + self.get_probe_timeout();
+        let get_repeat_time = |probe: CellPosition| {
+            probe.sent_at.max(self.last_probe_at).max(self.last_received_at) + self.get_probe_timeout()
+        };
         if self.probe_position.is_none_or(|probe| now >= get_repeat_time(probe)) {
             let position = self.send_cell(Cell::StatusRequest, now);
             self.probe_position.get_or_insert(position);
             self.probed_at.get_or_insert(now);
+            self.last_probe_at = now;
         }
     }
 
@@ -197,8 +205,15 @@ impl GuardLink {
         self.round_trip.smoothed() + self.get_queueing_allowance() + self.get_jitter_allowance()
     }
 
+    /// Returns the extension of the timers for the queues of the relays and of the device.
     fn get_queueing_allowance(&self) -> Duration {
         Timers::MAX_QUEUEING_ALLOWANCE.min(self.queueing_delay * QUEUEING_DELAY_FACTOR)
+            + Timers::MAX_SCHEDULING_ALLOWANCE.min(self.scheduling_delay * SCHEDULING_DELAY_FACTOR)
+    }
+
+    /// Records that a task of the device has run `delay` after it was woken.
+    pub fn record_scheduling_delay(&mut self, delay: Duration) {
+        self.scheduling_delay = delay.saturating_sub(Timers::USUAL_SCHEDULING_DELAY).max(self.scheduling_delay * 3 / 4);
     }
 
     fn get_jitter_allowance(&self) -> Duration {

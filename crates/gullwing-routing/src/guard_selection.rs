@@ -62,7 +62,7 @@ impl Context {
         if (selection.is_none() || now >= query.started_at + Timers::RECOVERY_DELAY)
             && query.excluded_guards.is_empty()
             && retry_time.is_none()
-            && !self.refusals.is_send_overload_confirmed(now)
+            && !self.refusals.is_overload_confirmed(query.set, now)
         {
             self.start_recovery();
         }

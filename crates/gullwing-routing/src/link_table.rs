@@ -161,9 +161,15 @@ impl LinkTable {
     pub fn handle_task_start(&mut self, id: LinkId, lookup_duration: Duration, now: Instant) -> Duration {
         let allowance = self.get_link_mut(id).map(|link| {
             (link.started_at, link.scheduled_at) = (link.started_at + lookup_duration, Some(now));
+            link.record_scheduling_delay(now - link.started_at);
             link.get_scheduling_allowance(now)
         });
         self.network.get_step_timeout() + allowance.unwrap_or_default()
+    }
+
+    /// Extends the timers of every link, because their responses may be waiting for the device's CPU too.
+    pub fn record_scheduling_delay(&mut self, delay: Duration) {
+        self.links.iter_mut().for_each(|link| link.record_scheduling_delay(delay));
     }
 
     /// Starts the handshake of link `id`, whose dial has succeeded, and cancels the dials to the guards in

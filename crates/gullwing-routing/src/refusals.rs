@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_protocol::directory::RelayIndex;
 use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::cell::Congestion;
 use gullwing_transport::link::VersionMismatch;
@@ -69,8 +69,8 @@ impl RefusalRecord {
 #[derive(Default)]
 pub(crate) struct Refusals {
     records: Vec<RefusalRecord>,
-    /// The last two distinct send guards that reported overload, the newer first.
-    overload_reports: [Option<(RelayIndex, Instant)>; 2],
+    /// For each direction, the last two distinct guards that reported overload, the newer first.
+    overload_reports: [[Option<(RelayIndex, Instant)>; 2]; 2],
     /// When a guard last refused this client's protocol version.
     mismatch: Option<(VersionMismatch, Instant)>,
 }
@@ -78,15 +78,14 @@ pub(crate) struct Refusals {
 impl Refusals {
     /// Records that `guard` has refused the client, or has reported a long queueing delay.
     pub fn record_overload(&mut self, set: GuardSet, guard: RelayIndex, now: Instant) {
-        if set.class.direction == Direction::Send {
-            let other_report = self.overload_reports.into_iter().flatten().find(|&(other, _)| other != guard);
-            self.overload_reports = [Some((guard, now)), other_report];
-        }
+        let reports = &mut self.overload_reports[set.class.direction as usize];
+        *reports = [Some((guard, now)), reports.iter().flatten().copied().find(|&(other, _)| other != guard)];
     }
 
-    /// Returns whether two send guards have recently reported overload. One alone may be lying.
-    pub fn is_send_overload_confirmed(&self, now: Instant) -> bool {
-        self.overload_reports[1].is_some_and(|(_, time)| now < time + Timers::OVERLOAD_MEMORY)
+    /// Returns whether two guards with the direction of `set` have recently reported overload. One alone may be lying.
+    pub fn is_overload_confirmed(&self, set: GuardSet, now: Instant) -> bool {
+        let [_, older_report] = self.overload_reports[set.class.direction as usize];
+        older_report.is_some_and(|(_, time)| now < time + Timers::OVERLOAD_MEMORY)
     }
 
     /// Returns the record of `set`, unless it is older than [`Timers::FAILURE_MEMORY`].

@@ -44,6 +44,8 @@ pub(crate) struct RequestTable {
     pub priority: Priority,
     /// Of the caller, while it waits.
     pub waker: Option<Waker>,
+    /// When the waiting caller was woken, or will be by its timer.
+    wake_time: Option<Instant>,
     /// The link for whose window requests are waiting.
     blocking_link: Option<LinkId>,
     next_request_id: u64,
@@ -72,6 +74,7 @@ impl RequestTable {
             circuit_id,
             priority: Priority::default(),
             waker: None,
+            wake_time: None,
             blocking_link: None,
             next_request_id: 0,
             requests: BTreeMap::new(),
@@ -125,6 +128,7 @@ impl RequestTable {
     pub fn handle_change(&mut self, now: Instant) {
         self.schedule_scan(now);
         if let Some(waker) = self.waker.take() {
+            self.wake_time = Some(self.wake_time.map_or(now, |time| time.min(now)));
             waker.wake();
         }
     }
@@ -142,6 +146,9 @@ impl RequestTable {
     /// Handles expired timers and sends what is due. The exchange is finished once no request is outstanding, unless
     /// `waits_for_pushes` and a subscription can receive them.
     pub fn poll(&mut self, waits_for_pushes: bool, context: &mut Context) -> Step {
+        if let Some(time) = self.wake_time.take().filter(|&time| time <= context.now) {
+            context.links.record_scheduling_delay(context.now - time);
+        }
         let mut link_retry_time = None;
         let event_count = self.events.len();
         if event_count.is_multiple_of(EVENT_BATCH_LENGTH) {
@@ -156,12 +163,9 @@ impl RequestTable {
             None if !self.requests.is_empty() || (waits_for_pushes && self.check_subscriptions(context)) => {
                 let can_transmit =
                     !self.due_requests.is_empty() && self.blocking_link.is_none() && link_retry_time.is_none();
-                Step::Wait(
-                    [self.get_scan_time(), link_retry_time, can_transmit.then_some(context.now)]
-                        .into_iter()
-                        .flatten()
-                        .min(),
-                )
+                let times = [self.get_scan_time(), link_retry_time, can_transmit.then_some(context.now)];
+                self.wake_time = times.into_iter().flatten().min().map(|time| time.max(context.now));
+                Step::Wait(self.wake_time)
             }
             event => Step::Return(event),
         }

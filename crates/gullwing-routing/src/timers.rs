@@ -24,7 +24,9 @@ impl Timers {
     pub const PRIMARY_GUARD_PERIOD: Duration = Duration::from_millis(750);
     /// A link that closes sooner after opening counts as a failure of its guard.
     pub const MIN_LINK_LIFETIME: Duration = Duration::from_secs(1);
-    /// The most that a busy device's scheduling delay adds to the handshake timers.
+    /// The scheduling delay of a device that the margins of a request's timeout cover.
+    pub const USUAL_SCHEDULING_DELAY: Duration = Duration::from_millis(15);
+    /// The most that a busy device's scheduling delay adds to a timer.
     pub const MAX_SCHEDULING_ALLOWANCE: Duration = Duration::from_secs(3);
     /// For how long a relay that failed is tried after the others. The directory lists it as inactive by then.
     pub const FAILURE_MEMORY: Duration = Duration::from_secs(120);
@@ -40,7 +42,7 @@ impl Timers {
     pub const OVERLOAD_QUEUEING_DELAY: Duration = Duration::from_millis(150);
     /// For how long a guard's report of overload counts.
     pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(30);
-    /// The extension of a put's timeout during overload. A put is then late because it is queued, and a copy would only
+    /// The extension of a request's timeout during overload. It is then late because it is queued, and a copy would only
     /// lengthen the queues.
     pub const OVERLOAD_BACKOFF: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(8);
     /// For a background operation after mild congestion.

@@ -297,3 +297,42 @@ async fn slow_handshakes_delay_the_next_fallback_to_tcp_by_a_bounded_time() {
     assert_eq!(bob.receive_texts(PollMode::Full).await, ["text"]);
     assert!(started_at.elapsed() < Duration::from_secs(4), "elapsed={:?}", started_at.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_repeats_no_queued_fetch_after_two_guards_have_reported_overload() {
+    let (network, _alice, bob) = create_conversation();
+    bob.run_poll(PollMode::Routine).await;
+    bob.suspend();
+    network.lock().faults = Faults {
+        guards_refusing_connections: list_all_relays(&network),
+        is_congestion_mild: true,
+        ..Faults::default()
+    };
+    assert!(!bob.run_poll(PollMode::Routine).await.is_complete);
+    network.lock().faults = Faults { queueing_delay: Duration::from_secs(3), ..Faults::default() };
+    network.lock().nodes.observations.clear();
+    assert!(bob.run_poll(PollMode::Routine).await.is_complete);
+    assert_eq!(network.lock().nodes.observations.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_lacks_cpu_time_repeats_no_put() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 2);
+    device.save_message(0).await;
+    let connection_count = network.lock().connections.len();
+    network.lock().nodes.observations.clear();
+    network.lock().faults.queueing_delay = Duration::from_millis(600);
+    // A clock that advances in long steps makes every task late.
+    let delay_tasks = async {
+        loop {
+            tokio::time::advance(Duration::from_millis(250)).await;
+        }
+    };
+    tokio::select! {
+        _ = device.save_message(1) => {}
+        _ = delay_tasks => {}
+    }
+    assert_eq!(network.lock().nodes.observations.len(), 3);
+    assert_eq!(network.lock().connections.len(), connection_count);
+}

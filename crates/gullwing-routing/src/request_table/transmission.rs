@@ -151,7 +151,7 @@ impl RequestTable {
             // The guard withholds a long response until the client has proved its address.
             backoff += link.round_trip.smoothed();
         }
-        let is_overloaded = self.circuit_id.direction() == Direction::Send && refusals.is_send_overload_confirmed(now);
+        let is_overloaded = refusals.is_overload_confirmed(link.set, now);
         if is_overloaded {
             backoff += rng.random_range(Timers::OVERLOAD_BACKOFF);
         }
