@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::time::Phase;
+use gullwing_protocol::token::TokenId;
 use gullwing_relay::store::{StoreError, list_stored_manifests, list_stored_receipts};
 use gullwing_testnet::network::Machine;
 use rand::SeedableRng as _;
@@ -72,40 +73,42 @@ pub(super) fn check_repairs(
     disks: &Disks,
 ) -> Result<Vec<String>, StoreError> {
     let is_byzantine = |machine: &Machine| schedule.get_byzantine_strategy(*machine).is_some();
-    let tokens = list_tokens(disks)?;
+    let envelopes = list_stored_envelopes(disks)?;
+    let count_honest_indexes =
+        |holders: &[(Machine, u8)]| count_indexes(holders.iter().filter(|(machine, _)| !is_byzantine(machine)));
     let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
-        let holders = &tokens.iter().find(|token| token.envelopes.contains(&envelope.id))?.holders;
+        let stored = envelopes.get(&envelope.id)?;
+        // Repair counts the indexes of a reused token's envelopes together.
+        let token_envelopes = envelopes.values().filter(|other| other.token_id == stored.token_id);
+        let holders: Vec<_> = token_envelopes.flat_map(|other| other.holders.clone()).collect();
         let members = phases.iter().filter(|(_, phase)| **phase == envelope.epoch.phase()).map(|(machine, _)| *machine);
         let (byzantine_members, honest_members): (Vec<_>, Vec<_>) = members.partition(is_byzantine);
         let byzantine_holder_count = holders.iter().filter(|(machine, _)| is_byzantine(machine)).count();
         let withheld_count = byzantine_holder_count.max(byzantine_members.len().min(1));
         let expected_count =
             honest_members.len().min(usize::from(coding.fragment_count).saturating_sub(withheld_count));
-        let index_count = count_indexes(holders.iter().filter(|(machine, _)| !is_byzantine(machine)));
-        let is_unrepaired = (coding.required_count.into()..expected_count).contains(&index_count);
+        let is_unrepaired = count_honest_indexes(&stored.holders) >= coding.required_count.into()
+            && count_honest_indexes(&holders) < expected_count;
         is_unrepaired.then(|| format!("unrepaired: {envelope:?}: holders={holders:?}, honest_members={honest_members:?}, byzantine_members={byzantine_members:?}"))
     };
     Ok(list_unread_envelopes(history).filter_map(describe_envelope).collect())
 }
 
-/// The fragments of one token. Repair counts the indexes of its envelopes together.
-#[derive(Default)]
-struct StoredToken {
-    envelopes: BTreeSet<Digest>,
+struct StoredEnvelope {
+    token_id: TokenId,
     /// The machine and the index of each fragment.
     holders: Vec<(Machine, u8)>,
 }
 
-fn list_tokens(disks: &Disks) -> Result<Vec<StoredToken>, StoreError> {
-    let mut tokens: BTreeMap<_, StoredToken> = BTreeMap::new();
+fn list_stored_envelopes(disks: &Disks) -> Result<BTreeMap<Digest, StoredEnvelope>, StoreError> {
+    let mut envelopes = BTreeMap::new();
     for (machine, disk) in &*disks.lock() {
         for (manifest, index) in list_stored_manifests(disk)? {
-            let token = tokens.entry(manifest.token.compute_id()).or_default();
-            token.envelopes.insert(Digest::from(&manifest));
-            token.holders.push((*machine, index));
+            let envelope = StoredEnvelope { token_id: manifest.token.compute_id(), holders: Vec::new() };
+            envelopes.entry(Digest::from(&manifest)).or_insert(envelope).holders.push((*machine, index));
         }
     }
-    Ok(tokens.into_values().collect())
+    Ok(envelopes)
 }
 
 fn count_indexes<'a>(holders: impl Iterator<Item = &'a (Machine, u8)>) -> usize {
@@ -114,8 +117,8 @@ fn count_indexes<'a>(holders: impl Iterator<Item = &'a (Machine, u8)>) -> usize 
 
 /// Returns the number of envelopes of which the disks hold at least k indexes.
 pub(super) fn count_recoverable_envelopes(coding: Coding, disks: &Disks) -> Result<usize, StoreError> {
-    Ok(list_tokens(disks)?
-        .iter()
-        .filter(|token| count_indexes(token.holders.iter()) >= coding.required_count.into())
+    Ok(list_stored_envelopes(disks)?
+        .values()
+        .filter(|envelope| count_indexes(envelope.holders.iter()) >= coding.required_count.into())
         .count())
 }
