@@ -232,7 +232,11 @@ impl Plan {
             } else {
                 Scope::Top(0)
             }
-        } else if self.is_explicit || self.is_retrying_pending || self.is_full_poll_due(full_poll_interval) {
+        } else if self.is_explicit
+            || self.is_retrying_pending
+            || self.is_full_poll_due(full_poll_interval)
+            || self.has_unlisted_holders()
+        {
             Scope::All
         } else if self.is_subscription() {
             Scope::Top(fragment_count.into())
@@ -247,6 +251,18 @@ impl Plan {
         let first_use = self.mailbox.created_at.max(calendar.get_start(self.address.epoch));
         let elapsed_ms = self.now.0.abs_diff(self.progress.last_full_poll.unwrap_or(first_use).0);
         elapsed_ms as f64 >= calendar.epoch_ms as f64 * interval_epochs
+    }
+
+    /// Returns whether k candidates are active that the last full poll did not list, because they were absent or
+    /// its directory was old. They may hold a message whose hint that poll has used up.
+    fn has_unlisted_holders(&self) -> bool {
+        let Some(poll_time) = self.progress.last_full_poll else { return false };
+        let is_unlisted =
+            |relay: &RelayIndex| self.is_candidate(*relay) && !self.progress.listed_relays.contains(relay);
+        let entries =
+            self.list_relays().into_iter().filter(is_unlisted).filter_map(|relay| self.directory.get_relay(relay));
+        let existed = |entry: &&RelayEntry| entry.activity_changes.first() <= Some(&poll_time);
+        entries.filter(existed).count() >= self.coding().required_count.into()
     }
 
     /// Returns whether a fragment that a relay outside the first n had at `time` may be unseen.

@@ -1,6 +1,7 @@
 //! What the client remembers about one address between polls.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::RelayIndex;
@@ -53,6 +54,15 @@ pub(crate) struct Progress {
     pub pending_retry: RetrySchedule,
     pub last_full_poll: Option<Timestamp>,
     pub starvation: StarvationTimer,
+    /// The relays that listed their fragments in the last full poll.
+    #[borsh(deserialize_with = "deserialize_listed_relays")]
+    pub listed_relays: BTreeSet<RelayIndex>,
+}
+
+/// An older record ends before this field.
+fn deserialize_listed_relays(reader: &mut impl io::Read) -> io::Result<BTreeSet<RelayIndex>> {
+    let mut bytes = Vec::new();
+    if reader.read_to_end(&mut bytes)? == 0 { Ok(BTreeSet::new()) } else { borsh::from_slice(&bytes) }
 }
 
 impl Progress {
@@ -70,4 +80,19 @@ impl Progress {
 
 pub(crate) fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> usize {
     items.collect::<BTreeSet<_>>().len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_records_with_and_without_listed_relays() {
+        let mut progress = Progress { last_full_poll: Some(Timestamp(1)), ..Progress::default() };
+        let Progress { is_closed, final_relays, pending, pending_retry, last_full_poll, starvation, .. } = &progress;
+        let old_record = borsh::to_vec(&(is_closed, final_relays, pending, pending_retry, last_full_poll, starvation));
+        assert!(borsh::from_slice::<Progress>(&old_record.unwrap()).unwrap() == progress);
+        progress.listed_relays.insert(RelayIndex(2));
+        assert!(borsh::from_slice::<Progress>(&borsh::to_vec(&progress).unwrap()).unwrap() == progress);
+    }
 }

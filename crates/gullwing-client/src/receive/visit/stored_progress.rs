@@ -57,6 +57,8 @@ impl Visit<'_> {
         progress.starvation.record_poll(self.has_enough_responses(), plan.now);
         if plan.scope == Scope::All && self.has_enough_responses() && !self.may_have_hidden_messages() {
             progress.last_full_poll = Some(plan.now);
+            progress.listed_relays =
+                self.sources.iter().filter(|source| source.is_finished()).map(|source| source.relay).collect();
         }
         if progress.pending != plan.progress.pending {
             self.discard_superseded_envelopes(&mut progress.pending)?;
