@@ -157,10 +157,6 @@ impl Follower<'_> {
         if report.answer_count > 0 || round.needs_retry() {
             client.record_connection_state(report.answer_count > 0);
         }
-        // A connection that stays open does not fetch every directory version.
-        if report.answer_count > 0 && round.needs_directory_update() {
-            client.synchronize_router(interval / 2).await;
-        }
         let is_stale = round.check_staleness(Instant::now() + interval).await?;
         if is_stale {
             client.synchronize_router(interval / 2).await;

@@ -142,11 +142,6 @@ impl<'a> Round<'a> {
         self.visits.iter().any(|visit| !visit.is_complete() || !visit.plan.progress.pending.is_empty())
     }
 
-    /// Returns whether the responses suggest that a preference list has changed.
-    pub(super) fn needs_directory_update(&self) -> bool {
-        self.has_departed_holders || self.needs_retry() || self.visits.iter().any(Visit::needs_directory_update)
-    }
-
     /// Waits until `deadline` for a running update of the clock and the directory, which a phone would otherwise abort by
     /// suspending. Returns whether another round may then find more than this one did.
     pub(super) async fn check_staleness(&self, deadline: Instant) -> Result<bool, StoreError> {

@@ -33,7 +33,7 @@ use super::plan::{Plan, Scope};
 use super::report::PollReport;
 use super::time_limit::TimeLimit;
 use crate::Client;
-use crate::routing::{self, CircuitKey, EventKind, Exchange, Overlap, Priority};
+use crate::routing::{self, CircuitKey, EventKind, Exchange, Overlap, Priority, RoutingError};
 use crate::store::StoreError;
 
 /// How long the other pushes of an envelope may take before more relays are asked. It covers a sender's hedge.
@@ -61,7 +61,8 @@ pub(crate) struct Visit<'a> {
     is_listing: bool,
     /// When a subscription that pushes keep busy is interrupted, so that the next round renews its lease.
     renewal_time: Option<Instant>,
-    has_unknown_issuer_key: bool,
+    /// Whether the directory lacked a middle or an issuer's key.
+    needs_newer_directory: bool,
     /// Whether a relay has responded to any request.
     has_response: bool,
     /// Whether any request has failed or been late.
@@ -100,7 +101,7 @@ impl<'a> Visit<'a> {
             acknowledgements: AcknowledgementQueue::default(),
             report: PollReport::default(),
             is_listing: false,
-            has_unknown_issuer_key: false,
+            needs_newer_directory: false,
             has_response: false,
             has_failure: false,
             has_new_hint: false,
@@ -140,12 +141,7 @@ impl<'a> Visit<'a> {
             0
         };
         // A visit without a relay to ask has met no guard, and so has not heard of a newer directory.
-        self.sources.is_empty() || self.has_unknown_issuer_key || unknown_count > tolerated_count.into()
-    }
-
-    /// Returns whether the responses suggest that the preference list has changed.
-    pub(crate) fn needs_directory_update(&self) -> bool {
-        self.has_failure || self.has_new_hint
+        self.sources.is_empty() || self.needs_newer_directory || unknown_count > tolerated_count.into()
     }
 
     /// Handles the pushes of a subscription until `end` completes. Returns earlier if the link is lost or an envelope
@@ -215,6 +211,7 @@ impl<'a> Visit<'a> {
     fn handle_event(&mut self, routing::Event { request_id, destination, kind }: routing::Event) {
         self.has_response |= matches!(kind, EventKind::Completed(_));
         self.has_failure |= matches!(kind, EventKind::Late | EventKind::Failed(_));
+        self.needs_newer_directory |= matches!(kind, EventKind::Failed(RoutingError::NoMiddle));
         if matches!(&kind, EventKind::Failed(error) if error.is_guard_failure()) {
             // A request to a substitute would dial the same guards again.
             let unqueried_sources = self.sources.iter_mut().filter(|source| source.state == SourceState::Unqueried);
@@ -241,7 +238,7 @@ impl<'a> Visit<'a> {
         let result =
             self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, Some(search_start));
         source.record_fragment(result.ok().map(Into::into));
-        self.has_unknown_issuer_key |= result == Err(Rejection::UnknownIssuerKey);
+        self.needs_newer_directory |= result == Err(Rejection::UnknownIssuerKey);
     }
 
     fn assign_cover(&mut self) -> Result<(), StoreError> {
