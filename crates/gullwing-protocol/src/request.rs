@@ -162,12 +162,14 @@ pub enum Response {
     },
     /// The request was not completed.
     Refused(Refusal),
+    /// Sent during a lease, when a relay outside the first n has reported a new fragment of the mailbox.
+    Hint,
 }
 
 impl Response {
     /// Returns whether this is sent during a lease, and not as part of a request's answer.
     pub fn is_push(&self) -> bool {
-        matches!(self, Self::Push(_))
+        matches!(self, Self::Push(_) | Self::Hint)
     }
 }
 

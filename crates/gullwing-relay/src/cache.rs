@@ -82,6 +82,10 @@ impl<K: Hash + Eq, V, S: BuildHasher + Default> FairCache<K, V, S> {
         self.protected.contains_key(key)
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.protected.iter().chain(&self.overflow).map(|(key, entry)| (key, &entry.value))
+    }
+
     /// Returns the value of `key` and restarts its idle timeout.
     pub(crate) fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         let (mut occupied, refresh_interval) = match self.protected.raw_entry_mut().from_key(key) {

@@ -231,6 +231,7 @@ impl EventLoop {
             }
             status_source.set_silent_relays(links.list_silent_relays(entry, directory, clock.now()));
         }
+        self.mailboxes.push_hints(&mut self.context);
         self.remove_expired(now);
     }
 

@@ -41,7 +41,8 @@ pub struct Event {
 pub enum EventKind {
     /// An unverified fragment of a page, or a push. It may repeat.
     Fragment(ServedFragment),
-    /// The final response. A [`Response::FetchEnd`] follows all the fragments of its page.
+    /// The final response. A [`Response::FetchEnd`] follows all the fragments of its page. A subscription then has one
+    /// for each [`Response::Hint`].
     Completed(Response),
     /// The destination is late or unreachable, so the caller should ask another. Retries continue.
     Late,

@@ -5,4 +5,5 @@
 mod access_links;
 mod conversations;
 mod fixture;
+mod outages;
 mod relay_failures;

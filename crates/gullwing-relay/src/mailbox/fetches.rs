@@ -84,6 +84,16 @@ impl MailboxService {
         Ok(())
     }
 
+    /// Pushes the hints that have arrived since the last call to the subscribers of their mailboxes.
+    pub(crate) fn push_hints(&mut self, context: &mut RelayContext) {
+        let mailboxes = self.catch_up.hints().take_new_mailboxes();
+        if !mailboxes.is_empty() {
+            for route in self.subscriptions.find_subscribers(&mailboxes, context.now) {
+                self.send_response(context, route.request, Response::Hint);
+            }
+        }
+    }
+
     pub(super) fn send_due_cover_pushes(&mut self, context: &mut RelayContext) {
         while let Some(CoverPush { channel, mailbox, envelope_index }) = self.cover_pushes.pop_due_push(context.now) {
             let is_own_route = |route: &FragmentRoute| route.request.channel == channel;

@@ -1,5 +1,6 @@
 //! Leases on mailboxes. They end by time only, so a relay does not learn when a client disconnects.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_protocol::directory::RelayIndex;
@@ -9,6 +10,7 @@ use tokio::time::Instant;
 
 use super::FragmentRoute;
 use crate::cache::FairCache;
+use crate::replication::AddressTag;
 
 const MAX_LEASE: Duration = Duration::from_secs(900);
 /// Another subscriber replaces the oldest, which is normally a circuit that the same client has abandoned.
@@ -50,6 +52,12 @@ impl Subscriptions {
     ) -> impl Iterator<Item = FragmentRoute> {
         let leases = self.0.get_mut(&mailbox).into_iter().flatten();
         leases.filter(move |lease| lease.expires_at > now).map(|lease| lease.route)
+    }
+
+    /// Returns the routes whose leases on any of `mailboxes` are in force. It visits every lease.
+    pub(super) fn find_subscribers(&self, mailboxes: &BTreeSet<AddressTag>, now: Instant) -> Vec<FragmentRoute> {
+        let entries = self.0.iter().filter(|((_, address), _)| mailboxes.contains(&address.into()));
+        entries.flat_map(|(_, leases)| leases).filter(|lease| lease.expires_at > now).map(|lease| lease.route).collect()
     }
 
     pub(super) fn remove_expired(&mut self, now: Instant) {

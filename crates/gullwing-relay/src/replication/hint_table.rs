@@ -1,6 +1,6 @@
 //! The [hints](super::hints) that a relay has received.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gullwing_protocol::define_bytes_type;
@@ -29,6 +29,8 @@ impl From<&MailboxAddress> for AddressTag {
 struct GroupHints {
     group_time: Option<Instant>,
     mailbox_times: BTreeMap<AddressTag, Instant>,
+    /// Those of `mailbox_times` whose subscribers have not been told.
+    new_mailboxes: BTreeSet<AddressTag>,
 }
 
 /// When a peer last reported a displaced fragment of each mailbox. Clones share their content.
@@ -53,13 +55,22 @@ impl HintTable {
         now.duration_since(time).as_secs().try_into().unwrap_or(u16::MAX)
     }
 
+    /// Returns the mailboxes that hints have named since the last call. A hint for a whole group is left out, so that
+    /// its subscribers do not all poll at once.
+    pub(crate) fn take_new_mailboxes(&self) -> BTreeSet<AddressTag> {
+        self.groups.write().values_mut().flat_map(|hints| std::mem::take(&mut hints.new_mailboxes)).collect()
+    }
+
     /// Records a hint for `mailboxes`, or for the whole `group`.
     pub(super) fn add_hint(&self, group: GroupId, mailboxes: Option<&[AddressTag]>) {
         let (mut groups, now) = (self.groups.write(), Instant::now());
         let hints = groups.entry(group).or_default();
         match mailboxes.filter(|tags| hints.mailbox_times.len() + tags.len() <= MAX_MAILBOX_COUNT) {
-            Some(tags) => hints.mailbox_times.extend(tags.iter().map(|&tag| (tag, now))),
-            None => *hints = GroupHints { group_time: Some(now), mailbox_times: BTreeMap::new() },
+            Some(tags) => {
+                hints.mailbox_times.extend(tags.iter().map(|&tag| (tag, now)));
+                hints.new_mailboxes.extend(tags);
+            }
+            None => *hints = GroupHints { group_time: Some(now), ..GroupHints::default() },
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Routine polls and subscriptions ask only relays among the first n. A holder outside them therefore tells each which
 //! mailboxes it has new fragments of. A fetch returns the age of the mailbox's newest hint, and a client that has made no
-//! full poll since then makes one.
+//! full poll since then makes one. A subscriber also gets each new hint as a push.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

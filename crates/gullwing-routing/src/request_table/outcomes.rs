@@ -89,10 +89,16 @@ impl RequestTable {
     pub fn handle_response(&mut self, key: AttemptKey, response: Response, context: &mut Context) {
         let (request_id, attempt_index) = key;
         self.handle_change(context.now);
-        if let Response::Push(fragment) = response {
-            let request = self.requests.get(&request_id).or(self.subscriptions.get(&request_id));
+        if response.is_push() {
+            let subscription = self.subscriptions.get(&request_id);
+            let (request, kind) = match response {
+                Response::Push(fragment) => {
+                    (self.requests.get(&request_id).or(subscription), EventKind::Fragment(fragment))
+                }
+                hint => (subscription, EventKind::Completed(hint)),
+            };
             let request = request.filter(|_| self.events.len() < MAX_EVENT_COUNT);
-            return self.events.extend(request.map(|request| request.build_event(EventKind::Fragment(fragment))));
+            return self.events.extend(request.map(|request| request.build_event(kind)));
         }
         self.confirm_leader(key, context);
         let Some(request) = self.requests.get_mut(&request_id) else { return };

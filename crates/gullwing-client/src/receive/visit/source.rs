@@ -88,7 +88,7 @@ pub(crate) struct Source {
     pub is_likely_holder: bool,
     /// Whether it has sent a page or a refusal.
     pub has_responded: bool,
-    /// The age in its last page of the newest hint that a relay outside the first n has a fragment.
+    /// The age of its newest hint that a relay outside the first n has a fragment.
     pub hint_age: Option<Duration>,
     /// The cover that its first page asks for.
     pub cover: CoverRequest,
@@ -201,8 +201,11 @@ impl Source {
         }
     }
 
-    /// Handles the event of a request, if it is one of this source's fetches.
+    /// Handles the event of a request, if it is one of this source's fetches or subscriptions.
     pub(crate) fn handle_event(&mut self, exchange: &mut Exchange, request_id: RequestId, kind: &EventKind) {
+        if matches!(kind, EventKind::Completed(Response::Hint)) {
+            self.hint_age = Some(Duration::ZERO);
+        }
         let Some(index) = self.ranges.iter().position(|range| range.request_id == Some(request_id)) else { return };
         let range = &mut self.ranges[index];
         if matches!(kind, EventKind::Late) {

@@ -1,0 +1,111 @@
+//! Recipients that make no explicit full poll, after outages of their relays.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use gullwing_client::{Client, Event, PollMode, SendStatus};
+use gullwing_protocol::directory::{Direction, DirectoryView, PlacementGroup, RelayEntry};
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use gullwing_bench::simulate::world::{World, WorldPlan, run_simulation};
+
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// Outlasts a lease, and the time that the directory takes to list a change.
+const SETTLING_TIME: Duration = Duration::from_secs(240);
+
+/// A network whose only preference list has 2n relays.
+struct Fixture {
+    world: World,
+    sender: Client,
+    recipient: Client,
+    preference_list: Vec<Machine>,
+    isolated_machines: Arc<Mutex<Vec<Machine>>>,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let parameters =
+            Parameters { group_count: 1, ..Parameters::new(Calendar::new(Timestamp(1_798_761_600_000), 86_400_000)) };
+        let mut world = World::new(&WorldPlan::new(0, parameters, 30, 2)).unwrap();
+        let isolated_machines = Arc::new(Mutex::new(Vec::new()));
+        let machines = Arc::clone(&isolated_machines);
+        world.network.add_tap(move |route: Route, _: Packet<'_>, transit: &mut Transit| {
+            if machines.lock().iter().any(|machine| [route.source, route.destination].contains(machine)) {
+                transit.copy_count = 0;
+            }
+        });
+        world.start_all_machines();
+        let [sender, recipient] = [0, 1].map(|device| world.get_client(device).unwrap());
+        sender.add_voucher(&world.create_voucher(8)).unwrap();
+        sender.add_contact("recipient", &world.get_link(1)).unwrap();
+        let placement = DirectoryView::from_genesis(&world.genesis).get_placement(Epoch(0), PlacementGroup(0));
+        let preference_list = placement.preference_list.iter().map(|relay| Machine::Relay(relay.0)).collect();
+        Self { world, sender, recipient, preference_list, isolated_machines }
+    }
+
+    /// Makes a routine poll once the directory has had time to list exactly `isolated_machines` as inactive.
+    async fn count_deliveries_without(&self, isolated_machines: Vec<Machine>) -> usize {
+        *self.isolated_machines.lock() = isolated_machines;
+        sleep(SETTLING_TIME).await;
+        self.recipient.poll(PollMode::Routine, OPERATION_TIMEOUT).await.unwrap().delivered.len()
+    }
+
+    async fn save_displaced_message(&self) {
+        *self.isolated_machines.lock() = self.preference_list[..5].to_vec();
+        assert_eq!(self.sender.send("recipient", b"text", OPERATION_TIMEOUT).await.unwrap().status, SendStatus::Saved);
+        // The middle must give up the puts that wait for a link.
+        sleep(Duration::from_secs(20)).await;
+        self.isolated_machines.lock().clear();
+    }
+}
+
+#[test]
+fn a_follower_gets_a_displaced_message_before_its_next_renewal() {
+    run_simulation(0, async {
+        let (mut fixture, delivery_count) = (Fixture::start(), Arc::new(AtomicUsize::new(0)));
+        let (recipient, counter) = (fixture.recipient.clone(), Arc::clone(&delivery_count));
+        recipient.set_event_handler(move |event| {
+            counter.fetch_add(matches!(event, Event::Delivered(_)).into(), Ordering::Relaxed);
+        });
+        fixture.world.spawn_task(Machine::Client(1), async move { recipient.follow().await.unwrap() });
+        for expected_count in 1..=3 {
+            sleep(SETTLING_TIME).await;
+            fixture.save_displaced_message().await;
+            sleep(Duration::from_secs(25)).await;
+            assert_eq!(delivery_count.load(Ordering::Relaxed), expected_count);
+        }
+    });
+}
+
+#[test]
+fn a_routine_poll_finds_a_displaced_message_whose_holders_were_inactive_when_its_hint_was_read() {
+    run_simulation(0, async {
+        let fixture = Fixture::start();
+        fixture.save_displaced_message().await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(fixture.count_deliveries_without(fixture.preference_list[5..].to_vec()).await, 0);
+        assert_eq!(fixture.count_deliveries_without(Vec::new()).await, 1);
+    });
+}
+
+#[test]
+fn a_routine_poll_replaces_a_directory_that_lists_no_middle() {
+    run_simulation(0, async {
+        let fixture = Fixture::start();
+        fixture.sender.send("recipient", b"text", OPERATION_TIMEOUT).await.unwrap();
+        let relays = &fixture.world.genesis.directory.relays;
+        let is_guard =
+            |relay: &&RelayEntry| (relay.class.phase, relay.class.direction) == (Epoch(1).phase(), Direction::Receive);
+        let running_machines =
+            [fixture.preference_list[9], Machine::Relay(relays.iter().find(is_guard).unwrap().index.0)];
+        let machines = relays.iter().map(|relay| Machine::Relay(relay.index.0));
+        let other_machines = machines.filter(|machine| !running_machines.contains(machine)).collect();
+        assert_eq!(fixture.count_deliveries_without(other_machines).await, 0);
+        assert_eq!(fixture.count_deliveries_without(Vec::new()).await, 1);
+    });
+}
