@@ -194,9 +194,13 @@ impl EventLoop {
 
     fn run_iteration(&mut self, events: &mut Vec<LinkEvent>, pacer: Option<&mut Pacer>) {
         let (input, now) = (count_input(events), Instant::now());
+        let is_forwarding = events.iter().any(may_be_forwarded);
         let carries_sends = self.handle_batch(now, events) || self.context.links.is_forwarding_sends();
         if let Some(pacer) = pacer {
             pacer.record_input(input, carries_sends, now, || self.context.links.get_round_trip_time());
+            if is_forwarding {
+                pacer.record_forwarding(now);
+            }
             self.context.links.set_deferral_interval(pacer.get_deferral_interval(now));
         }
     }
@@ -246,6 +250,11 @@ impl EventLoop {
             metrics.dropped_cells.inc();
         }
     }
+}
+
+/// Returns whether `event` can be a request to a guard or middle.
+fn may_be_forwarded(event: &LinkEvent) -> bool {
+    matches!(event, LinkEvent::Received(..) | LinkEvent::Datagram(_, Cell::ToMiddle { .. }, _))
 }
 
 fn count_input(events: &[LinkEvent]) -> InputCounts {

@@ -13,13 +13,15 @@ const SEND_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest interval of a relay that has seen no sender's request for [`SEND_IDLE_TIMEOUT`]. A poll waits up to
 /// five times, which together must not exceed the margin of a client's hedge timer.
 const MAX_RECEIVE_INTERVAL: Duration = Duration::from_millis(25);
-/// Replaces that interval at a storage relay that defers polls. A poll waits there only once, and most relays store.
-const MAX_DEFERRAL_INTERVAL: Duration = Duration::from_millis(40);
+/// Replaces that interval at a relay that only stores, as most do. A poll waits there only once.
+const MAX_STORAGE_INTERVAL: Duration = Duration::from_millis(40);
 /// The least such interval at [`BUSY_FRAGMENT_RATE`].
 const BUSY_RECEIVE_INTERVAL: Duration = Duration::from_millis(12);
 /// A shorter interval is not used: on so fast a network, pauses cost more than their batches save.
 const MIN_RECEIVE_INTERVAL: Duration = Duration::from_millis(4);
 const SEND_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A relay that has forwarded no request for this long only stores.
+const FORWARDING_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time over which events are counted for the next decision.
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
 /// The mean number of events per interval below which a pause saves too little.
@@ -54,8 +56,9 @@ pub(crate) struct Pacer {
     /// The events per second of the last period.
     event_rate: f64,
     receive_interval: Duration,
-    deferral_interval: Duration,
+    storage_interval: Duration,
     carries_sends_until: Instant,
+    forwards_until: Instant,
 }
 
 impl Pacer {
@@ -68,8 +71,9 @@ impl Pacer {
             input: InputCounts::default(),
             event_rate: 0.0,
             receive_interval: Duration::ZERO,
-            deferral_interval: Duration::ZERO,
+            storage_interval: Duration::ZERO,
             carries_sends_until: now,
+            forwards_until: now,
         }
     }
 
@@ -94,8 +98,8 @@ impl Pacer {
                 .clamp(BUSY_RECEIVE_INTERVAL * is_busy.into(), MAX_RECEIVE_INTERVAL)
                 .min(fill_time);
             self.receive_interval = if interval < MIN_RECEIVE_INTERVAL { Duration::ZERO } else { interval };
-            self.deferral_interval = match self.receive_interval {
-                MAX_RECEIVE_INTERVAL => MAX_DEFERRAL_INTERVAL.min(fill_time),
+            self.storage_interval = match self.receive_interval {
+                MAX_RECEIVE_INTERVAL => MAX_STORAGE_INTERVAL.min(fill_time),
                 interval => interval,
             };
         }
@@ -104,16 +108,27 @@ impl Pacer {
         }
     }
 
+    /// Records that the relay is the guard or middle of a request at `now`.
+    pub(crate) fn record_forwarding(&mut self, now: Instant) {
+        self.forwards_until = now + FORWARDING_IDLE_TIMEOUT;
+    }
+
     /// Returns the time for which the iteration after the one at `started_at` waits, if it does. The interval starts
     /// at `ended_at`, unless that would take more than a quarter of it from a busy relay.
     pub(crate) fn get_next_iteration_time(&self, started_at: Instant, ended_at: Instant) -> Option<Instant> {
-        let interval = if started_at < self.carries_sends_until { SEND_INTERVAL } else { self.receive_interval };
+        let interval = if started_at < self.carries_sends_until {
+            SEND_INTERVAL
+        } else if started_at < self.forwards_until {
+            self.receive_interval
+        } else {
+            self.storage_interval
+        };
         self.is_batch_expected(interval).then(|| ended_at.min(started_at + interval / 4) + interval)
     }
 
     /// Returns the interval at which a relay that cannot pause for that long reads polls, if it defers them.
     pub(crate) fn get_deferral_interval(&self, now: Instant) -> Option<Duration> {
-        Some(self.deferral_interval)
+        Some(self.storage_interval)
             .filter(|&interval| now < self.carries_sends_until && self.is_batch_expected(interval))
     }
 
@@ -136,6 +151,7 @@ mod tests {
             now,
             || Duration::from_millis(round_trip_ms),
         );
+        pacer.record_forwarding(now);
         pacer.get_next_iteration_time(now, now).map(|time| (time - now).as_millis())
     }
 
@@ -158,13 +174,26 @@ mod tests {
     }
 
     #[test]
+    fn pauses_for_longer_while_it_forwards_nothing() {
+        let mut pacer = Pacer::new(drop, usize::MAX);
+        let now = pacer.period_start + MEASUREMENT_PERIOD;
+        pacer
+            .record_input(InputCounts { event_count: 60, fragment_count: 0 }, false, now, || Duration::from_millis(50));
+        pacer.record_forwarding(now);
+        assert_eq!(
+            [now, now + FORWARDING_IDLE_TIMEOUT].map(|time| pacer.get_next_iteration_time(time, time).unwrap() - time),
+            [MAX_RECEIVE_INTERVAL, MAX_STORAGE_INTERVAL]
+        );
+    }
+
+    #[test]
     fn defers_polls_while_it_carries_sends() {
         let mut pacer = Pacer::new(drop, usize::MAX);
         let now = pacer.period_start + MEASUREMENT_PERIOD;
         pacer.record_input(InputCounts { event_count: 60, fragment_count: 0 }, true, now, || Duration::from_millis(50));
         assert_eq!(
             [now, now + SEND_IDLE_TIMEOUT].map(|time| pacer.get_deferral_interval(time)),
-            [Some(MAX_DEFERRAL_INTERVAL), None]
+            [Some(MAX_STORAGE_INTERVAL), None]
         );
     }
 
