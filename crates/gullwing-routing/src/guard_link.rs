@@ -153,7 +153,7 @@ impl GuardLink {
 
     pub fn send_cell(&mut self, cell: Cell, now: Instant) -> CellPosition {
         // A full or closed queue is equivalent to a lost cell.
-        let _ = self.queue.try_send(cell.into_frame());
+        let _ = self.queue.try_send(cell.encode());
         self.sent_cell_count += 1;
         CellPosition { index: self.sent_cell_count, sent_at: now }
     }

@@ -176,11 +176,6 @@ impl Cell {
         borsh::from_slice(frame)
     }
 
-    /// Returns the frame for the cell.
-    pub fn into_frame(self) -> Bytes {
-        self.encode()
-    }
-
     /// Like [`Self::decode`], but an onion layer shares the buffer of `frame`.
     pub fn from_frame(mut frame: Bytes) -> io::Result<Self> {
         let cell = Self::read_from_packet(&mut frame)?;
