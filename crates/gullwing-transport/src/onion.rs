@@ -16,7 +16,6 @@ mod shared_prefix;
 
 use std::marker::PhantomData;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gullwing_protocol::define_bytes_type;
@@ -29,6 +28,7 @@ use hpke::aead::ExportOnlyAead;
 use hpke::kdf::HkdfSha256;
 use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable as _};
 use rand::CryptoRng;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use zeroize::Zeroizing;
 
 use self::replay::ReplayWindow;

@@ -1,6 +1,6 @@
 //! The protection of a session's data packets.
 
-use aws_lc_rs::aead::{Aad, LessSafeKey, Nonce};
+use ring::aead::{Aad, LessSafeKey, Nonce};
 use zeroize::Zeroizing;
 
 use super::packet::SessionId;
@@ -15,6 +15,16 @@ const BUSY_PACKET_COUNT: u32 = 32;
 /// The initiator's sending key, then the responder's. AES key schedules would take 20 times the memory.
 type SessionKeys = Zeroizing<[[u8; 32]; 2]>;
 
+struct KeySchedules([LessSafeKey; 2]);
+
+impl Drop for KeySchedules {
+    /// Overwrites the schedules, which `ring` would leave in freed memory.
+    fn drop(&mut self) {
+        self.0.fill(expand_key(&[0; 32]));
+        std::hint::black_box(&mut self.0);
+    }
+}
+
 /// The end of a session. The value is the index of its sending key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Side {
@@ -25,7 +35,7 @@ pub(super) enum Side {
 pub(super) struct PacketCipher {
     pub side: Side,
     keys: SessionKeys,
-    key_schedules: Option<Box<[LessSafeKey; 2]>>,
+    key_schedules: Option<Box<KeySchedules>>,
     sent_count: u32,
     replay_window: ReplayWindow,
 }
@@ -67,7 +77,7 @@ impl PacketCipher {
         datagram.extend_from_slice(tag.as_ref());
         self.sent_count += 1;
         if self.sent_count.is_multiple_of(BUSY_PACKET_COUNT) {
-            self.key_schedules.get_or_insert_with(|| Box::new(self.keys.each_ref().map(expand_key)));
+            self.key_schedules.get_or_insert_with(|| Box::new(KeySchedules(self.keys.each_ref().map(expand_key))));
         }
     }
 
@@ -78,7 +88,7 @@ impl PacketCipher {
 
     fn use_key<T>(&self, index: usize, operation: impl FnOnce(&LessSafeKey) -> T) -> T {
         match &self.key_schedules {
-            Some(schedules) => operation(&schedules[index]),
+            Some(schedules) => operation(&schedules.0[index]),
             None => operation(&expand_key(&self.keys[index])),
         }
     }

@@ -1,12 +1,12 @@
 //! Gives `snow` the libraries of the onion layers. Its own X25519 is slower, and recomputes the static public key in
 //! each handshake.
 
-use aws_lc_rs::aead::{Aad, NONCE_LEN, Nonce};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use gullwing_protocol::kem::KeyPair;
 use hpke::Deserializable as _;
 use rand::TryRng as _;
 use rand::rngs::SysRng;
+use ring::aead::{Aad, NONCE_LEN, Nonce};
 use sha2::Digest as _;
 use snow::Error;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
@@ -164,8 +164,9 @@ impl Cipher for AesGcm {
     ) -> Result<usize, Error> {
         let (content, tag) = ciphertext.split_last_chunk::<TAG_LENGTH>().ok_or(Error::Decrypt)?;
         let output = output.get_mut(..content.len()).ok_or(Error::Decrypt)?;
+        output.copy_from_slice(content);
         expand_key(&self.0)
-            .open_separate_gather(encode_nonce(counter), Aad::from(associated_data), content, tag, output)
+            .open_in_place_separate_tag(encode_nonce(counter), Aad::from(associated_data), (*tag).into(), output, 0..)
             .map_err(|_| Error::Decrypt)?;
         Ok(content.len())
     }
