@@ -9,6 +9,7 @@ use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::time::Epoch;
 use gullwing_runtime::disk::Disk;
 
 use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record, encode_record};
@@ -18,13 +19,17 @@ use super::slot_scan::{REGION_LENGTH, SlotSummary};
 const FILE_NAME: &str = "fragments-v2.index";
 const RECORD_LENGTH: usize =
     CHECKSUM_LENGTH + size_of::<u32>() + REGION_LENGTH as usize * (1 + FragmentKeys::ENCODED_LENGTH);
-const HEADER_LENGTH: usize = 64;
+const HEADER_LENGTH: usize = 448;
+/// The most entries of [`Header::tombstone_counts`].
+const MAX_EPOCH_COUNT: usize = 32;
 
 /// The start of the first record. Record `region + 1` is zero-filled, or has one [`SlotSummary`] per slot of `region`.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
     marker: Option<Marker>,
     mailbox_hasher: MailboxHasher,
+    /// See [`IndexFile::tombstone_counts`].
+    tombstone_counts: BTreeMap<Epoch, u64>,
 }
 
 /// The slot that makes the file valid.
@@ -48,6 +53,8 @@ pub(super) struct IndexFile {
     file: Option<RecordFile>,
     pub marker: Option<Marker>,
     pub mailbox_hasher: MailboxHasher,
+    /// For each tombstone log, a number of leading records that delete no summarized fragment.
+    pub tombstone_counts: BTreeMap<Epoch, u64>,
     regions: Vec<RegionState>,
     last_write_number: WriteNumber,
     /// The summaries that are not yet durable, by region. `None` erases.
@@ -57,20 +64,27 @@ pub(super) struct IndexFile {
 impl IndexFile {
     /// Opens the file if `has_marker` accepts its marker. Removes every other index file, of any version.
     pub(crate) fn open(disk: &dyn Disk, has_marker: impl Fn(Marker) -> bool) -> io::Result<Self> {
-        let (file, marker, regions, last_write_number, changes) = Default::default();
-        let mut index =
-            Self { file, marker, mailbox_hasher: MailboxHasher::new(), regions, last_write_number, changes };
+        let (file, marker, tombstone_counts, regions, last_write_number, changes) = Default::default();
+        let mut index = Self {
+            file,
+            marker,
+            mailbox_hasher: MailboxHasher::new(),
+            tombstone_counts,
+            regions,
+            last_write_number,
+            changes,
+        };
         for name in disk.list_files()?.iter().filter(|name| name.starts_with("fragments-") && name.ends_with(".index"))
         {
             let (file, mut record) = (RecordFile::open(disk, name, RECORD_LENGTH)?, [0; HEADER_LENGTH]);
             if name == FILE_NAME
                 && file.read_records(&mut record, 0).is_ok()
-                && let Some(Header { marker, mailbox_hasher }) = decode_record(&record)
+                && let Some(Header { marker, mailbox_hasher, tombstone_counts }) = decode_record(&record)
                 && marker.is_some_and(&has_marker)
             {
                 // No write would erase an incomplete last record.
                 file.truncate(file.count_records()?.max(1))?;
-                index = Self { file: Some(file), marker, mailbox_hasher, ..index };
+                index = Self { file: Some(file), marker, mailbox_hasher, tombstone_counts, ..index };
             } else {
                 disk.remove_file(name)?;
             }
@@ -156,7 +170,8 @@ impl IndexFile {
     pub(crate) fn write_changes(&self) -> io::Result<RecordFile> {
         let file = self.file.clone().expect("only an open file has changes");
         let mut record = vec![0; RECORD_LENGTH];
-        let header = Header { marker: self.marker, mailbox_hasher: self.mailbox_hasher };
+        let tombstone_counts = self.tombstone_counts.clone().into_iter().take(MAX_EPOCH_COUNT).collect();
+        let header = Header { marker: self.marker, mailbox_hasher: self.mailbox_hasher, tombstone_counts };
         encode_record(&header, &mut record[..HEADER_LENGTH]).expect("the header fits HEADER_LENGTH");
         file.write_records(&record[..HEADER_LENGTH], 0)?;
         for (&region, slots) in &self.changes {

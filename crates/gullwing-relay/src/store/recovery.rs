@@ -134,20 +134,33 @@ impl State {
         for start in (0..region_count).step_by(SUMMARY_BATCH_LENGTH as usize) {
             let regions = start..region_count.min(start + SUMMARY_BATCH_LENGTH);
             for (region, slots) in self.index_file.load_summaries(regions, reader.slot_count) {
-                self.load_region(region, &slots)?;
+                self.load_region(region, &slots, &[])?;
             }
         }
         let regions = self.index_file.list_written_regions(reader.slot_count.div_ceil(REGION_LENGTH));
         let regions: Vec<_> = regions.map(|(_, region)| region).collect();
-        reader.scan_regions(&regions, |region, slots| self.load_region(region, slots))?;
+        reader.scan_regions(&regions, |region, slots| {
+            self.load_region(region, slots, &self.find_logged_deletions(region, slots)?)
+        })?;
         self.fragments.finish_loading();
-        Ok(())
+        if region_count > 0 { self.apply_recent_tombstones() } else { Ok(()) }
     }
 
-    fn load_region(&mut self, region: u32, slots: &[SlotSummary]) -> io::Result<()> {
-        let slots = slots.iter().zip(region * REGION_LENGTH..);
-        let deleted_slots = self.find_logged_deletions(slots.clone())?;
-        for (slot, slot_number) in slots {
+    /// Has the effect of [`Self::find_logged_deletions`] for the summarized regions, without a lookup for each fragment.
+    fn apply_recent_tombstones(&mut self) -> io::Result<()> {
+        let mut records = Vec::new();
+        for (epoch, table) in &self.tombstones {
+            table.scan_log(self.index_file.tombstone_counts.get(epoch).copied().unwrap_or(0), |record| {
+                if self.fragments.get_index_mask(record.target.into()) != 0 {
+                    records.push(record);
+                }
+            })?;
+        }
+        records.iter().try_for_each(|record| self.erase_deleted_fragments(record))
+    }
+
+    fn load_region(&mut self, region: u32, slots: &[SlotSummary], deleted_slots: &[u32]) -> io::Result<()> {
+        for (slot, slot_number) in slots.iter().zip(region * REGION_LENGTH..) {
             match slot {
                 SlotSummary::Empty => self.slots.release_slot(slot_number),
                 SlotSummary::Fragment(_) if deleted_slots.contains(&slot_number) => {
@@ -165,13 +178,10 @@ impl State {
 
     /// Returns those of `slots` whose fragment a tombstone log deletes. In a backup of a running relay, the slot file can be older
     /// than the logs.
-    fn find_logged_deletions<'a>(
-        &self,
-        slots: impl Iterator<Item = (&'a SlotSummary, u32)> + Clone,
-    ) -> io::Result<Vec<u32>> {
+    fn find_logged_deletions(&self, region: u32, slots: &[SlotSummary]) -> io::Result<Vec<u32>> {
         let mut slot_numbers = Vec::new();
         for (epoch, table) in &self.tombstones {
-            let fragments = slots.clone().filter_map(|(slot, slot_number)| match slot {
+            let fragments = slots.iter().zip(region * REGION_LENGTH..).filter_map(|(slot, slot_number)| match slot {
                 SlotSummary::Fragment(keys) if keys.group.epoch == *epoch => Some((keys.prefix, slot_number)),
                 _ => None,
             });

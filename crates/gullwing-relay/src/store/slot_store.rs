@@ -134,6 +134,9 @@ impl SlotStore {
             if region_count < MIN_SUMMARIZED_REGION_COUNT {
                 return Ok(());
             }
+            // A checkpoint logs a tombstone only after the erasure of its fragment is durable.
+            state.index_file.tombstone_counts =
+                state.tombstones.iter().map(|(epoch, table)| (*epoch, table.count_logged_records())).collect();
             (reader, state.index_file.list_written_regions(region_count).sorted_unstable().dropping_back(active_count))
         };
         let (mut summaries, mut buffer) = (Vec::new(), Vec::new());

@@ -194,6 +194,17 @@ impl TombstoneTable {
         Ok(())
     }
 
+    pub(crate) fn count_logged_records(&self) -> u64 {
+        self.log.record_count()
+    }
+
+    /// Calls `visit_record` for each undamaged record of the log, from the position `start` on.
+    pub(crate) fn scan_log(&self, start: u64, mut visit_record: impl FnMut(TombstoneRecord)) -> io::Result<()> {
+        self.log.scan_records(start..u64::MAX, |_, record: Option<LogRecord>| {
+            record.into_iter().for_each(|record| visit_record(record.tombstone));
+        })
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
