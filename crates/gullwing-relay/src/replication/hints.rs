@@ -23,8 +23,8 @@ const MAX_HINTED_FRAGMENT_COUNT: usize = 128;
 const AGE_MARGIN: Duration = Duration::from_secs(2);
 /// The time between hints while a relay gets fragments that a routine poll may miss entirely, as in and after an outage.
 const URGENT_INTERVAL: Duration = Duration::from_secs(1);
-/// For how long after such a fragment that interval applies.
-const URGENT_PERIOD: Duration = Duration::from_secs(30);
+/// For how long after such a fragment that interval applies. Senders avoid a relay that was silent for this long.
+const URGENT_PERIOD: Duration = Duration::from_secs(120);
 
 /// A group, and one of its first n relays.
 type Target = (GroupId, RelayIndex);
