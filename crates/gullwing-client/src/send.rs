@@ -156,11 +156,7 @@ impl Sender {
             self.wallet.prefetch(message.envelope_count).await?;
             // Without a guard link nothing is sealed: an offline client would otherwise spend tokens in every epoch.
             let epoch = self.router.get_current_epoch();
-            let guards = self.router.get_send_guard_set(message.guard_half);
-            match message.envelope_count {
-                1 => self.router.connect_early(guards).await?,
-                _ => self.router.connect(guards).await?,
-            }
+            self.router.connect_for_send(message.guard_half, message.envelope_count == 1).await?;
             if is_accepting_puts(&self.router, epoch)
                 && let Some(progress) = self.try_seal_message(message, epoch)?
             {

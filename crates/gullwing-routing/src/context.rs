@@ -34,10 +34,8 @@ const DIALS_PER_EPOCH: u64 = 2880;
 pub(crate) enum Task {
     /// Opens a guard link, and moves its cells.
     RunLink(LinkPlan, NodeDescriptor, Option<Box<Ticket>>, mpsc::Receiver<Bytes>),
-    /// Downloads the directory that a guard has announced.
-    UpdateDirectory(GuardStatus),
-    /// Asks several guards for their clocks and directories.
-    CompareGuards,
+    /// Asks several guards for the time if the status disputes the clock, or else downloads the announced directory.
+    Synchronize(GuardStatus),
     /// Dials up to this many other relays and mirrors for the directory.
     RecoverDirectory(usize),
 }
@@ -124,13 +122,10 @@ impl Context {
             (self.dial_budget_start, self.recovery_task) =
                 (self.device_time - Duration::from_millis(min_budget_ms), None);
         }
-        if self.synchronization_task.is_some() {
-            return;
-        }
-        if self.is_clock_disputed(&status) {
-            self.synchronization_task = Some((self.start_task)(Task::CompareGuards));
-        } else if status.directory_version > self.directory.version() {
-            self.synchronization_task = Some((self.start_task)(Task::UpdateDirectory(status)));
+        if self.synchronization_task.is_none()
+            && (self.is_clock_disputed(&status) || status.directory_version > self.directory.version())
+        {
+            self.synchronization_task = Some((self.start_task)(Task::Synchronize(status)));
         }
     }
 

@@ -87,13 +87,12 @@ impl DeviceNetwork {
             .min(Timers::MAX_STEP_TIMEOUT)
     }
 
-    /// Returns for how long only the primary guards are dialed. A dial through SOCKS5 takes three round trips.
-    pub fn get_primary_guard_period(&self) -> Duration {
-        Timers::PRIMARY_GUARD_PERIOD * if self.has_proxy { 3 } else { 1 }
-    }
-
-    /// Returns whether the round-trip time was measured so recently that the device is probably on the same network.
-    pub fn is_round_trip_current(&self, now: Instant) -> bool {
-        self.measured_at.is_some_and(|time| now < time + Timers::FAILURE_MEMORY)
+    /// Returns for how long only the primary guards are dialed: not at all if the round-trip time was measured so recently
+    /// that the device is probably on the same network. A dial through SOCKS5 takes three round trips.
+    pub fn get_primary_guard_period(&self, now: Instant) -> Duration {
+        match self.measured_at {
+            Some(time) if now < time + Timers::FAILURE_MEMORY => Duration::ZERO,
+            _ => Timers::PRIMARY_GUARD_PERIOD * if self.has_proxy { 3 } else { 1 },
+        }
     }
 }

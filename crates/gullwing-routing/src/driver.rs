@@ -20,10 +20,7 @@ pub(crate) fn spawn_task(shared: Arc<Shared>, task: Task) -> AbortOnDropHandle<(
         Task::RunLink(plan, node, ticket, frames) => {
             tokio::spawn(link_task::run_link(shared, plan, node, ticket, frames))
         }
-        Task::UpdateDirectory(status) => {
-            tokio::spawn(async move { shared.end_synchronization(shared.update_directory(status).await) })
-        }
-        Task::CompareGuards => tokio::spawn(async move { shared.end_synchronization(shared.compare_guards().await) }),
+        Task::Synchronize(status) => tokio::spawn(async move { shared.run_synchronization(status).await }),
         Task::RecoverDirectory(dial_count) => tokio::spawn(async move {
             shared.recover_directory(dial_count).await;
             shared.update_context(|context| (context.recovery_task, context.has_changed) = (None, true));

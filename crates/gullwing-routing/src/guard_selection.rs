@@ -161,7 +161,7 @@ impl Context {
     fn select_open_link(&mut self, link_id: LinkId) -> LinkSelection {
         if let Some(link) = self.links.get_link_mut(link_id) {
             link.is_selected = true;
-            self.contacts.record_contact(&self.directory, link.guard, RelayContact::Guard, self.now);
+            self.contacts.insert(&self.directory, link.guard, RelayContact::Guard, self.now);
         }
         LinkSelection::Ready(link_id)
     }
@@ -212,12 +212,10 @@ impl Context {
         let factor = OVERLOAD_BACKOFF_FACTOR.saturating_pow(exponent as u32).clamp(min_factor, MAX_BACKOFF_FACTOR);
         let mut hedge_time = latest_step_time + self.links.network.get_step_timeout() * factor;
         // The backoff already limits a routine poll to three hellos.
-        if query.priority == Priority::Foreground
-            && awaited_links().count() >= PRIMARY_GUARD_COUNT
-            && !self.links.network.is_round_trip_current(self.now)
-        {
-            hedge_time = hedge_time
-                .max(links().map(|link| link.started_at).min()? + self.links.network.get_primary_guard_period());
+        if query.priority == Priority::Foreground && awaited_links().count() >= PRIMARY_GUARD_COUNT {
+            hedge_time = hedge_time.max(
+                links().map(|link| link.started_at).min()? + self.links.network.get_primary_guard_period(self.now),
+            );
         }
         (self.now < hedge_time).then_some(hedge_time)
     }

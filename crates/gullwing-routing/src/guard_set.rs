@@ -5,33 +5,33 @@ use gullwing_protocol::directory::{Direction, DirectoryView, GuardHalf, Operator
 
 /// A receive class, or one half of a send class.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct GuardSet {
-    pub(crate) class: OperatorClass,
+pub(crate) struct GuardSet {
+    pub class: OperatorClass,
     half: Option<GuardHalf>,
 }
 
 impl GuardSet {
-    pub(crate) fn new(class: OperatorClass, half: GuardHalf) -> Self {
+    pub fn new(class: OperatorClass, half: GuardHalf) -> Self {
         Self { class, half: (class.direction == Direction::Send).then_some(half) }
     }
 
-    pub(crate) fn contains(self, directory: &DirectoryView, relay: RelayIndex) -> bool {
+    pub fn contains(self, directory: &DirectoryView, relay: RelayIndex) -> bool {
         directory
             .get_relay(relay)
             .is_some_and(|entry| entry.class == self.class && self.half.is_none_or(|half| half == entry.guard_half))
     }
 
-    pub(crate) fn get_opposite(self) -> Option<Self> {
+    pub fn get_opposite(self) -> Option<Self> {
         Some(Self { half: Some(GuardHalf(!self.half?.0)), ..self })
     }
 
     /// Returns whether this is a whole send class, as the samples of version 1 stores have it.
-    pub(crate) fn is_undivided_send_class(self) -> bool {
+    pub fn is_undivided_send_class(self) -> bool {
         self.class.direction == Direction::Send && self.half.is_none()
     }
 
     /// Returns the number of guards that get a handshake at once. `journal/hedging.md` has the alternatives.
-    pub(crate) fn get_dial_count(self) -> usize {
+    pub fn get_dial_count(self) -> usize {
         if self.class.direction == Direction::Send { 2 } else { 1 }
     }
 }

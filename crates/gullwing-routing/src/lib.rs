@@ -7,8 +7,8 @@
 //!
 //! | Modules | Job |
 //! | --- | --- |
-//! | `timers`, `sample`, `overlap`, `refusals`, `window`, `guard_link`, `link_table`, `circuit` | The parts of the state |
-//! | `context`, `guard_selection` | What all exchanges share, and the choice of a guard |
+//! | `timers`, `sample`, `overlap`, `refusals`, `window`, `device_network`, `guard_link`, `link_table`, `path`, `circuit` | The parts of the state |
+//! | `context`, `guard_selection`, `roles` | What all exchanges share, and the choice of a guard and a middle |
 //! | `request`, `retry`, `request_table`, `state` | Requests, and the retry policy |
 //! | `driver`, `router`, `exchange` | The lock, tasks, sleeps and network |
 //!
@@ -47,7 +47,6 @@ pub use self::circuit_id::CircuitKey;
 pub use self::directory::DirectoryCache;
 pub use self::error::RoutingError;
 pub use self::exchange::Exchange;
-pub use self::guard_set::GuardSet;
 pub use self::options::RoutingOptions;
 pub use self::overlap::Overlap;
 pub use self::refusals::Priority;

@@ -4,6 +4,7 @@
 //! of two addresses, or as the storage of one and the guard or middle of another. The phases exclude that, except for
 //! two mailboxes of one epoch and for a poll that has to visit epochs more than one apart.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayEntry, RelayIndex};
@@ -35,7 +36,7 @@ pub enum Overlap {
 }
 
 /// How a relay met the client.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum RelayContact {
     Middle(CircuitKey),
     /// The middle that an exchange will use if it sends anything.
@@ -73,7 +74,7 @@ impl RelayContact {
 
 /// The contacts within their lifetimes, by the start of their operator's key.
 #[derive(Default)]
-pub(crate) struct ContactLog(Vec<(u64, RelayContact, Instant)>);
+pub(crate) struct ContactLog(BTreeMap<(u64, RelayContact), Instant>);
 
 /// A collision only makes the client avoid one more operator.
 fn get_operator_prefix(relay: &RelayEntry) -> u64 {
@@ -81,34 +82,21 @@ fn get_operator_prefix(relay: &RelayEntry) -> u64 {
 }
 
 impl ContactLog {
-    pub fn record_contact(
-        &mut self,
-        directory: &DirectoryView,
-        relay: RelayIndex,
-        contact: RelayContact,
-        time: Instant,
-    ) {
-        let Some(operator) = directory.get_relay(relay).map(get_operator_prefix) else { return };
-        match self
-            .0
-            .iter_mut()
-            .find(|(other_operator, other_contact, _)| *other_operator == operator && *other_contact == contact)
-        {
-            Some((.., last_time)) => *last_time = time,
-            None => self.0.push((operator, contact, time)),
+    pub fn insert(&mut self, directory: &DirectoryView, relay: RelayIndex, contact: RelayContact, time: Instant) {
+        if let Some(relay) = directory.get_relay(relay) {
+            self.0.insert((get_operator_prefix(relay), contact), time);
         }
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
-        self.0.retain(|(_, contact, time)| now < *time + contact.get_lifetime());
+        self.0.retain(|(_, contact), time| now < *time + contact.get_lifetime());
     }
 
     /// Returns the contacts with the operator of `relay` within `period` before `now`.
     fn list_contacts(&self, relay: &RelayEntry, period: Duration, now: Instant) -> impl Iterator<Item = RelayContact> {
         let operator = get_operator_prefix(relay);
-        let entries =
-            self.0.iter().filter(move |(other_operator, _, time)| *other_operator == operator && now < *time + period);
-        entries.map(|&(_, contact, _)| contact)
+        let entries = self.0.iter().filter(move |&(&(other, _), &time)| other == operator && now < time + period);
+        entries.map(|(&(_, contact), _)| contact)
     }
 
     /// Returns what else `middle` would know if it served the circuit `key`. One that already does adds nothing.

@@ -102,12 +102,7 @@ impl RequestTable {
             if context.get_overlap(self.circuit_id.key, relay).is_some() {
                 start_time += context.rng.random_range(Duration::ZERO..=context.options.max_overlap_delay);
             }
-            context.contacts.record_contact(
-                &context.directory,
-                relay,
-                RelayContact::Storage(self.circuit_id.key),
-                start_time,
-            );
+            context.contacts.insert(&context.directory, relay, RelayContact::Storage(self.circuit_id.key), start_time);
         }
         self.requests.insert(id, RequestState::new(id, destination, build_request, start_time));
         match start_time > context.now {

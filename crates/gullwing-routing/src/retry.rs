@@ -146,6 +146,23 @@ impl RequestState {
         Some(now + timeout)
     }
 
+    /// Returns the hop to which the timeout of `attempt` is attributed, given that its guard is responsive.
+    fn diagnose_timeout(&self, attempt: &Attempt, circuit: &Circuit, link: &GuardLink, now: Instant) -> SuspectedHop {
+        let has_path_replied = attempt.has_path_replied(circuit);
+        if attempt.state == AttemptState::Shed {
+            SuspectedHop::None
+        } else if attempt.get_new_report(link) == SuspectedHop::Destination {
+            SuspectedHop::Destination
+        } else if has_path_replied && attempt.unconfirmed_leader.is_some() {
+            // Substitutes for all followers of a lost leader would hide their envelope from routine polls.
+            SuspectedHop::None
+        } else if has_path_replied || circuit.is_silent(Hop::Destination(self.destination), now) {
+            SuspectedHop::Destination
+        } else {
+            SuspectedHop::Middle
+        }
+    }
+
     /// Schedules a retry after the last attempt's timeout. Unless `can_suspect_guard`, one destination's silence cannot
     /// move the client to another guard.
     pub fn handle_timeout(
@@ -156,40 +173,38 @@ impl RequestState {
         now: Instant,
     ) -> SuspectedHop {
         self.transmit_time = Some(now);
-        self.start_deadline(circuit, link.get_request_timeout(), now);
-        let attempt_index = self.attempts.len() - 1;
-        let (attempt, destination_hop) = (&self.attempts[attempt_index], Hop::Destination(self.destination));
         if !link.is_responsive(now) {
             return SuspectedHop::None;
         }
+        self.start_deadline(circuit, link.get_request_timeout(), now);
         let is_unanswered =
             |attempt: &Attempt| attempt.id.path_id.guard == link.guard && !attempt.has_path_replied(circuit);
         if can_suspect_guard && self.count_attempts(is_unanswered) >= MAX_PATH_FAILURE_COUNT {
             circuit.failure_times.insert(Hop::Guard(link.guard), now);
         }
-        let has_path_replied = attempt.has_path_replied(circuit);
-        let is_destination_reported = attempt.get_new_report(link) == SuspectedHop::Destination;
-        // Substitutes for all followers of a lost leader would hide their envelope from routine polls.
-        let may_lack_leader = attempt.unconfirmed_leader.is_some() && has_path_replied && !is_destination_reported;
-        if attempt.state == AttemptState::Shed || may_lack_leader {
-            return SuspectedHop::None;
-        }
-        if has_path_replied || is_destination_reported || circuit.is_silent(destination_hop, now) {
-            // The caller now asks a substitute, which usually makes the retry unnecessary.
-            if !self.is_late && self.kind != RequestKind::Acknowledgement {
-                self.transmit_time = Some(now + link.get_request_timeout() + circuit.get_relay_timeout());
+        let attempt_index = self.attempts.len() - 1;
+        let attempt = &self.attempts[attempt_index];
+        let suspect = self.diagnose_timeout(attempt, circuit, link, now);
+        let is_reported = attempt.get_new_report(link) == suspect;
+        match suspect {
+            SuspectedHop::None => {}
+            SuspectedHop::Middle => {
+                // A report is no sign of overload, so it does not stall the request.
+                let state = if is_reported { AttemptState::PathRefused } else { AttemptState::PathTimedOut };
+                self.handle_path_failure(attempt_index, state, circuit, now);
             }
-            circuit.failure_times.insert(destination_hop, now);
-            if !is_destination_reported && circuit.get_last_reply_time(attempt.id.path_id).is_none() {
-                circuit.failure_times.insert(Hop::Middle(attempt.id.path_id.middle), now);
+            SuspectedHop::Destination => {
+                // The caller now asks a substitute, which usually makes the retry unnecessary.
+                if !self.is_late && self.kind != RequestKind::Acknowledgement {
+                    self.transmit_time = Some(now + link.get_request_timeout() + circuit.get_relay_timeout());
+                }
+                circuit.failure_times.insert(Hop::Destination(self.destination), now);
+                if !is_reported && circuit.get_last_reply_time(attempt.id.path_id).is_none() {
+                    circuit.failure_times.insert(Hop::Middle(attempt.id.path_id.middle), now);
+                }
             }
-            return SuspectedHop::Destination;
         }
-        // A report is no sign of overload, so it does not stall the request.
-        let is_middle_reported = attempt.get_new_report(link) == SuspectedHop::Middle;
-        let state = if is_middle_reported { AttemptState::PathRefused } else { AttemptState::PathTimedOut };
-        self.handle_path_failure(attempt_index, state, circuit, now);
-        SuspectedHop::Middle
+        suspect
     }
 
     /// Starts the period after which the request fails, unless it is running.

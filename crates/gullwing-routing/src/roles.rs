@@ -73,12 +73,12 @@ impl Context {
         for (relay, contact) in
             guard_contacts.chain(middle.map(|middle| (middle, RelayContact::ExpectedMiddle(id.key))))
         {
-            self.contacts.record_contact(&self.directory, relay, contact, self.now);
+            self.contacts.insert(&self.directory, relay, contact, self.now);
         }
     }
 
     pub fn record_contact(&mut self, relay: RelayIndex, contact: RelayContact) {
-        self.contacts.record_contact(&self.directory, relay, contact, self.now);
+        self.contacts.insert(&self.directory, relay, contact, self.now);
     }
 
     /// Returns the most harmful role in which the operator of `relay` knows this client, beside the circuit `key`.

@@ -160,11 +160,6 @@ impl Router {
         self.0.update_context(|context| context.guard_half = half);
     }
 
-    /// Returns the guards that carry the current epoch's puts through `half`.
-    pub fn get_send_guard_set(&self, half: GuardHalf) -> GuardSet {
-        GuardSet::new(self.select_class(self.get_current_epoch(), Direction::Send), half)
-    }
-
     /// Returns the class of the guards for the mailboxes of `epoch`.
     pub fn select_class(&self, epoch: Epoch, direction: Direction) -> OperatorClass {
         self.0.update_context(|context| context.select_class(epoch, direction))
@@ -183,20 +178,23 @@ impl Router {
         self.0.store.write(|transaction| LATE_DELIVERY.put(transaction, &(), &delivery))
     }
 
-    /// Waits until a guard of `set` is connected and, if it disputes the clock, until the clock is corrected.
-    pub async fn connect(&self, set: GuardSet) -> Result<(), RoutingError> {
+    /// Waits until a send guard of `half` is connected and, if it disputes the clock, until the clock is corrected.
+    ///
+    /// If `accepts_resumption`, a resumed link counts as connected before its guard has responded. That holds only once
+    /// between two responses, so the caller risks one seal if the device has silently lost its network.
+    pub async fn connect_for_send(&self, half: GuardHalf, accepts_resumption: bool) -> Result<(), RoutingError> {
+        let set = GuardSet::new(self.select_class(self.get_current_epoch(), Direction::Send), half);
         let calendar = &self.genesis().parameters.calendar;
-        let status =
-            self.0.wait_for_status(set, set.get_dial_count(), |time, now| now.has_jumped_since(time, calendar)).await?;
-        if self.0.read_context(|context| context.is_clock_disputed(&status)) {
-            self.wait_for_synchronization().await;
-        }
-        Ok(())
-    }
-
-    /// Like [`Self::connect`], but a resumed link counts as connected before its guard has responded. That holds only
-    /// once between two responses, so the caller risks one seal if the device has silently lost its network.
-    pub async fn connect_early(&self, set: GuardSet) -> Result<(), RoutingError> {
+        let connection = async {
+            let status = self
+                .0
+                .wait_for_status(set, set.get_dial_count(), |time, now| now.has_jumped_since(time, calendar))
+                .await?;
+            if self.0.read_context(|context| context.is_clock_disputed(&status)) {
+                self.wait_for_synchronization().await;
+            }
+            Ok(())
+        };
         let take_permission = |context: &mut Context| {
             let has_resumed =
                 context.links.iter().any(|link| link.set == set && link.is_resuming && link.is_responsive(context.now));
@@ -204,8 +202,8 @@ impl Router {
         };
         tokio::select! {
             biased;
-            result = self.connect(set) => result,
-            () = self.0.wait_until(take_permission) => Ok(()),
+            result = connection => result,
+            () = self.0.wait_until(take_permission), if accepts_resumption => Ok(()),
         }
     }
 

@@ -25,7 +25,9 @@ impl Shared {
         self.compare_guards().await
     }
 
-    pub(super) fn end_synchronization(&self, result: Result<(), RoutingError>) {
+    pub(super) async fn run_synchronization(&self, status: GuardStatus) {
+        let is_disputed = self.read_context(|context| context.is_clock_disputed(&status));
+        let result = if is_disputed { self.compare_guards().await } else { self.update_directory(status).await };
         if let Err(error) = result {
             tracing::debug!(%error, "the background synchronization failed");
         }
