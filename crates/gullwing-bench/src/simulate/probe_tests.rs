@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::StreamExt as _;
 use gullwing_ledger::report::{Query, RelayState};
 use gullwing_ledger::trie::KeyPrefix;
+use gullwing_protocol::directory::Direction;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::Calendar;
 use gullwing_testnet::network::{Machine, Packet, Route, Transit};
@@ -83,5 +85,22 @@ fn unlists_nobody_when_every_relay_loses_requests() {
         for _ in 0..6 {
             assert_eq!(list_inactive_relays_after(&world, 10).await, [].into());
         }
+    });
+}
+
+#[test]
+fn an_unlisted_send_guard_reports_itself_to_clients() {
+    run_simulation(0, async {
+        let world = start_world(0);
+        let mut relays = world.genesis.directory.relays.iter();
+        let guard = relays.find(|relay| relay.class.direction == Direction::Send).unwrap();
+        let guard_index = guard.index;
+        drop_requests(&world, move |source, _, _| source == guard_index.0);
+        assert_eq!(list_inactive_relays_after(&world, 11).await, [guard_index.0].into());
+        let network = world.network.start_machine(Machine::Client(0), None);
+        let handshake = network.dial(guard.node.id, &guard.node.address, LinkProtocol::Cells).await.unwrap();
+        let greeting = handshake.await.unwrap().stream.next().await.unwrap().unwrap();
+        let Ok(Cell::Status { silent_relays, .. }) = Cell::decode(&greeting) else { panic!("expected a status") };
+        assert_eq!(Vec::from_iter(silent_relays.iter()), [guard_index]);
     });
 }

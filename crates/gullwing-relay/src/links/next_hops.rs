@@ -55,7 +55,7 @@ impl Links {
     }
 
     /// Returns the next hops of `relay` that have stopped answering it. A senders' guard adds those that became
-    /// inactive recently, because a client puts its fragments before it has updated its directory.
+    /// inactive recently, itself included, because a client puts its fragments before it has updated its directory.
     pub(crate) fn list_silent_relays(
         &self,
         relay: &RelayEntry,
@@ -72,8 +72,9 @@ impl Links {
             .filter(move |other| !other.is_active() && other.activity_changes.last() > Some(&period_start));
         let silent_relays = self.peers.list_silent_peers().filter_map(|id| directory.find_relay(id));
         let mut listed_relays = BTreeSet::new();
-        let next_hops =
-            silent_relays.chain(deactivated).filter(move |other| is_next_hop(relay, other, &storage_phases));
+        let next_hops = silent_relays
+            .chain(deactivated)
+            .filter(move |other| other.index == relay.index || is_next_hop(relay, other, &storage_phases));
         next_hops.map(|other| other.index).filter(move |&index| listed_relays.insert(index))
     }
 
