@@ -7,7 +7,7 @@ use hpke::{Deserializable, HpkeError, OpModeR, OpModeS, Serializable as _};
 use rand::CryptoRng;
 
 use crate::define_bytes_type;
-use crate::kem::{KeyPair, X25519Kem, compute_x25519};
+use crate::kem::{KeyPair, X25519Kem, x25519};
 use crate::secret::Secret;
 
 const ENCAPSULATION_LENGTH: usize = 32;
@@ -23,7 +23,7 @@ define_bytes_type!(
 
 impl EncryptionKey {
     pub(crate) fn from_private_key(private_key: &Secret) -> Self {
-        Self(KeyPair::new(private_key.clone()).public_key())
+        Self(x25519::compute_public_key(private_key))
     }
 
     /// Returns whether the key is a canonically encoded point of the prime-order subgroup.
@@ -39,7 +39,7 @@ impl EncryptionKey {
     }
 
     pub(crate) fn compute_shared_secret(&self, private_key: &Secret) -> Secret {
-        compute_x25519(private_key, &self.0)
+        x25519::compute_shared_point(private_key, &self.0).unwrap_or_else(|| Secret::new([0; 32]))
     }
 }
 

@@ -3,9 +3,8 @@
 //! The `hpke` crate's own implementation has a slower X25519 and recomputes the recipient's public key in each
 //! decapsulation. Every derivation here is still that crate's, and the outputs are the same.
 
-use std::sync::Arc;
+pub(crate) mod x25519;
 
-use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
 use hpke::hybrid_array::typenum::U32;
 use hpke::kdf::{HkdfSha256, Kdf as _};
 use hpke::kem::SharedSecret;
@@ -29,15 +28,13 @@ pub struct X25519Kem;
 #[derive(Clone)]
 pub struct KeyPair {
     bytes: Secret,
-    private_key: Arc<agreement::PrivateKey>,
     public_key: PublicKey,
 }
 
 impl KeyPair {
     pub(crate) fn new(bytes: Secret) -> Self {
-        let private_key = parse_private_key(&bytes);
-        let public_key = private_key.compute_public_key().ok().and_then(|key| PublicKey::from_bytes(key.as_ref()).ok());
-        Self { bytes, private_key: Arc::new(private_key), public_key: public_key.expect("every key has a public key") }
+        let public_key = PublicKey::from_bytes(&x25519::compute_public_key(&bytes)).expect("the key has 32 bytes");
+        Self { bytes, public_key }
     }
 
     /// Returns the private key.
@@ -52,8 +49,7 @@ impl KeyPair {
 
     /// Passes the result of X25519 to `derive_key`, or returns `None` if `peer_key` has low order.
     pub fn compute_shared_point<T>(&self, peer_key: &[u8; 32], derive_key: impl FnOnce(&[u8]) -> T) -> Option<T> {
-        let peer_key = UnparsedPublicKey::new(&X25519, peer_key);
-        agreement::agree(&self.private_key, peer_key, (), |point| Ok(derive_key(point))).ok()
+        x25519::compute_shared_point(&self.bytes, peer_key).map(|point| derive_key(point.as_bytes()))
     }
 
     fn derive_shared_secret(&self, peer_key: &PublicKey, context: [&PublicKey; 2]) -> Option<SharedSecret<X25519Kem>> {
@@ -64,17 +60,6 @@ impl KeyPair {
         self.compute_shared_point(&peer_key.to_bytes().0, extract_and_expand)?.ok()?;
         Some(secret)
     }
-}
-
-fn parse_private_key(bytes: &Secret) -> agreement::PrivateKey {
-    agreement::PrivateKey::from_private_key(&X25519, bytes.as_bytes()).expect("any 32 bytes are an X25519 key")
-}
-
-/// Returns the result of X25519, which is zero if `peer_key` has low order. It computes no public key.
-pub(crate) fn compute_x25519(private_key: &Secret, peer_key: &[u8; 32]) -> Secret {
-    let convert_point = |point: &[u8]| point.try_into().map(Secret::new).map_err(drop);
-    agreement::agree(&parse_private_key(private_key), UnparsedPublicKey::new(&X25519, peer_key), (), convert_point)
-        .unwrap_or_else(|()| Secret::new([0; 32]))
 }
 
 impl ConstantTimeEq for KeyPair {
@@ -163,7 +148,7 @@ mod tests {
             let expected = decapsulate_secret::<ReferenceKem>(point, seed).unwrap();
             prop_assert_eq!(decapsulate_secret::<X25519Kem>(point, seed), Some(expected));
             let expected = curve25519_dalek::MontgomeryPoint(point).mul_clamped(seed).0;
-            prop_assert_eq!(*compute_x25519(&Secret::new(seed), &point).as_bytes(), expected);
+            prop_assert_eq!(*x25519::compute_shared_point(&Secret::new(seed), &point).unwrap().as_bytes(), expected);
         }
     }
 
@@ -172,7 +157,7 @@ mod tests {
         for point in curve25519_dalek::constants::EIGHT_TORSION.map(|point| point.to_montgomery().0) {
             assert_eq!(encapsulate_secret::<X25519Kem>(point, [1; 32]), None);
             assert_eq!(decapsulate_secret::<X25519Kem>(point, [1; 32]), None);
-            assert_eq!(compute_x25519(&Secret::new([1; 32]), &point).as_bytes(), &[0; 32]);
+            assert!(x25519::compute_shared_point(&Secret::new([1; 32]), &point).is_none());
         }
     }
 }

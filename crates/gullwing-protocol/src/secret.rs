@@ -27,6 +27,10 @@ impl<const LENGTH: usize> Secret<LENGTH> {
         &self.0
     }
 
+    pub(crate) fn as_bytes_mut(&mut self) -> &mut [u8; LENGTH] {
+        &mut self.0
+    }
+
     /// Returns the independent secret named by `label`.
     pub(crate) fn derive_secret(&self, label: &'static str) -> Secret {
         Secret::new(compute_hash(label, self))
