@@ -37,7 +37,8 @@ impl CongestionWindow {
     pub(super) fn new() -> Self {
         Self {
             length: INITIAL_LENGTH,
-            slow_start_threshold: f32::INFINITY,
+            // At the largest window, the bursts of slow start would overflow the receiver's socket buffer.
+            slow_start_threshold: MAX_WINDOW_LENGTH as f32,
             recovery_number: 0,
             limiting_duration: Duration::ZERO,
             release_time: None,
