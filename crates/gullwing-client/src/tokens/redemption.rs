@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{TokenError, TokenWallet, VOUCHERS, put_tokens};
 use crate::routing::{CircuitKey, EventKind};
-use crate::store::{StoreError, Table};
+use crate::store::{StoreError, Table, run_blocking};
 
 /// The unanswered batches, by a random id.
 const BATCHES: Table<BatchId, Batch> = Table::new("token_batches");
@@ -94,7 +94,8 @@ impl TokenWallet {
     async fn blind_and_submit_tokens(&self, voucher: Voucher, token_count: usize) -> Result<(), TokenError> {
         let key = self.select_key(&self.router.get_directory(), voucher)?;
         let mut rng = self.router.fork_rng();
-        let tokens: Vec<_> = (0..token_count).map(|_| key.blind_token(&mut rng)).collect::<Result<_, _>>()?;
+        let tokens: Vec<_> =
+            run_blocking(|| (0..token_count).map(|_| key.blind_token(&mut rng)).collect::<Result<_, _>>())?;
         let batches: Vec<(BatchId, Batch)> = tokens
             .chunks(MAX_TOKENS_PER_REQUEST)
             .map(|tokens| (rng.random(), Batch { voucher, issuer_key_id: key.id(), tokens: tokens.to_vec() }))
