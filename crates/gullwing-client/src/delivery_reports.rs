@@ -13,7 +13,7 @@ use crate::conversation::{Conversation, GAP_DEADLINES};
 use crate::event_log::append_events;
 use crate::history::{MessageDirection, OUTGOING_STATES, OutgoingState, find_message};
 use crate::incoming::{is_message_delivered, record_missing_id};
-use crate::mailboxes::complete_retirements;
+use crate::mailboxes::{PENDING_RETIREMENTS, complete_retirements};
 use crate::status::LAST_COMPLETE_POLL;
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, Event, MissingMessage, PollMode, PollReport};
@@ -76,7 +76,18 @@ fn take_missing_messages(
 
 impl Client {
     /// Draws the conclusions from a complete poll that started at `start_time`, and adds them to `report`.
-    pub(crate) fn record_complete_poll(&self, start_time: Instant, report: &mut PollReport) -> Result<(), StoreError> {
+    pub(crate) fn record_complete_poll(
+        &self,
+        mode: PollMode,
+        start_time: Instant,
+        report: &mut PollReport,
+    ) -> Result<(), StoreError> {
+        if mode == PollMode::Routine
+            && self.count_due_reports()? == 0
+            && self.store().read(|transaction| PENDING_RETIREMENTS.count(transaction))? == 0
+        {
+            return self.record_complete_visit();
+        }
         let (now, oldest_epoch) = (self.router().now(), self.get_oldest_retained_epoch());
         let events = self.store().write(|transaction| {
             LAST_COMPLETE_POLL.put(transaction, &(), &now)?;

@@ -13,7 +13,7 @@ pub(crate) const LAST_COMPLETE_POLL: Table<(), Timestamp> = Table::new("last_com
 /// With fewer tokens than this, held or still to be redeemed, the user should get a voucher: about a day of typical use.
 const LOW_TOKEN_COUNT: u64 = 64;
 
-/// A following client stores the time of a complete visit at most this often.
+/// A following client and routine polls store the time of a complete visit at most this often, to save commits.
 const VISIT_RECORD_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The result of [`Client::get_status`].
@@ -23,7 +23,7 @@ pub struct Status {
     pub token_count: usize,
     /// The vouchers, in the order in which they are redeemed.
     pub vouchers: Vec<VoucherStatus>,
-    /// When every mailbox was last known to have no waiting message.
+    /// When every mailbox was last known to have no waiting message. Routine polls update it at most every 30 s.
     pub last_complete_poll: Option<Timestamp>,
 }
 
@@ -66,7 +66,7 @@ impl Client {
         }
     }
 
-    /// Records that [`Client::follow`] has fetched every waiting message.
+    /// Records that [`Client::follow`] or a routine poll has fetched every waiting message.
     pub(crate) fn record_complete_visit(&self) -> Result<(), StoreError> {
         let now = self.router().now();
         let last_time = self.store().read(|transaction| LAST_COMPLETE_POLL.get(transaction, &()))?;

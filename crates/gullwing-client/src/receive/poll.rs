@@ -80,7 +80,7 @@ impl Client {
             let mut deliveries = self.receive_state().deliveries.take_deliveries();
             sort_deliveries(&mut deliveries);
             self.emit_events(deliveries.into_iter().map(Event::Delivered));
-            self.record_complete_poll(start_time, &mut report)?;
+            self.record_complete_poll(mode, start_time, &mut report)?;
         } else {
             report.retry_deadline = Some(self.compute_retry_deadline()?);
         }

@@ -40,17 +40,18 @@ impl PollGate {
     /// Waits for a slot. Returns `None` if another poll has served this request meanwhile.
     pub(crate) async fn acquire_permit(&self, mode: PollMode) -> Option<PollPermit<'_>> {
         let request_index = self.request_count.fetch_add(1, Ordering::SeqCst);
+        let secondary_slot = async {
+            tokio::time::sleep(MAX_SERIAL_WAIT).await;
+            while Arc::strong_count(&self.backlogs) > 1 {
+                tokio::time::sleep(MAX_SERIAL_WAIT / 8).await;
+            }
+            self.secondary_slot.lock().await
+        };
         let slot = tokio::select! {
-                    biased;
-                    slot = self.primary_slot.lock() => slot,
-                    slot = async {
-                        tokio::time::sleep(MAX_SERIAL_WAIT).await;
-        while Arc::strong_count(&self.backlogs) > 1 {
-        tokio::time::sleep(MAX_SERIAL_WAIT / 8).await;
-        }
-                        self.secondary_slot.lock().await
-                    } => slot,
-                };
+            biased;
+            slot = self.primary_slot.lock() => slot,
+            slot = secondary_slot => slot,
+        };
         (self.served_counts[mode as usize].load(Ordering::SeqCst) <= request_index).then(|| PollPermit {
             _slot: slot,
             served_counts: &self.served_counts[..=mode as usize],

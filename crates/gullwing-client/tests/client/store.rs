@@ -3,11 +3,13 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt as _;
 use std::path::Path;
+use std::time::Duration;
 
 use gullwing_client::store::{AccessMode, MemoryStore, SqliteStore, Store, StoreError};
-use gullwing_client::{Client, ClientError, ClientOptions, StoreKey};
+use gullwing_client::{Client, ClientError, ClientOptions, PollMode, StoreKey};
 
 use crate::network::TestNetwork;
+use crate::user::User;
 
 pub const PASSPHRASE: &str = "fixture passphrase";
 
@@ -156,6 +158,21 @@ async fn a_new_passphrase_replaces_the_old_one_and_keeps_the_store_key() {
         open_client(StoreKey::from_bytes([0; 32])),
         Err(ClientError::Store(StoreError::IncorrectPassphrase))
     ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn frequent_empty_routine_polls_commit_only_every_30_seconds() {
+    let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
+    let user = User::create_on_disk(&network, directory.path());
+    let read_database = || fs::read(directory.path().join("client.db")).unwrap();
+    user.run_poll(PollMode::Routine).await;
+    user.run_poll(PollMode::Routine).await;
+    for (delay_s, is_commit_expected) in [(5, false), (5, false), (30, true)] {
+        let content = read_database();
+        tokio::time::sleep(Duration::from_secs(delay_s)).await;
+        assert!(user.run_poll(PollMode::Routine).await.is_complete);
+        assert_eq!(read_database() != content, is_commit_expected, "delay_s={delay_s}");
+    }
 }
 
 #[test]
