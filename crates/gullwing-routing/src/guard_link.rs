@@ -233,7 +233,7 @@ impl GuardLink {
     /// Returns the extension of the handshake timers for the time that the link's task waited for the CPU. On a busy
     /// device, a second connection would only add to the delay.
     pub fn get_scheduling_allowance(&self, now: Instant) -> Duration {
-        ((self.scheduled_at.unwrap_or(now) - self.started_at) * SCHEDULING_DELAY_FACTOR)
+        ((self.scheduled_at.unwrap_or(now) - self.started_at).max(self.scheduling_delay) * SCHEDULING_DELAY_FACTOR)
             .min(Timers::MAX_SCHEDULING_ALLOWANCE)
     }
 

@@ -63,6 +63,7 @@ impl Context {
             && query.excluded_guards.is_empty()
             && retry_time.is_none()
             && !self.refusals.is_overload_confirmed(query.set, now)
+            && !self.links.is_device_overloaded
         {
             self.start_recovery();
         }
@@ -91,6 +92,10 @@ impl Context {
             }
             if let Some(hedge_time) = self.get_hedge_time(&guards, query) {
                 return Some(LinkSelection::Waiting(hedge_time));
+            }
+            if now >= query.started_at + Timers::LINK_TIMEOUT {
+                // The query fails, so nothing would use a new link.
+                return None;
             }
             let can_dial = |&guard: &RelayIndex| {
                 self.links.find_link(guard).is_none() && self.links.get_failure_time(guard) < Some(query.started_at)

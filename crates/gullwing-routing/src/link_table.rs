@@ -48,13 +48,23 @@ pub(crate) struct LinkTable {
     pub next_id: LinkId,
     pub network: DeviceNetwork,
     uses_datagrams: bool,
+    /// Whether the device's last task waited so long for the CPU that late guards are explained.
+    pub is_device_overloaded: bool,
     pub push_requirement_count: usize,
 }
 
 impl LinkTable {
     pub fn new(network: DeviceNetwork, uses_datagrams: bool) -> Self {
         let (links, histories, push_requirement_count) = Default::default();
-        Self { links, histories, next_id: LinkId(0), network, uses_datagrams, push_requirement_count }
+        Self {
+            links,
+            histories,
+            next_id: LinkId(0),
+            network,
+            uses_datagrams,
+            is_device_overloaded: false,
+            push_requirement_count,
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &GuardLink> {
@@ -169,6 +179,7 @@ impl LinkTable {
 
     /// Extends the timers of every link, because their responses may be waiting for the device's CPU too.
     pub fn record_scheduling_delay(&mut self, delay: Duration) {
+        self.is_device_overloaded = delay >= Timers::OVERLOAD_QUEUEING_DELAY;
         self.links.iter_mut().for_each(|link| link.record_scheduling_delay(delay));
     }
 

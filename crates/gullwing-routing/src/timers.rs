@@ -27,7 +27,7 @@ impl Timers {
     /// The scheduling delay of a device that the margins of a request's timeout cover.
     pub const USUAL_SCHEDULING_DELAY: Duration = Duration::from_millis(15);
     /// The most that a busy device's scheduling delay adds to a timer.
-    pub const MAX_SCHEDULING_ALLOWANCE: Duration = Duration::from_secs(3);
+    pub const MAX_SCHEDULING_ALLOWANCE: Duration = Self::LINK_TIMEOUT;
     /// For how long a relay that failed is tried after the others. The directory lists it as inactive by then.
     pub const FAILURE_MEMORY: Duration = Duration::from_secs(120);
     /// The intervals at which a failed sample gains a relay. Blocking a client for a day exposes it to under 20 more.
@@ -38,7 +38,7 @@ impl Timers {
 impl Timers {
     /// For an operation for which a user waits.
     pub const FOREGROUND_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(4));
-    /// A guard that reports this queueing delay is overloaded.
+    /// A guard that reports this queueing delay, or a device with this scheduling delay, is overloaded.
     pub const OVERLOAD_QUEUEING_DELAY: Duration = Duration::from_millis(150);
     /// For how long a guard's report of overload counts.
     pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(30);

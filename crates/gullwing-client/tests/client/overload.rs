@@ -336,3 +336,21 @@ async fn a_device_that_lacks_cpu_time_repeats_no_put() {
     assert_eq!(network.lock().nodes.observations.len(), 3);
     assert_eq!(network.lock().connections.len(), connection_count);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_lacks_cpu_time_dials_one_relay_for_a_poll() {
+    for delay_ms in [500, 1000, 2000, 4000] {
+        let (network, _alice, bob) = create_conversation();
+        let delay_tasks = async {
+            loop {
+                tokio::time::advance(Duration::from_millis(delay_ms)).await;
+            }
+        };
+        tokio::select! {
+            _ = async { tokio::join!(bob.run_poll(PollMode::Routine), sleep(OVERLOAD_DURATION)) } => {}
+            _ = delay_tasks => {}
+        }
+        let (connection_count, _) = take_connection_counts(&network);
+        assert!(connection_count <= 1, "delay_ms={delay_ms}, connection_count={connection_count}");
+    }
+}
