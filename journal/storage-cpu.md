@@ -71,6 +71,8 @@ The second profile above has it on.
 
 ## Opening a full store
 
+[cold-start.md](cold-start.md) continues this section.
+
 Seconds until `/health` on one core, with 3 million fragments and tombstones, including 2.1 s for silent peers:
 
 | Build | Cold cache | User and kernel CPU of those | Warm cache |

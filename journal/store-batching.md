@@ -32,7 +32,7 @@ row also has the transport changes up to fd66ee1, and omits about 0.2 s of defer
 | --- | --- | --- | --- | --- |
 | 989ba4b | 17.48 | 20.70 | 21.89 | |
 | All changes | 15.45 | 18.14 | 18.65 | |
-| Without shared commits | 15.32 | 18.75 | 19.75 | Withdrawn: see below |
+| Without shared commits | 15.32 | 18.75 | 19.75 | Withdrawn, and later [replaced](#shared-commits-with-a-fixed-delay) |
 | Without contiguous slots | 15.70 | 17.87 | 18.71 | Kept, without a measured gain. This store is small and its commits have one put; a fragmented, busy store was not measured |
 | Without recent slots in memory | 15.35 | 17.65 | 18.50 | Withdrawn (`experiments/recent-slots.patch`) |
 
@@ -82,3 +82,55 @@ control was not changed.
   link could time many invalid fetches, and so learn when the mailbox is emptied.
 - **dalek's AVX-512 backend** took 19 µs per signature instead of 28 in a batch of 3, and 15 instead of 20 in one of 256. That is an estimated 4% of a storage relay.
 - **AWS-LC for single signatures** took 31 and 39 µs, against 40 for the present library.
+- **An authorization inside the key agreement.** The channel's key would be the address plus a random multiple of the base point, which the
+  relay checks with one fixed-base multiplication. That saves an estimated 20 µs of 50, or 3% of a rollover's relay CPU, for a construction of our own.
+- **Leaving only an address's first authorization unverified while its mailbox is empty** limits the timing leak to one sample. But an invalid
+  authorization could then never be refused, since the refusal would show that the mailbox has a fragment.
+- **Holding every put for 10 ms** would save an estimated 4% of a rollover's relay CPU, and exceed its latency target.
+- **Slower idle blocks.** The validators take a constant 0.1 cores. That is 3% of `capacity` and nothing of a fleet, and every consensus timeout follows the block delay.
+
+## Shared commits with a fixed delay
+
+A profile of 22bcc0f, in percent of the storage relays' samples, on a machine with a load average above 100:
+
+| Part | `capacity`, not saturated | Rollover of 24 relays |
+| --- | --- | --- |
+| `fdatasync`; other file calls | 17; 4 | 10; 2 |
+| Ed25519; X25519 | 10; 7 | 16; 14 |
+| RSA, hashes and AES-GCM | 11 | 7 |
+| Sockets and wake-ups in the kernel | 13 | 13 |
+| Allocation and copies | 11 | 9 |
+| Replication | 0 | 0.2 |
+
+A commit takes about 200 µs of CPU in this virtual machine. It sleeps three times: for the data, for the inode of an ext4 without a journal, and for the flush.
+
+**The answer to an acknowledgement is now sent 80 ms after its arrival, whenever its commit ran.** The write shares any put's commit
+of the first 40 ms, and otherwise gets its own. So the commit depends on puts, and nothing that a guard sees does. Both delays are multiples
+of the interval at which a storage relay reads polls. By the old code's logic, a relay that paused between polls answered cover one pause
+later than a real acknowledgement. The simulator has no pauses and could not show that, and the fixed delay removes it too.
+
+`shared-guard --seed-count 2 --pair-count 20 --epoch-count 4` recognized cover with probability 0.50 for following clients and 0.51 for polling ones.
+If a commit takes longer than 80 ms, the answer again follows it, and cover imitates the last commit's duration as before.
+
+Two changes landed with it. A relay that is busy with puts sleeps until its next batch, instead of waking every 2 ms. And up to four puts join
+the signature equation of their iteration's authorizations. Neither was measured by itself.
+
+| Measure | Without the three | With them |
+| --- | --- | --- |
+| `capacity`, commits per message at half the rate, alternated | 2.22, 1.29, 1.68 | 1.52, 1.19, 1.32 |
+| The same, saturated | 0.73, 0.59, 0.48 | 0.73, 0.43, 0.40 |
+| Messages per core-second in those runs | 499, 558, 623 | 501, 573, 527 |
+| 2,819 polled messages on 24 relays, both builds at once: samples in `fdatasync` | 1,571 | 1,352 |
+| Their relay CPU, s | 42.5 | 42.1 |
+
+**The gain in CPU is about 1%, and within the noise.** The wrong guess was that half of a lightly loaded relay's commits were for acknowledgements.
+Most messages go to a few busy mailboxes, whose acknowledgements already arrived together.
+
+The second build's `capacity` runs also had up to 0.1 fetches per message, in the proportion of subscriptions that start late. The cause was not found, and they were gone at 1e66e55.
+
+| Attempt | Result |
+| --- | --- |
+| A commit with `RWF_DSYNC`, or on 4 kB folios | 214 to 225 µs, against 214 and 231 |
+| `O_DIRECT`, with `fdatasync` or `O_DSYNC` | 199 to 210 µs, and every later read would go to the disk |
+| AWS-LC for 1, 2 and 3 signatures with cold caches | 64, 54 and 52 µs each, against 71, 58 and 48. With warm caches 44, against 45, 39 and 35 |
+| Receipt batches of 1,024 and 4,096 | 20.3 and 20.0 µs per signature, against 21.9 for 256 |
