@@ -66,7 +66,7 @@ pub(super) fn is_repair_in_progress(group_view: &GroupView<'_>, probe: &Probe, g
 }
 
 fn list_candidates<'a>(group_view: &'a GroupView<'_>, probe: &'a Probe) -> impl Iterator<Item = &'a Member> {
-    group_view.members.iter().filter(|member| member.is_candidate && probe.get_index(member.index).is_none())
+    group_view.members.iter().filter(|member| member.is_candidate && !probe.has_token(member.index))
 }
 
 /// Returns whether `member` has probably had `index` before, and lost it with its disk.

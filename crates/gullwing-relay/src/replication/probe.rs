@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use gullwing_protocol::directory::{RelayEntry, RelayIndex};
 use gullwing_protocol::signature::AccountId;
+use rand::seq::IndexedRandom as _;
 use tokio::time::Instant;
 
 use super::node::Node;
@@ -50,8 +51,8 @@ pub(super) struct Probe {
     /// The index of this relay's own fragment.
     local_index: Option<u8>,
     reserved_mask: u16,
-    /// The indexes that peers say that they have of the token's other envelopes.
-    other_envelope_mask: u16,
+    /// The peers that say that they have another envelope of the token, each with its index.
+    other_holders: Vec<(RelayIndex, u8)>,
     member_operators: Vec<AccountId>,
     /// The grants that several holders have recorded or are considering. They cause refusals, but are not stored,
     /// because that would bind a refused requester to an index that it never received.
@@ -81,9 +82,9 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     // Fragments of a token's other envelopes cannot help to repair this one, and do not make up for its missing indexes.
     let selected_envelope = match &local_fragment {
         Some(fragment) => Some((&fragment.manifest).into()),
-        None => find_most_held_envelope(&peers, &responses),
+        None => draw_envelope(node, &peers, &responses),
     };
-    let (mut holders, mut reports, mut reserved_mask, mut other_envelope_mask) = (Vec::new(), Vec::new(), 0, 0);
+    let (mut holders, mut reports, mut reserved_mask, mut other_holders) = (Vec::new(), Vec::new(), 0, Vec::new());
     let mut counted_operators = BTreeSet::new();
     for (peer, response) in peers.into_iter().zip(responses) {
         match response {
@@ -105,7 +106,7 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
                     grants,
                 });
             }
-            Some(Response::Holding { index, .. }) if index < node.fragment_count() => other_envelope_mask |= 1 << index,
+            Some(Response::Holding { index, .. }) => other_holders.push((peer.index, index)),
             Some(_) => {}
             None => absent_peers.push(peer),
         }
@@ -123,26 +124,26 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
         fragment_count,
         local_index: local_fragment.map(|fragment| fragment.index),
         reserved_mask,
-        other_envelope_mask,
+        other_holders,
         member_operators,
         possible_grants,
     }
 }
 
-/// Returns the envelope that the most operators hold.
-fn find_most_held_envelope(peers: &[&RelayEntry], responses: &[Option<Response>]) -> Option<EnvelopeTag> {
+/// Returns a random one of the envelopes that k operators hold. A fixed choice could stay with one that cannot be repaired.
+fn draw_envelope(node: &Node, peers: &[&RelayEntry], responses: &[Option<Response>]) -> Option<EnvelopeTag> {
     let claims = std::iter::zip(peers, responses).filter_map(|(peer, response)| match response {
         Some(Response::Holding { envelope, .. }) => Some((*envelope, peer.operator)),
         _ => None,
     });
-    claims.clone().map(|(envelope, _)| envelope).max_by_key(|envelope| {
-        claims
-            .clone()
-            .filter(|(other, _)| other == envelope)
-            .map(|(_, operator)| operator)
-            .collect::<BTreeSet<_>>()
-            .len()
-    })
+    let mut envelopes = Vec::new();
+    for (envelope, _) in claims.clone() {
+        let operators = claims.clone().filter(|(other, _)| *other == envelope).map(|(_, operator)| operator);
+        if !envelopes.contains(&envelope) && BTreeSet::from_iter(operators).len() >= node.required_count() {
+            envelopes.push(envelope);
+        }
+    }
+    envelopes.choose(&mut *node.rng.lock()).copied()
 }
 
 /// Returns whether at least k peers fell silent together, and are as many as the members that remain besides a requester.
@@ -161,6 +162,11 @@ impl Probe {
     /// Returns the index that `relay` says that it has.
     pub(crate) fn get_index(&self, relay: RelayIndex) -> Option<u8> {
         self.holders.iter().find(|holder| holder.relay == relay).map(|holder| holder.index)
+    }
+
+    /// Returns whether `relay` says that it has any envelope of the token, and so can take no fragment.
+    pub(crate) fn has_token(&self, relay: RelayIndex) -> bool {
+        self.get_index(relay).is_some() || self.other_holders.iter().any(|&(other, _)| other == relay)
     }
 
     /// Returns whether a holder says that it stores `index`, even if that fragment does not count.
@@ -186,7 +192,8 @@ impl Probe {
 
     /// Returns the missing indexes that no honest member lists. A listing does not name a token's envelope.
     pub(crate) fn list_gaps(&self) -> impl Iterator<Item = Gap> {
-        let indexes = self.list_missing_indexes(None).filter(|index| self.other_envelope_mask >> index & 1 == 0);
+        let indexes =
+            self.list_missing_indexes(None).filter(|index| self.other_holders.iter().all(|(_, other)| other != index));
         indexes.map(|index| Gap { prefix: self.prefix, index })
     }
 

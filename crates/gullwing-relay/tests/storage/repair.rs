@@ -163,6 +163,30 @@ async fn the_only_candidate_rebuilds_the_index_of_the_holder_that_left_first() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_envelope_that_cannot_be_repaired_does_not_block_another_of_its_token() {
+    for blocked_position in [0, 1] {
+        let (cluster, mut envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+        envelopes.push(envelopes[0].reuse_token(1));
+        for rank in 0..6 {
+            cluster.put_fragments(&envelopes[rank % 2..][..1], rank / 2, rank).await;
+        }
+        cluster.set_filter(move |_, receiver, message| {
+            if let Message::Request { request: Request::GetTerm(term), .. } = message
+                && receiver == blocked_position
+            {
+                term.helpers.clear();
+            }
+            true
+        });
+        sleep_seconds(300).await;
+        let envelope = &envelopes[1 - blocked_position];
+        let stored = cluster.relays.values().flat_map(|relay| relay.store.read_fragments(&envelope.id).unwrap());
+        let stored = Vec::from_iter(stored);
+        assert!(envelope.fragments.iter().all(|fragment| stored.contains(fragment)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wiped_holder_rebuilds_its_own_index_and_not_that_of_a_silent_holder() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
     drop_term_requests_above_rank(&cluster, 4);
