@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::fault::{DiskState, FaultKind, FaultSchedule, FaultTap, RelayFaults};
 use super::logging::log_packet;
-use super::recorder::Recorder;
+use super::recorder::{Recorder, RecordingStore};
 use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, REPAIR_DEADLINE_S, Scenario};
 use super::storage_checks::{check_acknowledgements, check_repairs};
 use super::world::{Backup, SYNC_LATENCY, World};
@@ -109,7 +109,9 @@ impl Execution {
 
     fn install_hooks(&mut self, defect: Option<Defect>) {
         let (schedule, disks) = (Arc::clone(&self.schedule), Arc::clone(&self.world.disks));
-        self.world.store_hook = Arc::new(move |relay, store| {
+        let recorder = Arc::clone(&self.recorder);
+        self.world.store_hook = Arc::new(move |relay, inner| {
+            let store = Arc::new(RecordingStore { inner, relay, recorder: Arc::clone(&recorder) });
             let faults = RelayFaults { schedule: Arc::clone(&schedule), disks: Arc::clone(&disks), relay, defect };
             let is_dishonest = schedule
                 .faults
@@ -133,7 +135,7 @@ impl Execution {
             let (recorder, is_save) = (&mut *recorder.lock(), matches!(event, Event::Saved(_)));
             recorder.record_event(schedule.now(), device, event);
             if is_save {
-                recorder.violations.extend(check_acknowledgements(&recorder.history, &schedule, &disks));
+                recorder.violations.extend(check_acknowledgements(recorder, &schedule, &disks));
             }
         });
 

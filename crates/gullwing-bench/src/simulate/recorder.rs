@@ -1,11 +1,18 @@
 //! Builds a [`History`] from what simulated clients send and report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use gullwing_client::{Event, MessageId};
+use gullwing_protocol::directory::PlacementGroup;
+use gullwing_protocol::fragment::PublicManifest;
 use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::tombstone::Tombstone;
+use gullwing_relay::store::{Store, StoreDecorator, StoreError, TombstoneSource};
+use parking_lot::Mutex;
 
-use crate::history::{Delivery, History, Save, SentMessage};
+use crate::history::{Delivery, Digest, History, Save, SentMessage};
 use crate::time::Time;
 use crate::timeline::RelayInstance;
 
@@ -18,6 +25,8 @@ pub(super) struct Recorder {
     pub(super) pending_reasons: BTreeMap<usize, String>,
     /// The violations that were found during the run.
     pub(super) violations: Vec<String>,
+    /// The relay and the envelope id of each fragment that a tombstone has erased.
+    pub(super) erasures: BTreeSet<(u32, Digest)>,
     message_indexes: BTreeMap<MessageId, usize>,
 }
 
@@ -49,5 +58,30 @@ impl Recorder {
             }
             _ => {}
         }
+    }
+}
+
+/// Adds the erasures of one relay to [`Recorder::erasures`].
+pub(super) struct RecordingStore {
+    pub(super) inner: Arc<dyn Store>,
+    pub(super) relay: u32,
+    pub(super) recorder: Arc<Mutex<Recorder>>,
+}
+
+impl StoreDecorator for RecordingStore {
+    fn inner(&self) -> &dyn Store {
+        &*self.inner
+    }
+
+    fn add_tombstone(
+        &self,
+        epoch: Epoch,
+        group: PlacementGroup,
+        tombstone: &Tombstone,
+        source: TombstoneSource,
+    ) -> Result<Option<PublicManifest>, StoreError> {
+        let manifest = self.inner.add_tombstone(epoch, group, tombstone, source)?;
+        self.recorder.lock().erasures.extend(manifest.as_ref().map(|manifest| (self.relay, Digest::from(manifest))));
+        Ok(manifest)
     }
 }

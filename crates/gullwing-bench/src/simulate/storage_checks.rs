@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::time::Phase;
 use gullwing_protocol::token::TokenId;
-use gullwing_relay::store::{StoreError, list_stored_manifests, list_stored_receipts};
+use gullwing_relay::store::{StoreError, list_stored_manifests};
 use gullwing_testnet::network::Machine;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
 use super::fault::{DiskState, FaultKind, FaultSchedule};
+use super::recorder::Recorder;
 use super::world::Disks;
 use crate::history::{Digest, History, Save, SavedEnvelope};
 use crate::workload::EventKind;
@@ -28,7 +29,7 @@ fn list_unread_envelopes(history: &History) -> impl Iterator<Item = (&Save, &Sav
 }
 
 /// Describes each honest relay that acknowledged a message saved just now, but could lose it to a power loss.
-pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule, disks: &Disks) -> Vec<String> {
+pub(super) fn check_acknowledgements(recorder: &Recorder, schedule: &FaultSchedule, disks: &Disks) -> Vec<String> {
     let (now, mut descriptions) = (schedule.now(), Vec::new());
     let has_disk_fault = |machine| {
         let mut faults =
@@ -39,18 +40,10 @@ pub(super) fn check_acknowledgements(history: &History, schedule: &FaultSchedule
             kind => kind == FaultKind::Dishonesty(EventKind::DiscardWrites),
         })
     };
-    // A recipient can commit and erase a message before it reports the delivery, which waits for earlier messages.
-    let has_receipt = |envelope: &SavedEnvelope| {
-        let read_receipts = |index| list_stored_receipts(&disks.lock()[&Machine::Relay(index)]).unwrap_or_default();
-        let mut receipts = envelope.relays.iter().flat_map(|relay| read_receipts(relay.index));
-        receipts.any(|record| Digest::from(&record.manifest) == envelope.id)
-    };
-    for (_, envelope) in
-        list_unread_envelopes(history).filter(|(save, envelope)| save.time == now && !has_receipt(envelope))
-    {
-        for machine in
-            envelope.relays.iter().map(|relay| Machine::Relay(relay.index)).filter(|&machine| !has_disk_fault(machine))
-        {
+    for (_, envelope) in list_unread_envelopes(&recorder.history).filter(|(save, _)| save.time == now) {
+        // A recipient can commit and erase a message before it reports the delivery, which waits for earlier messages.
+        let holders = envelope.relays.iter().filter(|relay| !recorder.erasures.contains(&(relay.index, envelope.id)));
+        for machine in holders.map(|relay| Machine::Relay(relay.index)).filter(|&machine| !has_disk_fault(machine)) {
             let disk = disks.lock()[&machine].copy_after_power_loss(&mut StdRng::seed_from_u64(envelope.id.0));
             if !list_stored_manifests(&disk)
                 .is_ok_and(|stored| stored.iter().any(|(manifest, _)| envelope.id == manifest.into()))

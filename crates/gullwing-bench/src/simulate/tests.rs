@@ -83,7 +83,8 @@ fn detects_an_acknowledgement_without_synchronization() {
         }
     }
     assert_detects("unsynchronized_save", None, |world| {
-        world.store_hook = Arc::new(|_, store| Arc::new(UnsynchronizedStore(store)))
+        let wrap_store = Arc::clone(&world.store_hook);
+        world.store_hook = Arc::new(move |relay, store| Arc::new(UnsynchronizedStore(wrap_store(relay, store))));
     });
 }
 
