@@ -55,6 +55,30 @@ impl Fixture {
         self.recipient.poll(PollMode::Routine, OPERATION_TIMEOUT).await.unwrap().delivered.len()
     }
 
+    /// Returns the relays without which the recipient has a guard and a relay to ask, but no middle.
+    fn list_all_but_one_guard_and_one_member(&self) -> Vec<Machine> {
+        let relays = &self.world.genesis.directory.relays;
+        let is_guard =
+            |relay: &&RelayEntry| (relay.class.phase, relay.class.direction) == (Epoch(1).phase(), Direction::Receive);
+        let exceptions = [self.preference_list[9], Machine::Relay(relays.iter().find(is_guard).unwrap().index.0)];
+        relays
+            .iter()
+            .map(|relay| Machine::Relay(relay.index.0))
+            .filter(|machine| !exceptions.contains(machine))
+            .collect()
+    }
+
+    /// Returns the counter of the recipient's deliveries.
+    fn start_following(&mut self) -> Arc<AtomicUsize> {
+        let (recipient, delivery_count) = (self.recipient.clone(), Arc::new(AtomicUsize::new(0)));
+        let counter = Arc::clone(&delivery_count);
+        recipient.set_event_handler(move |event| {
+            counter.fetch_add(matches!(event, Event::Delivered(_)).into(), Ordering::Relaxed);
+        });
+        self.world.spawn_task(Machine::Client(1), async move { recipient.follow().await.unwrap() });
+        delivery_count
+    }
+
     async fn save_displaced_message(&self) {
         *self.isolated_machines.lock() = self.preference_list[..5].to_vec();
         assert_eq!(self.sender.send("recipient", b"text", OPERATION_TIMEOUT).await.unwrap().status, SendStatus::Saved);
@@ -67,12 +91,8 @@ impl Fixture {
 #[test]
 fn a_follower_gets_a_displaced_message_before_its_next_renewal() {
     run_simulation(0, async {
-        let (mut fixture, delivery_count) = (Fixture::start(), Arc::new(AtomicUsize::new(0)));
-        let (recipient, counter) = (fixture.recipient.clone(), Arc::clone(&delivery_count));
-        recipient.set_event_handler(move |event| {
-            counter.fetch_add(matches!(event, Event::Delivered(_)).into(), Ordering::Relaxed);
-        });
-        fixture.world.spawn_task(Machine::Client(1), async move { recipient.follow().await.unwrap() });
+        let mut fixture = Fixture::start();
+        let delivery_count = fixture.start_following();
         for expected_count in 1..=3 {
             sleep(SETTLING_TIME).await;
             fixture.save_displaced_message().await;
@@ -98,14 +118,27 @@ fn a_routine_poll_replaces_a_directory_that_lists_no_middle() {
     run_simulation(0, async {
         let fixture = Fixture::start();
         fixture.sender.send("recipient", b"text", OPERATION_TIMEOUT).await.unwrap();
-        let relays = &fixture.world.genesis.directory.relays;
-        let is_guard =
-            |relay: &&RelayEntry| (relay.class.phase, relay.class.direction) == (Epoch(1).phase(), Direction::Receive);
-        let running_machines =
-            [fixture.preference_list[9], Machine::Relay(relays.iter().find(is_guard).unwrap().index.0)];
-        let machines = relays.iter().map(|relay| Machine::Relay(relay.index.0));
-        let other_machines = machines.filter(|machine| !running_machines.contains(machine)).collect();
-        assert_eq!(fixture.count_deliveries_without(other_machines).await, 0);
+        assert_eq!(fixture.count_deliveries_without(fixture.list_all_but_one_guard_and_one_member()).await, 0);
         assert_eq!(fixture.count_deliveries_without(Vec::new()).await, 1);
+    });
+}
+
+#[test]
+fn a_follower_in_backoff_uses_a_newer_directory_at_once() {
+    run_simulation(0, async {
+        let mut fixture = Fixture::start();
+        fixture.sender.send("recipient", b"text", OPERATION_TIMEOUT).await.unwrap();
+        assert_eq!(fixture.count_deliveries_without(fixture.list_all_but_one_guard_and_one_member()).await, 0);
+        let delivery_count = fixture.start_following();
+        sleep(3 * SETTLING_TIME).await;
+        fixture.isolated_machines.lock().clear();
+        let genesis_directory = DirectoryView::from_genesis(&fixture.world.genesis);
+        let fetch_directory = async || fixture.world.ledger.fetch_directory(&genesis_directory).await.unwrap().unwrap();
+        while !fetch_directory().await.directory().relays.iter().all(RelayEntry::is_active) {
+            sleep(Duration::from_secs(1)).await;
+        }
+        // The longest renewal interval, and one round.
+        sleep(Duration::from_secs(110)).await;
+        assert_eq!(delivery_count.load(Ordering::Relaxed), 1);
     });
 }

@@ -131,7 +131,9 @@ impl Follower<'_> {
             if !needs_retry {
                 backoff.reset();
             }
-            let retry_time = started_at + backoff.next_delay(&mut rng).min(interval);
+            // A newer directory may be all that the round lacked.
+            let max_retry_delay = if round.has_old_directory() { interval.min(CHECK_INTERVAL) } else { interval };
+            let retry_time = started_at + backoff.next_delay(&mut rng).min(max_retry_delay);
             let end_time = if needs_retry { retry_time } else { started_at + interval };
             round
                 .receive_pushes(async { drop(timeout_at(end_time, self.wait_for_new_epoch(newest_epoch)).await) })

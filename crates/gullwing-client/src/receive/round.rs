@@ -142,6 +142,11 @@ impl<'a> Round<'a> {
         self.visits.iter().any(|visit| !visit.is_complete() || !visit.plan.progress.pending.is_empty())
     }
 
+    /// Returns whether the client has installed a directory since the round was planned.
+    pub(super) fn has_old_directory(&self) -> bool {
+        self.client.router().get_directory().version() != self.directory.version()
+    }
+
     /// Waits until `deadline` for a running update of the clock and the directory, which a phone would otherwise abort by
     /// suspending. Returns whether another round may then find more than this one did.
     pub(super) async fn check_staleness(&self, deadline: Instant) -> Result<bool, StoreError> {
@@ -159,7 +164,7 @@ impl<'a> Round<'a> {
         }
         let has_changed =
             |plan: &Plan| plan.has_returned_candidate(&self.directory) || plan.departures.may_hide_messages;
-        Ok(router.get_directory().version() != self.directory.version()
+        Ok(self.has_old_directory()
             && (self.has_departed_holders
                 || !self.visits.iter().all(Visit::is_complete)
                 || load_plans(self.client, self.purpose, |_| true)?.iter().any(has_changed)))
