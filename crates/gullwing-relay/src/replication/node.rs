@@ -85,13 +85,14 @@ pub(super) struct Node {
 impl Node {
     pub(crate) fn new(context: &mut ReplicationContext) -> Self {
         let parameters = context.genesis.parameters.clone();
+        let timers = Timers::new(&parameters);
         Self {
             id: NodeId(context.identity.public_key()),
-            timers: Timers::new(&parameters),
+            timers,
             parameters,
             store: Arc::clone(&context.store),
             clock: Arc::clone(&context.clock),
-            rpc: Rpc::new(&mut context.rng, context.metrics.clone()),
+            rpc: Rpc::new(&mut context.rng, timers.round_interval / 2, context.metrics.clone()),
             rng: Mutex::new(StdRng::from_rng(&mut context.rng)),
             metrics: context.metrics.clone(),
             retirement: context.retirement.clone(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::hash::encode_value;
+use gullwing_runtime::backoff::Backoff;
 use parking_lot::Mutex;
 use rand::Rng as _;
 use rand::rngs::StdRng;
@@ -83,6 +84,9 @@ impl PeerStatus {
 
 struct Peer {
     status: PeerStatus,
+    /// The number and the end of the consecutive timeouts between which the peer's packets arrived. Above one, its link
+    /// is probably congested, and the requests of a thousand members would keep it so.
+    congestion: Option<(u32, Instant)>,
     window: Arc<Semaphore>,
     /// Terms have their own window: a helper answers only after its own probes, which would otherwise wait behind
     /// its own requests for terms.
@@ -92,7 +96,7 @@ struct Peer {
 impl Default for Peer {
     fn default() -> Self {
         let [window, term_window] = [(); 2].map(|()| Arc::new(Semaphore::new(WINDOW_LENGTH)));
-        Self { status: PeerStatus::default(), window, term_window }
+        Self { status: PeerStatus::default(), congestion: None, window, term_window }
     }
 }
 
@@ -109,14 +113,17 @@ struct RpcState {
 pub(super) struct Rpc {
     state: Mutex<RpcState>,
     message_queued: Notify,
+    /// For how long requests to a congested peer fail without being sent, from its second timeout on.
+    congestion_backoff: Backoff,
     metrics: ReplicationMetrics,
 }
 
 impl Rpc {
-    pub(crate) fn new(rng: &mut StdRng, metrics: ReplicationMetrics) -> Self {
+    pub(crate) fn new(rng: &mut StdRng, max_backoff: Duration, metrics: ReplicationMetrics) -> Self {
         // A random first id keeps a late response to the previous process from matching a request of this one.
         let state = RpcState { next_id: rng.next_u32(), ..RpcState::default() };
-        Self { state: Mutex::new(state), message_queued: Notify::new(), metrics }
+        let congestion_backoff = Backoff::new(max_backoff / 4, max_backoff);
+        Self { state: Mutex::new(state), message_queued: Notify::new(), congestion_backoff, metrics }
     }
 
     pub(crate) fn get_peer_status(&self, peer: RelayIndex) -> PeerStatus {
@@ -141,7 +148,7 @@ impl Rpc {
             Arc::clone(if is_term { &peer.term_window } else { &peer.window })
         };
         let _permit = window.acquire_many(request.estimate_response_length()).await.ok()?;
-        if self.get_peer_status(peer).silence.is_some_and(|(_, end)| end.elapsed() < SILENCE_BACKOFF) {
+        if self.is_backing_off(peer) {
             return None;
         }
         let started_at = Instant::now();
@@ -165,6 +172,14 @@ impl Rpc {
         }
         self.record_timeout(peer, id, started_at);
         None
+    }
+
+    fn is_backing_off(&self, peer: RelayIndex) -> bool {
+        let state = self.state.lock();
+        let Peer { status, congestion, .. } = &state.peers[&peer];
+        let get_delay = |retry_count| self.congestion_backoff.with_retry_count(retry_count).get_upper_bound();
+        status.silence.is_some_and(|(_, end)| end.elapsed() < SILENCE_BACKOFF)
+            || congestion.is_some_and(|(count, end)| Some(end.elapsed()) < count.checked_sub(2).map(get_delay))
     }
 
     /// Returns the median of the recent round-trip times, which include the queueing delays of both ends.
@@ -194,9 +209,12 @@ impl Rpc {
     fn record_timeout(&self, peer: RelayIndex, id: u32, started_at: Instant) {
         let mut state = self.state.lock();
         state.pending_requests.remove(&(peer, id));
-        let status = &mut state.peers.entry(peer).or_default().status;
+        let Peer { status, congestion, .. } = state.peers.entry(peer).or_default();
         if status.last_seen_at.is_none_or(|time| time <= started_at) {
             status.silence = Some((status.silence.map_or(started_at, |(start, _)| start), Instant::now()));
+        }
+        if congestion.is_none_or(|(_, end)| end <= started_at && Some(end) < status.last_seen_at) {
+            *congestion = Some((congestion.map_or(1, |(count, _)| count + 1), Instant::now()));
         }
     }
 
@@ -206,7 +224,9 @@ impl Rpc {
     }
 
     pub(crate) fn handle_response(&self, peer: RelayIndex, id: u32, response: Response) {
-        if let Some(sender) = self.state.lock().pending_requests.remove(&(peer, id)) {
+        let mut state = self.state.lock();
+        if let Some(sender) = state.pending_requests.remove(&(peer, id)) {
+            state.peers.entry(peer).or_default().congestion = None;
             sender.send(response).ok();
         }
     }
@@ -247,11 +267,34 @@ impl Rpc {
 
 #[cfg(test)]
 mod tests {
+    use gullwing_protocol::directory::PlacementGroup;
+    use gullwing_protocol::time::Epoch;
+
     use super::*;
+
+    fn build_rpc() -> Rpc {
+        Rpc::new(&mut rand::make_rng(), Duration::from_secs(30), ReplicationMetrics::register(&mut Default::default()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backs_off_from_a_peer_that_sends_packets_but_no_timely_response() {
+        let (rpc, peer) = (build_rpc(), RelayIndex(1));
+        let group = GroupId { epoch: Epoch(0), group: PlacementGroup(0) };
+        let send_requests = async {
+            loop {
+                rpc.call_peer(peer, group, Request::GetSummary).await;
+                sleep(Duration::from_secs(1)).await;
+                rpc.handle_header(peer, Header::default());
+            }
+        };
+        timeout(Duration::from_secs(120), send_requests).await.ok();
+        let transmission_count = rpc.state.lock().outbox[&peer].len();
+        assert!((15..=24).contains(&transmission_count), "transmission_count={transmission_count}");
+    }
 
     #[test]
     fn a_minority_of_slow_peers_does_not_raise_the_round_trip_time() {
-        let rpc = Rpc::new(&mut rand::make_rng(), ReplicationMetrics::register(&mut Default::default()));
+        let rpc = build_rpc();
         let (short_time, long_time) = (Duration::from_millis(50), Duration::from_secs(2));
         (0..9).for_each(|index| rpc.record_round_trip_time(RelayIndex(index), short_time));
         (0..100).for_each(|index| rpc.record_round_trip_time(RelayIndex(index % 4), long_time));
