@@ -187,9 +187,10 @@ impl Machine {
             true => relay_count.div_ceil(RELAYS_PER_DELAY_LINE).min(count_cores().div_ceil(CORES_PER_DELAY_LINE)),
             false => 0,
         };
+        let min_delay = Duration::from_secs_f64(emulator.plan.workload.relay_rtt_ms / 2e3);
         let state = Arc::new(MachineState {
             delay_lines: (0..delay_line_count)
-                .map(|_| DelayLine::start(assignment.listen_ip))
+                .map(|_| DelayLine::start(assignment.listen_ip, min_delay))
                 .collect::<Result<_, _>>()?,
             emulator,
             assignment,

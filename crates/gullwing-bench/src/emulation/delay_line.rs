@@ -14,6 +14,8 @@ use super::get_unix_time_us;
 
 /// The resolution of the delay, which is that of Tokio's timers.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The longest time between two reads while no datagram is due. It bounds what waits in the socket's buffer.
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const SOCKET_BUFFER_LENGTH: usize = 16 << 20;
 /// The datagrams that are read in each interval.
 const MAX_READ_COUNT: usize = 1024;
@@ -54,8 +56,9 @@ pub(crate) struct DelayLine {
 }
 
 impl DelayLine {
-    /// Starts a line for relays that listen on `listen_ip`, from which it sends too.
-    pub(crate) fn start(listen_ip: IpAddr) -> io::Result<Self> {
+    /// Starts a line for relays that listen on `listen_ip`, from which it sends too. No datagram's delay is below
+    /// `min_delay`.
+    pub(crate) fn start(listen_ip: IpAddr, min_delay: Duration) -> io::Result<Self> {
         let input = bind_socket(match listen_ip {
             ip if ip.is_loopback() => ip,
             IpAddr::V4(_) => Ipv4Addr::LOCALHOST.into(),
@@ -65,12 +68,12 @@ impl DelayLine {
         let line = Self { input_address: input.local_addr()?, _shutdown: shutdown.clone().drop_guard() };
         std::thread::Builder::new()
             .name("delay-line".to_owned())
-            .spawn(move || forward_datagrams(&input, &output, &shutdown))?;
+            .spawn(move || forward_datagrams(&input, &output, min_delay, &shutdown))?;
         Ok(line)
     }
 }
 
-fn forward_datagrams(input: &UdpSocket, output: &UdpSocket, shutdown: &CancellationToken) {
+fn forward_datagrams(input: &UdpSocket, output: &UdpSocket, min_delay: Duration, shutdown: &CancellationToken) {
     let (mut in_flight, mut read_count, mut buffer) = (BTreeMap::new(), 0_u64, vec![0; usize::from(u16::MAX)]);
     while !shutdown.is_cancelled() {
         for _ in 0..MAX_READ_COUNT {
@@ -83,6 +86,8 @@ fn forward_datagrams(input: &UdpSocket, output: &UdpSocket, shutdown: &Cancellat
         for (_, (datagram, destination)) in in_flight.extract_if(..(get_unix_time_us(), u64::MAX), |_, _| true) {
             output.send_to(&datagram, destination).ok();
         }
-        std::thread::sleep(POLL_INTERVAL);
+        let arrival_us = in_flight.first_key_value().map_or(u64::MAX, |(&(arrival_us, _), _)| arrival_us);
+        let idle_time = Duration::from_micros(arrival_us.saturating_sub(get_unix_time_us())).min(min_delay / 2);
+        std::thread::sleep(idle_time.clamp(POLL_INTERVAL, MAX_POLL_INTERVAL));
     }
 }

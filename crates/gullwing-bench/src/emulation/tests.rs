@@ -94,7 +94,7 @@ async fn receive_datagram(channel: &mut dyn DatagramChannel) -> std::io::Result<
 #[tokio::test]
 async fn delays_a_datagram_between_relays_without_its_sender() {
     let fixture = start_fixture("relay_rtt_ms = 200").await;
-    let line = DelayLine::start(fixture.address.parse::<SocketAddr>().unwrap().ip()).unwrap();
+    let line = DelayLine::start(fixture.address.parse::<SocketAddr>().unwrap().ip(), Duration::ZERO).unwrap();
     fixture.emulator.delay_line_address.set(line.input_address).unwrap();
     let mut receiver = bind_relay_socket(&fixture).await;
     let mut servers = fixture.emulator.servers_by_address.iter();
