@@ -37,6 +37,7 @@ use self::monitor::Monitor;
 use self::next_hops::WarmUp;
 use self::peer::Peer;
 use self::peer_table::PeerTable;
+use self::probing::ProbeBudget;
 use self::ready_queue::ReadyQueue;
 pub(crate) use self::receive::LinkEvent;
 use self::receive::accept_links;
@@ -110,6 +111,7 @@ pub(crate) struct Links {
     warm_up: WarmUp,
     monitor: Monitor,
     dial_budget: DialBudget,
+    probe_budget: ProbeBudget,
     /// The relay's own, at the last tick.
     queueing_delay: Duration,
     /// The time of the last tick, and by how much it advanced the peers' timeouts.
@@ -167,6 +169,7 @@ impl Links {
             direction: Direction::Receive,
             monitor: Monitor::default(),
             dial_budget: DialBudget::new(),
+            probe_budget: ProbeBudget::new(),
             queueing_delay: Duration::ZERO,
             last_tick: (Instant::now(), Duration::ZERO),
             rng,

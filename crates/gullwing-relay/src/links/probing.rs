@@ -13,12 +13,29 @@ use super::dial_budget::DialReason;
 use super::monitor::ROUND_INTERVAL;
 use super::peer::{Peer, PeerAction, Timeouts};
 use super::{LinkEntry, LinkId, Links, TICK_INTERVAL, find_node};
+use crate::rate_limit::TokenBucket;
 
 /// The time between the ticks of a relay that forwards sends, while it awaits a peer.
 const SEND_TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The queueing delay, and the median duration of handshakes, from which a relay counts as overloaded.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
 const OVERLOAD_ROUND_TRIP_TIME: Duration = Duration::from_millis(400);
+/// Divided by the number of relays, this is the rate at which one relay may repeat probes: 16 a second among 3,000.
+const REPEATED_PROBES_PER_SECOND: u64 = 48_000;
+const PROBE_BURST_S: u64 = 16;
+
+/// Limits repeated probes. Late packets end each silence of a congested peer, so every request to it starts a new series.
+pub(super) struct ProbeBudget(TokenBucket);
+
+impl ProbeBudget {
+    pub(super) fn new() -> Self {
+        Self(TokenBucket::new(REPEATED_PROBES_PER_SECOND, REPEATED_PROBES_PER_SECOND * PROBE_BURST_S))
+    }
+
+    fn admit_probe(&mut self, relay_count: usize, now: Instant) -> bool {
+        self.0.try_spend_tokens(relay_count, now)
+    }
+}
 
 fn compute_timeouts(
     endpoint: Option<&DatagramEndpoint>,
@@ -66,9 +83,10 @@ impl Links {
 
     /// Advances every peer's timeouts to the last tick.
     pub(super) fn check_silent_peers(&mut self, directory: &DirectoryView) {
+        let relay_count = directory.directory().relays.len();
         let get_timeouts = |node: &NodeId| {
             compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active(), self.queueing_delay)
-                .with_relay_count(directory.directory().relays.len() as u32)
+                .with_relay_count(relay_count as u32)
         };
         for (node, link, action) in self.peers.handle_tick(self.last_tick, get_timeouts, &mut self.rng) {
             match (action, find_node(directory, &node)) {
@@ -81,7 +99,11 @@ impl Links {
                         self.probe_link(&node, id);
                     }
                 }
-                (PeerAction::RepeatProbe, _) => _ = self.probe_sessions(&node),
+                (PeerAction::RepeatProbe, _) => {
+                    if self.probe_budget.admit_probe(relay_count, self.last_tick.0) {
+                        self.probe_sessions(&node);
+                    }
+                }
                 (PeerAction::Resume, _) => {
                     self.probe_sessions(&node);
                     let is_connecting =
@@ -141,5 +163,19 @@ impl Links {
     pub(crate) fn suspend_sessions(&mut self, node: &NodeId) {
         self.datagrams.iter_mut().for_each(|endpoint| endpoint.suspend_sessions(node));
         self.probe_sessions(node);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeats_fewer_probes_in_a_larger_network() {
+        for (relay_count, expected) in [(240, [3200, 200]), (3000, [256, 16])] {
+            let (mut budget, start) = (ProbeBudget::new(), Instant::now());
+            let count_probes = |time| (0..10_000).filter(|_| budget.admit_probe(relay_count, time)).count();
+            assert_eq!([start, start + Duration::from_secs(1)].map(count_probes), expected);
+        }
     }
 }
