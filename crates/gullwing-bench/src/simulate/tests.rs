@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use gullwing_client::{PollMode, SendStatus};
@@ -127,6 +128,42 @@ fn assert_delivers_without(is_dropped: fn(Packet<'_>) -> bool) {
 fn datagrams_alone_and_links_alone_each_deliver_a_message() {
     assert_delivers_without(|packet| packet == Packet::Handshake);
     assert_delivers_without(|packet| matches!(packet, Packet::Datagram { .. }));
+}
+
+#[test]
+fn cells_return_to_datagrams_although_a_link_from_a_one_way_outage_never_opens() {
+    run_simulation(0, async {
+        let calendar = Calendar::new(scenario::ORIGIN, 86_400_000);
+        let parameters = Parameters { group_count: 1, directory_interval_ms: 20_000, ..Parameters::new(calendar) };
+        let mut world = World::new(&WorldPlan::new(0, parameters, 24, 2)).unwrap();
+        world.start_all_machines();
+        let sender = world.get_client(0).unwrap();
+        sender.add_voucher(&world.create_voucher(1)).unwrap();
+        sender.add_contact("recipient", &world.get_link(1)).unwrap();
+        let holder_ids = sender.send("recipient", b"text", Duration::from_secs(60)).await.unwrap().relays;
+        let relays = world.genesis.directory.relays.iter().filter(|relay| holder_ids.contains(&relay.node.id));
+        let holders: Vec<_> = relays.map(|relay| relay.index.0).collect();
+        sleep(Duration::from_secs(60)).await;
+
+        let (start, working_pairs) = (tokio::time::Instant::now(), Arc::new(Mutex::new(BTreeSet::new())));
+        let pairs = Arc::clone(&working_pairs);
+        world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            let (Machine::Relay(source), Machine::Relay(destination)) = (route.source, route.destination) else {
+                return;
+            };
+            let elapsed_s = start.elapsed().as_secs();
+            if packet == Packet::Handshake || (source < destination && elapsed_s < 120) {
+                transit.copy_count = 0;
+            } else if elapsed_s >= 150 && !packet.list_frames().is_empty() {
+                pairs.lock().insert((source, destination));
+            }
+        });
+        sleep(Duration::from_secs(210)).await;
+        for pair in itertools::iproduct!(holders.clone(), holders).filter(|(source, destination)| source != destination)
+        {
+            assert!(working_pairs.lock().contains(&pair), "no cell between the relays {pair:?}");
+        }
+    });
 }
 
 #[test]

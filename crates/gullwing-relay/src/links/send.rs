@@ -3,6 +3,8 @@
 //! Sending never waits: a cell is queued, or refused at once. The cells of one iteration of the event loop are then
 //! written together, so a busy relay sends several in each packet.
 
+use std::time::Duration;
+
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -21,6 +23,9 @@ use super::{LinkId, Links, find_node};
 const SEND_QUEUE_LENGTH: usize = 4096;
 /// Cells in all send queues beyond their reserves, about 45 MB.
 const SHARED_CELL_COUNT: usize = 32_768;
+/// For how long cells wait behind a link that is being opened. The failure detector does not replace such a link while
+/// the peer's datagrams arrive.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The lists of staged frames that are kept between batches, at most 0.5 MB.
 const MAX_SPARE_LIST_COUNT: usize = 256;
 
@@ -131,7 +136,7 @@ impl Links {
             let (frames, _) = self.staged_frames.remove(&node.id).unwrap_or_default();
             self.move_to_link(node, &frames);
         }
-        if self.get_connection(&node.id).is_some_and(Connection::is_backlogged) {
+        if self.get_connection(&node.id).is_some_and(Connection::is_backlogged) && !self.close_overdue_dial(&node.id) {
             let id = self.get_or_open_link(node)?;
             self.enqueue_frame(id, cell.encode())?;
         } else {
@@ -142,6 +147,17 @@ impl Links {
         }
         self.record_sent_bytes(length);
         Ok(())
+    }
+
+    /// Closes the link to `node` if it has exceeded [`CONNECT_TIMEOUT`], and returns whether it did.
+    fn close_overdue_dial(&mut self, node: &NodeId) -> bool {
+        let is_overdue = |id: &LinkId| {
+            self.entries.get(id).is_some_and(|entry| {
+                matches!(entry.connection.state, ConnectionState::Connecting(_))
+                    && entry.received_at.elapsed() >= CONNECT_TIMEOUT
+            })
+        };
+        self.peers.get_link(node).filter(is_overdue).map(|id| self.close_link(id)).is_some()
     }
 
     pub(super) fn stage_returned_frames(&mut self) {
