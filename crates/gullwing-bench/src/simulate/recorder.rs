@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use gullwing_client::{Event, MessageId};
 use gullwing_protocol::directory::PlacementGroup;
-use gullwing_protocol::fragment::PublicManifest;
+use gullwing_protocol::fragment::{Fragment, PublicManifest};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::tombstone::Tombstone;
-use gullwing_relay::store::{Store, StoreDecorator, StoreError, TombstoneSource};
+use gullwing_relay::store::{PutOutcome, Store, StoreDecorator, StoreError, TombstoneSource};
 use parking_lot::Mutex;
 
 use crate::history::{Delivery, Digest, History, Save, SentMessage};
@@ -25,7 +25,7 @@ pub(super) struct Recorder {
     pub(super) pending_reasons: BTreeMap<usize, String>,
     /// The violations that were found during the run.
     pub(super) violations: Vec<String>,
-    /// The relay and the envelope id of each fragment that a tombstone has erased.
+    /// The relay and the envelope id of each fragment that a tombstone has erased, or kept from being stored.
     pub(super) erasures: BTreeSet<(u32, Digest)>,
     message_indexes: BTreeMap<MessageId, usize>,
 }
@@ -71,6 +71,14 @@ pub(super) struct RecordingStore {
 impl StoreDecorator for RecordingStore {
     fn inner(&self) -> &dyn Store {
         &*self.inner
+    }
+
+    fn put_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
+        let outcome = self.inner.put_fragment(fragment)?;
+        if outcome == PutOutcome::AlreadyDeleted {
+            self.recorder.lock().erasures.insert((self.relay, Digest::from(&fragment.manifest.public)));
+        }
+        Ok(outcome)
     }
 
     fn add_tombstone(
