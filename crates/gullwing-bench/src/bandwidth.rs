@@ -9,6 +9,7 @@ mod device;
 mod directory;
 mod fleet;
 mod follower;
+mod probe_responder;
 #[cfg(test)]
 mod resumption_tests;
 mod sockets;
@@ -24,6 +25,7 @@ use gullwing_protocol::time::Epoch;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use serde::Serialize;
+use tokio::time::{Instant, advance, sleep, sleep_until};
 
 pub use self::device::Outage;
 use self::device::{DeviceMeter, create_client};
@@ -38,6 +40,8 @@ const CONTACT_COUNT: u32 = 15;
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time for which the phone stays connected after an operation, so that a token refill can finish.
 const BACKGROUND_TIME: Duration = Duration::from_secs(5);
+/// The time for which the nodes run before an operation, in which they repeat the requests that a skip has timed out.
+const WARM_UP_TIME: Duration = Duration::from_secs(35);
 
 /// The phone's day.
 #[derive(Debug, Clone, clap::Args)]
@@ -71,8 +75,12 @@ pub struct BandwidthOptions {
 /// TCP and UDP payload bytes in both directions, from noon to noon.
 #[derive(Debug, Default, Serialize)]
 pub struct DailyBytes {
-    /// The connections that started with a ticket.
+    /// The connections that the phone started.
+    pub connection_count: u64,
+    /// Those that started with a ticket.
     pub resumption_count: u64,
+    /// The datagrams in both directions. Each has 28 bytes of UDP and IPv4 headers that the byte counts omit.
+    pub datagram_count: u64,
     /// The sum of the next two.
     pub total_bytes: u64,
     /// During polls, with the messages and directory updates that they fetched.
@@ -80,7 +88,7 @@ pub struct DailyBytes {
     /// During sends, with the tokens and directory updates that they fetched.
     pub send_bytes: u64,
     /// `total_bytes` by operation and kind. Requests and responses are named by the length of their onion layer, and
-    /// `transport` is handshakes, packet headers and acknowledgements of packets.
+    /// `transport` is handshakes, packet headers, acknowledgements of packets, parity and retransmissions.
     pub bytes_by_kind: BTreeMap<String, u64>,
     /// The messages that the phone received.
     pub delivered_count: usize,
@@ -95,7 +103,7 @@ pub struct BandwidthReport {
     pub active: DailyBytes,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Action {
     Send { contact_index: u32 },
     ContactSends,
@@ -157,6 +165,12 @@ async fn send_message(fleet: &Fleet, sender: &Client, contact_name: &str, body: 
     Ok(())
 }
 
+/// Advances the timers to `time`. Until [`WARM_UP_TIME`] before it no task runs, which omits most of the relays' idle ticks.
+async fn skip_idle_period(time: Instant) {
+    advance(time.saturating_duration_since(Instant::now() + WARM_UP_TIME)).await;
+    sleep_until(time).await;
+}
+
 async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyhow::Result<DailyBytes> {
     let fleet = Fleet::start(options.relay_count, options.seed).await?;
     fleet.advance_calendar(DAY / 2).await?;
@@ -164,10 +178,9 @@ async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyho
     let (phone, peer) = create_clients(&fleet, options, &meter, message_count)?;
     phone.import_directory(&fleet.get_directory().encode_file())?;
     let (mut result, body) = (DailyBytes::default(), vec![0; options.message_length]);
-    let start = tokio::time::Instant::now();
+    let start = Instant::now();
     for (time, action) in build_schedule(options, message_count) {
-        // Timers must advance with the calendar, or every poll would find that its relays have just started.
-        tokio::time::sleep_until(start + time).await;
+        skip_idle_period(start + time).await;
         fleet.advance_calendar(DAY / 2 + time).await?;
         match action {
             Action::Send { contact_index } => {
@@ -179,12 +192,14 @@ async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyho
                 result.delivered_count += phone.poll(PollMode::Routine, OPERATION_TIMEOUT).await?.delivered.len();
             }
         }
-        tokio::time::sleep(BACKGROUND_TIME).await;
+        sleep(BACKGROUND_TIME).await;
         [&phone, &peer].into_iter().for_each(Client::suspend);
         fleet.stop_other_relays(&phone.get_link(None)?.keys);
         let (operation, total) =
             if action == Action::Poll { ("poll", &mut result.poll_bytes) } else { ("send", &mut result.send_bytes) };
-        for (kind, bytes) in meter.take_bytes_by_kind() {
+        let bytes_by_kind = meter.take_bytes_by_kind();
+        tracing::debug!(message_count, ?action, ?bytes_by_kind, "an action has ended");
+        for (kind, bytes) in bytes_by_kind {
             *total += bytes;
             *result.bytes_by_kind.entry(format!("{operation}_{kind}")).or_default() += bytes;
         }
@@ -194,6 +209,14 @@ async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyho
         "delivered_count={}, expected {message_count}",
         result.delivered_count
     );
-    result.resumption_count = meter.resumption_count.load(Ordering::Relaxed);
-    Ok(DailyBytes { total_bytes: result.poll_bytes + result.send_bytes, ..result })
+    let [connection_count, resumption_count, datagram_count] =
+        [&meter.connection_count, &meter.resumption_count, &meter.datagram_count]
+            .map(|count| count.load(Ordering::Relaxed));
+    Ok(DailyBytes {
+        connection_count,
+        resumption_count,
+        datagram_count,
+        total_bytes: result.poll_bytes + result.send_bytes,
+        ..result
+    })
 }

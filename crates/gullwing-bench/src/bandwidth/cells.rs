@@ -28,7 +28,8 @@ impl CellBytes {
         let kind = match Cell::decode(&frame) {
             Ok(Cell::ToGuard { layer, .. }) => format!("request_{}", layer.len()),
             Ok(Cell::FromGuard { layer, .. }) => format!("response_{}", layer.map_or(0, |layer| layer.len())),
-            _ => "status_and_directory".to_owned(),
+            Ok(Cell::DirectoryRequest { .. } | Cell::DirectoryChunk { .. }) => "directory".to_owned(),
+            _ => "status".to_owned(),
         };
         *self.0.lock().entry(kind).or_default() += frame.len() as u64;
         frame

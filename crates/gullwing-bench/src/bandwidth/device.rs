@@ -43,6 +43,7 @@ pub(super) struct DeviceMeter {
     byte_count: Arc<AtomicU64>,
     cell_bytes: Arc<CellBytes>,
     pub connection_count: AtomicU64,
+    pub datagram_count: AtomicU64,
     /// The connections that started with a ticket.
     pub resumption_count: AtomicU64,
     pub outage: watch::Sender<Option<Outage>>,
@@ -62,16 +63,16 @@ pub(super) fn create_client(
     options: &BandwidthOptions,
     meter: &Arc<DeviceMeter>,
 ) -> anyhow::Result<Client> {
-    let (machine, byte_count, mut rng) = (Machine::Client(index), Arc::clone(&meter.byte_count), fleet.fork_rng());
+    let (machine, tap_meter, mut rng) = (Machine::Client(index), Arc::clone(meter), fleet.fork_rng());
     let BandwidthOptions { device_udp, loss_percent, .. } = *options;
-    let network = TlsNetwork::for_client(fleet.create_sockets(machine, Arc::clone(&byte_count)));
-    let outage = meter.outage.subscribe();
+    let network = TlsNetwork::for_client(fleet.create_sockets(machine, Arc::clone(&meter.byte_count)));
     fleet.datagram_network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
         if let Packet::Datagram { length, .. } = packet
             && [route.source, route.destination].contains(&machine)
         {
-            byte_count.fetch_add(length as u64, Ordering::Relaxed);
-            let is_blocked = device_udp == UdpAccess::Blocked || outage.borrow().is_some();
+            tap_meter.byte_count.fetch_add(length as u64, Ordering::Relaxed);
+            tap_meter.datagram_count.fetch_add(1, Ordering::Relaxed);
+            let is_blocked = device_udp == UdpAccess::Blocked || tap_meter.outage.borrow().is_some();
             transit.copy_count = (!is_blocked && !rng.random_ratio(loss_percent, 100)).into();
         }
     });
@@ -114,6 +115,7 @@ impl DeviceNetwork {
     async fn start_guard(&self, peer: NodeId, has_ticket: bool) -> io::Result<()> {
         self.meter.connection_count.fetch_add(1, Ordering::Relaxed);
         let outage = *self.meter.outage.borrow();
+        tracing::debug!(%peer, has_ticket, ?outage, "a client dials");
         match outage {
             Some(Outage::Silent) if !has_ticket => std::future::pending().await,
             Some(Outage::Refusing) => return Err(io::ErrorKind::NetworkUnreachable.into()),

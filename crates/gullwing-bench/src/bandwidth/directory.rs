@@ -91,9 +91,12 @@ pub(crate) async fn certify_directory(
 }
 
 /// Answers the heartbeats and directory requests of one node.
-pub(crate) async fn serve_link(link: Link, directory: watch::Receiver<Arc<DirectoryView>>) -> io::Result<()> {
+pub(crate) async fn serve_link(
+    link: Link,
+    subscribe_to_directory: impl Fn() -> watch::Receiver<Arc<DirectoryView>>,
+) -> io::Result<()> {
     let answer_frame = |frame: bytes::Bytes| {
-        let directory = directory.clone();
+        let directory = subscribe_to_directory();
         async move {
             let Frame { request_id, body } = borsh::from_slice(&frame)?;
             Ok(encode_value(&Frame { request_id, body: answer_request(body, directory).await }).into())

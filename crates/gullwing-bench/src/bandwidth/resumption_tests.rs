@@ -2,7 +2,6 @@
 
 use clap::Parser;
 use gullwing_testnet::network::{Machine, Packet, Route, Transit};
-use tokio::time::{Instant, sleep};
 
 use super::*;
 
@@ -36,6 +35,7 @@ impl Fixture {
 
     /// Sends a message without an open connection. Returns the duration and the number of resumed connections.
     async fn measure_send(&self) -> (Duration, u64) {
+        self.fleet.start_storage(&self.phone.list_contacts().unwrap()[0].link.keys).await;
         let start = Instant::now();
         send_message(&self.fleet, &self.phone, "peer", b"text").await.unwrap();
         let duration = start.elapsed();

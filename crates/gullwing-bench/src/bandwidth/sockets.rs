@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::StreamExt as _;
-use gullwing_testnet::network::DatagramSockets;
+use gullwing_testnet::network::{DatagramSockets, Machine};
 use gullwing_testnet::streams::{STREAM_BUFFER_LENGTH, StreamSockets};
 use gullwing_transport::socket::{ByteStream, DatagramChannel, DatagramSocket, IncomingStreams, Sockets};
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ const MAX_SEGMENT_COUNT: usize = 256;
 /// One machine's sockets.
 pub(crate) struct MeteredSockets {
     pub streams: Arc<StreamSockets>,
+    pub is_device: bool,
     /// Each outgoing connection draws its one-way delay from this range.
     pub delays: Range<Duration>,
     /// The bytes of its outgoing connections, in both directions.
@@ -54,6 +55,10 @@ async fn forward_bytes(
 #[async_trait]
 impl Sockets for MeteredSockets {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>> {
+        // A middle starts when a client names it, and must have its directory before that cell arrives.
+        if address == Machine::Validator.get_address() && !self.is_device {
+            return self.streams.connect(address).await;
+        }
         let delay = self.rng.lock().random_range(self.delays.clone());
         sleep(2 * delay).await;
         let (remote_reader, remote_writer) = split(self.streams.connect(address).await?);
