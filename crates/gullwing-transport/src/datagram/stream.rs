@@ -123,11 +123,17 @@ impl ReliableStream {
         self.sender.handle_acknowledgement(&acknowledgement, now);
         match kind {
             PacketKind::Acknowledgement => {}
-            PacketKind::Segment { transmission_id, header } => {
+            PacketKind::Segment { transmission_id, mut header } => {
+                if header.mode == AcknowledgementMode::Immediate && self.sender.is_link_saturated() {
+                    // The acknowledgement waits in the link's queue anyway, and the next segment can carry it.
+                    header.mode = AcknowledgementMode::Delayed;
+                }
                 self.receiver.record_transmission(transmission_id);
                 self.receiver.handle_segment(header, content, now);
                 if self.is_guard && header.group_offset.is_some() {
                     self.sender.max_protected_length = MAX_REPEATED_RESPONSE_LENGTH;
+                } else if self.is_guard && header.mode == AcknowledgementMode::WithSuccessor {
+                    self.sender.max_protected_length = 0;
                 }
             }
             PacketKind::Parity { transmission_id, first_index, segment_count } => {

@@ -88,3 +88,22 @@ async fn paces_a_large_window_over_the_round_trip() {
     let duration = download_frames(&mut session.link, 1000).await.unwrap();
     assert!(ROUND_TRIP_TIME * 5 / 4 < duration && duration < ROUND_TRIP_TIME * 2, "{duration:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn acknowledges_about_every_fourth_segment_on_a_slow_link() {
+    let ((path, _guard, mut session), mut idle_time) = (start_idle_session().await, Instant::now());
+    let get_transfer_time = |length: usize| Duration::from_micros(125) * length as u32;
+    // The short datagrams are the client's, and do not share the queue of the guard's.
+    path.0.lock().filter = Box::new(move |datagram| {
+        if datagram.len() < 100 {
+            return vec![(ONE_WAY_DELAY, datagram.to_vec())];
+        }
+        idle_time = idle_time.max(Instant::now()) + get_transfer_time(datagram.len());
+        vec![(idle_time - Instant::now() + ONE_WAY_DELAY, datagram.to_vec())]
+    });
+    path.take_datagrams();
+    let duration = download_frames(&mut session.link, 1000).await.unwrap();
+    let [acknowledgements, segments] = path.take_datagrams();
+    assert!(acknowledgements.len() < segments.len() / 3, "{} of {}", acknowledgements.len(), segments.len());
+    assert!(duration < get_transfer_time(segments.concat().len()) + ROUND_TRIP_TIME * 2, "{duration:?}");
+}

@@ -15,6 +15,8 @@ pub(super) const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
 /// For how long a guard delays the acknowledgement of a single segment, and with it a resumed session's greeting. The
 /// response usually carries both. It is shorter than the least time that a client allows the relays behind the guard.
 pub const MAX_RESPONSE_WAIT: Duration = Duration::from_millis(220);
+/// The transfer of three segments at 32 kbit/s.
+const MAX_SUCCESSOR_WAIT: Duration = Duration::from_secs(1);
 
 /// Bit `i % 8` of byte `i / 8` is set if segment `first_missing_index + i` was received.
 #[derive(Default)]
@@ -62,6 +64,8 @@ pub(super) enum AcknowledgementMode {
     Implicit,
     /// Within [`MAX_RESPONSE_WAIT`]. The segment is a client's only request.
     WithResponse,
+    /// Within [`MAX_SUCCESSOR_WAIT`]. A later segment on a slow link will request the acknowledgement.
+    WithSuccessor,
 }
 
 impl AcknowledgementMode {
@@ -71,6 +75,7 @@ impl AcknowledgementMode {
             Self::Delayed => Some(ACKNOWLEDGEMENT_DELAY),
             Self::Implicit => None,
             Self::WithResponse => Some(MAX_RESPONSE_WAIT),
+            Self::WithSuccessor => Some(MAX_SUCCESSOR_WAIT),
         }
     }
 }

@@ -17,6 +17,9 @@ use crate::link::check_frame_length;
 /// The time between the parity of several segments and its *reminder*, a copy without the payload. If an outage has
 /// dropped the whole flight and its parity, the reminder saves a timeout. Otherwise it causes no acknowledgement.
 const REMINDER_DELAY: Duration = Duration::from_millis(40);
+/// On a busy link that bandwidth limits, one segment in this many requests an acknowledgement. Segments arrive further
+/// apart there than the acknowledgement delay, so each would get its own.
+const SLOW_LINK_ACKNOWLEDGEMENT_PERIOD: u16 = 4;
 
 pub(super) struct Sender {
     pub recovery: Recovery,
@@ -55,6 +58,12 @@ impl Sender {
 
     pub(super) fn get_unsent_length(&self) -> usize {
         self.unsent_bytes.len()
+    }
+
+    /// Returns whether several segments are queued on a link that bandwidth limits.
+    pub(super) fn is_link_saturated(&self) -> bool {
+        self.recovery.path.is_bandwidth_limited
+            && self.recovery.count_unacknowledged() >= SLOW_LINK_ACKNOWLEDGEMENT_PERIOD.into()
     }
 
     pub(super) fn handle_acknowledgement(&mut self, acknowledgement: &Acknowledgement, now: Instant) {
@@ -137,7 +146,9 @@ impl Sender {
             _ => self.unsent_bytes.split_to(unsent_length.div_ceil(unsent_count)),
         };
         let is_single = span_length == 0 && !self.recovery.needs_round_trip_sample();
+        let is_thinned = self.is_link_saturated() && !self.next_index.is_multiple_of(SLOW_LINK_ACKNOWLEDGEMENT_PERIOD);
         let mode = match unsent_count.min(free_count) {
+            _ if is_thinned => AcknowledgementMode::WithSuccessor,
             1 if is_single => single_segment_mode,
             1 => AcknowledgementMode::Immediate,
             _ => AcknowledgementMode::Delayed,
