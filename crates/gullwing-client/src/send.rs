@@ -94,6 +94,8 @@ pub struct OutgoingMessage<'a> {
     pub guard_half: GuardHalf,
     /// Called once for each epoch in which it is sent, and again if the relays refuse a token.
     pub seal: &'a SealFunction<'a>,
+    /// Called when one of its envelopes is saved.
+    pub record_progress: &'a (dyn Fn() + Sync),
 }
 
 /// Returns whether relays accept puts for `epoch`, with half of the grace as a margin for their clocks.

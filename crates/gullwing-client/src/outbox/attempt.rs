@@ -53,13 +53,17 @@ impl OutboxRecord {
 
 impl Client {
     /// Makes one attempt, and removes the message from the outbox if it is saved.
-    pub(super) async fn attempt_message(&self, id: MessageId) -> Result<SendReport, ClientError> {
+    pub(super) async fn attempt_message(
+        &self,
+        id: MessageId,
+        record_progress: &(dyn Fn() + Sync),
+    ) -> Result<SendReport, ClientError> {
         let Some(message) = self.store().read(|transaction| self.prepare_message(transaction, id))? else {
             let state = self.store().read(|transaction| OUTGOING_STATES.get(transaction, &id))?;
             let (_, relays) = state.and_then(|state| state.last_save).ok_or(ClientError::UnknownMessage(id))?;
             return Ok(SendReport::from_relays(id, relays));
         };
-        let saved = Box::pin(self.put_message(&message)).await?;
+        let saved = Box::pin(self.put_message(&message, record_progress)).await?;
         let epoch = saved.epoch;
         let report = SendReport::new(id, SendStatus::Saved, Some(saved));
         self.emit_events(self.store().write(|transaction| {
@@ -105,10 +109,15 @@ impl Client {
     }
 
     /// Pays with the identity's own tokens, or else with exactly as many as needed from the voucher in the link.
-    async fn put_message(&self, message: &PreparedMessage) -> Result<Saved, SendError> {
+    async fn put_message(
+        &self,
+        message: &PreparedMessage,
+        record_progress: &(dyn Fn() + Sync),
+    ) -> Result<Saved, SendError> {
         let seal = |epoch, tokens: &[SpendableToken]| self.seal_envelopes(message, epoch, tokens);
         let guard_half = message.sender.secret.derive_guard_half(&message.contact.link.keys);
-        let outgoing = OutgoingMessage { id: message.id, envelope_count: message.parts.len(), guard_half, seal: &seal };
+        let envelope_count = message.parts.len();
+        let outgoing = OutgoingMessage { id: message.id, envelope_count, guard_half, seal: &seal, record_progress };
         loop {
             match (self.sender().send(&outgoing).await, &message.contact.link.voucher) {
                 (Err(SendError::Token(error)), Some(voucher)) if !error.is_retriable() => {

@@ -53,6 +53,17 @@ pub(crate) struct ActiveSends {
 struct ActiveSend {
     attempt_lock: tokio::sync::Mutex<()>,
     saved_report: SetOnce<SendReport>,
+    /// Signals that one of the message's envelopes is saved.
+    progress: Notify,
+}
+
+impl ActiveSend {
+    /// Returns at `deadline`, or `idle_timeout` after the last progress if that is later.
+    async fn wait_for_timeout(&self, mut deadline: Instant, idle_timeout: Duration) {
+        while timeout_at(deadline, self.progress.notified()).await.is_ok() {
+            deadline = deadline.max(compute_deadline(idle_timeout));
+        }
+    }
 }
 
 impl Default for ActiveSends {
@@ -80,8 +91,8 @@ impl ActiveSends {
 }
 
 impl Client {
-    /// Sends the enqueued message `id`, with retries, until it is saved or `timeout` has passed. After an error the
-    /// message stays in the outbox.
+    /// Sends the enqueued message `id`, with retries, until it is saved or `timeout` has passed without a newly saved
+    /// envelope. After an error the message stays in the outbox.
     pub async fn transmit_message(&self, id: MessageId, timeout: Duration) -> Result<SendReport, ClientError> {
         self.run_attempts(id, RetryPolicy::Send, Duration::ZERO, compute_deadline(timeout)).await
     }
@@ -154,7 +165,8 @@ impl Client {
         delay.filter(|delay| *delay <= receive::get_max_delay(self)).unwrap_or_default()
     }
 
-    /// Attempts the message `id` after `delay`, until it is saved, `policy` ends the attempts or `deadline` passes.
+    /// Attempts the message `id` after `delay`, until it is saved, `policy` ends the attempts or `deadline` passes. For
+    /// [`RetryPolicy::Send`], each saved envelope restarts the time until `deadline`.
     pub(super) async fn run_attempts(
         &self,
         id: MessageId,
@@ -165,6 +177,7 @@ impl Client {
         let (send, mut last_error) = (self.active_sends().join_send(id), None);
         let min_delay = if policy == RetryPolicy::Follow { SCAN_INTERVAL } else { MIN_RETRY_DELAY };
         let mut backoff = Backoff::new(min_delay, MAX_RETRY_DELAY);
+        let idle_timeout = if policy == RetryPolicy::Send { deadline - Instant::now() } else { Duration::ZERO };
         let attempts = async {
             loop {
                 if !delay.is_zero() {
@@ -184,7 +197,8 @@ impl Client {
             biased;
             report = send.saved_report.wait() => return Ok(report.clone()),
             () = self.active_sends().interruption.notified() => None,
-            result = timeout_at(deadline, attempts) => result.ok(),
+            result = attempts => Some(result),
+            () = send.wait_for_timeout(deadline, idle_timeout) => None,
         };
         result.unwrap_or_else(|| Ok(self.build_pending_report(id, last_error)?))
     }
@@ -204,7 +218,7 @@ impl Client {
             Err(_) if policy == RetryPolicy::Poll => return Ok(self.build_pending_report(id, None)?),
             Err(_) => send.attempt_lock.lock().await,
         };
-        let report = Box::pin(self.attempt_message(id)).await?;
+        let report = Box::pin(self.attempt_message(id, &|| send.progress.notify_waiters())).await?;
         send.saved_report.set(report.clone()).ok();
         Ok(report)
     }

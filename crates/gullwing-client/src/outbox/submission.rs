@@ -49,8 +49,8 @@ pub(crate) struct Submission {
 type QueuedMessage = (String, MessageId, Result<(), ClientError>);
 
 impl Client {
-    /// Sends `body`, of at most 64 KiB, to `contact`. A message that is not saved within `timeout` stays in the
-    /// outbox and is reported as pending.
+    /// Sends `body`, of at most 64 KiB, to `contact`. After `timeout` without a newly saved envelope, the message stays
+    /// in the outbox and is reported as pending.
     ///
     /// After an error, such as an exhausted voucher, the message is in neither the outbox nor the history.
     /// [`Client::send_message`] keeps it.
@@ -75,7 +75,8 @@ impl Client {
         })
     }
 
-    /// Sends `body` to the contact `name`, or to each member of the broadcast list `name`, all within one `timeout`.
+    /// Sends `body` to the contact `name`, or to each member of the broadcast list `name`, with one `timeout` as in
+    /// [`Client::send`].
     pub async fn send_message(
         &self,
         name: &str,

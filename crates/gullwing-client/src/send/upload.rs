@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use gullwing_protocol::genesis::Coding;
-use gullwing_protocol::message::MessageId;
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_transport::cell::Destination;
@@ -48,7 +47,7 @@ pub(super) enum UploadOutcome {
 pub(super) struct Upload<'a> {
     router: &'a Router,
     store: &'a dyn Store,
-    message_id: MessageId,
+    message: &'a OutgoingMessage<'a>,
     progress: Progress,
     coding: Coding,
     exchange: Exchange,
@@ -67,7 +66,7 @@ impl<'a> Upload<'a> {
     pub(crate) fn new(
         router: &'a Router,
         store: &'a dyn Store,
-        message: &OutgoingMessage<'_>,
+        message: &'a OutgoingMessage<'a>,
         progress: Progress,
     ) -> Self {
         let (epoch, manifest, directory) = (progress.epoch, progress.get_first_manifest(), router.get_directory());
@@ -77,7 +76,7 @@ impl<'a> Upload<'a> {
         Self {
             router,
             store,
-            message_id: message.id,
+            message,
             progress,
             coding: directory.parameters().coding,
             exchange,
@@ -180,6 +179,9 @@ impl<'a> Upload<'a> {
                 self.exchange.cancel(hedge_id);
             }
         }
+        if (0..self.coding.fragment_count).all(|index| envelope.is_acknowledged(index)) {
+            (self.message.record_progress)();
+        }
     }
 
     fn handle_failure(&mut self, request_id: RequestId, error: PutError) {
@@ -238,10 +240,10 @@ impl<'a> Upload<'a> {
     /// Stores the acknowledgements, unless the message was cancelled or sealed again. If more relays refused a token
     /// than may be dishonest, the seal is discarded instead, so that the next attempt uses new tokens.
     fn save_progress(&self) -> Result<(), StoreError> {
-        self.store.write(|transaction| match PROGRESS.get(transaction, &self.message_id)? {
+        self.store.write(|transaction| match PROGRESS.get(transaction, &self.message.id)? {
             Some(stored) if stored.get_first_manifest() != self.progress.get_first_manifest() => Ok(()),
-            Some(_) if self.is_token_refused() => delete_progress(transaction, self.message_id),
-            Some(_) => PROGRESS.put(transaction, &self.message_id, &self.progress),
+            Some(_) if self.is_token_refused() => delete_progress(transaction, self.message.id),
+            Some(_) => PROGRESS.put(transaction, &self.message.id, &self.progress),
             None => Ok(()),
         })
     }

@@ -118,7 +118,13 @@ impl Device {
         };
         let sender = Sender::new(self.router.clone(), self.wallet.clone(), self.store.clone());
         sender
-            .send(&OutgoingMessage { id, envelope_count: parts.len(), guard_half: GuardHalf(false), seal: &seal })
+            .send(&OutgoingMessage {
+                id,
+                envelope_count: parts.len(),
+                guard_half: GuardHalf(false),
+                seal: &seal,
+                record_progress: &|| {},
+            })
             .await
     }
 

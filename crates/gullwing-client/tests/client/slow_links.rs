@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gullwing_client::PollMode;
+use gullwing_client::{PollMode, SendStatus};
 use tokio::time::{Instant, sleep};
 
 use crate::device::{Device, find_route};
@@ -41,6 +41,25 @@ async fn a_long_send_fills_a_slow_link_without_repeating_puts_or_meeting_more_gu
             assert_eq!(take_guard_count(&network), 2, "{case}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_timeout_of_a_send_restarts_with_each_saved_envelope() {
+    let (network, alice, _bob) = create_conversation();
+    let (body, timeout) = ([0; 30_000], Duration::from_secs(10));
+    alice.mint_tokens(60);
+    limit_link(&network, 32_000, 550);
+    assert_eq!(alice.send("bob", &body, timeout).await.unwrap().status, SendStatus::Saved);
+
+    let (started_at, stall_delay) = (Instant::now(), Duration::from_secs(15));
+    let stall_link = async {
+        sleep(stall_delay).await;
+        limit_link(&network, 1, 550);
+    };
+    let (report, ()) = tokio::join!(alice.send("bob", &body, timeout), stall_link);
+    assert_eq!(report.unwrap().status, SendStatus::Pending);
+    let duration = started_at.elapsed();
+    assert!(duration.abs_diff(stall_delay + timeout) < Duration::from_secs(2), "duration={duration:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -42,7 +42,7 @@ pub(super) struct ResendArguments {
 
 #[derive(Debug, clap::Args)]
 struct WaitArguments {
-    /// The time after which the message is left in the outbox as pending
+    /// The time without progress after which the message is left in the outbox as pending
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds)]
     timeout: Duration,
 }
