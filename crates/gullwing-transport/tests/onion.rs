@@ -3,9 +3,8 @@
 use bytes::Bytes;
 use gullwing_protocol::directory::{OnionKey, RelayIndex};
 use gullwing_protocol::genesis::Coding;
-use gullwing_protocol::request::{FragmentForm, Request, Response};
+use gullwing_protocol::request::{FragmentForm, MAX_PAYLOAD_LENGTH, Response};
 use gullwing_protocol::signature::SigningKey;
-use gullwing_protocol::token::{BlindedToken, IssuerKeyId, VoucherSecret};
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, MAX_CELL_LENGTH, Reply};
 use gullwing_transport::onion::*;
 
@@ -110,25 +109,36 @@ fn carries_two_compact_fragments_of_the_default_coding_in_one_cell() {
     accept_channel::<MiddleLayer>(&secret, &layer).unwrap().seal_response(&lists[0], &mut rand::rng()).unwrap();
 }
 
+/// The destination's layer, with arbitrary bytes in place of a put.
+struct LongLayer;
+type LongRequest = [[u8; MAX_PAYLOAD_LENGTH / 4]; 4];
+
+impl Layer for LongLayer {
+    const LABEL: &'static str = DestinationLayer::LABEL;
+    const REQUEST_LENGTHS: &'static [usize] = DestinationLayer::REQUEST_LENGTHS;
+    const RESPONSE_LENGTHS: &'static [usize] = DestinationLayer::RESPONSE_LENGTHS;
+    type Request = LongRequest;
+    type Response = ();
+}
+
 /// Returns a request of the longest length whose prefix depends only on `prefix_byte`.
-fn build_long_request(prefix_byte: u8, remainder_byte: u8) -> Request {
-    let blinded_tokens = [prefix_byte, 0, 0, remainder_byte].map(|byte| BlindedToken([byte; _])).into();
-    Request::IssueTokens { voucher: VoucherSecret([8; _]), issuer_key_id: IssuerKeyId([0; _]), blinded_tokens }
+fn build_long_request(prefix_byte: u8, remainder_byte: u8) -> LongRequest {
+    [prefix_byte, 0, 0, remainder_byte].map(|byte| [byte; _])
 }
 
 /// Seals `requests` as one batch, each on its own channel.
-fn seal_batch(secret: &OnionSecret, requests: &[Request]) -> Vec<Forward> {
+fn seal_batch(secret: &OnionSecret, requests: &[LongRequest]) -> Vec<Forward> {
     let mut batch = RequestBatch::default();
     let seal_request = |request| {
-        let mut channel = ClientChannel::<DestinationLayer>::new(&secret.public_key(), &mut rand::rng()).unwrap();
+        let mut channel = ClientChannel::<LongLayer>::new(&secret.public_key(), &mut rand::rng()).unwrap();
         Forward { destination: DESTINATION, layer: channel.seal_batched_request(request, &mut batch).unwrap().1 }
     };
     requests.iter().map(seal_request).collect()
 }
 
-fn open_destination_layer(secret: &OnionSecret, layer: &[u8]) -> Result<Request, OnionError> {
-    let id = ServerChannel::<DestinationLayer>::read_channel_id(layer)?;
-    Ok(ServerChannel::<DestinationLayer>::accept(secret, &id)?.open_request(layer)?.1)
+fn open_destination_layer(secret: &OnionSecret, layer: &[u8]) -> Result<LongRequest, OnionError> {
+    let id = ServerChannel::<LongLayer>::read_channel_id(layer)?;
+    Ok(ServerChannel::<LongLayer>::accept(secret, &id)?.open_request(layer)?.1)
 }
 
 #[test]
@@ -160,8 +170,7 @@ fn rejects_a_leader_or_follower_with_any_modified_byte() {
 
 #[test]
 fn encrypts_the_prefix_of_a_retry_under_a_new_key() {
-    let mut channel =
-        ClientChannel::<DestinationLayer>::new(&generate_secret().public_key(), &mut rand::rng()).unwrap();
+    let mut channel = ClientChannel::<LongLayer>::new(&generate_secret().public_key(), &mut rand::rng()).unwrap();
     let [first, second] = [(); 2].map(|()| channel.seal_request(&build_long_request(0, 0)).unwrap().1);
     assert_ne!(first.last_chunk::<16>(), second.last_chunk());
 }

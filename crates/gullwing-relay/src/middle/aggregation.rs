@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use gullwing_transport::cell::{Destination, Reply};
-use gullwing_transport::onion::{DestinationLayer, Layer as _};
+use gullwing_transport::onion::MAX_SHORT_RESPONSE_LENGTH;
 use hashlink::linked_hash_map::{Entry, LinkedHashMap};
 use tokio::time::Instant;
 
@@ -18,7 +18,7 @@ pub(super) const RECEIVE_HOLD_TIME: Duration = Duration::from_millis(50);
 const FRAGMENTS_PER_CELL: usize = 2;
 
 fn is_fragment(reply: &Reply) -> bool {
-    let is_long = reply.layer.as_ref().is_ok_and(|layer| layer.len() != DestinationLayer::RESPONSE_LENGTHS[0]);
+    let is_long = reply.layer.as_ref().is_ok_and(|layer| layer.len() > MAX_SHORT_RESPONSE_LENGTH);
     is_long && matches!(reply.destination, Destination::Relay(_))
 }
 
@@ -97,7 +97,7 @@ mod tests {
     fn count_due_replies(request_count: usize, length_indexes: &[usize], delay: Duration) -> usize {
         let (mut buffer, mut awaited, now) = (ReplyBuffer::new(5), AwaitedCount(request_count), Instant::now());
         for &index in length_indexes {
-            let layer = Ok(vec![0; DestinationLayer::RESPONSE_LENGTHS[index]].into());
+            let layer = Ok(vec![0; [MAX_SHORT_RESPONSE_LENGTH, 648][index]].into());
             let reply = Reply { destination: Destination::Relay(RelayIndex(0)), layer };
             buffer.add_reply(ChannelHandle(1), &mut awaited, reply, now);
         }
