@@ -13,6 +13,8 @@ mod probe_responder;
 #[cfg(test)]
 mod resumption_tests;
 mod sockets;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -64,6 +66,12 @@ pub struct BandwidthOptions {
     /// The percentage of the phone's datagrams that are lost, in each direction.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=20))]
     pub loss_percent: u32,
+    /// Requests no cover envelopes, which shows what they cost.
+    #[arg(long)]
+    pub without_cover: bool,
+    /// The duration of a polling phone's run. Its counts are not scaled to a day.
+    #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u64).range(1..=24))]
+    pub poll_hours: u64,
     /// Measures instead an idle client that follows its mailbox for this many hours, and then loses its network.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=24))]
     pub follow_hours: Option<u32>,
@@ -123,11 +131,13 @@ pub fn measure_bandwidth(options: &BandwidthOptions) -> anyhow::Result<Bandwidth
 /// Returns the actions of one day, by their time since its start. The last one is a poll.
 fn build_schedule(options: &BandwidthOptions, message_count: usize) -> Vec<(Duration, Action)> {
     let mut rng = StdRng::seed_from_u64(options.seed);
-    let poll_times_s = (1..=DAY.as_secs()).rev().step_by(options.poll_interval_s as usize);
+    let duration = Duration::from_hours(options.poll_hours);
+    let poll_times_s = (1..=duration.as_secs()).rev().step_by(options.poll_interval_s as usize);
     let mut schedule: Vec<_> = poll_times_s.map(|time_s| (Duration::from_secs(time_s), Action::Poll)).collect();
     for _ in 0..message_count {
         let send = Action::Send { contact_index: rng.random_range(0..CONTACT_COUNT) };
-        schedule.extend([send, Action::ContactSends].map(|action| (rng.random_range(Duration::ZERO..DAY), action)));
+        schedule
+            .extend([send, Action::ContactSends].map(|action| (rng.random_range(Duration::ZERO..duration), action)));
     }
     schedule.sort_unstable();
     schedule

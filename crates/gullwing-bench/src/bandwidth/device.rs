@@ -76,13 +76,16 @@ pub(super) fn create_client(
             transit.copy_count = (!is_blocked && !rng.random_ratio(loss_percent, 100)).into();
         }
     });
+    let mut routing_options =
+        RoutingOptions { uses_datagrams: device_udp != UdpAccess::Off, ..RoutingOptions::default() };
+    routing_options.mean_cover_interval.take_if(|_| options.without_cover);
     Ok(Client::new(Environment {
         clock: fleet.clock.clone(),
         network: Arc::new(DeviceNetwork { fleet: Arc::clone(fleet), network, meter: Arc::clone(meter) }),
         store: Arc::new(MemoryStore::default()),
         rng: fleet.fork_rng(),
         directory_cache: DirectoryCache::new(Arc::clone(&fleet.genesis)),
-        routing_options: RoutingOptions { uses_datagrams: device_udp != UdpAccess::Off, ..RoutingOptions::default() },
+        routing_options,
     })?)
 }
 

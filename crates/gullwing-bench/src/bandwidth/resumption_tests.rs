@@ -1,15 +1,9 @@
 //! A production client's use of tickets with production relays, on simulated time.
 
-use clap::Parser;
 use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 
+use super::tests::parse_options;
 use super::*;
-
-#[derive(Parser)]
-struct Arguments {
-    #[command(flatten)]
-    options: BandwidthOptions,
-}
 
 /// A phone that has sent one message, at 23:30, when the next epoch's guards are already in use.
 struct Fixture {
@@ -22,7 +16,7 @@ impl Fixture {
     async fn start() -> Self {
         let (fleet, meter) = (Fleet::start(60, 1).await.unwrap(), Arc::default());
         fleet.advance_calendar(DAY - Duration::from_mins(30)).await.unwrap();
-        let options = Arguments::parse_from([""]).options;
+        let options = parse_options("");
         let phone = create_client(&fleet, 0, &options, &meter).unwrap();
         let peer = create_client(&fleet, 1, &options, &Arc::default()).unwrap();
         phone.add_contact("peer", &peer.get_link(None).unwrap()).unwrap();
