@@ -26,9 +26,9 @@ use crate::timers::Timers;
 const STALE_INTERVAL_COUNT: u32 = 60;
 /// The fewest dials of a directory recovery, so that each includes mirrors.
 const MIN_DIAL_COUNT: u64 = 8;
-/// The growth of the budget for those dials: two a minute with the default calendar. An offline device cannot be told
+/// The growth of the budget for those dials: one a minute with the default calendar. An offline device cannot be told
 /// from one whose relays have left, and must not dial them all after each failure.
-const DIALS_PER_EPOCH: u64 = 2880;
+const DIALS_PER_EPOCH: u64 = 1440;
 
 /// Work that needs the network.
 pub(crate) enum Task {
