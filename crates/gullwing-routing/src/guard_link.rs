@@ -222,7 +222,8 @@ impl GuardLink {
 
     /// Returns the longest expected time between two arrivals. If `may_be_queued`, it includes a cell's transfer.
     pub fn get_max_gap(&self, may_be_queued: bool) -> Duration {
-        self.window.get_cell_time() * may_be_queued.into() + self.get_jitter_allowance()
+        self.window.get_transfer_time() * (may_be_queued || self.window.has_grouped_puts).into()
+            + self.get_jitter_allowance()
     }
 
     /// Returns whether the link is connecting, and the next guard should wait for it.

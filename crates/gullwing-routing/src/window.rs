@@ -18,6 +18,8 @@ const MIN_WINDOW_LENGTH: usize = 16_000;
 const MAX_WINDOW_LENGTH: usize = 1_400_000;
 /// The bytes that an exchange can have in flight although others have filled the window: the puts of one envelope.
 pub(crate) const RESERVED_LENGTH: usize = 4_400;
+/// The cells that the puts of one envelope fill.
+const CELLS_PER_ENVELOPE: u32 = 3;
 /// The number of window periods after which a lower sample replaces the rate.
 const RATE_LIFETIME_PERIOD_COUNT: u32 = 4;
 
@@ -65,6 +67,8 @@ pub(crate) struct Window {
     min_round_trip_time: Duration,
     /// The highest recent delivery rate in bytes per second, and when it was measured.
     rate: Option<(f64, Instant)>,
+    /// Whether the puts in flight are answered per envelope instead of per cell.
+    pub has_grouped_puts: bool,
 }
 
 impl Window {
@@ -74,6 +78,7 @@ impl Window {
             delivered_length: 0,
             min_round_trip_time: round_trip_time,
             rate: None,
+            has_grouped_puts: false,
         }
     }
 
@@ -81,6 +86,10 @@ impl Window {
     /// window, so that neither a long message nor a slow holder stalls it.
     pub fn has_capacity(&self, own_length: usize) -> bool {
         self.reserved_length.get() < self.get_length() * if own_length < RESERVED_LENGTH { 2 } else { 1 }
+    }
+
+    pub fn has_rate(&self) -> bool {
+        self.rate.is_some()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -114,11 +123,12 @@ impl Window {
         }
     }
 
-    /// Returns the longest time that the link needs for one cell. The rate excludes the round trip, so on a full
-    /// link it is up to three times the true one, and typically less than twice.
-    pub fn get_cell_time(&self) -> Duration {
+    /// Returns the longest time that the link needs for the cells of one response. The rate excludes the round trip, so
+    /// on a full link it is up to three times the true one, and typically less than twice.
+    pub fn get_transfer_time(&self) -> Duration {
         let cell_time = self.rate.map_or(0.0, |(rate, _)| MAX_CELL_LENGTH as f64 / rate);
-        Duration::from_secs_f64(2.0 * cell_time.min(Timers::MAX_CELL_TRANSFER.as_secs_f64()))
+        let cell_count = if self.has_grouped_puts { CELLS_PER_ENVELOPE } else { 1 };
+        Duration::from_secs_f64(2.0 * cell_time.min(Timers::MAX_CELL_TRANSFER.as_secs_f64())) * cell_count
     }
 
     fn get_period(&self) -> Duration {

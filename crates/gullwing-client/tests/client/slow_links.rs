@@ -39,6 +39,8 @@ async fn a_long_send_fills_a_slow_link_without_repeating_puts_or_meeting_more_gu
             );
             assert!(length <= min_length * 105 / 100 && duration < transfer_time + Duration::from_secs(4), "{case}");
             assert_eq!(take_guard_count(&network), 2, "{case}");
+            // The leader is last, so that the middle forwards the five puts together.
+            assert_eq!(network.lock().nodes.observations.last().unwrap().destinations.len(), 1, "{case}");
         }
     }
 }

@@ -63,6 +63,8 @@ impl RequestTable {
 
     /// The window is checked between groups of n small requests, so that the puts of an envelope share their prefix.
     fn transmit_requests(&mut self, link_id: LinkId, context: &mut Context) {
+        let window = &mut context.links.get_link_mut(link_id).expect("a selected link exists").window;
+        window.has_grouped_puts &= !window.is_empty();
         let mut batches = Vec::new();
         let fragment_count = context.directory.parameters().coding.fragment_count;
         let (mut group_count, mut group_end) = (0, 0);
@@ -101,6 +103,14 @@ impl RequestTable {
         // A routine poll asks the relays of the leader and the first two followers, so no two of those share a cell.
         let follower_runs = batch.forwards.split_mut(|(_, forward)| !forward.is_abbreviated());
         follower_runs.flat_map(|run| run.chunks_exact_mut(4)).for_each(|followers| followers.swap(1, 2));
+        // The middle withholds followers until their leader arrives. If that is last, it forwards an envelope's puts
+        // together however slow the link is, and their responses share a cell.
+        let is_long_send =
+            self.blocking_link.is_some() && batch.forwards.iter().any(|(_, forward)| forward.is_abbreviated());
+        link.window.has_grouped_puts |= is_long_send && link.window.has_rate();
+        if link.window.has_grouped_puts {
+            batch.forwards.chunk_by_mut(|_, (_, next)| next.is_abbreviated()).for_each(|puts| puts.rotate_left(1));
+        }
         let (request_ids, forwards): (Vec<_>, Vec<_>) = batch.forwards.into_iter().unzip();
         let mut request_ids = request_ids.iter();
         for entries in pack_entries(forwards) {
