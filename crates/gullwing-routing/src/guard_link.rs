@@ -74,6 +74,8 @@ pub(crate) struct GuardLink {
     pub id: LinkId,
     pub guard: RelayIndex,
     pub set: GuardSet,
+    /// The epoch in which the link started.
+    pub epoch: Epoch,
     /// The transports that are tried, and once the link is open, the one that it uses.
     pub transport: Transport,
     pub follows_refusal: bool,
@@ -122,6 +124,7 @@ impl GuardLink {
             id: plan.id,
             guard: plan.guard,
             set: plan.set,
+            epoch: plan.epoch,
             transport: plan.transport,
             follows_refusal: plan.follows_refusal,
             started_at: now,

@@ -1,5 +1,7 @@
 //! The whole routing state, and the dispatch of a guard's cells.
 
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::Cell;
 use tokio::sync::mpsc;
 
@@ -14,6 +16,8 @@ pub(crate) struct State {
     pub context: Context,
     /// The link of the directory download in progress, and the receiver of its chunks.
     pub download: Option<(LinkId, mpsc::WeakSender<Cell>)>,
+    /// The timestamp of the last directory that each guard has served, by the epoch in which that link started.
+    pub served_timestamps: Vec<((RelayIndex, Epoch), Timestamp)>,
     /// Sorted by id.
     pub exchanges: Vec<RequestTable>,
     next_exchange_id: u64,
@@ -21,7 +25,7 @@ pub(crate) struct State {
 
 impl State {
     pub fn new(context: Context) -> Self {
-        Self { context, download: None, exchanges: Vec::new(), next_exchange_id: 0 }
+        Self { context, download: None, served_timestamps: Vec::new(), exchanges: Vec::new(), next_exchange_id: 0 }
     }
 
     pub fn open_exchange(&mut self, circuit_id: CircuitId) -> ExchangeId {

@@ -38,6 +38,8 @@ pub struct Nodes {
     pub fragments: BTreeMap<RelayIndex, Vec<Fragment>>,
     pub storage: StorageState,
     pub refused_cell_count: usize,
+    /// The guard and the `since` of the last directory request.
+    pub last_directory_request: Option<(RelayIndex, Timestamp)>,
     /// How many request cells reach their middle before one is lost.
     pub cells_until_loss: Option<usize>,
     pub voucher_quota: u64,
@@ -64,6 +66,7 @@ impl Nodes {
             fragments,
             storage,
             refused_cell_count: 0,
+            last_directory_request: None,
             cells_until_loss: None,
             voucher_quota: 1000,
             prefixes: PrefixTable::default(),
@@ -94,6 +97,7 @@ impl Nodes {
         match cell {
             Cell::StatusRequest => vec![(Duration::ZERO, self.build_status(guard, faults, time))],
             Cell::DirectoryRequest { since, first_chunk_index } => {
+                self.last_directory_request = Some((guard, since));
                 let mut update = self.directory.encode_update(since).unwrap();
                 *update.last_mut().unwrap() ^= u8::from(faults.forging_guard == Some(guard));
                 let (version, chunk_count) = (self.directory.version(), update.len().div_ceil(CHUNK_LENGTH) as u16);

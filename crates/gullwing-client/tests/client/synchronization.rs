@@ -58,6 +58,32 @@ async fn directory_updates_do_not_delay_sends_and_survive_restarts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn names_its_exact_directory_only_to_the_guard_that_served_it_in_the_same_epoch() {
+    let (network, alice, _bob) = create_conversation();
+    let rollover = network.genesis.parameters.calendar.get_start(FIRST_EPOCH + 1);
+    sleep(rollover.saturating_duration_since(network.get_time()) - Duration::from_secs(295)).await;
+    let update_directory = async |is_send: bool| {
+        alice.suspend();
+        sleep(Duration::from_secs(30)).await;
+        let base_timestamp = network.lock().nodes.directory.timestamp();
+        network.publish_directory(&[]);
+        match is_send {
+            true => drop(alice.save_text("bob", "text").await),
+            false => drop(alice.run_poll(PollMode::Routine).await),
+        }
+        sleep(Duration::from_secs(40)).await;
+        let (guard, since) = network.lock().nodes.last_directory_request.take().unwrap();
+        (guard, since == base_timestamp)
+    };
+    let (guard, _) = update_directory(false).await;
+    assert_eq!(update_directory(false).await, (guard, true));
+    assert!(!update_directory(true).await.1);
+    assert_eq!(update_directory(false).await, (guard, false));
+    assert!(network.get_time() + Duration::from_secs(30) > rollover);
+    assert_eq!(update_directory(false).await, (guard, false));
+}
+
+#[tokio::test(start_paused = true)]
 async fn imports_only_a_certified_directory_file() {
     let (route, network) = (find_route().await, TestNetwork::new());
     let device = Device::new(&network, 1);

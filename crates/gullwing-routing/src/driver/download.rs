@@ -19,8 +19,8 @@ const CHUNK_QUEUE_CAPACITY: usize = 128;
 /// The timeout grows by the age of the client's directory divided by this. A week of changes can take 20 minutes on a
 /// slow link.
 const DOWNLOAD_AGE_DIVISOR: u32 = 256;
-/// A request names the start of a period of this many directory intervals. The exact timestamp would tell the guard
-/// which earlier connection belonged to the same client.
+/// A request names the start of a period of this many directory intervals. The exact timestamp would identify the
+/// connection that served it, so it is named only to that guard in that epoch, which can recognize the client anyway.
 const ROUNDING_INTERVAL_COUNT: u64 = 16;
 
 impl Shared {
@@ -35,7 +35,15 @@ impl Shared {
             return Ok(());
         }
         let (sender, mut receiver) = mpsc::channel(CHUNK_QUEUE_CAPACITY);
-        self.update_state(|state| state.download = Some((status.link_id, sender.downgrade())));
+        let source =
+            self.read_context(|context| context.links.get_link(status.link_id).map(|link| (link.guard, link.epoch)));
+        let source @ (_, epoch) = source.ok_or(RoutingError::Timeout)?;
+        let served_timestamp = self.update_state(|state| {
+            state.download = Some((status.link_id, sender.downgrade()));
+            state.served_timestamps.retain(|&((_, other_epoch), _)| other_epoch >= epoch);
+            state.served_timestamps.extract_if(.., |(other, _)| *other == source).last().map(|(_, time)| time)
+        });
+        let since = self.round_base_time(&base).max(served_timestamp.unwrap_or_default().min(base.timestamp()));
         let send_request = |cell| {
             self.update_context(|context| {
                 let link = context.links.get_link_mut(status.link_id)?;
@@ -44,13 +52,14 @@ impl Shared {
             })
         };
         let chunks = stream::poll_fn(|context| receiver.poll_recv(context));
-        let download = download_update(self.round_base_time(&base), send_request, chunks);
+        let download = download_update(since, send_request, chunks);
         let result = timeout(get_download_timeout(&base, self.clock.now()), download).await;
         self.update_state(|state| state.download = None);
         let result = result.map_err(|_| self.reject_guard(status.link_id, RoutingError::Timeout))?;
         let (version, update) = result.map_err(|_| RoutingError::Timeout)?;
         let directory = self.directory_cache.apply_update(&base, version, &update);
         let directory = directory.map_err(|error| self.reject_guard(status.link_id, error.into()))?;
+        self.update_state(|state| state.served_timestamps.push((source, directory.timestamp())));
         Ok(self.install_directory(directory, Some(update))?)
     }
 
