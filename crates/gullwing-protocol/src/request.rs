@@ -20,6 +20,9 @@ pub const MAX_PAYLOAD_LENGTH: usize = 1240;
 /// The most tokens in one [`Request::IssueTokens`].
 pub const MAX_TOKENS_PER_REQUEST: usize = 4;
 
+/// The number of envelopes in one [`Request::AcknowledgeBatch`].
+pub const ACKNOWLEDGEMENT_BATCH_LENGTH: usize = 5;
+
 /// The number of fragments in the first page of a listing. It is small, so that a slow link delivers a message early.
 pub const FIRST_PAGE_LENGTH: u16 = 8;
 
@@ -95,6 +98,9 @@ pub enum Request {
         /// See [`Request::Fetch`].
         cover: CoverRequest,
     },
+    /// Several [`Request::AcknowledgeCompact`] with one response, which is a refusal if any of them is refused. Cover has
+    /// no such form, so it is only for a backlog of more than one page.
+    AcknowledgeBatch(Box<[(Tombstone, Receipt); ACKNOWLEDGEMENT_BATCH_LENGTH]>),
 }
 
 /// How a relay serves fragments.

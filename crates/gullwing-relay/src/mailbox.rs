@@ -178,9 +178,9 @@ impl MailboxService {
                     self.add_lease(context, route, &mailbox, Duration::from_secs(lease_s.into()), cover)?;
                 }
             }
-            Operation::Acknowledge { authorization, tombstone, receipt } => {
+            Operation::Acknowledge { authorization, envelopes } => {
                 let mailbox = self.finish_authorization(id, authorization)?;
-                self.delete_envelope(context, id, &mailbox, &tombstone, receipt)?;
+                self.delete_envelopes(context, id, &mailbox, envelopes)?;
             }
             Operation::AcknowledgeCover(authorization) => {
                 self.finish_authorization(id, authorization)?;

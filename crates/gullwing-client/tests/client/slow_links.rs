@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::device::{Device, find_route};
 use crate::network::{DatagramDelivery, TestNetwork};
+use crate::storage::StorageFault;
 use crate::user::create_conversation;
 
 fn limit_link(network: &TestNetwork, bit_rate: u32, delay_ms: u64) {
@@ -97,6 +98,22 @@ async fn a_restarted_client_remembers_a_long_round_trip() {
     take_guard_count(&network);
     device.restart().save_message(1).await;
     assert_eq!(take_guard_count(&network), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_is_acknowledged_in_batches_and_singly_at_a_relay_that_refuses_them() {
+    for refusing_count in [0, 1] {
+        let ((network, alice, bob), mut holders) = (create_conversation(), Vec::new());
+        for index in 0..40 {
+            holders = alice.save_text("bob", &index.to_string()).await;
+        }
+        limit_link(&network, 32_000, 650);
+        network.set_storage_fault(&holders[..refusing_count], StorageFault::EvictsChannels);
+        assert_eq!(bob.receive_texts(PollMode::Full).await.len(), 40);
+        let state = network.lock();
+        assert_eq!((state.nodes.count_fragments(), state.nodes.storage.receipts.len()), (0, 200));
+        assert!(state.nodes.storage.batch_count >= 35, "batch_count={}", state.nodes.storage.batch_count);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -56,6 +56,7 @@ pub struct StorageState {
     /// The form of the fetch that requested each cover push.
     pub cover_push_forms: Vec<FragmentForm>,
     pub acknowledgement_count: usize,
+    pub batch_count: usize,
 }
 
 fn compute_token_id(fragment: &Fragment) -> TokenId {
@@ -73,6 +74,12 @@ impl Nodes {
         match request {
             Request::Fetch { authorization, start, last_byte, limit, cover, form, .. } => {
                 self.read_page(relay, &authorization, (start, last_byte, limit.into()), cover, form, time)
+            }
+            Request::AcknowledgeBatch(batch) => {
+                self.storage.batch_count += 1;
+                let requests = batch.map(|(tombstone, receipt)| Request::AcknowledgeCompact(tombstone, receipt.into()));
+                let responses = requests.map(|request| self.handle_recipient_request(relay, request, time));
+                responses.into_iter().max_by_key(|responses| *responses != [Response::Saved]).unwrap()
             }
             // These relays keep no channels.
             Request::RenewLease { .. } => vec![Response::Refused(Refusal::Unauthorized)],

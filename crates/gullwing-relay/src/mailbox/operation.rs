@@ -36,7 +36,7 @@ pub(super) struct PageBounds {
 pub(super) enum Operation {
     Put(Prepared<VerifiedPut>),
     Fetch { authorization: Authorization, bounds: PageBounds, lease_s: u16, cover: CoverRequest, form: FragmentForm },
-    Acknowledge { authorization: Authorization, tombstone: Tombstone, receipt: Option<Box<Receipt>> },
+    Acknowledge { authorization: Authorization, envelopes: Vec<(Tombstone, Option<Receipt>)> },
     SubmitReceipt(Prepared<VerifiedReceipt>),
     AcknowledgeCover(Authorization),
 }
@@ -69,7 +69,7 @@ impl RequestChecker<'_> {
         match request {
             Request::Put(fragment) => self.prepare_put(*fragment).map(Operation::Put),
             Request::RenewLease { lease_s, cover } => Ok(Operation::Fetch {
-                authorization: self.prepare_authorization(self.cached_authorization.ok_or(Refusal::Unauthorized)?)?,
+                authorization: self.reuse_authorization()?,
                 bounds: PageBounds { start: TokenPrefix::MIN, last_byte: u8::MAX, limit: FIRST_PAGE_LENGTH },
                 lease_s,
                 cover,
@@ -84,18 +84,20 @@ impl RequestChecker<'_> {
             }),
             Request::Acknowledge { authorization, tombstone, receipt } => Ok(Operation::Acknowledge {
                 authorization: self.prepare_authorization(&authorization)?,
-                tombstone,
-                receipt,
+                envelopes: vec![(tombstone, receipt.map(|receipt| *receipt))],
             }),
             Request::AcknowledgeCover(authorization, _) => {
                 let authorization = authorization.as_ref().or(self.cached_authorization.map(|cached| &**cached));
                 self.prepare_authorization(authorization.ok_or(Refusal::Unauthorized)?).map(Operation::AcknowledgeCover)
             }
-            Request::AcknowledgeCompact(tombstone, receipt) => {
-                let authorization =
-                    self.prepare_authorization(self.cached_authorization.ok_or(Refusal::Unauthorized)?)?;
-                Ok(Operation::Acknowledge { authorization, tombstone, receipt: Some(receipt) })
-            }
+            Request::AcknowledgeCompact(tombstone, receipt) => Ok(Operation::Acknowledge {
+                authorization: self.reuse_authorization()?,
+                envelopes: vec![(tombstone, Some(*receipt))],
+            }),
+            Request::AcknowledgeBatch(batch) => Ok(Operation::Acknowledge {
+                authorization: self.reuse_authorization()?,
+                envelopes: batch.map(|(tombstone, receipt)| (tombstone, Some(receipt))).into(),
+            }),
             Request::SubmitReceipt(record) => {
                 self.check_receive_epoch(record.manifest.epoch)?;
                 let verifier = check_eligibility(self.directory, self.own_entry, &record.manifest)?;
@@ -136,6 +138,10 @@ impl RequestChecker<'_> {
             return Err(Refusal::IssuerSuspended);
         }
         Ok(prepare_put(fragment, &key.verifier, parameters)?)
+    }
+
+    fn reuse_authorization(&self) -> Result<Authorization, Refusal> {
+        self.prepare_authorization(self.cached_authorization.ok_or(Refusal::Unauthorized)?)
     }
 
     fn prepare_authorization(&self, authorization: &MailboxAuthorization) -> Result<Authorization, Refusal> {

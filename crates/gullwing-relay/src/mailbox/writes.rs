@@ -43,29 +43,34 @@ impl MailboxService {
         Ok(())
     }
 
-    /// Erases an envelope, whether or not its `receipt` is valid.
-    pub(super) fn delete_envelope(
+    /// Erases `envelopes`, whether or not their receipts are valid.
+    pub(super) fn delete_envelopes(
         &mut self,
         context: &RelayContext,
         id: RequestId,
         mailbox: &VerifiedAuthorization,
-        tombstone: &Tombstone,
-        receipt: Option<Box<Receipt>>,
+        envelopes: Vec<(Tombstone, Option<Receipt>)>,
     ) -> Result<(), Refusal> {
         let (group, source) = (compute_group(context, mailbox), TombstoneSource::Owner(mailbox.address));
-        let manifest =
-            self.store.add_tombstone(mailbox.epoch, group, tombstone, source).map_err(|error| error.to_refusal())?;
-        context.metrics.deletions.inc();
-        let result = match (receipt, manifest) {
-            (Some(receipt), Some(manifest)) => {
-                let record = ReceiptRecord { manifest, receipt: *receipt };
-                check_acknowledged_receipt(context, &record).and_then(|()| self.store_receipt(context, &record))
-            }
-            (Some(_), None) if !self.store.has_receipt(&tombstone.target.token_prefix().to_lower_bound()) => {
-                Err(Refusal::UnknownManifest)
-            }
-            _ => Ok(()),
-        };
+        let mut result = Ok(());
+        for (ref tombstone, receipt) in envelopes {
+            let manifest = self
+                .store
+                .add_tombstone(mailbox.epoch, group, tombstone, source)
+                .map_err(|error| error.to_refusal())?;
+            context.metrics.deletions.inc();
+            let receipt_result = match (receipt, manifest) {
+                (Some(receipt), Some(manifest)) => {
+                    let record = ReceiptRecord { manifest, receipt };
+                    check_acknowledged_receipt(context, &record).and_then(|()| self.store_receipt(context, &record))
+                }
+                (Some(_), None) if !self.store.has_receipt(&tombstone.target.token_prefix().to_lower_bound()) => {
+                    Err(Refusal::UnknownManifest)
+                }
+                _ => Ok(()),
+            };
+            result = result.and(receipt_result);
+        }
         // Even a refusal tells the client that the deletion is durable.
         let response = result.map_or_else(Response::Refused, |()| Response::Saved);
         self.commit.defer_response(id, response, WriteKind::Acknowledgement, context.now);

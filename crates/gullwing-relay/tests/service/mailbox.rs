@@ -182,6 +182,26 @@ async fn accepts_a_compact_acknowledgement_only_on_the_owner_channel() {
 }
 
 #[tokio::test]
+async fn erases_a_whole_batch_on_the_owner_channel_although_one_receipt_is_invalid() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    for (first_preimage_mask, expected) in [(0, Response::Saved), (1, Response::Refused(Refusal::Invalid))] {
+        let (mailbox, mut batch) = (target.create_mailbox(), Vec::new());
+        for _ in 0..gullwing_protocol::request::ACKNOWLEDGEMENT_BATCH_LENGTH {
+            let envelope = target.store_envelope(&mailbox).await;
+            let receipt = envelope.receipt_signer.sign_receipt(0, &mailbox.storage.node.id);
+            batch.push((mailbox.key.sign_tombstone(envelope.target), receipt));
+        }
+        batch[0].1.preimage.0[0] ^= first_preimage_mask;
+        let request = Request::AcknowledgeBatch(batch.try_into().unwrap());
+        let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+        assert_refused(&mut circuit, request.clone(), Refusal::Unauthorized).await;
+        assert_eq!(circuit.fetch_fragments(&mailbox.key).await.len(), 5);
+        assert_eq!(circuit.exchange_request(&request).await, Ok(expected));
+        assert_eq!(circuit.fetch_fragments(&mailbox.key).await, []);
+    }
+}
+
+#[tokio::test]
 async fn ignores_a_stranger_tombstone_that_precedes_the_put() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     let mailbox = target.create_mailbox();

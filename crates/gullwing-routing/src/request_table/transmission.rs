@@ -1,7 +1,7 @@
 //! The sealing and transmission of the attempts that are due, as far as the window allows.
 
 use gullwing_protocol::directory::Direction;
-use gullwing_transport::cell::Forward;
+use gullwing_transport::cell::{Forward, MAX_CELL_LENGTH};
 use gullwing_transport::onion::{RequestBatch, pack_entries};
 use rand::RngExt as _;
 use tokio::time::Instant;
@@ -16,7 +16,6 @@ use crate::overlap::RelayContact;
 use crate::path::{AttemptId, PathId};
 use crate::request::{Attempt, AttemptState, Page, RequestId, RequestKind, SHORT_RESPONSE_LENGTH};
 use crate::timers::Timers;
-use crate::window::RESERVED_LENGTH;
 
 /// The attempts that leave together on one path.
 struct Batch {
@@ -61,7 +60,8 @@ impl RequestTable {
         }
     }
 
-    /// The window is checked between groups of n small requests, so that the puts of an envelope share their prefix.
+    /// The window is checked between groups of n small requests, so that the puts of an envelope share their prefix
+    /// and its acknowledgements leave together.
     fn transmit_requests(&mut self, link_id: LinkId, context: &mut Context) {
         let window = &mut context.links.get_link_mut(link_id).expect("a selected link exists").window;
         window.has_grouped_puts &= !window.is_empty();
@@ -74,7 +74,8 @@ impl RequestTable {
                     self.blocking_link = Some(link_id);
                     break;
                 }
-                (group_count, group_end) = (0, self.reserved_length.get() + RESERVED_LENGTH);
+                (group_count, group_end) =
+                    (0, self.reserved_length.get() + usize::from(fragment_count) * MAX_CELL_LENGTH);
             }
             if batches.is_empty() {
                 let create_batch = |path_id| Batch { path_id, forwards: Vec::new(), prefix: RequestBatch::default() };

@@ -52,7 +52,7 @@ impl Acknowledgement {
             };
         }
         let request_without_authorization = self.receipt.as_ref().and_then(|record| match form {
-            RequestForm::Compact => {
+            RequestForm::Batch | RequestForm::Compact => {
                 Some(Request::AcknowledgeCompact(self.build_tombstone(plan), record.receipt.clone().into()))
             }
             RequestForm::WithAuthorization => None,
@@ -75,7 +75,10 @@ impl Acknowledgement {
 #[derive(Default)]
 pub(crate) struct AcknowledgementQueue {
     waiting: VecDeque<(Acknowledgement, RequestForm)>,
-    in_flight: BTreeMap<RequestId, (Acknowledgement, RequestForm)>,
+    /// By request, and index within it.
+    in_flight: BTreeMap<(RequestId, usize), (Acknowledgement, RequestForm)>,
+    /// Whether the entries belong to a listing of more than one page.
+    has_backlog: bool,
     /// Absent until [`Self::start_batching`] or a retry.
     next_batch_at: Option<Instant>,
     retry_count: u32,
@@ -84,8 +87,10 @@ pub(crate) struct AcknowledgementQueue {
 }
 
 /// The requests that can carry an acknowledgement. Each adds what a relay that refused the previous one lacks.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum RequestForm {
+    /// Part of a [`Request::AcknowledgeBatch`] in a backlog, and otherwise like `Compact`.
+    Batch,
     Compact,
     WithAuthorization,
     WithManifest,
@@ -93,7 +98,7 @@ enum RequestForm {
 
 impl AcknowledgementQueue {
     pub(crate) fn extend(&mut self, entries: Vec<Acknowledgement>) {
-        self.waiting.extend(entries.into_iter().map(|entry| (entry, RequestForm::Compact)));
+        self.waiting.extend(entries.into_iter().map(|entry| (entry, RequestForm::Batch)));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -120,18 +125,50 @@ impl AcknowledgementQueue {
     }
 
     pub(crate) fn submit_requests(&mut self, exchange: &mut Exchange, plan: &Plan, is_paging: bool, now: Instant) {
+        self.has_backlog = is_paging || (self.has_backlog && !self.is_empty());
         if self.waiting.is_empty() || self.get_batch_time(now).is_some() {
             return;
         }
         self.next_batch_at = self.next_batch_at.map(|_| now + BATCH_INTERVAL);
         let max_count = if is_paging { MAX_IN_FLIGHT_COUNT_WHILE_PAGING } else { MAX_IN_FLIGHT_COUNT };
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
         while self.in_flight.len() < max_count
             && let Some((entry, form)) = self.waiting.pop_front()
         {
-            if let Some(request_id) = entry.submit_request(exchange, plan, form) {
-                self.in_flight.insert(request_id, (entry, form));
+            if self.has_backlog && form == RequestForm::Batch && entry.receipt.is_some() {
+                let batch = batches.entry(entry.relay).or_default();
+                batch.push(entry);
+                self.submit_batch_if_full(exchange, plan, batch);
+            } else {
+                self.submit_entry(exchange, plan, entry, form);
             }
         }
+        let expects_more = is_paging || !self.waiting.is_empty();
+        for entry in batches.into_values().flatten() {
+            match expects_more {
+                true => self.waiting.push_front((entry, RequestForm::Batch)),
+                false => self.submit_entry(exchange, plan, entry, RequestForm::Compact),
+            }
+        }
+    }
+
+    fn submit_entry(&mut self, exchange: &mut Exchange, plan: &Plan, entry: Acknowledgement, form: RequestForm) {
+        let form = form.max(RequestForm::Compact);
+        if let Some(request_id) = entry.submit_request(exchange, plan, form) {
+            self.in_flight.insert((request_id, 0), (entry, form));
+        }
+    }
+
+    /// Empties `batch`, whose entries have one relay, if it fills a request.
+    fn submit_batch_if_full(&mut self, exchange: &mut Exchange, plan: &Plan, batch: &mut Vec<Acknowledgement>) {
+        let Some(entries) = batch.first_chunk() else { return };
+        let request = Request::AcknowledgeBatch(Box::new(entries.each_ref().map(|entry| {
+            let record = entry.receipt.as_ref().expect("a batch has only entries with receipts");
+            (entry.build_tombstone(plan), record.receipt.clone())
+        })));
+        let request_id = exchange.submit(Destination::Relay(batch[0].relay), move |_| request.clone());
+        let entries = batch.drain(..).enumerate();
+        self.in_flight.extend(entries.map(|(index, entry)| ((request_id, index), (entry, RequestForm::Batch))));
     }
 
     /// Handles the event of a request, if it is an acknowledgement.
@@ -145,24 +182,35 @@ impl AcknowledgementQueue {
         if matches!(kind, EventKind::Late | EventKind::Fragment(_)) {
             return;
         }
-        let Some((entry, form)) = self.in_flight.remove(&request_id) else { return };
-        match kind {
-            EventKind::Completed(Response::Refused(Refusal::Unauthorized)) if form == RequestForm::Compact => {
-                self.waiting.push_front((entry, RequestForm::WithAuthorization));
-            }
-            EventKind::Completed(Response::Refused(Refusal::UnknownManifest)) => match entry.receipt {
-                Some(_) if form != RequestForm::WithManifest => {
-                    self.waiting.push_front((entry, RequestForm::WithManifest))
+        for index in 0.. {
+            let Some((entry, form)) = self.in_flight.remove(&(request_id, index)) else { return };
+            match kind {
+                // The refusal may concern any one of the batch's entries.
+                EventKind::Completed(Response::Refused(refusal))
+                    if form == RequestForm::Batch
+                        && !matches!(refusal, Refusal::Overloaded | Refusal::UnknownManifest) =>
+                {
+                    self.waiting.push_front((entry, RequestForm::Compact));
                 }
-                _ => self.completed.push(entry),
-            },
-            EventKind::Completed(Response::Saved | Response::Refused(Refusal::Invalid)) => self.completed.push(entry),
-            EventKind::Failed(RoutingError::Overloaded | RoutingError::Timeout | RoutingError::NotForwarded(_)) => {
-                let envelope_id = entry.envelope_id;
-                self.failed.push(entry);
-                self.retry_if_recoverable(exchange, plan, envelope_id);
+                EventKind::Completed(Response::Refused(Refusal::Unauthorized)) if form == RequestForm::Compact => {
+                    self.waiting.push_front((entry, RequestForm::WithAuthorization));
+                }
+                EventKind::Completed(Response::Refused(Refusal::UnknownManifest)) => match entry.receipt {
+                    Some(_) if form != RequestForm::WithManifest => {
+                        self.waiting.push_front((entry, RequestForm::WithManifest))
+                    }
+                    _ => self.completed.push(entry),
+                },
+                EventKind::Completed(Response::Saved | Response::Refused(Refusal::Invalid)) => {
+                    self.completed.push(entry)
+                }
+                EventKind::Failed(RoutingError::Overloaded | RoutingError::Timeout | RoutingError::NotForwarded(_)) => {
+                    let envelope_id = entry.envelope_id;
+                    self.failed.push(entry);
+                    self.retry_if_recoverable(exchange, plan, envelope_id);
+                }
+                _ => self.failed.push(entry),
             }
-            _ => self.failed.push(entry),
         }
     }
 
