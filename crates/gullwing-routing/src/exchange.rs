@@ -54,7 +54,19 @@ impl Exchange {
         destination: Destination,
         build_request: impl Fn(ChannelBinding) -> Request + Send + Sync + 'static,
     ) -> RequestId {
-        self.update_requests(|requests, context| requests.submit_request(destination, Box::new(build_request), context))
+        self.submit_with_rank(destination, 0, build_request)
+    }
+
+    /// Like [`Self::submit`], but while the request waits for the window, later ones of a lower `rank` overtake it.
+    pub fn submit_with_rank(
+        &mut self,
+        destination: Destination,
+        rank: u8,
+        build_request: impl Fn(ChannelBinding) -> Request + Send + Sync + 'static,
+    ) -> RequestId {
+        self.update_requests(|requests, context| {
+            requests.submit_request(destination, rank, Box::new(build_request), context)
+        })
     }
 
     /// Stops a request or subscription. No further event names it.

@@ -52,7 +52,7 @@ pub(crate) struct RequestTable {
     requests: BTreeMap<RequestId, RequestState>,
     /// Completed fetches with a lease, at most one per destination.
     subscriptions: BTreeMap<RequestId, RequestState>,
-    /// The requests whose next attempt is due, oldest first. Some may have ended since the last scan.
+    /// The requests whose next attempt is due, by rank and age. Some may have ended since the last scan.
     due_requests: VecDeque<RequestId>,
     events: VecDeque<Event>,
     reserved_length: ReservedLength,
@@ -93,10 +93,13 @@ impl RequestTable {
     pub fn submit_request(
         &mut self,
         destination: Destination,
+        rank: u8,
         build_request: RequestBuilder,
         context: &mut Context,
     ) -> RequestId {
-        let (id, mut start_time) = (RequestId(self.next_request_id), context.now);
+        // Each scan lists the due requests in the order of their ids.
+        let (id, mut start_time) =
+            (RequestId(u64::from(rank).rotate_right(u8::BITS) | self.next_request_id), context.now);
         self.next_request_id += 1;
         if let Destination::Relay(relay) = destination {
             if context.get_overlap(self.circuit_id.key, relay).is_some() {

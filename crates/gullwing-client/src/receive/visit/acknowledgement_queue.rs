@@ -46,7 +46,7 @@ impl Acknowledgement {
                 RequestForm::Compact => {
                     Some(exchange.submit(Destination::Relay(self.relay), move |_| build_request(None)))
                 }
-                _ => submit_authorized_request(exchange, plan, self.relay, move |authorization| {
+                _ => submit_authorized_request(exchange, plan, self.relay, 0, move |authorization| {
                     build_request(Some(authorization))
                 }),
             };
@@ -63,7 +63,7 @@ impl Acknowledgement {
         }
         let tombstone = self.build_tombstone(plan);
         let receipt = self.receipt.as_ref().map(|record| Box::new(record.receipt.clone()));
-        submit_authorized_request(exchange, plan, self.relay, move |authorization| Request::Acknowledge {
+        submit_authorized_request(exchange, plan, self.relay, 0, move |authorization| Request::Acknowledge {
             authorization,
             tombstone: tombstone.clone(),
             receipt: receipt.clone(),

@@ -33,14 +33,13 @@ pub(crate) fn submit_authorized_request(
     exchange: &mut Exchange,
     plan: &Plan,
     relay: RelayIndex,
+    rank: u8,
     build_request: impl Fn(MailboxAuthorization) -> Request + Send + Sync + 'static,
 ) -> Option<RequestId> {
     let (key, relay_id) = (plan.key.clone(), plan.directory.get_relay(relay)?.node.id);
-    Some(
-        exchange.submit(Destination::Relay(relay), move |binding| {
-            build_request(key.sign_authorization(&relay_id, &binding))
-        }),
-    )
+    Some(exchange.submit_with_rank(Destination::Relay(relay), rank, move |binding| {
+        build_request(key.sign_authorization(&relay_id, &binding))
+    }))
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -159,14 +158,9 @@ impl Source {
             true => {
                 Some(exchange.submit(Destination::Relay(self.relay), move |_| Request::RenewLease { lease_s, cover }))
             }
-            false => submit_authorized_request(exchange, plan, self.relay, move |authorization| Request::Fetch {
-                authorization,
-                start,
-                last_byte,
-                limit,
-                lease_s,
-                cover,
-                form,
+            // On a slow link, pages then leave in token order and after the acknowledgements.
+            false => submit_authorized_request(exchange, plan, self.relay, start.0[0], move |authorization| {
+                Request::Fetch { authorization, start, last_byte, limit, lease_s, cover, form }
             }),
         };
         if range.request_id.is_none() {
