@@ -16,6 +16,8 @@ use crate::timers::Timers;
 /// What else a prospective middle does for this client, from the best case to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum MiddleUse {
+    /// The circuit is using it. A change in mid-poll would need new channels, and show the address to another middle.
+    SameAddress,
     None,
     OtherRole,
     /// Another address expects to use it, but has sent it nothing. One whose relays are all deferred never will.
@@ -109,7 +111,7 @@ impl ContactLog {
         let (mut middle_use, mut is_expected) = (MiddleUse::None, false);
         for contact in self.list_contacts(middle, Timers::MIDDLE_RESERVATION, now) {
             middle_use = middle_use.max(match contact {
-                RelayContact::Middle(other_key) if other_key == key => return MiddleUse::None,
+                RelayContact::Middle(other_key) if other_key == key => return MiddleUse::SameAddress,
                 RelayContact::Middle(_) => MiddleUse::OtherAddress,
                 RelayContact::ExpectedMiddle(other_key) => {
                     is_expected |= other_key == key;
