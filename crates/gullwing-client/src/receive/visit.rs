@@ -43,7 +43,7 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The most events that share one transaction.
-const MAX_BATCH_LENGTH: usize = 512;
+const MAX_BATCH_LENGTH: usize = 256;
 
 pub(crate) struct Visit<'a> {
     client: &'a Client,
@@ -165,7 +165,7 @@ impl<'a> Visit<'a> {
 
     async fn run_until_idle(&mut self, mut limit: TimeLimit) -> Result<(), StoreError> {
         loop {
-            self.verify_compact_fragments()?;
+            self.verify_compact_fragments().await?;
             if self.commit_changes()? {
                 limit.record_progress();
             }

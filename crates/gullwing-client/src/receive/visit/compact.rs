@@ -21,6 +21,9 @@ use crate::store::StoreError;
 
 /// With more unverified envelopes in memory, the relay that has served the most falls back to the full form.
 const MAX_UNVERIFIED_COUNT: usize = 2 * PAGING_WINDOW;
+/// The envelopes that are opened, in about 2 ms, before the link's task gets the thread. A fast link would otherwise
+/// overflow its socket's buffer, and the guard would take the loss for congestion.
+const ENVELOPES_PER_YIELD: usize = 8;
 
 impl Visit<'_> {
     pub(super) fn handle_compact_fragment(&mut self, relay: RelayIndex, fragment: CompactFragment) {
@@ -37,8 +40,8 @@ impl Visit<'_> {
     }
 
     /// Verifies the compact fragments whose manifest is known, or can be computed from k of them.
-    pub(super) fn verify_compact_fragments(&mut self) -> Result<(), StoreError> {
-        let mut suspect_relays = Vec::new();
+    pub(super) async fn verify_compact_fragments(&mut self) -> Result<(), StoreError> {
+        let (mut suspect_relays, mut opened_count) = (Vec::new(), 0);
         for assembly in self.assembler.take_modified_unverified() {
             if let Some(manifest) = self.find_manifest(assembly.token_id.into())? {
                 suspect_relays.extend(self.attach_manifest(assembly, &manifest));
@@ -46,6 +49,10 @@ impl Visit<'_> {
                 self.assembler.restore_unverified(assembly);
             } else if assembly.relays.iter().any(|relay| !suspect_relays.contains(relay)) {
                 suspect_relays.extend(self.open_compact_assembly(assembly));
+                opened_count += 1;
+                if opened_count % ENVELOPES_PER_YIELD == 0 {
+                    tokio::task::yield_now().await;
+                }
             }
         }
         self.restart_sources(suspect_relays);
