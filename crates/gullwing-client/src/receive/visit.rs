@@ -9,6 +9,7 @@ mod selection;
 mod source;
 mod stored_progress;
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverFragment;
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
-use gullwing_protocol::request::ServedFragment;
+use gullwing_protocol::request::{Response, ServedFragment};
 use gullwing_protocol::time::Phase;
 use gullwing_transport::cell::Destination;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -53,6 +54,9 @@ pub(crate) struct Visit<'a> {
     pager: Pager,
     /// Present while a backlog is being fetched or acknowledged.
     backlog_registration: Option<Arc<()>>,
+    /// The relays that have served a fragment or saved an acknowledgement since the last progress. Any k count as
+    /// progress, so that a slow link causes no timeout, and fewer cannot prolong the visit.
+    active_relays: BTreeSet<Destination>,
     assembler: Assembler,
     acknowledgements: AcknowledgementQueue,
     /// What was committed since the last call returned.
@@ -97,6 +101,7 @@ impl<'a> Visit<'a> {
             sources: Vec::new(),
             pager: Pager::default(),
             backlog_registration: None,
+            active_relays: BTreeSet::new(),
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementQueue::default(),
             report: PollReport::default(),
@@ -166,7 +171,8 @@ impl<'a> Visit<'a> {
     async fn run_until_idle(&mut self, mut limit: TimeLimit) -> Result<(), StoreError> {
         loop {
             self.verify_compact_fragments().await?;
-            if self.commit_changes()? {
+            if self.commit_changes()? || self.active_relays.len() >= self.plan.coding().required_count.into() {
+                self.active_relays.clear();
                 limit.record_progress();
             }
             let (now, deadline) = (Instant::now(), limit.deadline);
@@ -210,6 +216,9 @@ impl<'a> Visit<'a> {
 
     fn handle_event(&mut self, routing::Event { request_id, destination, kind }: routing::Event) {
         self.has_response |= matches!(kind, EventKind::Completed(_));
+        if matches!(kind, EventKind::Fragment(_) | EventKind::Completed(Response::Saved)) {
+            self.active_relays.insert(destination);
+        }
         self.has_failure |= matches!(kind, EventKind::Late | EventKind::Failed(_));
         self.needs_newer_directory |= matches!(kind, EventKind::Failed(RoutingError::NoMiddle));
         if matches!(&kind, EventKind::Failed(error) if error.is_guard_failure()) {
