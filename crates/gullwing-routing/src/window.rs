@@ -14,8 +14,8 @@ use crate::timers::Timers;
 
 /// The puts of four envelopes, and 4 s of a 32 kbit/s link.
 const MIN_WINDOW_LENGTH: usize = 16_000;
-/// Less than a guard queues for one client.
-const MAX_WINDOW_LENGTH: usize = 1_400_000;
+/// One page of 32 ranges from five holders, and less than a guard queues for one client.
+const MAX_WINDOW_LENGTH: usize = 1_800_000;
 /// The bytes that an exchange can have in flight although others have filled the window: the puts of one envelope.
 pub(crate) const RESERVED_LENGTH: usize = 4_400;
 /// The cells that the puts of one envelope fill.
