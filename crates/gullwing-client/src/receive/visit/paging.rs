@@ -12,8 +12,8 @@ use super::source::{PAGE_LENGTH, Source, SourceState};
 
 const MAX_RANGE_COUNT: usize = 32;
 
-/// The least expected number of envelopes in a range. Nearly all such ranges fit one page.
-const MIN_RANGE_LENGTH: usize = 8;
+/// The least expected number of envelopes in a range. Nine in ten such ranges fit one page.
+const MIN_RANGE_LENGTH: usize = 12;
 
 /// How many ranges are started for each page that k holders have sent.
 const RANGES_PER_PAGE: usize = 8;
