@@ -12,6 +12,8 @@ mod follower;
 mod probe_responder;
 #[cfg(test)]
 mod resumption_tests;
+#[cfg(test)]
+mod slow_link_tests;
 mod sockets;
 #[cfg(test)]
 mod tests;

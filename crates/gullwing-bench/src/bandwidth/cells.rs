@@ -31,6 +31,7 @@ impl CellBytes {
             Ok(Cell::DirectoryRequest { .. } | Cell::DirectoryChunk { .. }) => "directory".to_owned(),
             _ => "status".to_owned(),
         };
+        tracing::trace!(kind, "a cell has crossed a client's link");
         *self.0.lock().entry(kind).or_default() += frame.len() as u64;
         frame
     }

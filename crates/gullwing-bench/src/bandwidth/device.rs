@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -46,6 +46,8 @@ pub(super) struct DeviceMeter {
     pub datagram_count: AtomicU64,
     /// The connections that started with a ticket.
     pub resumption_count: AtomicU64,
+    /// Whether TCP dials get no response.
+    pub is_tcp_blocked: AtomicBool,
     pub outage: watch::Sender<Option<Outage>>,
 }
 
@@ -135,6 +137,9 @@ impl DeviceNetwork {
 impl Network for DeviceNetwork {
     async fn dial(&self, peer: NodeId, address: &str, protocol: LinkProtocol) -> io::Result<Handshake> {
         self.start_guard(peer, false).await?;
+        if self.meter.is_tcp_blocked.load(Ordering::Relaxed) {
+            return std::future::pending().await;
+        }
         let (handshake, fleet) = (self.network.dial(peer, address, protocol).await?, Arc::clone(&self.fleet));
         let meter = Arc::clone(&self.meter);
         Ok(Box::pin(async move { Ok(decorate_link(fleet, &meter, handshake.await?)) }))
