@@ -157,7 +157,9 @@ def parse_arguments() -> argparse.Namespace:
         add_option("--binary", type=Path, default="target/release/gullwing", help="the executable")
         add_option("--run-count", type=int, default=3, help="the runs of each combination")
         add_option("--message-length", type=int, nargs="+", default=[message_length], help="in bytes")
-        add_option("--transport", choices=["udp", "tcp", "socks5"], nargs="+", default=["udp", "socks5"], help="to guards")
+        add_option(
+            "--transport", choices=["udp", "tcp", "socks5"], nargs="+", default=["udp", "socks5"], help="to guards"
+        )
         add_option("--kbit-s", type=float, nargs="+", default=[kbit_s], help="the rate of each direction")
         add_option("--round-trip-ms", type=float, nargs="+", default=[round_trip_ms], help="without queueing")
         add_option("--queue-bytes", type=int, nargs="+", default=[64_000], help="the buffer of each direction")
