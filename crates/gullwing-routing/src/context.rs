@@ -125,6 +125,10 @@ impl Context {
         if self.synchronization_task.is_none()
             && (self.is_clock_disputed(&status) || status.directory_version > self.directory.version())
         {
+            // If the link is to a spare guard, the preferred guard's greeting must not close it during the download.
+            if let Some(link) = self.links.get_link_mut(status.link_id) {
+                link.is_selected = true;
+            }
             self.synchronization_task = Some((self.start_task)(Task::Synchronize(status)));
         }
     }

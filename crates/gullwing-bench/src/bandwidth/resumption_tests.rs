@@ -105,3 +105,22 @@ fn a_resumed_send_with_an_old_directory_has_a_spare_guard() {
         assert!(duration < Duration::from_millis(550) && resumption_count == 1, "{duration:?}, {resumption_count}");
     });
 }
+
+#[test]
+fn a_resumed_send_updates_its_directory_although_the_spare_guard_answers_first() {
+    run_with_fixture(async |fixture| {
+        fixture.fleet.advance_calendar(DAY - Duration::from_mins(25)).await.unwrap();
+        let mut resumed_guard = None;
+        fixture.fleet.datagram_network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            if route.source == Machine::Client(0) && matches!(packet, Packet::Datagram { length: 800.., .. }) {
+                resumed_guard.get_or_insert(route.destination);
+            }
+            if resumed_guard == Some(route.source) {
+                transit.delay += Duration::from_millis(60);
+            }
+        });
+        send_message(&fixture.fleet, &fixture.phone, "peer", b"text").await.unwrap();
+        sleep(BACKGROUND_TIME).await;
+        assert!(fixture.phone.export_directory() == fixture.fleet.get_directory().encode_file());
+    });
+}
