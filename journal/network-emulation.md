@@ -20,6 +20,19 @@ is a function of the seed, the sender and the time, without state. A link's queu
 The first version drew a segment's retransmissions in advance against the queue's present length. One drop then lost every
 retransmission, and a 300 kB write at 64 kbit/s never arrived.
 
+## The delay line
+
+A relay's own thread first held its delayed datagrams. Those timers counted as relay CPU, and a pause of the event loop released a datagram up to 25 ms late.
+The relay now sends each at once to a thread of the agent, which polls every millisecond and forwards it on time.
+
+The relay still pays for one send and one reception. It no longer pays for waking the receiver, and receives no joined datagrams, so `run` measures without GRO.
+Side by side on a busy machine, 989ba4b took 56.4 and 53.3 s of relay CPU with the old emulation, and 51.3 and 53.1 s with the new one.
+Compare only figures of the same emulation.
+
+The test machine's kernel has no `netem`. Holding a datagram at its receiver would need equal clocks on all machines, and still wake an idle relay twice.
+
+The first version truncated the longest datagrams, so every hello between relays failed and they used TCP. Only a profile showed that. The test now sends the longest datagram.
+
 ## Against real kernels
 
 The relays and client of 989ba4b on five virtual machines with Linux, BBR and an MTU of 1,500: four with four cores for 36 relays, and
