@@ -419,7 +419,7 @@ The checker still cannot see a seal that was neither saved nor delivered. With f
 expires, which the format would count as a late deletion. The recipient could sign its tombstone when it closes the epoch;
 that was not built then. It now deletes a seal that it recognizes, which `check-gap` tests.
 
-Four checks changed when the simulator's last failing seeds were traced.
+Six checks changed when the simulator's last failing seeds were traced.
 
 | Check | Before | Now | Why |
 | --- | --- | --- | --- |
@@ -427,6 +427,8 @@ Four checks changed when the simulator's last failing seeds were traced.
 | `late_deletion`, rolled-back recipients | Any delivery started the deadline | It does not if a rollback undid the message's last delivery and fewer than k indexes remain | Seed 5009: the rollback came 6 s after the delivery, before a tombstone had reached a relay, and disk losses left one fragment. Nobody has the tombstone, and the recipient rightly keeps the envelope as pending |
 | `unrepaired`, small groups | n indexes, or n − 1 beside a lying member | At most one for each honest relay of the phase | Seeds 4814 and 5480: replacements joined other phases, which left five honest relays for 4-of-7. An operator may have only one index |
 | `unrepaired`, lying members | One index was excused if any relay of the network lied | Only if a relay of the envelope's phase lies | Stricter |
+| `unrepaired`, reused tokens | A token with k indexes had to be repaired | The envelope itself must have k | A forced seed had three indexes of one envelope and one of another, with k = 4 |
+| `unsynchronized_save` | A receipt at any holder excused all holders | Only a relay that applied the envelope's tombstone is excused | Seed 6718: the recipient had erased the fragment before the save, and no first holder had a receipt. Stricter for the other holders |
 
 ## Open
 

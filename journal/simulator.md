@@ -182,8 +182,34 @@ Seed numbers refer to the scenarios of their time. Four checks were wrong for th
 before it reports it, a relay's rollback can undo an acknowledgement, an inventory cannot tell two envelopes of one token
 apart, and a device reports its last deliveries in the instant of its rollback.
 
-Seed 3764 is open. At 334.6 s the follower renews its lease and downloads a directory. The pushes arrive at 340 s through two guards, and the client
-sends nothing more. A round handles no push while `check_staleness` waits for a synchronization, which would fit, but that is not confirmed.
-
 Before the extensions: Seeds 0 to 9,999 have about 106,000 faults and 117,000 messages, and take 1.4 core-seconds each on an AMD EPYC machine.
 At commit 5660489 none has a violation. Every message is saved, and 156 end as `pending`: no poll qualified for them.
+
+## The last failing seeds
+
+Six of seeds 0 to 5,399 still failed at 32fa6c0. Three were [faults of repair](repair.md#honest-suspects-and-a-sole-witness), and two were
+[wrong checks](promise-check.md). For the sixth, 3764, I had suspected a round that blocked while it waited for the directory. That
+was wrong. The pushes that it seemed to ignore belonged to subscriptions that it had dropped.
+
+No ordinary seed depended on hints, because with epochs of 480 s a periodic full poll is due every 120 to 240 s. One seed in 16 now has
+24-hour epochs. With hints switched off at 8023430, seeds 100 and 128 of the first 200 report `lost`, and both pass with them.
+
+A fault that shows once in 5,000 seeds hides after any change of the code. So I also ran about 4,000 seeds with some extensions forced on,
+more partitions and no settlement. Seeds from 20,000 up in this table come from those runs, and do not replay without that forcing.
+
+| Seeds | Fault | Change |
+| --- | --- | --- |
+| 3764 | A sender with the directory of an outage saved a message outside the first n relays. The follower read the hint only at its next renewal | Hints are pushed |
+| 40176, 40577 | A full poll used up a hint while the message's holders were inactive. Later routine polls called themselves complete without it | The client stores whom the poll reached, and repeats it when k other candidates are active |
+| 5761, 40214, 40366 | The cached directory listed no middle. The poll failed before a guard could announce a newer one | Such a poll updates it |
+| 50137 | A follower at its longest backoff fetched a good directory, and then waited for a whole interval | It retries after 1 s |
+| 6971 | Candidates always chose the same envelope of a reused token, which needed a lying helper | They draw one at random |
+| 60027 | During a one-way partition a relay opened a link, whose handshake backed off for 252 s. The peer's datagrams kept it from counting as silent, and every cell waited behind that link's queue | Such a link is closed after 20 s |
+
+Each change has a test that failed with the change switched off. Two forced seeds are explained, and were left:
+
+- In 60264 a routine poll began 22 ms after a displaced save, 0.6 s before its hint. Acknowledging such a put only after its hint would
+  close that gap, but the first n relays are usually down at that time.
+- In 61162 replacements left six relays in a phase with 4-of-7, so `pending` was right and `unsaved` a false alarm.
+
+A profile of a seed is flat: X25519 takes 15%, BLS about 12%, and no other function 4%. I found no cheap way to make it faster.
