@@ -40,3 +40,4 @@ The run ended with 54 active relays and no violation.
 **The target, a normal p99 within 10 minutes, was missed.** The wrong guess was that unlisting is enough. The likely cause of the rest, not
 isolated, is that a phone learns of it only at its next connection, so its first send still goes to the same guard. With a ticket it dials no
 spare guard that could report it. The client was later changed to leave an unlisted guard, which this run does not include.
+[Later runs](latency-tails.md#relays-that-forward-nothing) found the cause, which was another.

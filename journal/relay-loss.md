@@ -31,6 +31,7 @@ time was used because the machine's load average was above 60, which hid differe
 The combination is the only one that is good in all four tail figures. It has 3.6 times the packets, so it is used only for
 sends, and only while the relay's loss over its last 2,000 packets is above 0.06%. The estimate is per relay, because a
 session of a large network carries one packet every few seconds. A new relay assumes loss for 1,000 packets.
+Fetched fragments [later got retransmission alone](latency-tails.md#bursts-of-loss).
 
 ## Wrong guesses
 
