@@ -12,6 +12,7 @@ use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::cell::{Cell, Congestion, MAX_CELL_LENGTH, RelaySet};
 use gullwing_transport::datagram::MAX_CLIENT_DATAGRAM_LENGTH;
+use gullwing_transport::datagram::stream::{MAX_RESPONSE_WAIT, PathSummary, ReliableStream, SegmentBudget};
 use gullwing_transport::link::{DatagramLink, Greeting, Link, SessionOptions};
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -90,6 +91,23 @@ async fn answers_a_request_in_two_round_trips_and_five_datagrams() {
     drop(session);
     sleep(Duration::from_secs(60)).await;
     assert_eq!(list_datagram_lengths(&path).len(), 5);
+}
+
+#[test]
+fn acknowledges_up_to_two_requests_with_their_first_response() {
+    for (request_count, expected_delay) in [(1, MAX_RESPONSE_WAIT), (2, MAX_RESPONSE_WAIT), (3, Duration::ZERO)] {
+        let (path, now) =
+            (PathSummary { round_trip_time: ROUND_TRIP_TIME, is_bandwidth_limited: false }, Instant::now());
+        let mut client = ReliableStream::for_client(path, false, now);
+        let mut guard = ReliableStream::for_guard(ROUND_TRIP_TIME, SegmentBudget::new(0), now);
+        (0..request_count).for_each(|_| client.write_frame(&[0; 900]).unwrap());
+        while let Some(packet) = client.poll_packet(1000, now).unwrap() {
+            let mut content = Vec::new();
+            packet.encode(&mut content);
+            guard.handle_packet(&content, now).unwrap();
+        }
+        assert_eq!(guard.get_deadline(now), Some(now + expected_delay), "request_count={request_count}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

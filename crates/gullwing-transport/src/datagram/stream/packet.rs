@@ -62,7 +62,7 @@ pub(super) enum AcknowledgementMode {
     /// Never. The segment is a guard's only response, and has the only acknowledgement of the request. If it is lost,
     /// the client repeats the request, and the guard then repeats the response.
     Implicit,
-    /// Within [`MAX_RESPONSE_WAIT`]. The segment is a client's only request.
+    /// Within [`MAX_RESPONSE_WAIT`]. The segment is one of at most two that a client has in flight.
     WithResponse,
     /// Within [`MAX_SUCCESSOR_WAIT`]. A later segment on a slow link will request the acknowledgement.
     WithSuccessor,

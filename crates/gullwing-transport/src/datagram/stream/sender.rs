@@ -150,6 +150,13 @@ impl Sender {
         let mode = match unsent_count.min(free_count) {
             _ if is_thinned => AcknowledgementMode::WithSuccessor,
             1 if is_single => single_segment_mode,
+            // For an hour after each rollover, a poll has one segment for each of two addresses.
+            _ if single_segment_mode == AcknowledgementMode::WithResponse
+                && span_length + unsent_count <= 2
+                && !self.recovery.needs_round_trip_sample() =>
+            {
+                single_segment_mode
+            }
             1 => AcknowledgementMode::Immediate,
             _ => AcknowledgementMode::Delayed,
         };
