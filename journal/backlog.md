@@ -22,7 +22,26 @@ each would waste half a page, so only backlogs of hundreds could be split.
 | The same on the paced stream of 1,024 segments | About 310 messages a second; the client was busy a third of the time | 99 |
 
 Ranges and the window were not measured apart. By calculation acknowledgements held 60% of the window, but limiting them gained
-nothing measurable at that load. The target of 8 s was not reached, and the remaining limit was not identified.
+nothing measurable at that load.
+
+## The limit of a fast link
+
+With CUBIC the p99 was 10.0 s on an idle machine, against a target of 8. `/proc/net/udp` showed 803 datagrams dropped at the
+recipient's socket. A visit kept its thread for about a hundred envelopes at a time, the buffer of 208 kB overflowed, and the guard took that for congestion.
+
+| Build | Poll to delivered p99, s | Load |
+| --- | --- | --- |
+| Before | 13.8, 15.5, 16.2 | 150 to 190 |
+| A visit yields after every 8 envelopes and commits half as many events at once; [less work per envelope](device-cpu.md) | 7.8, 8.1, 8.5, 8.6 | 120 to 140 |
+| The same with a window of 3.5 MB and 64 ranges (not adopted) | 7.5 | 120 |
+| A window of 1.8 MB, slow start that ends at the largest window, and batched acknowledgements | 8.6, 10.3, beside the last two runs of the first row | 150 |
+
+The second row's build also held 2,048 envelopes in memory instead of 1,024. Yielding reduced the drops to 136 in a starved run. The parts of the last row were not measured apart, and the machine's
+load hides them: without the batches, two runs at a load of 235 took 9.7 and 13.2 s. A trace of the second row had 2.7 s until the window was
+open, and then 3.8 MB/s, limited by the link's window of 1.4 MB. With 3.5 MB the stream lost packets instead, and requests queued for a second.
+
+Through the daemon, 5,000 messages of one sender on a local network took 6.2 to 7.0 s in three runs, alternated with 8.2 to 10.1 s before, at a load
+of about 140. That is one thread's CPU time. A sixth of it loads and stores the conversation's record, which has up to 1,024 ranges while messages arrive in random order.
 
 ## An idle follower
 

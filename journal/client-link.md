@@ -59,9 +59,16 @@ offline until the epoch closes. A connection that was already open always had th
 | The stream, with Reno's increase | 10.7 / 18.8 s | 34,509 | 0 | 17 |
 | TCP for bulk | 6.8 / 11.2 s | 36,748 | 1, not traced | 22 |
 
-**TCP was faster in this run, and the stream was kept.** The emulated TCP never overflows a socket buffer, and [the model flatters it](network-emulation.md). The
-stream's loss detection is needed for a single send either way, so TCP would remove only about 100 lines of congestion control, and add a change of
-transport in the middle of a link. It also cost 6% more bytes.
+TCP was faster in that run, because the stream lost packets in the device's socket buffer and then grew slowly. It now grows with CUBIC, and
+[the client reads its socket in time](backlog.md#the-limit-of-a-fast-link). The comparison was then repeated with `--device-udp off`, which gives TCP the whole
+transfer without a change of transport. Each pair ran at the same time, three times, at a load average of 120 to 140, without a violation.
 
-The stream's likely cause was a loss in the device's socket buffer, after which a window of several hundred segments grew by one in two round
-trips. It now grows with CUBIC. That change was not measured by itself; if the backlog stays slower than over TCP, this decision should be revisited.
+| Workload | Poll to delivered p99 with the stream, s | With TCP | Bytes per device: stream, TCP |
+| --- | --- | --- | --- |
+| `backlog.toml` | 8.5, 8.1, 8.6 | 8.2, 8.4, 9.1 | 38.3 kB, 33.5 kB |
+| The same with 263 messages, 250 devices and 1% loss | 2.9, 2.9, 5.3 | 4.2, 8.3, 7.4 | 16.2 kB, 16.1 kB |
+
+**The stream is kept.** It is as fast without loss, and faster with it. The emulated TCP has Reno's increase, so a kernel's CUBIC may do better than
+that row. Its byte counts omit acknowledgements and retransmissions, whereas the stream's include those and the senders' parity. The
+stream's loss detection is needed for a single send either way, so TCP would remove only about 100 lines of congestion control, and add a change of
+transport in the middle of a link.

@@ -65,6 +65,22 @@ messages and the others 1,500. Every message arrived once.
   so the command line now waits for its tasks.
 - **Sealing outside the lock** reduced the time for which a send holds it from 1.3 to between 0.9 and 1.1 ms, at a load average of about 80.
 
-The rate misses the target. Per send, the writer spends 0.5 ms in transactions, 0.4 ms in commits and 0.2 ms handing the lock between
-threads. One writer thread with an asynchronous interface would remove the last part, and committing a new message together with its
-seal would remove a third of the transactions. Neither was built. `fdatasync` and rarer checkpoints showed no gain, but only on the loaded machine.
+Per send, the writer then spent 0.5 ms in transactions, 0.4 ms in commits and 0.2 ms handing the lock between threads.
+
+### One thread for contended transactions
+
+A transaction that finds the writer busy now runs on one thread, while its caller waits. The interface stays synchronous, and a phone that never has two
+transactions at once starts no thread. SQLite's cache and the interval between checkpoints grew to 16 MB, and blinding tokens no longer holds a worker's other tasks.
+These were measured only together, in alternated runs of 5,000 messages without LTO, at a load average of about 140:
+
+| Version | Sends a second | p99, ms |
+| --- | --- | --- |
+| Before, which gave 653 to 709 on an idle machine | 427, 470, 306 | 118, 137, 371 |
+| After | 611, 608, 522 | 89, 87, 106 |
+
+The second row also has the relays' changes of the same period. A send still writes 18 pages, because each of its new rows changes a random page of
+the index, and takes 0.37 syncs. Three ideas were not adopted:
+
+- Syncing outside the writer's lock would let a reader act on data that a power failure can still take, for example by sending its tombstone.
+- Committing a new message together with its seal would move the sealing into the lock, since the seal needs the sequence number.
+- `fdatasync` in place of `fsync` could not be told from the noise of a shared disk.

@@ -64,9 +64,3 @@ The devices were short of CPU in that run too. Traces showed three causes at the
 
 Requests now live in the shared state, and the link's task delivers to them directly. That removed a channel per exchange, and the
 decisions became synchronous. The code did not get shorter: 3,941 lines became about 5,250, which include the window, directory recovery and resumption.
-
-## The devices' CPU
-
-A profile of `rollover.toml` at half its size is flat. The kernel has 19%, X25519 9%, Ed25519 and key blinding 9%, other cryptography 7%,
-allocation 10%, and Tokio with its timers and channels 15%. Routing has 5%, the rest of the client 4%, and the protocol crate 4%. No change
-to the client's logic can halve that, and none was made.
