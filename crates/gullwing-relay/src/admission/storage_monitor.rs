@@ -15,7 +15,7 @@ use tokio::time::Instant;
 const SAMPLE_COUNT: usize = 5;
 /// The time between probes while no recent sample has a delay. Otherwise each tick sends one.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// A relay that has not responded by then is down, which counts as no delay.
+/// An unanswered probe yields no sample, because its relay may be down, or a full queue may have dropped it.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// By how much distance and batching may make a round trip exceed the baseline.
 const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(150);
@@ -48,9 +48,7 @@ impl StorageMonitor {
         rng: &mut impl Rng,
         now: Instant,
     ) -> Option<RelayIndex> {
-        for _ in self.probes.extract_if(.., |&mut (_, time)| now >= time + PROBE_TIMEOUT) {
-            self.delays.add_sample(Duration::ZERO);
-        }
+        self.probes.retain(|&(_, time)| now < time + PROBE_TIMEOUT);
         if self.last_probe_time.is_some_and(|time| now >= time + 2 * IDLE_PROBE_INTERVAL) {
             self.delays = MedianFilter::default();
         }
@@ -87,6 +85,7 @@ impl StorageMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::test_fixture::build_test_genesis;
 
     /// Returns the delay after one probe for each round-trip time and reported delay in `samples_ms`.
     fn measure_delay_ms(monitor: &mut StorageMonitor, samples_ms: &[(u64, u64)]) -> u128 {
@@ -106,6 +105,18 @@ mod tests {
         (0..9).for_each(|_| monitor.record_status(RelayIndex(0), Duration::from_secs(9), Instant::now()));
         assert_eq!(measure_delay_ms(monitor, &[]), 0);
         assert_eq!(measure_delay_ms(monitor, &[(50, 300); 3]), 300);
+    }
+
+    #[test]
+    fn keeps_its_estimate_while_probes_are_lost() {
+        let (monitor, directory) = (&mut StorageMonitor::default(), DirectoryView::from_genesis(&build_test_genesis()));
+        let (phase, mut now) = (directory.directory().relays[0].class.phase, Instant::now());
+        assert_eq!(measure_delay_ms(monitor, &[(50, 300); SAMPLE_COUNT]), 300);
+        for _ in 0..100 {
+            now += IDLE_PROBE_INTERVAL / 4;
+            monitor.start_probe(&directory, phase, &mut rand::rng(), now);
+        }
+        assert_eq!(monitor.get_delay(now), Duration::from_millis(300));
     }
 
     #[test]
