@@ -334,6 +334,16 @@ mod tests {
         assert!(admission.is_refusing_connections(now) && !admission.is_refusing_connections(now + REFUSAL_MEMORY));
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_guard_with_few_clients_refuses_none() {
+        let admission = AdmissionControl::new(rand::make_rng(), Arc::new(Metrics::register(&mut Default::default())));
+        admission.state.lock().controller.base_probability = MIN_ADMISSION_PROBABILITY;
+        for _ in 0..20 {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            assert!((0..MIN_SESSIONS_PER_SECOND).all(|_| admission.admit_connection().is_ok()));
+        }
+    }
+
     #[test]
     fn keeps_an_overloaded_queue_short_and_busy_and_recovers() {
         for load in [1.2, 3.0, 10.0] {

@@ -76,18 +76,6 @@ async fn refuses_new_sessions_and_continues_admitted_ones() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_slow_guard_with_few_clients_refuses_none() {
-    let network = TestNetwork::start().await;
-    let node = &network.target.get_forwarders(Direction::Receive)[0].node;
-    for _ in 0..20 {
-        delay_relays(1).await;
-        for _ in 0..3 {
-            network.target.network.connect(node.id, &node.address, LinkProtocol::Cells).await.unwrap();
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn admits_the_late_acknowledgement_of_a_delivery() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     let (mailbox, mut links) = (target.create_mailbox(), Vec::new());
