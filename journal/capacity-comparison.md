@@ -68,3 +68,30 @@ No code was changed, because no cause was larger than the noise. The comparison 
 By its code, the emulated socket queues every datagram between relays until the next `poll_receive`, even with a delay of zero. A paced relay
 therefore sends it after its pause, whereas a real one sends it before. Both builds do this, but the longest pause has grown
 from 12 to 25 ms. The effect was not measured. It was left, because a fix in one build would invalidate the comparison.
+
+## rnostr at an equal p99
+
+**The target, rnostr's messages per core-second at an equal p99, is missed by a factor of about four.** These runs shared the machine and its disk with
+other work, at a load average of 50 to 300, and Gullwing was built without link-time optimization. Contention lowers its rate and so its
+batches, which costs it more than rnostr, whose batches are 100 ms long.
+
+Both systems had the same three cores and 10,000 mailboxes, and ran alternately. Each lowered the rate of an open loop until its p99 from send to saved was
+within 250 ms (`capacity --max-p99-ms 250`). A cell has the messages per core-second at saturation, then the best of an open loop within that limit.
+
+| Commit | Gullwing | With IFMA verification | Three rnostr 0.4.8 relays |
+| --- | --- | --- | --- |
+| 1e66e55 | 769; 590 | 788; 445 | 3,352; 2,490 |
+| 1e66e55 | 202; 156 | 361; 361 | 2,393; none within the limit |
+| 11f64a2 | 721; 424 | 768; 687 | 2,516; 1,721 |
+| 11f64a2 | 515; 400 | 381; 335 | 2,598; none, and 1,499 at 276 ms |
+| 11f64a2 | 398; 310 | Not run | 2,266; none before a server failed to start in time |
+
+Only simultaneous runs compare Gullwing's builds. In three rounds on five shared cores, 22bcc0f gave 272, 263 and 207. 11f64a2, which has the
+[shared commits](store-batching.md#shared-commits-with-a-fixed-delay) and changes to forwarding and hedging, gave 321, 304 and 213. With IFMA it gave 356, 309 and 262.
+IFMA cuts the receipts' verification from about 90 to 30 µs per message.
+
+The target is below this protocol's floor. rnostr takes 400 to 580 µs per message. Gullwing's ten signatures, 4.7 key agreements, RSA, hashes and AES-GCM take about
+450 µs, or 300 µs with IFMA, before any packet or commit.
+
+Several open loops had a p99 of 1 to 4.7 s, as did some of rnostr's. In one, the relays got one of their three cores. In another, a
+concurrent `fdatasync` never took over 20 ms and no put was hedged. That one was not traced. No profile showed a burst of replication.
