@@ -63,7 +63,7 @@ async fn serve_connection(stream: TcpStream, listen_ip: IpAddr, agent: Arc<Mutex
     channel.send_message(&Greeting { version: PROTOCOL_VERSION, unix_time_us: get_unix_time_us(), listen_ip }).await?;
     loop {
         let (id, request) = channel.receive_message().await?;
-        let response = agent.lock().await.answer_request(id, request).await;
+        let response = agent.lock().await.respond_to_request(id, request).await;
         channel.send_message(&response).await?;
     }
 }
@@ -115,7 +115,7 @@ impl Agent {
         Ok(())
     }
 
-    async fn answer_request(&mut self, id: RequestId, request: Request) -> Response {
+    async fn respond_to_request(&mut self, id: RequestId, request: Request) -> Response {
         if let Some((_, response)) = self.last_exchange.as_ref().filter(|(last_id, _)| *last_id == id) {
             return response.clone();
         }

@@ -177,7 +177,8 @@ async fn send_message(fleet: &Fleet, sender: &Client, contact_name: &str, body: 
     Ok(())
 }
 
-/// Advances the timers to `time`. Until [`WARM_UP_TIME`] before it no task runs, which omits most of the relays' idle ticks.
+/// Advances the timers to `time`. Until [`WARM_UP_TIME`] before it no task runs, which omits most of the relays' idle
+/// ticks.
 async fn skip_idle_period(time: Instant) {
     advance(time.saturating_duration_since(Instant::now() + WARM_UP_TIME)).await;
     sleep_until(time).await;

@@ -66,7 +66,8 @@ pub struct CapacityOptions {
     /// Keeps counting server CPU for this many seconds after the acknowledgements, to include periodic work.
     #[arg(long, default_value_t = 1)]
     min_tail_s: u16,
-    /// Fragments that are not erased after this many further seconds fail the run. The default is the deletion deadline.
+    /// Fragments that are not erased after this many further seconds fail the run. The default is the deletion
+    /// deadline.
     #[arg(long)]
     deletion_timeout_s: Option<u16>,
     /// Also finds the fastest open loop whose p99 from send to saved is within each of these limits, such as 250,38.

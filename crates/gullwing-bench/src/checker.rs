@@ -117,8 +117,8 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
     let deliveries = match_deliveries(history, conditions.timeline, &mut verdict);
     let qualifier = Qualifier::new(conditions);
     let mut delivered_envelopes = HashMap::new();
-    let (forgotten_ids, index_masks) =
-        (list_forgotten_messages(history, conditions.timeline), list_stored_indexes(history));
+    let rolled_back_ids = list_rolled_back_deliveries(history, conditions.timeline);
+    let index_masks = compute_index_masks(history);
     let is_recoverable = |envelope: &Digest| {
         index_masks.get(envelope).is_some_and(|mask| mask.count_ones() >= conditions.rules.coding.required_count.into())
     };
@@ -131,10 +131,11 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
             let poll = qualifier.find_first_qualifying_poll(message, &polls);
             check_message(conditions.rules, message, poll, delivery.is_some(), &mut verdict);
             if let Some(delivery) = delivery {
-                // A rollback can discard unsent tombstones. The recipient signs them again only if it can rebuild the envelope.
+                // A rollback can discard unsent tombstones. The recipient signs them again only if it can rebuild the
+                // envelope.
                 let envelopes = list_delivered_envelopes(message, poll, delivery);
                 delivered_envelopes
-                    .extend(envelopes.filter(|(id, _)| !forgotten_ids.contains(&delivery.id) || is_recoverable(id)));
+                    .extend(envelopes.filter(|(id, _)| !rolled_back_ids.contains(&delivery.id) || is_recoverable(id)));
             }
             if !conditions.timeline.is_online(message.sender, &(message.time..message.time + ELIGIBILITY_WINDOW)) {
                 verdict.ineligible_count += 1;
@@ -197,7 +198,7 @@ fn list_delivered_envelopes(
 }
 
 /// Returns the ids of the messages whose last delivery a rollback of the recipient has undone.
-fn list_forgotten_messages(history: &History, timeline: &Timeline) -> HashSet<Digest> {
+fn list_rolled_back_deliveries(history: &History, timeline: &Timeline) -> HashSet<Digest> {
     let mut ids = HashSet::new();
     for Delivery { time, device, id, .. } in &history.deliveries {
         match timeline.is_rolled_back(Endpoint::Device(*device), &time.to_interval(), Time::MAX) {
@@ -209,7 +210,7 @@ fn list_forgotten_messages(history: &History, timeline: &Timeline) -> HashSet<Di
 }
 
 /// Returns, for each envelope of which a fragment remains, a mask of its indexes.
-fn list_stored_indexes(history: &History) -> HashMap<Digest, u64> {
+fn compute_index_masks(history: &History) -> HashMap<Digest, u64> {
     let mut masks = HashMap::new();
     for &(id, index) in history.inventories.iter().flat_map(|inventory| &inventory.envelopes) {
         *masks.entry(id).or_default() |= 1 << index;

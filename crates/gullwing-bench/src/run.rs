@@ -61,7 +61,8 @@ pub struct RunOptions {
     /// Write the slowest twentieth of the sends after the warm-up to this file, as JSON lines.
     #[arg(long, value_name = "FILE")]
     slow_sends: Option<PathBuf>,
-    /// Write the link events of operations that took over 3 s, and the undelivered and undeleted messages, to this file.
+    /// Write the link events of operations that took over 3 s, and the undelivered and undeleted messages, to this
+    /// file.
     #[arg(long, value_name = "FILE")]
     traces: Option<PathBuf>,
     /// Confine the relays to this many cores, and the devices and services to the others, to overload only the relays.
@@ -147,7 +148,7 @@ impl Coordinator<'_> {
         Ok(())
     }
 
-    /// Returns the answers of the agents that are reachable.
+    /// Returns the responses of the agents that are reachable.
     async fn broadcast<T: borsh::BorshDeserialize>(&self, request: &Request, timeout: Duration) -> Vec<T> {
         let results = join_all(self.agents.iter().map(|agent| agent.call(request, timeout))).await;
         results.into_iter().filter_map(|result| result.inspect_err(|error| tracing::warn!("{error:#}")).ok()).collect()

@@ -1,7 +1,7 @@
 //! The durable queue of messages that are not saved yet.
 //!
-//! The user's messages enter it through [`submission`], and those that the client writes by itself through [`automatic`].
-//! [`retry`] decides when to make an [`attempt`].
+//! The user's messages enter it through [`submission`], and those that the client writes by itself through
+//! [`automatic`]. [`retry`] decides when to make an [`attempt`].
 
 mod attempt;
 mod automatic;

@@ -10,7 +10,8 @@ use crate::{Client, ClientError, Event};
 
 pub(crate) const LAST_COMPLETE_POLL: Table<(), Timestamp> = Table::new("last_complete_poll");
 
-/// With fewer tokens than this, held or still to be redeemed, the user should get a voucher: about a day of typical use.
+/// With fewer tokens than this, held or still to be redeemed, the user should get a voucher: about a day of typical
+/// use.
 const LOW_TOKEN_COUNT: u64 = 64;
 
 /// A following client and routine polls store the time of a complete visit at most this often, to save commits.

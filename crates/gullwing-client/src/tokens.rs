@@ -21,7 +21,7 @@ use crate::routing::{Router, RoutingError};
 use crate::store::{Store, StoreError, Table, Transaction};
 
 const TOKENS: Table<TokenId, SpendableToken> = Table::new("tokens");
-/// Each voucher's quota at its issuer's last answer. Other holders of the voucher may have lowered it since.
+/// Each voucher's quota at its issuer's last response. Other holders of the voucher may have lowered it since.
 const VOUCHERS: Table<Voucher, Option<u64>> = Table::new("vouchers");
 
 /// The tables that a backup includes. Tokens are excluded, because a restored one may have been spent.
@@ -93,7 +93,7 @@ impl TokenError {
 pub struct VoucherStatus {
     /// The issuer that honours it.
     pub issuer: IssuerFingerprint,
-    /// Its quota at the issuer's last answer, if there was one.
+    /// Its quota at the issuer's last response, if there was one.
     pub remaining_count: Option<u64>,
 }
 

@@ -44,7 +44,8 @@ impl KeyShare {
         Self::deal_shares(seed, &[validator]).expect("the committee has one valid key").remove(0)
     }
 
-    /// Derives the shares of `validators`, in ascending order, for a simulation. Whoever knows `seed` has the whole key.
+    /// Derives the shares of `validators`, in ascending order, for a simulation. Whoever knows `seed` has the whole
+    /// key.
     pub fn deal_shares(seed: [u8; 32], validators: &[ValidatorKey]) -> io::Result<Vec<Self>> {
         let members = decode_validator_keys(validators)?;
         let (output, shares) = deal::<MinSig, _, N3f1>(StdRng::from_seed(seed), Mode::NonZeroCounter, members)

@@ -98,8 +98,8 @@ pub fn revoke_voucher(data_directory: &Path, voucher: &Voucher) -> Result<(), Is
     ignore_error(files::remove_file(&path), ErrorKind::NotFound)?.ok_or(IssuerError::UnknownVoucher)
 }
 
-/// Opens the journal's directory. It is that of the vouchers, so that no quota outlives the record of its use. A journal
-/// in `state/`, where version 1 of the data directory has it, is moved there.
+/// Opens the journal's directory. It is that of the vouchers, so that no quota outlives the record of its use. A
+/// journal in `state/`, where version 1 of the data directory has it, is moved there.
 pub(crate) fn open_journal_disk(data_directory: &Path) -> Result<Arc<SystemDisk>, FileError> {
     let directory = data_directory.join(VOUCHER_DIRECTORY_NAME);
     let (disk, path) = (SystemDisk::open(&directory)?, directory.join(journal::FILE_NAME));

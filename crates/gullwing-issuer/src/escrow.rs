@@ -1,4 +1,5 @@
-//! Publishes each epoch's key ahead of need, keeps each key's escrow ahead of its signatures, and renews the checkpoint.
+//! Publishes each epoch's key ahead of need, keeps each key's escrow ahead of its signatures, and renews the
+//! checkpoint.
 
 use std::sync::Arc;
 
@@ -125,7 +126,7 @@ impl EscrowWorker {
         for key in summary.settlements.iter().filter(|key| key.issuer == report.index) {
             self.service.record_escrow(key.key_id, key.epoch, key.escrow)?;
         }
-        // Only this run's checkpoint proves that the answer is recent, and that it replaced the one read before.
+        // Only this run's checkpoint proves that the response is recent, and that it replaced the one read before.
         match report.checkpoint {
             Some(checkpoint) if self.cipher.is_from_this_run(&checkpoint) => drop(self.service.caught_up.set(())),
             Some(checkpoint) => self.service.record_earlier_debits(self.cipher.open_count(checkpoint).unwrap_or(0)),

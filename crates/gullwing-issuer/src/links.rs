@@ -23,7 +23,8 @@ use crate::service::Service;
 const MAX_UNREGISTERED_LINK_COUNT: usize = 4096;
 /// A link without a frame for this long is closed. Relays reopen links on demand.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// The requests of listed relays in progress: 2 MB, or 1.5 core-seconds of signing. Further requests are refused unopened.
+/// The requests of listed relays in progress: 2 MB, or 1.5 core-seconds of signing. Further requests are refused
+/// unopened.
 const MAX_REQUEST_COUNT: usize = 1024;
 /// The requests in progress of one listed relay's link, and of all other identities together.
 const MAX_SOURCE_REQUEST_COUNT: usize = 128;
@@ -78,18 +79,18 @@ pub(crate) async fn serve_links(
 
 impl Endpoint {
     async fn serve_link(self: Arc<Self>, link: Link, limits: RequestLimits, rng: StdRng) {
-        let (replies, queue) = mpsc::channel(MAX_REQUEST_COUNT);
+        let (responses, queue) = mpsc::channel(MAX_REQUEST_COUNT);
         tokio::select! {
             biased;
             _ = write_frames(queue, link.sink) => {}
-            () = self.read_cells(link.stream, replies, limits, rng) => {}
+            () = self.read_cells(link.stream, responses, limits, rng) => {}
         }
     }
 
     async fn read_cells(
         self: Arc<Self>,
         mut stream: FrameStream,
-        replies: mpsc::Sender<Bytes>,
+        responses: mpsc::Sender<Bytes>,
         limits: RequestLimits,
         mut rng: StdRng,
     ) {
@@ -98,7 +99,7 @@ impl Endpoint {
             while requests.try_join_next().is_some() {}
             match Cell::decode(&frame) {
                 Ok(Cell::StatusRequest) => queue_cell(
-                    &replies,
+                    &responses,
                     &Cell::Status {
                         time: self.service.clock.now(),
                         directory_version: 0,
@@ -108,13 +109,13 @@ impl Endpoint {
                 ),
                 Ok(Cell::ToDestination { tag, layer }) => {
                     let Some(permits) = limits.try_acquire() else {
-                        queue_cell(&replies, &Cell::FromDestination { tag, layer: Err(ForwardFailure::Overloaded) });
+                        queue_cell(&responses, &Cell::FromDestination { tag, layer: Err(ForwardFailure::Overloaded) });
                         continue;
                     };
-                    let (endpoint, replies, rng) = (Arc::clone(&self), replies.clone(), StdRng::from_rng(&mut rng));
+                    let (endpoint, responses, rng) = (Arc::clone(&self), responses.clone(), StdRng::from_rng(&mut rng));
                     requests.spawn(async move {
-                        if let Ok(reply) = endpoint.answer_layer(tag, &layer, rng).await {
-                            queue_cell(&replies, &reply);
+                        if let Ok(response) = endpoint.respond_to_layer(tag, &layer, rng).await {
+                            queue_cell(&responses, &response);
                         }
                         drop(permits);
                     });
@@ -127,7 +128,7 @@ impl Endpoint {
 
     /// Channels are not cached: the key agreement is a small part of a request's cost, and a replayed request
     /// debits nothing.
-    async fn answer_layer(&self, tag: CircuitTag, layer: &[u8], mut rng: StdRng) -> Result<Cell, OnionError> {
+    async fn respond_to_layer(&self, tag: CircuitTag, layer: &[u8], mut rng: StdRng) -> Result<Cell, OnionError> {
         type Channel = ServerChannel<DestinationLayer>;
         let mut channel = Channel::accept(&self.onion_secret, &Channel::read_channel_id(layer)?)?;
         let (sequence_number, request) = channel.open_request(layer)?;
@@ -137,6 +138,6 @@ impl Endpoint {
 }
 
 /// Drops `cell` if the link's queue is full. The client retries.
-fn queue_cell(replies: &mpsc::Sender<Bytes>, cell: &Cell) {
-    let _ = replies.try_send(cell.encode());
+fn queue_cell(responses: &mpsc::Sender<Bytes>, cell: &Cell) {
+    let _ = responses.try_send(cell.encode());
 }

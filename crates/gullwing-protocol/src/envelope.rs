@@ -155,7 +155,8 @@ pub fn open_envelope(
     Ok(opened)
 }
 
-/// An envelope that has decrypted, and the only manifest that it can have. Neither its token nor its signature is verified.
+/// An envelope that has decrypted, and the only manifest that it can have. Neither its token nor its signature is
+/// verified.
 #[derive(Debug)]
 pub struct UnverifiedEnvelope {
     manifest: Manifest,

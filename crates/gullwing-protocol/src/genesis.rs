@@ -3,6 +3,8 @@
 mod builder;
 mod validation;
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +94,11 @@ impl Parameters {
             payout_percent: 90,
             relay_bond: 100_000,
         }
+    }
+
+    /// Returns `directory_interval_ms` as a duration.
+    pub fn directory_interval(&self) -> Duration {
+        Duration::from_millis(self.directory_interval_ms)
     }
 }
 

@@ -41,7 +41,8 @@ impl MailboxKeys {
     /// The length of the encoding in bytes.
     pub const LENGTH: usize = 96;
 
-    /// Decodes keys from authenticated local storage, without the subgroup checks that they passed before they were stored.
+    /// Decodes keys from authenticated local storage, without the subgroup checks that they passed before they were
+    /// stored.
     pub fn deserialize_trusted(reader: &mut impl io::Read) -> io::Result<Self> {
         let keys = Self::deserialize_unchecked(reader)?;
         match CompressedEdwardsY(keys.root_key).decompress() {

@@ -98,8 +98,8 @@ pub enum Request {
         /// See [`Request::Fetch`].
         cover: CoverRequest,
     },
-    /// Several [`Request::AcknowledgeCompact`] with one response, which is a refusal if any of them is refused. Cover has
-    /// no such form, so it is only for a backlog of more than one page.
+    /// Several [`Request::AcknowledgeCompact`] with one response, which is a refusal if any of them is refused. Cover
+    /// has no such form, so it is only for a backlog of more than one page.
     AcknowledgeBatch(Box<[(Tombstone, Receipt); ACKNOWLEDGEMENT_BATCH_LENGTH]>),
 }
 
@@ -138,7 +138,7 @@ impl FragmentForm {
     }
 }
 
-/// One answer to a [`Request`]. Responses may be lost, repeated or reordered.
+/// One response to a [`Request`]. Responses may be lost, repeated or reordered.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Response {
     /// The request's effect is durable.
@@ -173,7 +173,7 @@ pub enum Response {
 }
 
 impl Response {
-    /// Returns whether this is sent during a lease, and not as part of a request's answer.
+    /// Returns whether this is sent during a lease, and not as part of a request's response.
     pub fn is_push(&self) -> bool {
         matches!(self, Self::Push(_) | Self::Hint)
     }

@@ -5,7 +5,7 @@ use gullwing_protocol::directory::{DirectoryView, UpdateCache};
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::cell::{Cell, MAX_CHUNK_LENGTH};
 
-/// The most chunks in the answer to one request.
+/// The most chunks in the response to one request.
 pub(crate) const MAX_CHUNKS_PER_REQUEST: usize = 64;
 
 /// Splits directory updates into cells.
@@ -18,7 +18,7 @@ impl DirectoryServer {
         Self { updates: UpdateCache::default() }
     }
 
-    /// Returns the answer to a [`Cell::DirectoryRequest`]. It has at least one cell, so that a requester whose
+    /// Returns the response to a [`Cell::DirectoryRequest`]. It has at least one cell, so that a requester whose
     /// `first_chunk_index` belongs to an older version learns of the new one.
     pub(crate) fn build_chunks(
         &mut self,

@@ -129,7 +129,7 @@ impl EventLoop {
                 Some((pacer.sleep_thread, time.max(self.mailboxes.get_next_put_time())))
             });
             if pause.is_some() {
-                // The answers of a commit that ends at once share their packets with the iteration's other cells.
+                // The responses of a commit that ends at once share their packets with the iteration's other cells.
                 while let Some(responses) = self.mailboxes.wait_for_commit().now_or_never() {
                     self.mailboxes.finish_commit(&mut self.context, responses);
                 }

@@ -23,7 +23,7 @@ const REFUSAL_DURATION: Duration = Duration::from_millis(80);
 /// For how long a response of at least [`MIN_DELIVERY_LENGTH`] keeps its session admitted. It covers the retries of a
 /// fragment's acknowledgement, without which the fragment would stay and be fetched again.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(20);
-/// Between the replies of an empty routine poll and one compact fragment.
+/// Longer than the layer of an empty routine poll's responses, and shorter than one with a compact fragment.
 const MIN_DELIVERY_LENGTH: usize = MAX_CELL_LENGTH / 3;
 
 /// The admission decision for a connection's recent cells.

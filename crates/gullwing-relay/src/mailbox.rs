@@ -233,7 +233,7 @@ impl MailboxService {
 
     /// Applies the puts, schedules the commit and sends the responses and cover pushes that are due.
     pub(crate) fn send_delayed_responses(&mut self, context: &mut RelayContext) {
-        context.admission.set_commit_delay(self.commit.get_delay(context.now));
+        context.admission.set_commit_delay(self.commit.get_commit_age(context.now));
         if self.put_batch.start_batch_if_due(context.now) {
             self.apply_puts(context);
         }

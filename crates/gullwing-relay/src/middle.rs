@@ -7,22 +7,22 @@ use std::cmp::Reverse;
 use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::time::Phase;
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply};
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, ResponseEntry};
 use gullwing_transport::onion::{DestinationLayer, Layer as _, MiddleLayer, PrefixTable, pack_entries};
 use rand::CryptoRng;
 use tokio::time::Instant;
 
-use self::aggregation::{AwaitedCount, RECEIVE_HOLD_TIME, ReplyBuffer, SEND_HOLD_TIME};
+use self::aggregation::{AwaitedCount, RECEIVE_HOLD_TIME, ResponseBuffer, SEND_HOLD_TIME};
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
 use crate::request_queue::{Role, SealedRequest};
 
-/// Fans requests out to their destinations and combines the replies. The tag of a circuit towards its
+/// Fans requests out to their destinations and combines the responses. The tag of a circuit towards its
 /// destinations is the handle of its channel.
 pub(crate) struct Middle {
     channels: Channels<MiddleLayer, AwaitedCount>,
     prefixes: PrefixTable<ChannelHandle>,
-    replies: ReplyBuffer,
+    responses: ResponseBuffer,
 }
 
 impl Middle {
@@ -30,7 +30,7 @@ impl Middle {
         Self {
             channels: Channels::new(Role::Middle, rng),
             prefixes: PrefixTable::default(),
-            replies: ReplyBuffer::new(coding.fragment_count.into()),
+            responses: ResponseBuffer::new(coding.fragment_count.into()),
         }
     }
 
@@ -42,7 +42,7 @@ impl Middle {
         let Some((handle, _, forwards)) = self.channels.open_request(context, guard.node.id, request) else {
             return;
         };
-        self.replies.hold_time =
+        self.responses.hold_time =
             if guard.class.direction == Direction::Send { SEND_HOLD_TIME } else { RECEIVE_HOLD_TIME };
         let mut forwards = self.prefixes.restore_followers(handle, forwards);
         // The minimum length also bounds the fan-out of one cell.
@@ -57,33 +57,37 @@ impl Middle {
                 .and_then(|node| context.links.send_request(node, cell));
             if let Err(failure) = result {
                 context.metrics.count_refusal(failure);
-                self.queue_reply(CircuitTag(handle.0), Reply { destination, layer: Err(failure) }, context.now);
+                self.queue_response(
+                    CircuitTag(handle.0),
+                    ResponseEntry { destination, layer: Err(failure) },
+                    context.now,
+                );
             }
         }
     }
 
-    /// Queues a destination's `reply` for a later [`Self::flush_replies`].
-    pub(crate) fn queue_reply(&mut self, tag: CircuitTag, reply: Reply, now: Instant) {
+    /// Queues a destination's `response` for a later [`Self::flush_responses`].
+    pub(crate) fn queue_response(&mut self, tag: CircuitTag, response: ResponseEntry, now: Instant) {
         let handle = ChannelHandle(tag.0);
         if let Some(channel) = self.channels.get_mut(handle) {
-            self.replies.add_reply(handle, &mut channel.state, reply, now);
+            self.responses.add_response(handle, &mut channel.state, response, now);
         }
     }
 
-    /// Returns when [`Self::flush_replies`] must next be called if no reply arrives.
+    /// Returns when [`Self::flush_responses`] must next be called if no response arrives.
     pub(crate) fn get_flush_deadline(&self) -> Option<Instant> {
-        self.replies.get_deadline()
+        self.responses.get_deadline()
     }
 
-    /// Sends the replies that are due, each channel's in as few cells as they fit.
-    pub(crate) fn flush_replies(&mut self, context: &mut RelayContext) {
-        while let Some((handle, mut replies, is_late)) = self.replies.pop_due_replies(context.now) {
+    /// Sends the responses that are due, each channel's in as few cells as they fit.
+    pub(crate) fn flush_responses(&mut self, context: &mut RelayContext) {
+        while let Some((handle, mut responses, is_late)) = self.responses.pop_due_responses(context.now) {
             if is_late && let Some(channel) = self.channels.get_mut(handle) {
                 channel.state = AwaitedCount::default();
             }
-            // A short reply between two fragments would keep them from sharing a cell.
-            replies.sort_by_key(|reply| Reverse(reply.layer.as_ref().map_or(0, |layer| layer.len())));
-            for list in pack_entries(replies) {
+            // A short response between two fragments would keep them from sharing a cell.
+            responses.sort_by_key(|response| Reverse(response.layer.as_ref().map_or(0, |layer| layer.len())));
+            for list in pack_entries(responses) {
                 self.channels.send_response(context, handle, &list);
             }
         }

@@ -27,7 +27,7 @@ const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
 /// The mean number of events per interval below which a pause saves too little.
 const MIN_BATCH_LENGTH: f64 = 2.0;
 /// The interval without sends is at most the round-trip time between relays divided by this. On a fast network,
-/// pauses would otherwise throttle clients that wait for each answer, and with them the batches.
+/// pauses would otherwise throttle clients that wait for each response, and with them the batches.
 const ROUND_TRIP_DIVISOR: u32 = 2;
 /// The received fragments per second from which [`BUSY_RECEIVE_INTERVAL`] applies on any network. Unlike polls, pushes
 /// arrive at the same rate however long they wait. See `journal/cost-by-role.md`.

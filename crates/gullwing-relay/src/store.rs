@@ -99,7 +99,7 @@ pub enum StoreError {
 }
 
 impl StoreError {
-    /// Returns the answer to the request that failed with this error.
+    /// Returns the response to the request that failed with this error.
     pub fn to_refusal(&self) -> Refusal {
         match self {
             Self::Full => Refusal::StorageFull,
@@ -203,8 +203,8 @@ pub trait Store: Send + Sync + 'static {
         source: TombstoneSource,
     ) -> Result<Option<PublicManifest>, StoreError>;
 
-    /// Stores a receipt whose preimage the caller has verified. Returns `false` if its token already has one. Fails unless the
-    /// store has, or has deleted, a fragment of its envelope.
+    /// Stores a receipt whose preimage the caller has verified. Returns `false` if its token already has one. Fails
+    /// unless the store has, or has deleted, a fragment of its envelope.
     fn add_receipt(&self, record: &ReceiptRecord) -> Result<bool, StoreError>;
 
     /// Returns whether an unexpired envelope has a receipt. Only the first 16 bytes of `token_id` are compared.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use gullwing_protocol::request::Response;
 use gullwing_protocol::time::{Epoch, Timestamp};
-use gullwing_transport::cell::{CircuitTag, Destination, ForwardFailure, Reply};
+use gullwing_transport::cell::{CircuitTag, Destination, ForwardFailure, ResponseEntry};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
@@ -33,7 +33,7 @@ pub(crate) enum Hop {
     Destination(Destination),
 }
 
-/// What came back on a path.
+/// A response or a failure report on a path.
 pub(crate) enum Outcome {
     Response(AttemptId, Response),
     /// The middle did not reach the destination, or the destination shed the request. Without a destination, the guard
@@ -121,8 +121,8 @@ impl Circuit {
         }
     }
 
-    pub fn get_last_reply_time(&self, id: PathId) -> Option<Instant> {
-        self.paths.iter().find(|path| path.id == id)?.last_reply_at
+    pub fn get_last_response_time(&self, id: PathId) -> Option<Instant> {
+        self.paths.iter().find(|path| path.id == id)?.last_response_at
     }
 
     pub fn get_path(&mut self, id: PathId) -> Option<&mut Path> {
@@ -147,18 +147,23 @@ impl Circuit {
     }
 
     /// Returns the outcomes in a cell from the middle of the path at `path_index`, or the guard's refusal.
-    fn open_replies(&mut self, path_index: usize, layer: Result<Bytes, ForwardFailure>, now: Instant) -> Vec<Outcome> {
+    fn open_responses(
+        &mut self,
+        path_index: usize,
+        layer: Result<Bytes, ForwardFailure>,
+        now: Instant,
+    ) -> Vec<Outcome> {
         let (path_id, path) = (self.paths[path_index].id, &mut self.paths[path_index]);
         let log_error = |error: &_| tracing::debug!(%error, "ignored a layer that does not open");
-        let replies = match layer.map(|layer| path.middle_channel.open_response(&layer).inspect_err(log_error)) {
-            Ok(Ok(replies)) => replies,
+        let responses = match layer.map(|layer| path.middle_channel.open_response(&layer).inspect_err(log_error)) {
+            Ok(Ok(responses)) => responses,
             Ok(Err(_)) => return Vec::new(),
             Err(failure) => return vec![Outcome::Failure(path_id, None, failure)],
         };
-        path.last_reply_at = Some(now);
+        path.last_response_at = Some(now);
         self.failure_times.remove(&Hop::Guard(path_id.guard));
         self.failure_times.remove(&Hop::Middle(path_id.middle));
-        let open_reply = |Reply { destination, layer }| match layer {
+        let open_entry = |ResponseEntry { destination, layer }| match layer {
             Ok(layer) => {
                 let (sequence_number, response) =
                     path.get_channel(destination)?.open_response(&layer).inspect_err(log_error).ok()?;
@@ -167,7 +172,7 @@ impl Circuit {
             }
             Err(failure) => Some(Outcome::Failure(path_id, Some(destination), failure)),
         };
-        replies.into_iter().filter_map(open_reply).collect()
+        responses.into_iter().filter_map(open_entry).collect()
     }
 }
 
@@ -187,12 +192,12 @@ impl CircuitTable {
     pub fn evict_circuits(&mut self, oldest_epoch: Epoch, is_used: impl Fn(CircuitId) -> bool) {
         let mut free_slots = 0..MAX_IDLE_CIRCUIT_COUNT;
         self.0.retain(|circuit| {
-            is_used(circuit.id) || (circuit.id.epoch() >= oldest_epoch && free_slots.next().is_some())
+            is_used(circuit.id) || (circuit.id.key.epoch() >= oldest_epoch && free_slots.next().is_some())
         });
     }
 
     /// Returns the circuit of a `FromGuard` cell, and the outcomes in its `layer`.
-    pub fn open_replies(
+    pub fn open_responses(
         &mut self,
         link_id: LinkId,
         tag: CircuitTag,
@@ -202,7 +207,7 @@ impl CircuitTable {
         let has_tag = |path: &Path| path.tag == Some((link_id, tag));
         let (path_index, circuit) =
             self.0.iter_mut().find_map(|circuit| Some((circuit.paths.iter().position(has_tag)?, circuit)))?;
-        Some((circuit.id, circuit.open_replies(path_index, layer, now)))
+        Some((circuit.id, circuit.open_responses(path_index, layer, now)))
     }
 
     fn find_circuit(&self, id: CircuitId) -> usize {

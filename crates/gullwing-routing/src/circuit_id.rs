@@ -51,10 +51,6 @@ pub(crate) struct CircuitId {
 }
 
 impl CircuitId {
-    pub(crate) fn epoch(self) -> Epoch {
-        self.key.epoch()
-    }
-
     pub(crate) fn direction(self) -> Direction {
         self.key.direction()
     }

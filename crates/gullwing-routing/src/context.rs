@@ -56,7 +56,8 @@ pub(crate) struct Context {
     pub guard_half: GuardHalf,
     pub links: LinkTable,
     pub refusals: Refusals,
-    /// Whether a guard has responded, and agreed with the clock, since a message was last sealed without waiting for one.
+    /// Whether a guard has responded, and agreed with the clock, since a message was last sealed without waiting for
+    /// one.
     pub may_seal_early: bool,
     pub circuits: CircuitTable,
     pub contacts: ContactLog,
@@ -110,7 +111,7 @@ impl Context {
     }
 
     pub fn is_directory_stale(&self) -> bool {
-        let interval = Duration::from_millis(self.directory.parameters().directory_interval_ms);
+        let interval = self.directory.parameters().directory_interval();
         self.get_time().saturating_duration_since(self.directory.timestamp()) > interval * STALE_INTERVAL_COUNT
     }
 
@@ -149,7 +150,8 @@ impl Context {
         !self.agrees_with_clock(status) && !self.is_clock_confirmed(status)
     }
 
-    /// Sets the clock to the median of `statuses`, which come from distinct operators. Returns the offset if it changed.
+    /// Sets the clock to the median of `statuses`, which come from distinct operators. Returns the offset if it
+    /// changed.
     pub fn correct_clock(&mut self, statuses: &[GuardStatus]) -> Option<ClockOffset> {
         let samples: Vec<_> = statuses.iter().map(|status| status.clock_sample).collect();
         let offset = self.clock_offset.compute_median(&samples, self.calendar());

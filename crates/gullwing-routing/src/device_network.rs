@@ -37,7 +37,7 @@ pub(crate) struct DeviceNetwork {
     pub may_block_datagrams: bool,
     /// Whether the device has no datagram sockets, which indicates a proxy.
     pub has_proxy: bool,
-    /// Of one step that opens a link: a dial or a handshake.
+    /// The duration of one step that opens a link: a dial or a handshake.
     round_trip: RoundTripEstimator,
     measured_at: Option<Instant>,
     stored_profile: NetworkProfile,
@@ -87,8 +87,8 @@ impl DeviceNetwork {
             .min(Timers::MAX_STEP_TIMEOUT)
     }
 
-    /// Returns for how long only the primary guards are dialed: not at all if the round-trip time was measured so recently
-    /// that the device is probably on the same network. A dial through SOCKS5 takes three round trips.
+    /// Returns for how long only the primary guards are dialed: not at all if the round-trip time was measured so
+    /// recently that the device is probably on the same network. A dial through SOCKS5 takes three round trips.
     pub fn get_primary_guard_period(&self, now: Instant) -> Duration {
         match self.measured_at {
             Some(time) if now < time + Timers::FAILURE_MEMORY => Duration::ZERO,

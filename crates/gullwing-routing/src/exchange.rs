@@ -48,7 +48,8 @@ impl Exchange {
     }
 
     /// Queues a request. `build_request` is called for each attempt, with the binding of that attempt's channel.
-    /// Requests leave in order as the link's window allows, and share cells. One with an [`Overlap`] is delayed at random.
+    /// Requests leave in order as the link's window allows, and share cells. One with an [`Overlap`] is delayed at
+    /// random.
     pub fn submit(
         &mut self,
         destination: Destination,

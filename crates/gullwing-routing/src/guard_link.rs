@@ -242,15 +242,15 @@ impl GuardLink {
     }
 
     /// Returns whether the link is connecting, and began with a hello alone.
-    pub fn has_unanswered_hello(&self) -> bool {
+    pub fn has_outstanding_hello(&self) -> bool {
         self.opened_at.is_none() && self.transport == Transport::Datagrams
     }
 
     pub fn record_handshake(&mut self, round_trip_time: Duration, loss: Option<LossMonitor>) {
         self.round_trip.add_sample(round_trip_time);
-        self.transport = Transport::Tcp;
-        if loss.is_some() {
-            (self.transport, self.handshake_started_at) = (Transport::Datagrams, Some(self.started_at));
+        match loss {
+            Some(_) => (self.transport, self.handshake_started_at) = (Transport::Datagrams, Some(self.started_at)),
+            None => self.transport = Transport::Tcp,
         }
         (self.window, self.loss) = (Window::new(round_trip_time), loss);
     }

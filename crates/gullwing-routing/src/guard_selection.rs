@@ -121,8 +121,8 @@ impl Context {
         }
     }
 
-    /// Returns those of `guards` that `query` may dial. Once nearly all have failed, the device is probably offline, and a
-    /// background operation dials only the first and the one that has waited longest.
+    /// Returns those of `guards` that `query` may dial. Once nearly all have failed, the device is probably offline,
+    /// and a background operation dials only the first and the one that has waited longest.
     fn limit_dials(&self, guards: &[RelayIndex], query: &LinkQuery) -> Vec<RelayIndex> {
         let get_failure_time = |&guard: &RelayIndex| self.links.get_failure_time(guard);
         let failed_count = guards.iter().filter_map(get_failure_time).count();
@@ -148,7 +148,7 @@ impl Context {
             || self
                 .links
                 .iter()
-                .any(|link| link.set == set && link.has_unanswered_hello() && link.started_at < self.now);
+                .any(|link| link.set == set && link.has_outstanding_hello() && link.started_at < self.now);
         let (id, transport) = (self.links.next_id, self.links.select_transport(guard, set, self.now));
         let plan = LinkPlan { id, guard, set, epoch: self.get_epoch(), transport, follows_refusal, has_backoff };
         let ticket = self.links.take_ticket(&plan).map(Box::new);
@@ -206,14 +206,14 @@ impl Context {
         }
         let follows_refusal = links().any(|link| link.follows_refusal);
         let counts_hellos = follows_refusal || query.priority == Priority::Background;
-        let unanswered_count =
-            links().filter(|link| is_handshaking(link) || (counts_hellos && link.has_unanswered_hello())).count();
+        let outstanding_count =
+            links().filter(|link| is_handshaking(link) || (counts_hellos && link.has_outstanding_hello())).count();
         let (exempt_count, min_factor) = match query.priority {
-            _ if links().all(GuardLink::has_unanswered_hello) => (MAX_HELLO_COUNT - 1, 1),
-            Priority::Background if unanswered_count > 0 => (parallel_count, BACKGROUND_BACKOFF_FACTOR),
+            _ if links().all(GuardLink::has_outstanding_hello) => (MAX_HELLO_COUNT - 1, 1),
+            Priority::Background if outstanding_count > 0 => (parallel_count, BACKGROUND_BACKOFF_FACTOR),
             _ => (parallel_count, 1),
         };
-        let exponent = unanswered_count.saturating_sub(if follows_refusal { 0 } else { exempt_count });
+        let exponent = outstanding_count.saturating_sub(if follows_refusal { 0 } else { exempt_count });
         let factor = OVERLOAD_BACKOFF_FACTOR.saturating_pow(exponent as u32).clamp(min_factor, MAX_BACKOFF_FACTOR);
         let mut hedge_time = latest_step_time + self.links.network.get_step_timeout() * factor;
         // The backoff already limits a routine poll to three hellos.

@@ -41,8 +41,6 @@ mod state;
 mod timers;
 mod window;
 
-pub use gullwing_runtime::backoff::Backoff;
-
 pub use self::circuit_id::CircuitKey;
 pub use self::directory::DirectoryCache;
 pub use self::error::RoutingError;

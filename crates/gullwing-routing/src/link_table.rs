@@ -48,22 +48,21 @@ pub(crate) struct LinkTable {
     pub next_id: LinkId,
     pub network: DeviceNetwork,
     uses_datagrams: bool,
-    /// Whether the device's last task waited so long for the CPU that late guards are explained.
+    /// Whether the device's last task waited for the CPU for at least [`Timers::OVERLOAD_QUEUEING_DELAY`].
     pub is_device_overloaded: bool,
     pub push_requirement_count: usize,
 }
 
 impl LinkTable {
     pub fn new(network: DeviceNetwork, uses_datagrams: bool) -> Self {
-        let (links, histories, push_requirement_count) = Default::default();
         Self {
-            links,
-            histories,
+            links: Vec::new(),
+            histories: BTreeMap::new(),
             next_id: LinkId(0),
             network,
             uses_datagrams,
             is_device_overloaded: false,
-            push_requirement_count,
+            push_requirement_count: 0,
         }
     }
 
@@ -87,7 +86,8 @@ impl LinkTable {
         self.get_link(id).is_some_and(|link| link.is_resuming)
     }
 
-    /// Returns the link to the first responsive one of `guards` that has not refused the client, or else refused earliest.
+    /// Returns the link to the first responsive one of `guards` that has not refused the client, or else refused
+    /// earliest.
     pub fn find_responsive_link(&self, guards: &[RelayIndex], now: Instant) -> Option<&GuardLink> {
         let links = guards.iter().filter_map(|&guard| self.find_link(guard));
         links.filter(|link| link.is_responsive(now)).min_by_key(|link| link.refused_at)

@@ -21,7 +21,8 @@ pub struct RoutingOptions {
     /// through a proxy.
     pub uses_datagrams: bool,
     /// The mean time between the cover envelopes of each mailbox. Without them a receive guard sees when each message
-    /// arrives (`journal/shared-guard.md`). Another value distinguishes a client, so it is changed only to measure that.
+    /// arrives (`journal/shared-guard.md`). Another value distinguishes a client, so it is changed only to measure
+    /// that.
     pub mean_cover_interval: Option<Duration>,
 }
 

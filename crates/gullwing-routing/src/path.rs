@@ -27,7 +27,7 @@ pub(crate) struct AttemptId {
 pub(crate) struct Path {
     pub id: PathId,
     /// The arrival of the last authentic cell from the middle.
-    pub last_reply_at: Option<Instant>,
+    pub last_response_at: Option<Instant>,
     /// Drawn again for each connection.
     pub tag: Option<(LinkId, CircuitTag)>,
     pub middle_channel: ClientChannel<MiddleLayer>,
@@ -38,7 +38,7 @@ impl Path {
     pub fn new(id: PathId, directory: &DirectoryView, rng: &mut StdRng) -> Result<Self, RoutingError> {
         let middle = directory.get_relay(id.middle).ok_or(RoutingError::NoMiddle)?;
         let middle_channel = ClientChannel::new(&middle.node.onion_key, rng)?;
-        Ok(Self { id, last_reply_at: None, tag: None, middle_channel, destination_channels: Vec::new() })
+        Ok(Self { id, last_response_at: None, tag: None, middle_channel, destination_channels: Vec::new() })
     }
 
     pub fn get_channel(&mut self, destination: Destination) -> Option<&mut ClientChannel<DestinationLayer>> {

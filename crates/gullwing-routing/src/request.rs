@@ -102,7 +102,7 @@ impl RequestKind {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum AttemptState {
-    /// Nothing has come back.
+    /// No response has arrived.
     Sent,
     /// Part of a page has arrived.
     Responding,
@@ -112,7 +112,7 @@ pub(crate) enum AttemptState {
     DestinationFailed,
     /// The guard reported that it cannot reach the middle.
     PathRefused,
-    /// Nothing came back on the path in time.
+    /// No cell arrived on the path before the timeout.
     PathTimedOut,
 }
 
@@ -126,7 +126,7 @@ impl AttemptState {
 pub(crate) struct Attempt {
     pub id: AttemptId,
     pub link_id: LinkId,
-    /// Of its cell.
+    /// The position of its cell on the link.
     pub position: CellPosition,
     /// When it was sent, or when a loss on the link or a report of the middle restarted its timer.
     pub timer_started_at: Instant,
@@ -136,7 +136,7 @@ pub(crate) struct Attempt {
     /// The length of its destination layer.
     pub request_length: usize,
     pub reservation: Reservation,
-    /// The request whose prefix this attempt omits, until a reply shows that the middle has received it.
+    /// The request whose prefix this attempt omits, until a response shows that the middle has received it.
     pub unconfirmed_leader: Option<RequestId>,
     /// Whether it was sent although the guard's report was known, so that the report must not end it.
     pub ignores_report: bool,

@@ -42,7 +42,7 @@ pub(crate) struct RequestTable {
     pub id: ExchangeId,
     pub circuit_id: CircuitId,
     pub priority: Priority,
-    /// Of the caller, while it waits.
+    /// The caller's waker, while it waits.
     pub waker: Option<Waker>,
     /// When the waiting caller was woken, or will be by its timer.
     wake_time: Option<Instant>,
@@ -97,9 +97,9 @@ impl RequestTable {
         build_request: RequestBuilder,
         context: &mut Context,
     ) -> RequestId {
-        // Each scan lists the due requests in the order of their ids.
-        let (id, mut start_time) =
-            (RequestId(u64::from(rank).rotate_right(u8::BITS) | self.next_request_id), context.now);
+        // `rank` is the top byte of the id, because each scan lists the due requests in the order of their ids.
+        let id = RequestId(u64::from(rank).rotate_right(u8::BITS) | self.next_request_id);
+        let mut start_time = context.now;
         self.next_request_id += 1;
         if let Destination::Relay(relay) = destination {
             if context.get_overlap(self.circuit_id.key, relay).is_some() {

@@ -5,7 +5,7 @@
 //! | Earlier responses are arriving, or the link is repairing a loss | Nobody | None: the timer is extended |
 //! | The guard is unresponsive | Nobody | Through the next guard |
 //! | A relay shed the cell, or the cell with the shared prefix may be lost | Nobody | At the timeout |
-//! | The middle replied to other requests, or reported a failure | The destination | One timeout after `Late` |
+//! | The middle responded to other requests, or reported a failure | The destination | One timeout after `Late` |
 //! | The path is silent, or the guard reported a failure | The middle, and the guard after three | At once |
 //!
 //! Each attempt takes the best path that the request has used least, and waits for the window.
@@ -48,8 +48,8 @@ pub(crate) enum SuspectedHop {
     Destination,
 }
 
-/// Returns the first hop of attempt `id` that the guard reports as silent. Fetches ignore reports about storage, because
-/// a guard could steer them to relays that hold nothing.
+/// Returns the first hop of attempt `id` that the guard reports as silent. Fetches ignore reports about storage,
+/// because a guard could steer them to relays that hold nothing.
 fn get_reported_hop(link: &GuardLink, id: AttemptId) -> SuspectedHop {
     let is_send = link.set.class.direction == Direction::Send;
     match id.destination {
@@ -60,9 +60,9 @@ fn get_reported_hop(link: &GuardLink, id: AttemptId) -> SuspectedHop {
 }
 
 impl Attempt {
-    /// Returns whether its middle has replied to any request since it was sent.
-    fn has_path_replied(&self, circuit: &Circuit) -> bool {
-        circuit.get_last_reply_time(self.id.path_id) > Some(self.position.sent_at)
+    /// Returns whether its middle has responded to any request since it was sent.
+    fn has_path_responded(&self, circuit: &Circuit) -> bool {
+        circuit.get_last_response_time(self.id.path_id) > Some(self.position.sent_at)
     }
 
     fn get_new_report(&self, link: &GuardLink) -> SuspectedHop {
@@ -148,15 +148,15 @@ impl RequestState {
 
     /// Returns the hop to which the timeout of `attempt` is attributed, given that its guard is responsive.
     fn diagnose_timeout(&self, attempt: &Attempt, circuit: &Circuit, link: &GuardLink, now: Instant) -> SuspectedHop {
-        let has_path_replied = attempt.has_path_replied(circuit);
+        let has_path_responded = attempt.has_path_responded(circuit);
         if attempt.state == AttemptState::Shed {
             SuspectedHop::None
         } else if attempt.get_new_report(link) == SuspectedHop::Destination {
             SuspectedHop::Destination
-        } else if has_path_replied && attempt.unconfirmed_leader.is_some() {
+        } else if has_path_responded && attempt.unconfirmed_leader.is_some() {
             // Substitutes for all followers of a lost leader would hide their envelope from routine polls.
             SuspectedHop::None
-        } else if has_path_replied || circuit.is_silent(Hop::Destination(self.destination), now) {
+        } else if has_path_responded || circuit.is_silent(Hop::Destination(self.destination), now) {
             SuspectedHop::Destination
         } else {
             SuspectedHop::Middle
@@ -177,9 +177,9 @@ impl RequestState {
             return SuspectedHop::None;
         }
         self.start_deadline(circuit, link.get_request_timeout(), now);
-        let is_unanswered =
-            |attempt: &Attempt| attempt.id.path_id.guard == link.guard && !attempt.has_path_replied(circuit);
-        if can_suspect_guard && self.count_attempts(is_unanswered) >= MAX_PATH_FAILURE_COUNT {
+        let lacks_response =
+            |attempt: &Attempt| attempt.id.path_id.guard == link.guard && !attempt.has_path_responded(circuit);
+        if can_suspect_guard && self.count_attempts(lacks_response) >= MAX_PATH_FAILURE_COUNT {
             circuit.failure_times.insert(Hop::Guard(link.guard), now);
         }
         let attempt_index = self.attempts.len() - 1;
@@ -199,7 +199,7 @@ impl RequestState {
                     self.transmit_time = Some(now + link.get_request_timeout() + circuit.get_relay_timeout());
                 }
                 circuit.failure_times.insert(Hop::Destination(self.destination), now);
-                if !is_reported && circuit.get_last_reply_time(attempt.id.path_id).is_none() {
+                if !is_reported && circuit.get_last_response_time(attempt.id.path_id).is_none() {
                     circuit.failure_times.insert(Hop::Middle(attempt.id.path_id.middle), now);
                 }
             }
@@ -257,11 +257,11 @@ impl RequestState {
             || failure_count >= if is_optional { MAX_OVERLOAD_REPORT_COUNT } else { SAMPLE_LENGTH }
     }
 
-    /// Cancels a retry that is still waiting, if the path that timed out has replied since.
+    /// Cancels a retry that is still waiting, if the path that timed out has responded since.
     pub fn resume_slow_attempt(&mut self, circuit: &Circuit) {
         if let Some(attempt) = self.attempts.last_mut()
             && attempt.state == AttemptState::PathTimedOut
-            && attempt.has_path_replied(circuit)
+            && attempt.has_path_responded(circuit)
         {
             (attempt.state, self.transmit_time, self.deadline) = (AttemptState::Sent, None, None);
         }
@@ -271,7 +271,7 @@ impl RequestState {
     /// Overloaded relays look like silent ones, so only one such request is retried at a time.
     pub fn is_stalled(&self, circuit: &Circuit) -> bool {
         self.count_attempts(|attempt| attempt.state == AttemptState::PathTimedOut) > 1
-            && circuit.paths.iter().all(|path| path.last_reply_at <= Some(self.attempts[0].position.sent_at))
+            && circuit.paths.iter().all(|path| path.last_response_at <= Some(self.attempts[0].position.sent_at))
     }
 
     /// Returns the link of the last attempt, unless it is closed.

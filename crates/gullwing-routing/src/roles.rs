@@ -32,7 +32,7 @@ impl Context {
     fn select_default_phase(&self, epoch: Epoch, direction: Direction) -> Phase {
         let has_path = |phase| {
             let relays = self.directory.get_active_relays(OperatorClass { phase, direction });
-            !relays.iter().filter_map(|&relay| Some(self.directory.get_relay(relay)?.operator)).all_equal()
+            !relays.iter().filter_map(|&relay| self.directory.get_operator(relay)).all_equal()
         };
         let phase =
             self.calendar().select_forwarding_phase(self.get_time(), &[epoch]).expect("one epoch excludes one phase");
@@ -50,8 +50,9 @@ impl Context {
         (self.options.avoids_overlaps && phases.contains(&epoch.phase())).then(|| *self.late_delivery.insert(delivery))
     }
 
-    /// Returns the operators of the guards that a send would connect to now, and after a delivery from `delivery_epoch`.
-    pub fn list_send_guard_operators(&mut self, delivery_epoch: Option<Epoch>) -> Vec<AccountId> {
+    /// Returns the operators of the guards that a send would connect to now, and after a delivery from
+    /// `delivery_epoch`.
+    pub fn list_reply_guard_operators(&mut self, delivery_epoch: Option<Epoch>) -> Vec<AccountId> {
         let select_phase = |epoch| self.calendar().select_forwarding_phase(self.get_time(), &[self.get_epoch(), epoch]);
         let send_phase = self.select_class(self.get_epoch(), Direction::Send).phase;
         let phases = delivery_epoch.and_then(select_phase).into_iter().chain([send_phase]);
@@ -59,21 +60,20 @@ impl Context {
             let set = GuardSet::new(OperatorClass { phase, direction: Direction::Send }, GuardHalf(half));
             self.samples.get_guards(&self.directory, set).into_iter().take(set.get_dial_count())
         });
-        guards.filter_map(|guard| Some(self.directory.get_relay(guard)?.operator)).collect()
+        guards.filter_map(|guard| self.directory.get_operator(guard)).collect()
     }
 
     /// Records the expected guard, its spare and the middle of circuit `id`, for the exchanges that are opened with it.
     pub fn record_expected_contacts(&mut self, id: CircuitId) {
         let guards = self.samples.get_guards(&self.directory, id.guard_set);
         let middle = self.list_middles(id).into_iter().min_by_key(|&middle| self.get_middle_use(id.key, middle));
-        let connected_guard = self.links.find_responsive_link(&guards, self.now).map(|link| &link.guard);
-        let next_guard = guards.iter().find(|&&guard| self.links.get_failure_time(guard).is_none());
-        let expected_guards = guards.iter().take(PRIMARY_GUARD_COUNT).chain(connected_guard.or(next_guard));
-        let guard_contacts = expected_guards.map(|&guard| (guard, RelayContact::Guard));
-        for (relay, contact) in
-            guard_contacts.chain(middle.map(|middle| (middle, RelayContact::ExpectedMiddle(id.key))))
-        {
-            self.contacts.insert(&self.directory, relay, contact, self.now);
+        let connected_guard = self.links.find_responsive_link(&guards, self.now).map(|link| link.guard);
+        let next_guard = guards.iter().copied().find(|&guard| self.links.get_failure_time(guard).is_none());
+        for guard in guards.into_iter().take(PRIMARY_GUARD_COUNT).chain(connected_guard.or(next_guard)) {
+            self.record_contact(guard, RelayContact::Guard);
+        }
+        if let Some(middle) = middle {
+            self.record_contact(middle, RelayContact::ExpectedMiddle(id.key));
         }
     }
 
@@ -99,21 +99,18 @@ impl Context {
     pub fn rank_paths(&mut self, id: CircuitId, link_id: LinkId) -> Vec<PathId> {
         let middles = self.list_middles(id);
         let Some(&GuardLink { guard, ref silent_relays, .. }) = self.links.get_link(link_id) else { return Vec::new() };
-        let get_operator = |relay| self.directory.get_relay(relay).map(|entry| entry.operator);
+        let guard_operator = self.directory.get_operator(guard);
         let rank_middle = |middle| {
             let failure_time = self.circuits[id].get_failure_time(Hop::Middle(middle), self.now);
-            (
-                (failure_time, silent_relays.contains(&middle), self.get_middle_use(id.key, middle)),
-                PathId { guard, middle },
-            )
+            ((failure_time, silent_relays.contains(&middle), self.get_middle_use(id.key, middle)), middle)
         };
-        let middles = middles.into_iter().filter(|&middle| get_operator(middle) != get_operator(guard));
-        let mut paths: Vec<_> = middles.map(rank_middle).collect();
-        paths.sort_by_key(|&(rank, _)| rank);
-        if let Some(&((None, false, best_use), _)) = paths.first() {
-            paths.retain(|&((.., middle_use), _)| middle_use <= best_use.max(MiddleUse::OtherRole));
+        let middles = middles.into_iter().filter(|&middle| self.directory.get_operator(middle) != guard_operator);
+        let mut ranking: Vec<_> = middles.map(rank_middle).collect();
+        ranking.sort_by_key(|&(rank, _)| rank);
+        if let Some(&((None, false, best_use), _)) = ranking.first() {
+            ranking.retain(|&((.., middle_use), _)| middle_use <= best_use.max(MiddleUse::OtherRole));
         }
-        paths.into_iter().map(|(_, path_id)| path_id).collect()
+        ranking.into_iter().map(|(_, middle)| PathId { guard, middle }).collect()
     }
 
     fn list_middles(&mut self, id: CircuitId) -> Vec<RelayIndex> {

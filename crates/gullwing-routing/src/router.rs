@@ -148,7 +148,8 @@ impl Router {
         Exchange::new(self.0.clone(), CircuitId { key, guard_set })
     }
 
-    /// Like [`Self::open_exchange`], through the guards and middles of `phase`, which must not store the epoch of `key`.
+    /// Like [`Self::open_exchange`], through the guards and middles of `phase`, which must not store the epoch of
+    /// `key`.
     pub fn open_exchange_in_phase(&self, key: CircuitKey, phase: Phase) -> Exchange {
         let half = self.0.read_context(|context| context.guard_half);
         let guard_set = GuardSet::new(OperatorClass { phase, direction: key.direction() }, half);
@@ -165,9 +166,10 @@ impl Router {
         self.0.update_context(|context| context.select_class(epoch, direction))
     }
 
-    /// Returns the operators of the guards that a send would connect to now, and after a delivery from `delivery_epoch`.
+    /// Returns the operators of the guards that a send would connect to now, and after a delivery from
+    /// `delivery_epoch`.
     pub fn list_reply_guard_operators(&self, delivery_epoch: Option<Epoch>) -> Vec<AccountId> {
-        self.0.update_context(|context| context.list_send_guard_operators(delivery_epoch))
+        self.0.update_context(|context| context.list_reply_guard_operators(delivery_epoch))
     }
 
     /// Records that a message of `epoch` was delivered. If the forwarding phase stored it, sends avoid that phase for a

@@ -118,14 +118,14 @@ impl Samples {
         let missing_count = self.get_guard_sample(set).growth.get_sample_length() - guards.len();
         if let Some(opposite_set) = set.get_opposite().filter(|_| missing_count > 0) {
             guards.extend(self.get_sample_members(directory, opposite_set).into_iter().take(missing_count));
-            guards.sort_by_key(|&guard| !directory.get_relay(guard).is_some_and(RelayEntry::is_active));
+            guards.sort_by_key(|&guard| !directory.is_relay_active(guard));
         }
         guards
     }
 
     /// Returns the sample of `set` in order of preference, after replacing the members that `directory` lists as
     /// inactive. Inactive members fill the remainder if the set has too few active relays.
-    pub fn get_sample_members(&mut self, directory: &DirectoryView, set: GuardSet) -> Vec<RelayIndex> {
+    fn get_sample_members(&mut self, directory: &DirectoryView, set: GuardSet) -> Vec<RelayIndex> {
         let secret = self.secret;
         let sample = self.get_guard_sample(set);
         if sample.is_provisional && directory.version() > 0 {
@@ -171,7 +171,7 @@ impl Samples {
         let guards: Vec<_> =
             sets.flat_map(|set| self.get_guards(directory, set).into_iter().take(PRIMARY_GUARD_COUNT)).collect();
         let guard_operators: Vec<_> = get_entries(directory, &guards).map(|guard| guard.operator).collect();
-        let put_opening = directory.parameters().calendar.get_put_opening(id.epoch());
+        let put_opening = directory.parameters().calendar.get_put_opening(id.key.epoch());
         let ranking_key = compute_hash("gullwing/v1/middle-rank", &(self.secret, id));
         let get_penalty =
             &|relay: &RelayEntry| match guard_operators.iter().position(|&operator| operator == relay.operator) {

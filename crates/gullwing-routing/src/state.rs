@@ -1,5 +1,7 @@
 //! The whole routing state, and the dispatch of a guard's cells.
 
+use std::collections::BTreeMap;
+
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::Cell;
@@ -17,7 +19,7 @@ pub(crate) struct State {
     /// The link of the directory download in progress, and the receiver of its chunks.
     pub download: Option<(LinkId, mpsc::WeakSender<Cell>)>,
     /// The timestamp of the last directory that each guard has served, by the epoch in which that link started.
-    pub served_timestamps: Vec<((RelayIndex, Epoch), Timestamp)>,
+    pub served_timestamps: BTreeMap<(RelayIndex, Epoch), Timestamp>,
     /// Sorted by id.
     pub exchanges: Vec<RequestTable>,
     next_exchange_id: u64,
@@ -25,7 +27,7 @@ pub(crate) struct State {
 
 impl State {
     pub fn new(context: Context) -> Self {
-        Self { context, download: None, served_timestamps: Vec::new(), exchanges: Vec::new(), next_exchange_id: 0 }
+        Self { context, download: None, served_timestamps: BTreeMap::new(), exchanges: Vec::new(), next_exchange_id: 0 }
     }
 
     pub fn open_exchange(&mut self, circuit_id: CircuitId) -> ExchangeId {
@@ -96,7 +98,8 @@ impl State {
         }
         match cell {
             Cell::FromGuard { tag, layer } => {
-                if let Some((id, outcomes)) = self.context.circuits.open_replies(link_id, tag, layer, self.context.now)
+                if let Some((id, outcomes)) =
+                    self.context.circuits.open_responses(link_id, tag, layer, self.context.now)
                 {
                     outcomes.into_iter().for_each(|outcome| self.handle_outcome(id, outcome));
                     self.wake_unblocked_exchanges();

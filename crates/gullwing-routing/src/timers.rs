@@ -42,8 +42,8 @@ impl Timers {
     pub const OVERLOAD_QUEUEING_DELAY: Duration = Duration::from_millis(150);
     /// For how long a guard's report of overload counts.
     pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(30);
-    /// The extension of a request's timeout during overload. It is then late because it is queued, and a copy would only
-    /// lengthen the queues.
+    /// The extension of a request's timeout during overload. It is then late because it is queued, and a copy would
+    /// only lengthen the queues.
     pub const OVERLOAD_BACKOFF: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(8);
     /// For a background operation after mild congestion.
     pub const SHORT_BACKGROUND_RETRY: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(1);
@@ -57,11 +57,11 @@ impl Timers {
     pub const RELAY_ROUND_TRIP: Duration = Duration::from_millis(200);
     /// The least margin above a send's expected round-trip time.
     pub const SEND_MARGIN: Duration = Duration::from_millis(60);
-    /// The same for a fetch, which waits for the tick of each relay and for the middle to combine replies.
+    /// The same for a fetch, which waits for the tick of each relay and for the middle to combine responses.
     pub const RECEIVE_MARGIN: Duration = Duration::from_millis(130);
-    /// The relays' share of an acknowledgement's timeout. Its answer waits for a commit, which can be slow.
+    /// The relays' share of an acknowledgement's timeout. Its response waits for a commit, which can be slow.
     pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
-    /// Bounds how much a middle can slow its own replacement by replying slowly.
+    /// Bounds how much a middle can slow its own replacement by responding slowly.
     pub const MAX_RELAY_TIMEOUT: Duration = Duration::from_millis(2500);
     /// Bounds how much a guard can slow its own replacement by reporting a queueing delay.
     pub const MAX_QUEUEING_ALLOWANCE: Duration = Duration::from_secs(1);

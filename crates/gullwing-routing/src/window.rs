@@ -17,7 +17,7 @@ const MIN_WINDOW_LENGTH: usize = 16_000;
 /// One page of 32 ranges from five holders, and less than a guard queues for one client.
 const MAX_WINDOW_LENGTH: usize = 1_800_000;
 /// The bytes that an exchange can have in flight although others have filled the window: the puts of one envelope.
-pub(crate) const RESERVED_LENGTH: usize = 4_400;
+const GUARANTEED_LENGTH: usize = 4_400;
 /// The cells that the puts of one envelope fill.
 const CELLS_PER_ENVELOPE: u32 = 3;
 /// The number of window periods after which a lower sample replaces the rate.
@@ -85,7 +85,7 @@ impl Window {
     /// Returns whether an exchange that has `own_length` bytes in flight may send more. One with few may exceed the
     /// window, so that neither a long message nor a slow holder stalls it.
     pub fn has_capacity(&self, own_length: usize) -> bool {
-        self.reserved_length.get() < self.get_length() * if own_length < RESERVED_LENGTH { 2 } else { 1 }
+        self.reserved_length.get() < self.get_length() * if own_length < GUARANTEED_LENGTH { 2 } else { 1 }
     }
 
     pub fn has_rate(&self) -> bool {

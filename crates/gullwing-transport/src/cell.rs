@@ -25,9 +25,6 @@ pub const MAX_CELL_LENGTH: usize = 1374;
 /// The most bytes in a [`Cell::DirectoryChunk`] or [`Cell::Peer`].
 pub const MAX_CHUNK_LENGTH: usize = 1344;
 
-/// The longest encoded [`Cell::Status`] that a relay sends.
-pub const MAX_STATUS_LENGTH: usize = (1 + 8 + 8 + 2 + 4) + RelaySet::MAX_LENGTH;
-
 /// The time without a request or response that ends a client's session. A guard admits or refuses a session as a
 /// whole, and always admits the first one of a connection.
 pub const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -115,7 +112,7 @@ pub enum Cell {
     FromMiddle {
         /// The circuit.
         tag: CircuitTag,
-        /// The middle's layer, which holds a list of [`Reply`], or the middle's refusal.
+        /// The middle's layer, which holds a list of [`ResponseEntry`], or the middle's refusal.
         layer: Result<Bytes, ForwardFailure>,
     },
     /// A response, from the guard to the client.
@@ -229,7 +226,7 @@ pub struct Forward {
 
 /// One entry of a response from the middle.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Reply {
+pub struct ResponseEntry {
     /// The node that answered, or that the middle could not reach.
     pub destination: Destination,
     /// The destination's layer.

@@ -68,7 +68,7 @@ pub enum Delivery {
     BestEffort,
     /// While the endpoint observes packet loss, the cell is retransmitted if it is not acknowledged.
     Retransmitted,
-    /// The same, and it is also sent twice at once.
+    /// Like [`Self::Retransmitted`], and the first transmission is sent twice.
     Urgent,
 }
 
@@ -326,10 +326,10 @@ impl DatagramEndpoint {
     }
 
     fn remove_expired_sessions(&mut self, now: Instant) {
-        // A session outlives its last request by one interval, for the answers.
+        // A session outlives its last request by one interval, for the responses.
         let previous_time = std::mem::replace(&mut self.swept_at, now);
         self.sessions.retain(|_, session| {
-            session.unanswered_frames = Vec::new();
+            session.unacknowledged_frames = Vec::new();
             session.cipher.release_key_schedules();
             previous_time < session.created_at + SESSION_LIFETIME
         });

@@ -273,7 +273,8 @@ impl LedgerClient {
         self.0.committee.get_connections().iter().filter(|validator| validator.is_connected()).count()
     }
 
-    /// Asks the known committee, and then each newer one that the relays name, until `check_response` accepts a response.
+    /// Asks the known committee, and then each newer one that the relays name, until `check_response` accepts a
+    /// response.
     async fn call_validators<T>(
         &self,
         cursor: &AtomicUsize,
@@ -284,7 +285,7 @@ impl LedgerClient {
         let (committee, catch_up_deadline) = (&self.0.committee, Instant::now() + self.0.catch_up_timeout);
         loop {
             let mut is_catching_up = false;
-            let mut check_first_response = |validator, response| {
+            let mut inspect_response = |validator, response| {
                 is_catching_up |= matches!(response, Response::CatchingUp);
                 check_response(validator, response)
             };
@@ -298,7 +299,7 @@ impl LedgerClient {
             };
             let error = tokio::select! {
                 biased;
-                result = call_in_turn(&connections, cursor, request, timeout, &mut check_first_response) => match result {
+                result = call_in_turn(&connections, cursor, request, timeout, &mut inspect_response) => match result {
                     Ok(value) => return Ok(value),
                     Err(error) => error,
                 },

@@ -34,7 +34,7 @@ use zeroize::Zeroizing;
 use self::replay::ReplayWindow;
 use self::shared_prefix::{FOLLOWER_LENGTH, LEADER_LENGTH};
 pub use self::shared_prefix::{PrefixTable, RequestBatch};
-use crate::cell::{Forward, Reply};
+use crate::cell::{Forward, ResponseEntry};
 
 const CHANNEL_ID_LENGTH: usize = 32;
 const REQUEST_HEADER_LENGTH: usize = CHANNEL_ID_LENGTH + size_of::<u32>();
@@ -44,6 +44,8 @@ const MAX_DESTINATION_LAYER_LENGTH: usize = REQUEST_HEADER_LENGTH + MAX_PAYLOAD_
 const MAX_MIDDLE_LAYER_LENGTH: usize = 1357;
 /// The longest destination layer of a storage relay's response without a fragment.
 pub const MAX_SHORT_RESPONSE_LENGTH: usize = 56;
+/// The destination layer of a response with one compact fragment of the default coding.
+pub const COMPACT_FRAGMENT_RESPONSE_LENGTH: usize = 648;
 const EXPORTER_CONTEXT: &[u8] = b"gullwing/v1/channel-keys";
 
 define_bytes_type!(
@@ -78,7 +80,7 @@ impl Layer for MiddleLayer {
     const REQUEST_LENGTHS: &'static [usize] = &[252, 448, 544, 640, 1212, 1244, MAX_MIDDLE_LAYER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[184, 284, 740, 840, 1112, MAX_MIDDLE_LAYER_LENGTH];
     type Request = Vec<Forward>;
-    type Response = Vec<Reply>;
+    type Response = Vec<ResponseEntry>;
 }
 
 /// The layer between the client and a storage relay or issuer.
@@ -89,7 +91,7 @@ impl Layer for DestinationLayer {
     const LABEL: &'static str = "gullwing/v1/destination-channel";
     const REQUEST_LENGTHS: &'static [usize] = &[88, 184, 280, 416, 1178, LEADER_LENGTH, FOLLOWER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] =
-        &[40, MAX_SHORT_RESPONSE_LENGTH, 648, 832, 1070, MAX_DESTINATION_LAYER_LENGTH];
+        &[40, MAX_SHORT_RESPONSE_LENGTH, COMPACT_FRAGMENT_RESPONSE_LENGTH, 832, 1070, MAX_DESTINATION_LAYER_LENGTH];
     type Request = Request;
     type Response = (SequenceNumber, Response);
 }
@@ -104,7 +106,7 @@ impl Entry for Forward {
     const HEADER_LENGTH: usize = REQUEST_HEADER_LENGTH;
 }
 
-impl Entry for Reply {
+impl Entry for ResponseEntry {
     const HEADER_LENGTH: usize = NONCE_LEN;
 }
 
@@ -233,7 +235,8 @@ impl<L: Layer> ClientChannel<L> {
         self.seal_batched_request(request, &mut RequestBatch::default())
     }
 
-    /// Like [`Self::seal_request`], but the layer omits a prefix that the middle can copy from an earlier one of `batch`.
+    /// Like [`Self::seal_request`], but the layer omits a prefix that the middle can copy from an earlier one of
+    /// `batch`.
     pub fn seal_batched_request(
         &mut self,
         request: &L::Request,

@@ -9,7 +9,7 @@ use gullwing_protocol::request::Request;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::{IssuerKeyId, VoucherSecret};
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, FrameArena, Reply};
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, FrameArena, ResponseEntry};
 use gullwing_transport::onion::{
     ClientChannel, DestinationLayer, Layer, MiddleLayer, OnionError, OnionSecret, ServerChannel,
 };
@@ -71,7 +71,7 @@ proptest! {
     fn opens_only_intact_layers(payloads in vec(vec(any::<u8>(), 0..300), 0..5), index: Index, difference in 1u8..) {
         let destination = Destination::Relay(RelayIndex(1));
         let forwards: Vec<_> = payloads.into_iter().map(|payload| Forward { destination, layer: payload.into() }).collect();
-        let replies: Vec<_> = forwards.iter().map(|forward| Reply { destination, layer: Ok(forward.layer.clone()) }).collect();
+        let responses: Vec<_> = forwards.iter().map(|forward| ResponseEntry { destination, layer: Ok(forward.layer.clone()) }).collect();
         let mut client = ClientChannel::<MiddleLayer>::new(&derive_secret().public_key(), &mut rand::rng()).unwrap();
 
         let (_, request_layer) = client.seal_request(&forwards).unwrap();
@@ -81,8 +81,8 @@ proptest! {
             prop_assert!(open_first_request::<MiddleLayer>(&layer).is_err() && open_first_request::<DestinationLayer>(&layer).is_err());
         }
 
-        let response_layer = server.seal_response(&replies, &mut rand::rng()).unwrap();
-        prop_assert_eq!(client.open_response(&response_layer), Ok(replies));
+        let response_layer = server.seal_response(&responses, &mut rand::rng()).unwrap();
+        prop_assert_eq!(client.open_response(&response_layer), Ok(responses));
         for layer in list_corruptions(&response_layer, index, difference) {
             prop_assert!(client.open_response(&layer).is_err());
         }

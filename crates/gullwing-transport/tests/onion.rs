@@ -5,7 +5,7 @@ use gullwing_protocol::directory::{OnionKey, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::request::{FragmentForm, MAX_PAYLOAD_LENGTH, Response};
 use gullwing_protocol::signature::SigningKey;
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, MAX_CELL_LENGTH, Reply};
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, MAX_CELL_LENGTH, ResponseEntry};
 use gullwing_transport::onion::*;
 
 const DESTINATION: Destination = Destination::Relay(RelayIndex(7));
@@ -82,11 +82,11 @@ fn rejects_a_low_order_onion_key() {
 fn carries_the_largest_destination_layer_in_one_cell_each_way() {
     let secret = generate_secret();
     let forward = build_forward(*DestinationLayer::RESPONSE_LENGTHS.last().unwrap());
-    let replies = vec![Reply { destination: DESTINATION, layer: Ok(forward.layer.clone()) }];
+    let responses = vec![ResponseEntry { destination: DESTINATION, layer: Ok(forward.layer.clone()) }];
     let (client, layer) = seal_first_request(&secret, &vec![forward]);
     let server = accept_channel::<MiddleLayer>(&secret, &layer).unwrap();
     assert_eq!(Cell::ToGuard { tag: CircuitTag(1), middle: RelayIndex(2), layer }.encode().len(), MAX_CELL_LENGTH);
-    assert_eq!(client.open_response(&server.seal_response(&replies, &mut rand::rng()).unwrap()), Ok(replies));
+    assert_eq!(client.open_response(&server.seal_response(&responses, &mut rand::rng()).unwrap()), Ok(responses));
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn carries_two_compact_fragments_of_the_default_coding_in_one_cell() {
     let cover = FragmentForm::Compact.build_cover(0, Coding { required_count: 3, fragment_count: 5 });
     let storage = accept_channel::<DestinationLayer>(&secret, &layer).unwrap();
     let push = storage.seal_response(&(SequenceNumber(0), Response::Push(cover)), &mut rand::rng()).unwrap();
-    let lists: Vec<_> = pack_entries(vec![Reply { destination: DESTINATION, layer: Ok(push) }; 5]).collect();
+    let lists: Vec<_> = pack_entries(vec![ResponseEntry { destination: DESTINATION, layer: Ok(push) }; 5]).collect();
     assert_eq!(lists.iter().map(Vec::len).collect::<Vec<_>>(), [2, 2, 1]);
     accept_channel::<MiddleLayer>(&secret, &layer).unwrap().seal_response(&lists[0], &mut rand::rng()).unwrap();
 }

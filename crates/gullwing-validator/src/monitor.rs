@@ -53,8 +53,8 @@ impl Metrics {
         self.requests.get_or_create(&[("kind", kind)]).inc();
     }
 
-    pub(crate) fn count_circuit_probe(&self, is_answered: bool) {
-        self.circuit_probes.get_or_create(&[("result", if is_answered { "answered" } else { "failed" })]).inc();
+    pub(crate) fn count_circuit_probe(&self, has_response: bool) {
+        self.circuit_probes.get_or_create(&[("result", if has_response { "answered" } else { "failed" })]).inc();
     }
 
     pub(crate) fn count_probe(&self, is_reachable: bool) {

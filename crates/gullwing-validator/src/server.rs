@@ -50,7 +50,7 @@ struct ServerState {
 }
 
 /// A response whose content is built only when the link can take it, so that a link holds one large response at most.
-enum Reply {
+enum LazyResponse {
     Ready(Response),
     /// Always the newest version, because an older one would evict the cached updates.
     Directory(watch::Receiver<Arc<DirectoryView>>, Timestamp),
@@ -58,7 +58,7 @@ enum Reply {
     Peer(io::Result<bytes::Bytes>),
 }
 
-impl Reply {
+impl LazyResponse {
     fn into_response(self, updates: &Mutex<UpdateCache>) -> Response {
         match self {
             Self::Ready(response) => response,
@@ -97,13 +97,13 @@ async fn serve_link(state: Arc<ServerState>, mut link: Link) -> io::Result<()> {
         || if peer.is_some_and(|id| service.is_registered(&id)) { &own_limit } else { &state.unregistered_limit };
     // Each request is a task of its own. Otherwise a caller that stops reading could suspend a request that holds
     // the ledger's lock, and with it the execution of blocks.
-    let mut requests = JoinSet::<(u64, Reply)>::new();
+    let mut requests = JoinSet::<(u64, LazyResponse)>::new();
     loop {
         tokio::select! {
             biased;
             Some(result) = requests.join_next() => {
-                let (request_id, reply) = result?;
-                let build_frame = || encode_value(&Frame { request_id, body: reply.into_response(&state.updates) });
+                let (request_id, response) = result?;
+                let build_frame = || encode_value(&Frame { request_id, body: response.into_response(&state.updates) });
                 let frame = select_limit().run_work(build_frame, Vec::len).await;
                 timeout(SEND_TIMEOUT, link.sink.send(frame.into())).await??;
             }
@@ -128,26 +128,26 @@ impl Service {
             || self.get_peer_handler().is_some_and(|handler| handler.is_peer(id))
     }
 
-    async fn handle_request(&self, peer: Option<NodeId>, request: Request) -> Reply {
+    async fn handle_request(&self, peer: Option<NodeId>, request: Request) -> LazyResponse {
         self.metrics.count_request(&request);
         match (request, peer) {
             (Request::Heartbeat, Some(relay)) => {
                 let mut relays = self.relays.lock();
                 relays.record_heartbeat(&relay);
-                Reply::Ready(relays.find_fault(&relay).map_or(Response::Acknowledged, Response::Fault))
+                LazyResponse::Ready(relays.find_fault(&relay).map_or(Response::Acknowledged, Response::Fault))
             }
-            (Request::Peer(request), peer) => Reply::Peer(match self.get_peer_handler().zip(peer) {
+            (Request::Peer(request), peer) => LazyResponse::Peer(match self.get_peer_handler().zip(peer) {
                 Some((handler, peer)) => handler.handle_request(peer, request).await,
                 None => Err(io::ErrorKind::PermissionDenied.into()),
             }),
-            (Request::Heartbeat | Request::Ping, _) => Reply::Ready(Response::Acknowledged),
-            (Request::GetTime, _) => Reply::Ready(Response::Time(self.inputs.clock.now())),
+            (Request::Heartbeat | Request::Ping, _) => LazyResponse::Ready(Response::Acknowledged),
+            (Request::GetTime, _) => LazyResponse::Ready(Response::Time(self.inputs.clock.now())),
             // A certified version is valid whoever serves it, and a client may have no other source.
             (Request::GetDirectory { since }, None) if self.certified_directory.borrow().version() > 0 => {
                 self.wait_for_directory(since).await
             }
-            _ if self.get_current_state().is_none() => Reply::Ready(Response::CatchingUp),
-            (Request::Submit(transaction), _) => Reply::Ready(self.order_transaction(*transaction).await),
+            _ if self.get_current_state().is_none() => LazyResponse::Ready(Response::CatchingUp),
+            (Request::Submit(transaction), _) => LazyResponse::Ready(self.order_transaction(*transaction).await),
             (Request::GetDirectory { since }, _) => self.wait_for_directory(since).await,
             (Request::Query { query, min_height }, _) => self.wait_for_state(query, min_height).await,
         }
@@ -163,14 +163,18 @@ impl Service {
         Response::CatchingUp
     }
 
-    async fn wait_for_directory(&self, since: Timestamp) -> Reply {
+    async fn wait_for_directory(&self, since: Timestamp) -> LazyResponse {
         let mut directory = self.certified_directory.subscribe();
         let poll_timeout = get_directory_poll_timeout(&self.inputs.genesis.parameters);
         let has_newer = timeout(poll_timeout, directory.wait_for(|view| view.timestamp() > since)).await.is_ok();
-        if has_newer { Reply::Directory(directory, since) } else { Reply::Ready(Response::Directory(None)) }
+        if has_newer {
+            LazyResponse::Directory(directory, since)
+        } else {
+            LazyResponse::Ready(Response::Directory(None))
+        }
     }
 
-    async fn wait_for_state(&self, query: Query, min_height: u64) -> Reply {
+    async fn wait_for_state(&self, query: Query, min_height: u64) -> LazyResponse {
         let finalized_height = self.ledger.read().await.height().max(self.committee.get_status().finalized_height);
         let height = min_height.clamp(finalized_height, finalized_height + MAX_QUERY_WAIT_BLOCKS);
         let mut states = self.certified_state.subscribe();
@@ -179,6 +183,7 @@ impl Service {
             states.wait_for(|state| state.as_ref().is_some_and(|state| state.height >= height)),
         )
         .await;
-        self.get_current_state().map_or(Reply::Ready(Response::CatchingUp), |state| Reply::Answer(state, query))
+        self.get_current_state()
+            .map_or(LazyResponse::Ready(Response::CatchingUp), |state| LazyResponse::Answer(state, query))
     }
 }

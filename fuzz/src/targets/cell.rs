@@ -3,7 +3,7 @@
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::Timestamp;
-use gullwing_transport::cell::{Cell, Forward, RelaySet, Reply};
+use gullwing_transport::cell::{Cell, Forward, RelaySet, ResponseEntry};
 use gullwing_transport::onion::{
     ClientChannel, DestinationLayer, Layer, MiddleLayer, OnionError, OnionSecret, ServerChannel,
 };
@@ -26,7 +26,7 @@ fn check_relay_set(set: &RelaySet) {
 
 pub(super) fn check_input(bytes: &[u8]) -> bool {
     decode_canonical::<Vec<Forward>>(bytes);
-    decode_canonical::<Vec<Reply>>(bytes);
+    decode_canonical::<Vec<ResponseEntry>>(bytes);
     let cell = decode_canonical(bytes);
     assert_eq!(Cell::from_frame(bytes.to_vec().into()).ok(), cell);
     assert!(cell.as_ref().is_none_or(|cell| cell.encode() == bytes));

@@ -18,7 +18,7 @@ use self::path::{ONE_WAY_DELAY, Path};
 use super::datagram::change_datagram;
 use crate::run_future;
 
-/// The hello, its answer, the request and the response.
+/// The hello, its response, the request and the response.
 const DATAGRAM_COUNT: u8 = 4;
 
 async fn exchange_frame(path: &Path) -> io::Result<()> {

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt as _, TryStreamExt as _};
 use gullwing_consensus::Committee as _;
@@ -37,7 +36,7 @@ pub(crate) struct Population {
 impl Population {
     /// Returns the newest version that follows `current` by `time`, if there is one.
     pub(crate) fn build_successor(&mut self, current: &DirectoryView, time: Timestamp) -> Option<Directory> {
-        let interval = Duration::from_millis(current.parameters().directory_interval_ms);
+        let interval = current.parameters().directory_interval();
         let mut directory = current.directory().clone();
         while directory.timestamp + interval <= time {
             directory.version += 1;
@@ -95,17 +94,17 @@ pub(crate) async fn serve_link(
     link: Link,
     subscribe_to_directory: impl Fn() -> watch::Receiver<Arc<DirectoryView>>,
 ) -> io::Result<()> {
-    let answer_frame = |frame: bytes::Bytes| {
+    let respond_to_frame = |frame: bytes::Bytes| {
         let directory = subscribe_to_directory();
         async move {
             let Frame { request_id, body } = borsh::from_slice(&frame)?;
-            Ok(encode_value(&Frame { request_id, body: answer_request(body, directory).await }).into())
+            Ok(encode_value(&Frame { request_id, body: respond_to_request(body, directory).await }).into())
         }
     };
-    link.stream.map_ok(answer_frame).try_buffer_unordered(MAX_CONCURRENT_REQUESTS).forward(link.sink).await
+    link.stream.map_ok(respond_to_frame).try_buffer_unordered(MAX_CONCURRENT_REQUESTS).forward(link.sink).await
 }
 
-async fn answer_request(request: Request, mut directory: watch::Receiver<Arc<DirectoryView>>) -> Response {
+async fn respond_to_request(request: Request, mut directory: watch::Receiver<Arc<DirectoryView>>) -> Response {
     match request {
         Request::GetDirectory { since } => {
             let timeout = get_directory_poll_timeout(directory.borrow().parameters());

@@ -35,13 +35,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::DAY;
 use super::directory::{Population, certify_directory, serve_link};
-use super::probe_responder::answer_probes;
+use super::probe_responder::respond_to_probes;
 use super::sockets::MeteredSockets;
 use crate::simulate::credentials::MemoryCredentials;
 use crate::simulate::keys::WorldKeys;
 use crate::simulate::server::ServerEnvironment;
 
-/// One-way delays. Those between relays differ, so that a middle's replies do not all share a cell.
+/// One-way delays. Those between relays differ, so that a middle's responses do not all share a cell.
 const DEVICE_DELAYS: Range<Duration> = Duration::from_millis(65)..Duration::from_millis(85);
 const RELAY_DELAYS: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(25);
 /// The time in which a running relay fetches a new directory version.
@@ -57,11 +57,11 @@ pub(crate) struct Fleet {
     pub(super) genesis: Arc<Genesis>,
     pub(super) clock: Arc<WorldClock>,
     directory: watch::Sender<Arc<DirectoryView>>,
-    /// The directory of the nodes that no client dials. Verifying a version takes each about 5 ms, so it skips those that
-    /// change nothing for them.
+    /// The directory of the nodes that no client dials. Verifying a version takes each about 5 ms, so it skips those
+    /// that change nothing for them.
     inner_directory: watch::Sender<Arc<DirectoryView>>,
-    /// The genesis of the relays' replication, dated after every epoch. A relay that starts then catches up on no group.
-    /// It would otherwise dial hundreds of peers that are not running.
+    /// The genesis of the relays' replication, dated after every epoch. A relay that starts then catches up on no
+    /// group. It would otherwise dial hundreds of peers that are not running.
     replication_genesis: Arc<Genesis>,
     population: Mutex<Population>,
     started_relays: Mutex<BTreeMap<RelayIndex, AbortOnDropHandle<Result<(), RelayError>>>>,
@@ -78,7 +78,8 @@ fn get_delays(machine: Machine) -> Range<Duration> {
     if matches!(machine, Machine::Client(_)) { DEVICE_DELAYS } else { RELAY_DELAYS }
 }
 
-/// Gives each pair of machines one delay. A handshake between relays has none, because a busy fleet has its sessions open.
+/// Gives each pair of machines one delay. A handshake between relays has none, because a busy fleet has its sessions
+/// open.
 fn build_delay_tap(mut rng: StdRng) -> impl Tap {
     let mut delays = BTreeMap::new();
     move |Route { source, destination, .. }, packet: Packet<'_>, transit: &mut Transit| {
@@ -198,7 +199,7 @@ impl Fleet {
         for (index, keys) in (0..).map(RelayIndex).zip(&self.population.lock().keys.relays) {
             if !started_relays.contains_key(&index) && !responders.contains_key(&index) {
                 let machine = Machine::Relay(index.0);
-                let task = tokio::spawn(answer_probes(self.create_node_network(machine, &keys.identity), machine));
+                let task = tokio::spawn(respond_to_probes(self.create_node_network(machine, &keys.identity), machine));
                 responders.insert(index, AbortOnDropHandle::new(task));
             }
         }

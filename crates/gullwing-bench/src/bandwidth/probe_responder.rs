@@ -9,7 +9,7 @@ use gullwing_transport::link::Network;
 use tokio::time::Instant;
 
 /// Accepts the datagram sessions of other relays and acknowledges their probes. Cells are discarded.
-pub(super) async fn answer_probes(network: Arc<dyn Network>, machine: Machine) -> io::Result<()> {
+pub(super) async fn respond_to_probes(network: Arc<dyn Network>, machine: Machine) -> io::Result<()> {
     let mut endpoint = network.bind_datagrams(&machine.get_address()).await?.ok_or(io::ErrorKind::Unsupported)?;
     loop {
         poll_fn(|context| endpoint.poll_receive(context, |_, _| true, |_, _, _| {})).await;

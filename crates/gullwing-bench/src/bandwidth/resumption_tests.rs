@@ -27,6 +27,19 @@ impl Fixture {
         fixture
     }
 
+    /// Applies `impair_packet` to the packets from the first guard to which the phone sends a long datagram.
+    fn impair_resumed_guard(&self, impair_packet: fn(&mut Transit)) {
+        let mut resumed_guard = None;
+        self.fleet.datagram_network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            if route.source == Machine::Client(0) && matches!(packet, Packet::Datagram { length: 800.., .. }) {
+                resumed_guard.get_or_insert(route.destination);
+            }
+            if resumed_guard == Some(route.source) {
+                impair_packet(transit);
+            }
+        });
+    }
+
     /// Sends a message without an open connection. Returns the duration and the number of resumed connections.
     async fn measure_send(&self) -> (Duration, u64) {
         self.fleet.start_storage(&self.phone.list_contacts().unwrap()[0].link.keys).await;
@@ -92,33 +105,17 @@ fn an_offline_phone_seals_nothing_and_one_that_cannot_know_it_seals_one_message(
 fn a_resumed_send_with_an_old_directory_has_a_spare_guard() {
     run_with_fixture(async |fixture| {
         fixture.fleet.advance_calendar(DAY - Duration::from_mins(25)).await.unwrap();
-        let mut failed_guard = None;
-        fixture.fleet.datagram_network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
-            if route.source == Machine::Client(0) && matches!(packet, Packet::Datagram { length: 800.., .. }) {
-                failed_guard.get_or_insert(route.destination);
-            }
-            if failed_guard == Some(route.source) {
-                transit.copy_count = 0;
-            }
-        });
+        fixture.impair_resumed_guard(|transit| transit.copy_count = 0);
         let (duration, resumption_count) = fixture.measure_send().await;
         assert!(duration < Duration::from_millis(550) && resumption_count == 1, "{duration:?}, {resumption_count}");
     });
 }
 
 #[test]
-fn a_resumed_send_updates_its_directory_although_the_spare_guard_answers_first() {
+fn a_resumed_send_updates_its_directory_although_the_spare_guard_responds_first() {
     run_with_fixture(async |fixture| {
         fixture.fleet.advance_calendar(DAY - Duration::from_mins(25)).await.unwrap();
-        let mut resumed_guard = None;
-        fixture.fleet.datagram_network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
-            if route.source == Machine::Client(0) && matches!(packet, Packet::Datagram { length: 800.., .. }) {
-                resumed_guard.get_or_insert(route.destination);
-            }
-            if resumed_guard == Some(route.source) {
-                transit.delay += Duration::from_millis(60);
-            }
-        });
+        fixture.impair_resumed_guard(|transit| transit.delay += Duration::from_millis(60));
         send_message(&fixture.fleet, &fixture.phone, "peer", b"text").await.unwrap();
         sleep(BACKGROUND_TIME).await;
         assert!(fixture.phone.export_directory() == fixture.fleet.get_directory().encode_file());

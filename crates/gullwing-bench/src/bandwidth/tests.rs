@@ -1,6 +1,7 @@
 //! Byte budgets for a few hours. Each is about 5% above the count of a product that meets the daily targets.
 //!
-//! Cover is off, because its random amount would hide a regression. A cover envelope costs as much as a received message.
+//! Cover is off, because its random amount would hide a regression. A cover envelope costs as much as a received
+//! message.
 
 use clap::Parser;
 

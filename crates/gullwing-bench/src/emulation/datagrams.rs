@@ -1,4 +1,5 @@
-//! A relay's UDP with the workload's network events. Between relays, the sender draws them, and its delay line waits.
+//! A relay's UDP with the workload's network events. Between relays, the sender draws each datagram's loss and delay,
+//! and its delay line holds the datagram for that time.
 
 use std::collections::HashMap;
 use std::io;
@@ -21,7 +22,7 @@ use crate::timeline::Endpoint;
 /// Ends a datagram from a device, which emulates both directions itself.
 pub(super) const DEVICE_TRAILER: [u8; 4] = u32::MAX.to_le_bytes();
 
-/// Ends each datagram with the sender's port and relay index, from which the receiver knows its answer's path.
+/// Ends each datagram with the sender's port and relay index, from which the receiver knows its response's path.
 pub(super) struct EmulatedDatagramSocket {
     socket: Box<dyn DatagramSocket>,
     local: Arc<LocalEndpoint>,
@@ -29,7 +30,7 @@ pub(super) struct EmulatedDatagramSocket {
     port: u16,
     /// The addresses of relays. Any other is a device's.
     endpoints: Arc<parking_lot::Mutex<HashMap<SocketAddr, Endpoint>>>,
-    /// The destination of the previous datagram, and the buffer in which it was built.
+    /// The destination of the last datagram that went through the delay line.
     last_destination: Option<SocketAddr>,
     send_buffer: Vec<u8>,
     /// The datagrams for devices that wait in the queue of the uplink.
@@ -74,14 +75,15 @@ impl DatagramSocket for EmulatedDatagramSocket {
         let (destination, now) = (self.endpoints.lock().get(&address).copied(), Instant::now());
         let [path, _] = self.local.build_paths(destination);
         let Some(arrival) = path.draw_datagram_arrival(now, datagram.len()) else { return };
-        match destination {
-            None if arrival <= now => return self.socket.send_to(datagram, address),
-            None => {
+        if destination.is_none() {
+            if arrival <= now {
+                self.socket.send_to(datagram, address);
+            } else {
                 self.in_flight.insert_item(arrival, (datagram.to_vec(), address));
-                return;
             }
-            Some(_) => self.send_buffer.clear(),
+            return;
         }
+        self.send_buffer.clear();
         for field in [datagram, &self.port.to_le_bytes(), &self.relay_index.to_le_bytes()] {
             self.send_buffer.extend_from_slice(field);
         }

@@ -24,7 +24,7 @@ use tokio::time::timeout;
 use super::byzantine_responses::{ByzantineStrategy, Survey};
 
 const QUEUE_LENGTH: usize = 1024;
-/// Short enough for the answer to precede the asking relay's retransmission.
+/// Short enough for the response to precede the asking relay's retransmission.
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(250);
 /// Marks the ids of a survey, which another lying relay must answer without a survey of its own.
 const SURVEY_ID_PREFIX: u32 = 0xfff0_0000;

@@ -49,11 +49,11 @@ fn passes_a_path_that_drops_long_incoming_datagrams() {
 #[test]
 fn uses_tcp_when_a_filter_starts_after_the_first_message() {
     run_all_seeds(async |mut fixture| {
-        fixture.carry_message(550).await;
+        fixture.assert_saved_and_delivered(550).await;
         fixture.impair_access_links(|_, packet, transit, _| {
             transit.copy_count = u8::from(!matches!(packet, Packet::Datagram { .. }));
         });
-        fixture.carry_message(3000).await;
+        fixture.assert_saved_and_delivered(3000).await;
     });
 }
 
@@ -61,7 +61,7 @@ fn uses_tcp_when_a_filter_starts_after_the_first_message() {
 fn saves_within_four_round_trips_of_a_second() {
     run_all_seeds(async |mut fixture| {
         fixture.impair_access_links(|_, _, transit, _| transit.delay = Duration::from_millis(500));
-        fixture.carry_message(4000).await;
+        fixture.assert_saved_and_delivered(4000).await;
     });
 }
 

@@ -95,7 +95,7 @@ impl Fixture {
     }
 
     /// Asserts that a short message is saved within `max_latency_ms`, and delivered once.
-    pub async fn carry_message(&self, max_latency_ms: u64) {
+    pub async fn assert_saved_and_delivered(&self, max_latency_ms: u64) {
         self.save_text("text", Duration::from_millis(max_latency_ms)).await;
         self.assert_delivered_once(&["text"]).await;
     }

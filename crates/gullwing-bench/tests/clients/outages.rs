@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use gullwing_bench::simulate::world::{World, WorldPlan, run_simulation};
 use gullwing_client::{Client, Event, PollMode, SendStatus};
 use gullwing_protocol::directory::{Direction, DirectoryView, PlacementGroup, RelayEntry};
 use gullwing_protocol::genesis::Parameters;
@@ -12,9 +13,8 @@ use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use gullwing_bench::simulate::world::{World, WorldPlan, run_simulation};
+use crate::fixture::TIMEOUT;
 
-const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// Outlasts a lease, and the time that the directory takes to list a change.
 const SETTLING_TIME: Duration = Duration::from_secs(240);
 
@@ -52,7 +52,7 @@ impl Fixture {
     async fn count_deliveries_without(&self, isolated_machines: Vec<Machine>) -> usize {
         *self.isolated_machines.lock() = isolated_machines;
         sleep(SETTLING_TIME).await;
-        self.recipient.poll(PollMode::Routine, OPERATION_TIMEOUT).await.unwrap().delivered.len()
+        self.recipient.poll(PollMode::Routine, TIMEOUT).await.unwrap().delivered.len()
     }
 
     /// Returns the relays without which the recipient has a guard and a relay to ask, but no middle.
@@ -81,7 +81,7 @@ impl Fixture {
 
     async fn save_displaced_message(&self) {
         *self.isolated_machines.lock() = self.preference_list[..5].to_vec();
-        assert_eq!(self.sender.send("recipient", b"text", OPERATION_TIMEOUT).await.unwrap().status, SendStatus::Saved);
+        assert_eq!(self.sender.send("recipient", b"text", TIMEOUT).await.unwrap().status, SendStatus::Saved);
         // The middle must give up the puts that wait for a link.
         sleep(Duration::from_secs(20)).await;
         self.isolated_machines.lock().clear();
@@ -117,7 +117,7 @@ fn a_routine_poll_finds_a_displaced_message_whose_holders_were_inactive_when_its
 fn a_routine_poll_replaces_a_directory_that_lists_no_middle() {
     run_simulation(0, async {
         let fixture = Fixture::start();
-        fixture.sender.send("recipient", b"text", OPERATION_TIMEOUT).await.unwrap();
+        fixture.sender.send("recipient", b"text", TIMEOUT).await.unwrap();
         assert_eq!(fixture.count_deliveries_without(fixture.list_all_but_one_guard_and_one_member()).await, 0);
         assert_eq!(fixture.count_deliveries_without(Vec::new()).await, 1);
     });
@@ -127,7 +127,7 @@ fn a_routine_poll_replaces_a_directory_that_lists_no_middle() {
 fn a_follower_in_backoff_uses_a_newer_directory_at_once() {
     run_simulation(0, async {
         let mut fixture = Fixture::start();
-        fixture.sender.send("recipient", b"text", OPERATION_TIMEOUT).await.unwrap();
+        fixture.sender.send("recipient", b"text", TIMEOUT).await.unwrap();
         assert_eq!(fixture.count_deliveries_without(fixture.list_all_but_one_guard_and_one_member()).await, 0);
         let delivery_count = fixture.start_following();
         sleep(3 * SETTLING_TIME).await;

@@ -12,7 +12,7 @@ use crate::fixture::{RELAY_COUNT, TIMEOUT, run_all_seeds};
 /// Each hop takes a handshake and a request: 2 × (150 + 50 + 50) ms. A further device round trip exceeds the bound.
 #[test]
 fn saves_in_two_round_trips_per_hop_without_faults() {
-    run_all_seeds(async |fixture| fixture.carry_message(550).await);
+    run_all_seeds(async |fixture| fixture.assert_saved_and_delivered(550).await);
 }
 
 #[test]
@@ -33,7 +33,7 @@ fn bounds_the_send_latency_after_a_tenth_of_the_relays_crash() {
         for index in rand::seq::index::sample(&mut fixture.world.fork_rng(), relay_count, relay_count / 10) {
             fixture.world.crash_machine(Machine::Relay(index as u32));
         }
-        fixture.carry_message(2500).await;
+        fixture.assert_saved_and_delivered(2500).await;
     });
 }
 
@@ -46,7 +46,7 @@ fn bounds_the_send_latency_when_five_percent_of_datagrams_are_lost() {
                 transit.copy_count = 0;
             }
         });
-        fixture.carry_message(1200).await;
+        fixture.assert_saved_and_delivered(1200).await;
     });
 }
 

@@ -81,7 +81,8 @@ pub(super) fn schedule_plans(
     let due_plan = plans.first().filter(|plan| get_urgency(plan) != Urgency::None && plan.ended_deferral.is_some());
     let due_epoch = due_plan.filter(|_| is_poll).map(|plan| plan.address.epoch);
     let select_phase = |epoch| calendar.select_forwarding_phase(now, &[epoch, due_epoch.unwrap_or(epoch)]);
-    // A guard that stores the current epoch could see the client poll and its reply arrive. Such a visit stays deferred.
+    // A guard that stores the current epoch could see the client poll and its reply arrive. Such a visit stays
+    // deferred.
     plans.retain(|plan| {
         is_immediate
             || !plan.needs_deferred_visit()

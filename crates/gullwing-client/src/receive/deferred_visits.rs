@@ -23,8 +23,8 @@ use crate::store::StoreError;
 /// A timer that fires later than this was suspended with the process, and has fired together with all others.
 const MAX_TIMER_LATENESS: Duration = Duration::from_secs(5);
 
-/// Sleeps until `time`. After a suspension of the process, it sleeps again for `draw_delay()`, so that visits which were
-/// due at unrelated times do not start together.
+/// Sleeps until `time`. After a suspension of the process, it sleeps again for `draw_delay()`, so that visits which
+/// were due at unrelated times do not start together.
 pub(super) async fn wait_for_start(mut time: Instant, draw_delay: impl Fn() -> Duration) {
     sleep_until(time).await;
     while time.elapsed() > MAX_TIMER_LATENESS {

@@ -13,7 +13,8 @@ use tokio::time::Instant;
 use crate::event::Delivery;
 use crate::mailboxes::MailboxId;
 
-/// Past either limit a backlog is released in several sorted batches, so that a flood cannot withhold a message for long.
+/// Past either limit a backlog is released in several sorted batches, so that a flood cannot withhold a message for
+/// long.
 const MAX_DELAY: Duration = Duration::from_mins(2);
 const MAX_DELIVERY_COUNT: usize = 20_000;
 

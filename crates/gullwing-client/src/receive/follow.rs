@@ -24,7 +24,8 @@ use crate::mailboxes::{MAILBOXES, MailboxId};
 use crate::store::StoreError;
 use crate::{Client, ClientError};
 
-/// How often the mailboxes and the calendar are checked. The calendar can jump, and another process can create a mailbox.
+/// How often the mailboxes and the calendar are checked. The calendar can jump, and another process can create a
+/// mailbox.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The time between two rounds of a private mailbox. A subscription that a relay has lost is then restored, and a hint

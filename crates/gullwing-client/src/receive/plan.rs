@@ -353,5 +353,5 @@ impl Plan {
 }
 
 fn is_relay_active(directory: &DirectoryView, relay: RelayIndex) -> bool {
-    directory.get_relay(relay).is_some_and(RelayEntry::is_active)
+    directory.is_relay_active(relay)
 }

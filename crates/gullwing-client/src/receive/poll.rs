@@ -125,8 +125,8 @@ impl Client {
         Ok(report)
     }
 
-    /// Returns whether an address that was never fully polled has expired by the clock, but is retained by the certified
-    /// time. The clock may then be ahead, although the guards agree with it.
+    /// Returns whether an address that was never fully polled has expired by the clock, but is retained by the
+    /// certified time. The clock may then be ahead, although the guards agree with it.
     fn has_skipped_address(&self) -> Result<bool, StoreError> {
         let calendar = self.parameters().calendar;
         let oldest_epoch = calendar.get_oldest_retained_epoch(self.router().now());

@@ -147,8 +147,8 @@ impl<'a> Round<'a> {
         self.client.router().get_directory().version() != self.directory.version()
     }
 
-    /// Waits until `deadline` for a running update of the clock and the directory, which a phone would otherwise abort by
-    /// suspending. Returns whether another round may then find more than this one did.
+    /// Waits until `deadline` for a running update of the clock and the directory, which a phone would otherwise abort
+    /// by suspending. Returns whether another round may then find more than this one did.
     pub(super) async fn check_staleness(&self, deadline: Instant) -> Result<bool, StoreError> {
         let (router, calendar) = (self.client.router(), self.client.parameters().calendar);
         timeout_at(deadline, router.wait_for_synchronization()).await.ok();

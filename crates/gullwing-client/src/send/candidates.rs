@@ -13,8 +13,8 @@ pub(super) struct Candidate {
 
 /// Returns `preference_list` in its order, except that some reported relays, and then the silent ones, come last.
 ///
-/// A report leaves one of the top n-k+1 in its position, so a false one cannot move every fragment out of the relays that
-/// a routine poll asks. Of the rest it moves n-k, or on a long list all but n.
+/// A report leaves one of the top n-k+1 in its position, so a false one cannot move every fragment out of the relays
+/// that a routine poll asks. Of the rest it moves n-k, or on a long list all but n.
 pub(super) fn rank_candidates(
     exchange: &Exchange,
     directory: &DirectoryView,

@@ -161,7 +161,7 @@ impl<'a> Upload<'a> {
             EventKind::Completed(_) => self.handle_failure(request_id, PutError::Refused(Refusal::Invalid)),
             EventKind::Failed(error) => self.handle_failure(request_id, PutError::Routing(error)),
         }
-        // After a refusal of a token, the other answers decide whether spare relays should see this seal at all.
+        // After a refusal of a token, the other responses decide whether spare relays should see this seal at all.
         let is_token_undecided = !self.relays_refusing_token.is_empty()
             && self.puts.values().any(|put| put.position.envelope_index == position.envelope_index && !put.is_late);
         if !is_token_undecided && !matches!(&self.last_error, PutError::Routing(error) if error.is_guard_failure()) {

@@ -43,8 +43,8 @@ struct Batch {
     tokens: Vec<PendingToken>,
 }
 
-/// The issuer's final answer to a batch.
-struct Answer {
+/// The issuer's final response to a batch.
+struct BatchOutcome {
     batch_id: BatchId,
     tokens: Vec<SpendableToken>,
     remaining_count: Option<u64>,
@@ -134,42 +134,42 @@ impl TokenWallet {
             }
             let Some(first_event) = exchange.next_event().await else { return result };
             let ready_events = std::iter::from_fn(|| exchange.next_event().now_or_never().flatten());
-            let (mut answers, mut failure) = (Vec::new(), None);
+            let (mut outcomes, mut failure) = (Vec::new(), None);
             for event in std::iter::once(first_event).chain(ready_events) {
                 match event.kind {
                     EventKind::Completed(response) => {
                         let (batch_id, batch) =
                             submitted_batches.remove(&event.request_id).expect("a request ends once");
-                        let batch_result = self.handle_response(batch_id, &batch, response, &mut answers);
+                        let batch_result = self.handle_response(batch_id, &batch, response, &mut outcomes);
                         result = result.and_then(|quota| Ok(quota.min(batch_result?)));
                     }
                     EventKind::Failed(error) => failure = Some(error),
                     EventKind::Late | EventKind::Fragment(_) => {}
                 }
             }
-            self.commit_answers(voucher, &answers)?;
+            self.commit_outcomes(voucher, &outcomes)?;
             failure.map_or(Ok(()), Err)?;
         }
     }
 
-    /// Returns the remaining quota. Adds `response` to `answers` if the batch is not to be repeated.
+    /// Returns the remaining quota. Adds `response` to `outcomes` if the batch is not to be repeated.
     fn handle_response(
         &self,
         batch_id: BatchId,
         batch: &Batch,
         response: Response,
-        answers: &mut Vec<Answer>,
+        outcomes: &mut Vec<BatchOutcome>,
     ) -> Result<u64, TokenError> {
         match response {
             Response::Tokens { signatures, remaining_count } if signatures.len() == batch.tokens.len() => {
                 let tokens = self.finalize_tokens(batch, &signatures)?;
-                answers.push(Answer { batch_id, tokens, remaining_count: Some(remaining_count) });
+                outcomes.push(BatchOutcome { batch_id, tokens, remaining_count: Some(remaining_count) });
                 Ok(remaining_count)
             }
             Response::Refused(refusal) => {
                 // Only an overloaded issuer can have debited a batch that it may still sign.
                 if refusal != Refusal::Overloaded {
-                    answers.push(Answer { batch_id, tokens: Vec::new(), remaining_count: None });
+                    outcomes.push(BatchOutcome { batch_id, tokens: Vec::new(), remaining_count: None });
                 }
                 Err(TokenError::Refused(refusal))
             }
@@ -185,19 +185,19 @@ impl TokenWallet {
         std::iter::zip(&batch.tokens, signatures).map(finalize_token).collect()
     }
 
-    fn commit_answers(&self, voucher: Voucher, answers: &[Answer]) -> Result<(), StoreError> {
-        if answers.is_empty() {
+    fn commit_outcomes(&self, voucher: Voucher, outcomes: &[BatchOutcome]) -> Result<(), StoreError> {
+        if outcomes.is_empty() {
             return Ok(());
         }
         self.store.write(|transaction| {
-            for Answer { batch_id, tokens, .. } in answers {
+            for BatchOutcome { batch_id, tokens, .. } in outcomes {
                 // Another process may have completed the batch, and spent its tokens.
                 if BATCHES.delete(transaction, batch_id)? {
                     put_tokens(transaction, tokens)?;
                 }
             }
             let Some(quota) = VOUCHERS.get(transaction, &voucher)? else { return Ok(()) };
-            let lowest_quota = answers.iter().filter_map(|answer| answer.remaining_count).chain(quota).min();
+            let lowest_quota = outcomes.iter().filter_map(|outcome| outcome.remaining_count).chain(quota).min();
             if lowest_quota == quota { Ok(()) } else { VOUCHERS.put(transaction, &voucher, &lowest_quota) }
         })?;
         self.shared.token_arrivals.notify_waiters();

@@ -307,7 +307,7 @@ async fn an_epoch_that_never_closes_does_not_starve_the_current_one() {
     alice.save_text("bob", "corrupted").await;
     sleep(3 * DAY).await;
     alice.save_text("bob", "hello").await;
-    // A corrupt answer is never final.
+    // A corrupt response is never final.
     for fragment in network.lock().nodes.fragments.values_mut().flatten() {
         fragment.data[0] ^= u8::from(fragment.manifest.public.epoch == FIRST_EPOCH);
     }

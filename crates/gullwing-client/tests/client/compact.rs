@@ -29,7 +29,7 @@ async fn measure_delivery_time(user: &User) -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-async fn requests_no_manifest_from_honest_holders_even_if_one_answers_in_a_later_poll() {
+async fn requests_no_manifest_from_honest_holders_even_if_one_responds_in_a_later_poll() {
     let (network, alice, bob) = create_conversation();
     network.set_silent_relays(&alice.save_text("bob", "hello").await[..1]);
     assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
@@ -71,7 +71,7 @@ async fn any_two_forging_holders_cost_at_most_two_round_trips_and_get_no_receipt
 #[tokio::test(start_paused = true)]
 async fn invented_envelopes_do_not_pause_the_paging_of_other_holders() {
     let mut times = Vec::new();
-    for fault in [StorageFault::AnswersEmpty, StorageFault::InventsEnvelopesAndStalls] {
+    for fault in [StorageFault::ReturnsEmptyPages, StorageFault::InventsEnvelopesAndStalls] {
         let (network, alice, bob) = create_conversation();
         alice.save_text("bob", &"x".repeat(64 << 10)).await;
         let holders = alice.save_text("bob", &"y".repeat(64 << 10)).await;

@@ -94,7 +94,7 @@ async fn cover_adds_no_relay_to_a_full_poll_of_many_epochs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn withheld_answers_cause_the_same_fetches_for_cover_as_for_a_message() {
+async fn withheld_responses_cause_the_same_fetches_for_cover_as_for_a_message() {
     let mut fetch_counts = Vec::new();
     for has_message in [false, true] {
         let (network, alice, bob) = create_conversation();

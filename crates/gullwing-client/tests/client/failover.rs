@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_client::PollMode;
-use gullwing_client::routing::{Backoff, CircuitKey, EventKind, RoutingError};
+use gullwing_client::routing::{CircuitKey, EventKind, RoutingError};
 use gullwing_client::send::{SendError, read_progress};
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageId};
 use gullwing_protocol::request::{FragmentForm, Request, ServedFragment};
+use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::cell::Destination;
 use tokio::time::{Instant, sleep};
 
@@ -119,7 +120,7 @@ async fn leaves_a_guard_that_goes_silent_on_an_open_link() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn leaves_a_guard_that_answers_probes_but_forwards_nothing() {
+async fn leaves_a_guard_that_responds_to_probes_but_forwards_nothing() {
     let (route, network) = (find_route().await, TestNetwork::new());
     network.lock().faults.dropping_guards.insert(route.guard);
     assert!(Device::new(&network, 1).save_message(0).await < Duration::from_secs(3));

@@ -53,8 +53,8 @@ async fn a_notice_to_another_mailbox_does_not_change_a_conversation() {
     assert!(bob.receive_texts(Full).await.is_empty());
 
     bob.save_text(&question.contact, "answer").await;
-    let answer = receive_message(&alice).await;
-    assert_eq!([answer.contact, answer.mailbox], ["bob", "default"]);
+    let reply = receive_message(&alice).await;
+    assert_eq!([reply.contact, reply.mailbox], ["bob", "default"]);
 }
 
 /// Stores `fragment_count` fragments of a new seal of `part` on the relays of the `mailbox` of `recipient`.

@@ -293,7 +293,7 @@ impl TestNetwork {
         }
     }
 
-    /// Runs the guard's part of a handshake, whose answer arrives after `network_delay`.
+    /// Runs the guard's part of a handshake, whose response arrives after `network_delay`.
     async fn accept_link(self, peer: NodeId, network_delay: Duration) -> io::Result<Link> {
         let guard = self.find_guard(peer);
         let is_refused = self.lock().faults.guards_refusing_connections.contains(&guard);

@@ -10,7 +10,7 @@ use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::BlindedToken;
-use gullwing_transport::cell::{Cell, Destination, Forward, ForwardFailure, Reply};
+use gullwing_transport::cell::{Cell, Destination, Forward, ForwardFailure, ResponseEntry};
 use gullwing_transport::onion::{
     ChannelId, DestinationLayer, Layer, MiddleLayer, OnionSecret, PrefixTable, ServerChannel,
 };
@@ -86,7 +86,7 @@ impl Nodes {
         }
     }
 
-    /// Returns the answers of `guard` to `cell`, each with the time that relays add.
+    /// Returns the responses of `guard` to `cell`, each with the time that relays add.
     pub fn handle_cell(
         &mut self,
         guard: RelayIndex,
@@ -137,12 +137,12 @@ impl Nodes {
                 let channel_ids = layers.map(|layer| read_channel_id(layer)).collect();
                 self.observations.push(Observation { guard, middle, destinations, channel_ids });
                 let forwards = self.prefixes.restore_followers(read_channel_id(&layer), forwards);
-                let seal_reply = |reply| Ok(channel.seal_response(&vec![reply], &mut rand::rng()).unwrap());
-                let replies =
+                let seal_entry = |entry| Ok(channel.seal_response(&vec![entry], &mut rand::rng()).unwrap());
+                let entries =
                     forwards.into_iter().flat_map(|forward| self.forward_request(middle, forward, faults, time));
-                replies
-                    .map(|(delay, reply)| {
-                        (delay + faults.queueing_delay, Cell::FromGuard { tag, layer: seal_reply(reply) })
+                entries
+                    .map(|(delay, entry)| {
+                        (delay + faults.queueing_delay, Cell::FromGuard { tag, layer: seal_entry(entry) })
                     })
                     .collect()
             }
@@ -156,11 +156,11 @@ impl Nodes {
         forward: Forward,
         faults: &Faults,
         time: Timestamp,
-    ) -> Vec<(Duration, Reply)> {
+    ) -> Vec<(Duration, ResponseEntry)> {
         let Forward { destination, layer } = forward;
         let secret = match destination {
             Destination::Relay(relay) if faults.is_unreachable(middle, relay) => {
-                let refusal = Reply { destination, layer: Err(ForwardFailure::Unreachable) };
+                let refusal = ResponseEntry { destination, layer: Err(ForwardFailure::Unreachable) };
                 return Vec::from_iter(faults.is_silence_detected.then_some((RELAY_ROUND_TRIP_TIME, refusal)));
             }
             Destination::Relay(relay) => &self.relay_secrets[relay.0 as usize],
@@ -172,7 +172,7 @@ impl Nodes {
             |response| Ok(channel.seal_response(&(sequence_number, response), &mut rand::rng()).unwrap());
         let responses = self.handle_request(destination, request, time + faults.storage_clock_advance).into_iter();
         responses
-            .map(|response| (2 * RELAY_ROUND_TRIP_TIME, Reply { destination, layer: seal_response(response) }))
+            .map(|response| (2 * RELAY_ROUND_TRIP_TIME, ResponseEntry { destination, layer: seal_response(response) }))
             .collect()
     }
 

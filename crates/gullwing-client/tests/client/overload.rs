@@ -315,6 +315,13 @@ async fn a_poll_repeats_no_queued_fetch_after_two_guards_have_reported_overload(
     assert_eq!(network.lock().nodes.observations.len(), 1);
 }
 
+/// Makes every task late, by advancing the clock in steps of `delay_ms`. Never returns.
+async fn delay_tasks(delay_ms: u64) {
+    loop {
+        tokio::time::advance(Duration::from_millis(delay_ms)).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_device_that_lacks_cpu_time_repeats_no_put() {
     let network = TestNetwork::new();
@@ -323,15 +330,9 @@ async fn a_device_that_lacks_cpu_time_repeats_no_put() {
     let connection_count = network.lock().connections.len();
     network.lock().nodes.observations.clear();
     network.lock().faults.queueing_delay = Duration::from_millis(600);
-    // A clock that advances in long steps makes every task late.
-    let delay_tasks = async {
-        loop {
-            tokio::time::advance(Duration::from_millis(250)).await;
-        }
-    };
     tokio::select! {
         _ = device.save_message(1) => {}
-        _ = delay_tasks => {}
+        () = delay_tasks(250) => {}
     }
     assert_eq!(network.lock().nodes.observations.len(), 3);
     assert_eq!(network.lock().connections.len(), connection_count);
@@ -341,14 +342,9 @@ async fn a_device_that_lacks_cpu_time_repeats_no_put() {
 async fn a_device_that_lacks_cpu_time_dials_one_relay_for_a_poll() {
     for delay_ms in [500, 1000, 2000, 4000] {
         let (network, _alice, bob) = create_conversation();
-        let delay_tasks = async {
-            loop {
-                tokio::time::advance(Duration::from_millis(delay_ms)).await;
-            }
-        };
         tokio::select! {
             _ = async { tokio::join!(bob.run_poll(PollMode::Routine), sleep(OVERLOAD_DURATION)) } => {}
-            _ = delay_tasks => {}
+            () = delay_tasks(delay_ms) => {}
         }
         let (connection_count, _) = take_connection_counts(&network);
         assert!(connection_count <= 1, "delay_ms={delay_ms}, connection_count={connection_count}");

@@ -91,7 +91,7 @@ async fn delivers_within_the_simulated_latency_target_whichever_relay_is_silent(
 
 #[tokio::test(start_paused = true)]
 async fn one_poll_delivers_despite_any_two_lying_holders() {
-    let faults = [StorageFault::AnswersEmpty, StorageFault::CorruptsFragments, StorageFault::PagesEndlessly];
+    let faults = [StorageFault::ReturnsEmptyPages, StorageFault::CorruptsFragments, StorageFault::PagesEndlessly];
     for (mode, fault) in [Routine, Full].into_iter().flat_map(|mode| faults.map(|fault| (mode, fault))) {
         for indexes in (0..5).flat_map(|second| (0..second).map(move |first| [first, second])) {
             let (network, alice, bob) = create_conversation();
@@ -125,7 +125,7 @@ async fn keeps_pending_fragments_across_a_restart_and_the_cutoff() {
 async fn keeps_an_epoch_open_while_the_honest_holders_are_inactive() {
     let (network, alice, bob) = create_conversation();
     let holders = alice.save_text("bob", "hello").await;
-    network.set_storage_fault(&holders[3..], StorageFault::AnswersEmpty);
+    network.set_storage_fault(&holders[3..], StorageFault::ReturnsEmptyPages);
     sleep(DAY).await;
     network.publish_directory(&holders[..3]);
     assert!(bob.receive_texts(Full).await.is_empty());
@@ -202,7 +202,7 @@ async fn a_routine_poll_updates_a_directory_that_lists_no_active_storage_relay()
 }
 
 #[tokio::test(start_paused = true)]
-async fn does_not_accept_a_corrupt_answer_as_final() {
+async fn does_not_accept_a_corrupt_response_as_final() {
     let (network, alice, bob) = create_conversation();
     let holders = alice.save_text("bob", "hello").await;
     sleep(DAY).await;

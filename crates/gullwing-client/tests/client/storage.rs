@@ -20,7 +20,7 @@ const INVENTED_COUNT: usize = 400;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StorageFault {
-    AnswersEmpty,
+    ReturnsEmptyPages,
     CorruptsFragments,
     /// Serves the right shard with another signature of the manifest and of the token.
     CorruptsSignatures,
@@ -156,7 +156,7 @@ impl Nodes {
         page.retain(|fragment| compute_token_id(fragment).0[0] <= last_byte);
         let mut next_start = remainder.next().map(compute_token_id).map(TokenPrefix::from);
         match self.storage.faults.get(&relay) {
-            Some(StorageFault::AnswersEmpty) => (page, next_start) = (Vec::new(), None),
+            Some(StorageFault::ReturnsEmptyPages) => (page, next_start) = (Vec::new(), None),
             Some(StorageFault::CorruptsFragments) => page.iter_mut().for_each(|fragment| fragment.data[0] ^= 1),
             Some(StorageFault::CorruptsSignatures) => page.iter_mut().for_each(|fragment| {
                 let manifest = &mut fragment.manifest.public;

@@ -72,7 +72,7 @@ async fn signs_a_queued_tombstone_of_version_1_again() {
         transaction.put_record("acknowledgements", &key, &value).unwrap();
     }
     transaction.commit().unwrap();
-    network.set_storage_fault(&holders, StorageFault::AnswersEmpty);
+    network.set_storage_fault(&holders, StorageFault::ReturnsEmptyPages);
     tokio::time::sleep(10 * TIMEOUT).await;
     bob.run_poll(Full).await;
     assert_eq!(network.lock().nodes.count_fragments(), 0);

@@ -180,13 +180,13 @@ fn fails_a_response_that_withholds_one_sampled_leaf() {
 }
 
 #[test]
-fn fails_a_missing_answer_without_voiding_the_receipts_of_others() {
+fn fails_a_missing_response_without_voiding_the_receipts_of_others() {
     for bucket_bit_count in [0, 3] {
         let mut settlement = Settlement::new(ESCROW, bucket_bit_count, 0);
         let claimants = [build_honest_claimant(RELAY, 0), build_honest_claimant(OTHER_RELAY, 0)];
         settlement.publish_claims(&claimants);
         let challenge = settlement.draw_challenge();
-        settlement.answer_audit(&claimants[1], challenge);
+        settlement.respond_to_audit(&claimants[1], challenge);
         settlement.close_window();
         assert_eq!(settlement.query_claim(RELAY), ClaimState::Failed { reason: AuditFailure::MissingResponse });
         assert_paid_for(settlement.query_claim(OTHER_RELAY), &claimants[1].leaves, &challenge);
@@ -318,7 +318,7 @@ fn nobody_else_can_fail_an_honest_claim() {
         settlement.network.apply_action(RELAY, Action::Audit(mismatched_response)),
         Err(Rejection::WrongAuditSubject)
     );
-    settlement.answer_audit(&claimant, challenge);
+    settlement.respond_to_audit(&claimant, challenge);
     assert_eq!(settlement.query_claim(RELAY), ClaimState::Paid { unique_leaf_count: 100, credit: 90 });
 }
 

@@ -16,15 +16,15 @@ fn get_bucket_number(challenge: &Challenge) -> u8 {
 }
 
 /// Returns the share of its escrow that the coalition gets back, averaged over every bucket that a beacon can
-/// select, if only the first `answer_count` claimants answer.
-fn compute_mean_return(claimants: &[Claimant], answer_count: usize, bucket_bit_count: u8) -> f64 {
+/// select, if only the first `responder_count` claimants answer.
+fn compute_mean_return(claimants: &[Claimant], responder_count: usize, bucket_bit_count: u8) -> f64 {
     let mut returns = BTreeMap::new();
     for beacon_seed in 0.. {
         let mut settlement = Settlement::new(ESCROW, bucket_bit_count, beacon_seed);
         settlement.publish_claims(claimants);
         let challenge = settlement.draw_challenge();
         returns.entry(get_bucket_number(&challenge)).or_insert_with(|| {
-            claimants[..answer_count].iter().for_each(|claimant| settlement.answer_audit(claimant, challenge));
+            claimants[..responder_count].iter().for_each(|claimant| settlement.respond_to_audit(claimant, challenge));
             settlement.close_window();
             let members = (0..RELAY_COUNT).map(get_storage_operator).chain([Party::Issuer(0)]);
             settlement.network.sum_balances(members) - (ISSUER_BALANCE - ESCROW)
@@ -37,9 +37,9 @@ fn compute_mean_return(claimants: &[Claimant], answer_count: usize, bucket_bit_c
 }
 
 #[track_caller]
-fn assert_coalition_loses(claimants: &[Claimant], answer_count: usize, expected_return: f64) {
-    assert_eq!(compute_mean_return(claimants, answer_count, 0), expected_return);
-    let sampled_return = compute_mean_return(claimants, answer_count, 2);
+fn assert_coalition_loses(claimants: &[Claimant], responder_count: usize, expected_return: f64) {
+    assert_eq!(compute_mean_return(claimants, responder_count, 0), expected_return);
+    let sampled_return = compute_mean_return(claimants, responder_count, 2);
     assert!((expected_return / 2.0..=expected_return).contains(&sampled_return), "mean return {sampled_return}");
 }
 

@@ -158,7 +158,7 @@ impl Settlement {
         (0..plan.count_parts()).map(build_response).collect()
     }
 
-    pub fn answer_audit(&mut self, claimant: &Claimant, challenge: Challenge) {
+    pub fn respond_to_audit(&mut self, claimant: &Claimant, challenge: Challenge) {
         for response in self.build_responses(claimant, challenge) {
             self.network.apply_action(claimant.relay, Action::Audit(response)).unwrap();
         }
@@ -167,7 +167,7 @@ impl Settlement {
     pub fn settle_claims(&mut self, claimants: &[Claimant]) -> Challenge {
         self.publish_claims(claimants);
         let challenge = self.draw_challenge();
-        claimants.iter().for_each(|claimant| self.answer_audit(claimant, challenge));
+        claimants.iter().for_each(|claimant| self.respond_to_audit(claimant, challenge));
         assert_eq!(self.query_phase(), None);
         challenge
     }

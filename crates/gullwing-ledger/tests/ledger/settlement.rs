@@ -79,7 +79,7 @@ fn keeps_both_windows_open_through_an_outage() {
     settlement.publish_claims(slice::from_ref(&claimant));
     let challenge = settlement.draw_challenge();
     settlement.network.advance_time(40 * EPOCH);
-    settlement.answer_audit(&claimant, challenge);
+    settlement.respond_to_audit(&claimant, challenge);
     assert_eq!(settlement.query_claim(RELAY), ClaimState::Paid { unique_leaf_count: 10, credit: 9 });
 }
 

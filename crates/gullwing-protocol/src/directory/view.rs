@@ -16,7 +16,7 @@ use crate::certificate::CertificateError;
 use crate::genesis::{Genesis, GroupKey, GroupSignature, NetworkId, Parameters, ValidatorEntry};
 use crate::hash::encode_value;
 use crate::placement::{Placement, PlacementCache};
-use crate::signature::NodeId;
+use crate::signature::{AccountId, NodeId};
 use crate::time::{Epoch, Timestamp};
 use crate::token::{IssuerKey, IssuerKeyId, TokenVerifier};
 
@@ -219,6 +219,16 @@ impl DirectoryView {
     /// Returns the relay with the identity `id`, active or not.
     pub fn find_relay(&self, id: &NodeId) -> Option<&RelayEntry> {
         self.relay_tables.positions_by_id.get(id).map(|&position| &self.directory.relays[position])
+    }
+
+    /// Returns whether the relay `index` is listed as active.
+    pub fn is_relay_active(&self, index: RelayIndex) -> bool {
+        self.get_relay(index).is_some_and(RelayEntry::is_active)
+    }
+
+    /// Returns the operator of the relay `index`.
+    pub fn get_operator(&self, index: RelayIndex) -> Option<AccountId> {
+        self.get_relay(index).map(|relay| relay.operator)
     }
 
     /// Returns the active relays of `class`, in ascending order.

@@ -180,7 +180,7 @@ impl ClaimWorker {
             _ if self.view.get_issuer_key(&key_id).is_none() => Ok(Progress::Waiting),
             (Phase::Claiming { .. }, None) => self.publish_claim(key_id).await,
             (Phase::Auditing { challenge, .. }, Some(claim)) if claim.state == ClaimState::Published => {
-                self.answer_audit(claim, challenge).await
+                self.respond_to_audit(claim, challenge).await
             }
             _ => Ok(Progress::Waiting),
         }
@@ -208,7 +208,7 @@ impl ClaimWorker {
         Ok(Progress::Submitted)
     }
 
-    async fn answer_audit(&mut self, claim: &ClaimReport, challenge: Challenge) -> Result<Progress, ClaimError> {
+    async fn respond_to_audit(&mut self, claim: &ClaimReport, challenge: Challenge) -> Result<Progress, ClaimError> {
         let key_id = claim.key_id;
         let (snapshot, trie) = self.load_claim(key_id).await?;
         if trie.root() != claim.root {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::signature::NodeId;
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, ForwardFailure, Reply};
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, ForwardFailure, ResponseEntry};
 
 use super::EventLoop;
 use crate::context::RelayContext;
@@ -54,7 +54,7 @@ impl EventLoop {
         match (Cell::from_frame(frame), peer) {
             (Ok(Cell::ToGuard { tag, middle, layer }), _) => self.handle_client_request(link, tag, middle, layer),
             (Ok(Cell::StatusRequest), _) => {
-                // A relay that probes on a link has missed an answer, so the datagrams to it may be lost.
+                // A relay that probes on a link has missed a response, so the datagrams to it may be lost.
                 peer.inspect(|peer| links.suspend_sessions(peer));
                 self.send_status(link);
             }
@@ -121,7 +121,7 @@ impl EventLoop {
                 self.guard.forward_response(&mut self.context, middle, tag, layer);
             }
             (Cell::FromDestination { tag, layer }, Some(destination)) => {
-                self.middle.queue_reply(tag, Reply { destination, layer }, self.context.now);
+                self.middle.queue_response(tag, ResponseEntry { destination, layer }, self.context.now);
             }
             (Cell::Peer(bytes), Some(Destination::Relay(_))) => {
                 self.context.links.record_replication(peer);
@@ -190,7 +190,7 @@ impl EventLoop {
         self.mailboxes.serve_batch(context, &self.storage_requests);
         self.storage_requests.clear();
         self.mailboxes.send_delayed_responses(context);
-        self.middle.flush_replies(context);
+        self.middle.flush_responses(context);
         context.links.drain_closed_links().for_each(|link| self.guard.remove_client(link));
     }
 }

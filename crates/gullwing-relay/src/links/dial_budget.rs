@@ -1,7 +1,7 @@
 //! Limits the TCP links that a relay opens in place of datagram sessions.
 //!
-//! A peer that lacks CPU time looks like one whose datagrams are blocked. If every relay then opened a link to every slow
-//! peer, the handshakes would keep the network overloaded.
+//! A peer that lacks CPU time looks like one whose datagrams are blocked. If every relay then opened a link to every
+//! slow peer, the handshakes would keep the network overloaded.
 
 use std::time::Duration;
 

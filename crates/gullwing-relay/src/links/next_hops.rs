@@ -63,7 +63,7 @@ impl Links {
         time: Timestamp,
     ) -> impl Iterator<Item = RelayIndex> {
         let storage_phases = list_current_and_next_roles(directory, time).map(|roles| roles.storage);
-        let interval = Duration::from_millis(directory.parameters().directory_interval_ms);
+        let interval = directory.parameters().directory_interval();
         let period_start = directory.timestamp() - interval * RECENT_INTERVAL_COUNT;
         let candidates =
             if relay.class.direction == Direction::Send { directory.directory().relays.as_slice() } else { &[] };

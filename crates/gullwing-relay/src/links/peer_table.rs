@@ -1,4 +1,4 @@
-//! The nodes that have a link, owe an answer or have failed.
+//! The nodes that have a link, owe a response or have failed.
 
 use std::time::Duration;
 
@@ -94,7 +94,7 @@ mod tests {
     const NODES: [NodeId; 2] = [NodeId([1; 32]), NodeId([2; 32])];
 
     #[test]
-    fn needs_ticks_until_every_peer_has_answered() {
+    fn needs_ticks_until_every_peer_has_responded() {
         let mut table = PeerTable::default();
         [0, 1, 1].into_iter().for_each(|index| assert!(table.update_peer(NODES[index], Peer::admit_request)));
         run_tick(&mut table);
@@ -106,7 +106,7 @@ mod tests {
     }
 
     #[test]
-    fn needs_one_tick_after_a_silent_peer_answers() {
+    fn needs_one_tick_after_a_silent_peer_responds() {
         let mut table = PeerTable::default();
         table.update_peer(NODES[0], Peer::admit_request);
         while table.list_silent_peers().count() == 0 {

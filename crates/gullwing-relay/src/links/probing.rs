@@ -24,7 +24,8 @@ const OVERLOAD_ROUND_TRIP_TIME: Duration = Duration::from_millis(400);
 const REPEATED_PROBES_PER_SECOND: u64 = 48_000;
 const PROBE_BURST_S: u64 = 16;
 
-/// Limits repeated probes. Late packets end each silence of a congested peer, so every request to it starts a new series.
+/// Limits repeated probes. Late packets end each silence of a congested peer, so every request to it starts a new
+/// series.
 pub(super) struct ProbeBudget(TokenBucket);
 
 impl ProbeBudget {

@@ -36,7 +36,7 @@ pub(crate) enum LinkEvent {
 
 impl Links {
     /// Appends what has arrived to `events`. Ready if there are events, or if [`Self::flush_cells`] may have work. A
-    /// datagram without cells can cause that: a probe needs an answer, and an acknowledgement opens a window.
+    /// datagram without cells can cause that: a probe needs a response, and an acknowledgement opens a window.
     pub(crate) fn poll_events(
         &mut self,
         context: &mut Context<'_>,

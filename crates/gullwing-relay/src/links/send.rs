@@ -3,15 +3,15 @@
 //! Sending never waits: a cell is queued, or refused at once. The cells of one iteration of the event loop are then
 //! written together, so a busy relay sends several in each packet.
 
-use std::time::Duration;
-
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor, RelayEntry};
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::{Cell, ForwardFailure, MAX_CELL_LENGTH};
 use gullwing_transport::datagram::{DatagramEndpoint, Delivery, MAX_WINDOW_PACKET_COUNT};
+use gullwing_transport::onion::COMPACT_FRAGMENT_RESPONSE_LENGTH;
 use tokio::time::Instant;
 
 use super::connection::{Connection, ConnectionState, RESERVED_CELL_COUNT};
@@ -29,16 +29,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The lists of staged frames that are kept between batches, at most 0.5 MB.
 const MAX_SPARE_LIST_COUNT: usize = 256;
 
-/// The length of a layer with one compact fragment.
-const MIN_FRAGMENT_LAYER_LENGTH: usize = 648;
-
 /// A user waits for each cell of a send. Empty polls are many and can wait, so they get no extra packets.
 fn select_delivery(cell: &Cell, direction: Direction) -> Delivery {
     match cell {
         Cell::Peer(_) => Delivery::BestEffort,
         _ if direction == Direction::Send => Delivery::Urgent,
         Cell::FromMiddle { layer: Ok(layer), .. } | Cell::FromDestination { layer: Ok(layer), .. }
-            if layer.len() >= MIN_FRAGMENT_LAYER_LENGTH =>
+            if layer.len() >= COMPACT_FRAGMENT_RESPONSE_LENGTH =>
         {
             Delivery::Retransmitted
         }
@@ -67,7 +64,7 @@ impl Links {
         }
     }
 
-    /// Sends a replication message to `node`. One that follows a message from `node` is probably an answer, so it
+    /// Sends a replication message to `node`. One that follows a message from `node` is probably a response, so it
     /// expects none. If it is a request and is lost, its retransmission does.
     pub(crate) fn send_replication(&mut self, node: &NodeDescriptor, message: Bytes) -> Result<(), ForwardFailure> {
         let cell = Cell::Peer(message);

@@ -14,12 +14,13 @@ use crate::store::Store;
 
 /// Responses that wait for the next commit. At this count the disk is too slow, and writes are refused.
 const MAX_WAITING_COUNT: usize = 16_384;
-/// The longest wait of an acknowledgement for a put's commit. A storage relay reads its polls at this interval, so the wait
-/// needs no wake-up of its own.
+/// The longest wait of an acknowledgement for a put's commit. A storage relay reads its polls at this interval, so the
+/// wait needs no wake-up of its own.
 const MAX_SHARING_DELAY: Duration = Duration::from_millis(40);
 /// The time after which an acknowledgement is answered, unless its commit takes longer.
 const ACKNOWLEDGEMENT_DELAY: Duration = MAX_SHARING_DELAY.saturating_mul(2);
-/// An acknowledgement's commit starts at least this long, plus twice the last commit's duration, before its answer is due.
+/// An acknowledgement's commit starts at least this long, plus twice the last commit's duration, before its response is
+/// due.
 const COMMIT_MARGIN: Duration = Duration::from_millis(10);
 
 /// What a response waits for.
@@ -51,8 +52,8 @@ struct RunningCommit {
 /// Keeps at most one commit in progress. The writes that arrive meanwhile form the next.
 ///
 /// An acknowledgement shares the commit of the next put, if that comes in time. It is answered after
-/// [`ACKNOWLEDGEMENT_DELAY`] either way. Only a real push follows a put, so a guard could tell it from cover by any timing
-/// that depends on puts (`journal/store-batching.md`).
+/// [`ACKNOWLEDGEMENT_DELAY`] either way. Only a real push follows a put, so a guard could tell it from cover by any
+/// timing that depends on puts (`journal/store-batching.md`).
 pub(super) struct GroupCommit {
     store: Arc<dyn Store>,
     waiting: Vec<DeferredResponse>,
@@ -87,8 +88,8 @@ impl GroupCommit {
         self.running.is_some() || self.is_due
     }
 
-    /// Returns for how long the running commit has taken at `now`.
-    pub(super) fn get_delay(&self, now: Instant) -> Duration {
+    /// Returns the age of the running commit at `now`, or zero if none runs.
+    pub(super) fn get_commit_age(&self, now: Instant) -> Duration {
         self.running.as_ref().map_or(Duration::ZERO, |running| now - running.started_at)
     }
 

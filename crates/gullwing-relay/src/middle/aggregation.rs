@@ -1,28 +1,28 @@
-//! Holds a circuit's replies until its requests are answered or n fragments have arrived, so that they share cells and
-//! each later hop writes them together.
+//! Holds a circuit's responses until its requests are answered or n fragments have arrived, so that they share cells
+//! and each later hop writes them together.
 
 use std::time::Duration;
 
-use gullwing_transport::cell::{Destination, Reply};
+use gullwing_transport::cell::{Destination, ResponseEntry};
 use gullwing_transport::onion::MAX_SHORT_RESPONSE_LENGTH;
 use hashlink::linked_hash_map::{Entry, LinkedHashMap};
 use tokio::time::Instant;
 
 use crate::channels::ChannelHandle;
 
-/// The longest time for which a slow or silent destination delays the replies of the others. Those of a poll differ more,
-/// because each waits for the batches of two relays.
+/// The longest time for which a slow or silent destination delays the responses of the others. Those of a poll differ
+/// more, because each waits for the batches of two relays.
 pub(super) const SEND_HOLD_TIME: Duration = Duration::from_millis(25);
 pub(super) const RECEIVE_HOLD_TIME: Duration = Duration::from_millis(50);
 /// The most fragments that fit one cell.
 const FRAGMENTS_PER_CELL: usize = 2;
 
-fn is_fragment(reply: &Reply) -> bool {
-    let is_long = reply.layer.as_ref().is_ok_and(|layer| layer.len() > MAX_SHORT_RESPONSE_LENGTH);
-    is_long && matches!(reply.destination, Destination::Relay(_))
+fn is_fragment(response: &ResponseEntry) -> bool {
+    let is_long = response.layer.as_ref().is_ok_and(|layer| layer.len() > MAX_SHORT_RESPONSE_LENGTH);
+    is_long && matches!(response.destination, Destination::Relay(_))
 }
 
-/// The number of a channel's requests whose last reply has not arrived.
+/// The number of a channel's requests whose last response has not arrived.
 #[derive(Debug, Default)]
 pub(super) struct AwaitedCount(usize);
 
@@ -32,45 +32,51 @@ impl AwaitedCount {
     }
 }
 
-/// Replies by channel, in their order of arrival.
-pub(super) struct ReplyBuffer {
+/// Responses by channel, in their order of arrival.
+pub(super) struct ResponseBuffer {
     /// The number of pushes per envelope.
     fragment_count: usize,
     pub(super) hold_time: Duration,
     /// In order of deadline.
-    held: LinkedHashMap<ChannelHandle, (Instant, Vec<Reply>)>,
-    ready: LinkedHashMap<ChannelHandle, Vec<Reply>>,
+    held: LinkedHashMap<ChannelHandle, (Instant, Vec<ResponseEntry>)>,
+    ready: LinkedHashMap<ChannelHandle, Vec<ResponseEntry>>,
 }
 
-impl ReplyBuffer {
+impl ResponseBuffer {
     pub(super) fn new(fragment_count: usize) -> Self {
         Self { fragment_count, hold_time: SEND_HOLD_TIME, held: LinkedHashMap::new(), ready: LinkedHashMap::new() }
     }
 
-    /// Adds `reply`. A failure is not held, because the client acts on it at once.
-    pub(super) fn add_reply(&mut self, handle: ChannelHandle, awaited: &mut AwaitedCount, reply: Reply, now: Instant) {
-        let (is_failure, ends_request) = (reply.layer.is_err(), !is_fragment(&reply));
+    /// Adds `response`. A failure is not held, because the client acts on it at once.
+    pub(super) fn add_response(
+        &mut self,
+        handle: ChannelHandle,
+        awaited: &mut AwaitedCount,
+        response: ResponseEntry,
+        now: Instant,
+    ) {
+        let (is_failure, ends_request) = (response.layer.is_err(), !is_fragment(&response));
         awaited.0 = awaited.0.saturating_sub(ends_request.into());
-        let (_, replies) = match self.held.entry(handle) {
+        let (_, responses) = match self.held.entry(handle) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert((now + self.hold_time, Vec::with_capacity(self.fragment_count))),
         };
-        replies.push(reply);
-        let held_count = replies.iter().filter(|reply| is_fragment(reply)).count();
+        responses.push(response);
+        let held_count = responses.iter().filter(|response| is_fragment(response)).count();
         if is_failure || (awaited.0 == 0 && (ends_request || held_count >= self.fragment_count)) {
-            let (_, replies) = self.held.remove(&handle).expect("the reply was just added");
-            self.release_replies(handle, replies);
+            let (_, responses) = self.held.remove(&handle).expect("the reply was just added");
+            self.release_responses(handle, responses);
         } else if awaited.0 > 0 && held_count >= FRAGMENTS_PER_CELL {
-            // These fill their cells, so the short replies would cost another.
-            let fragments = replies.extract_if(.., |reply| is_fragment(reply)).collect();
-            self.release_replies(handle, fragments);
+            // These fill their cells, so the short responses would cost another.
+            let fragments = responses.extract_if(.., |response| is_fragment(response)).collect();
+            self.release_responses(handle, fragments);
         }
     }
 
-    fn release_replies(&mut self, handle: ChannelHandle, replies: Vec<Reply>) {
+    fn release_responses(&mut self, handle: ChannelHandle, responses: Vec<ResponseEntry>) {
         match self.ready.get_mut(&handle) {
-            Some(ready_replies) => ready_replies.extend(replies),
-            None => drop(self.ready.insert(handle, replies)),
+            Some(ready_responses) => ready_responses.extend(responses),
+            None => drop(self.ready.insert(handle, responses)),
         }
     }
 
@@ -78,11 +84,11 @@ impl ReplyBuffer {
         self.held.front().map(|(_, (deadline, _))| *deadline)
     }
 
-    /// Removes one channel's replies that must be sent at `now`, and says whether their deadline released them.
-    pub(super) fn pop_due_replies(&mut self, now: Instant) -> Option<(ChannelHandle, Vec<Reply>, bool)> {
-        self.ready.pop_front().map(|(handle, replies)| (handle, replies, false)).or_else(|| {
+    /// Removes one channel's responses that must be sent at `now`, and says whether their deadline released them.
+    pub(super) fn pop_due_responses(&mut self, now: Instant) -> Option<(ChannelHandle, Vec<ResponseEntry>, bool)> {
+        self.ready.pop_front().map(|(handle, responses)| (handle, responses, false)).or_else(|| {
             self.get_deadline().filter(|&deadline| deadline <= now)?;
-            self.held.pop_front().map(|(handle, (_, replies))| (handle, replies, true))
+            self.held.pop_front().map(|(handle, (_, responses))| (handle, responses, true))
         })
     }
 }
@@ -90,34 +96,35 @@ impl ReplyBuffer {
 #[cfg(test)]
 mod tests {
     use gullwing_protocol::directory::RelayIndex;
+    use gullwing_transport::onion::COMPACT_FRAGMENT_RESPONSE_LENGTH;
 
     use super::*;
 
-    /// Returns how many replies, with the length classes `length_indexes`, are due after `delay`.
-    fn count_due_replies(request_count: usize, length_indexes: &[usize], delay: Duration) -> usize {
-        let (mut buffer, mut awaited, now) = (ReplyBuffer::new(5), AwaitedCount(request_count), Instant::now());
+    /// Returns how many responses, with the length classes `length_indexes`, are due after `delay`.
+    fn count_due_responses(request_count: usize, length_indexes: &[usize], delay: Duration) -> usize {
+        let (mut buffer, mut awaited, now) = (ResponseBuffer::new(5), AwaitedCount(request_count), Instant::now());
         for &index in length_indexes {
-            let layer = Ok(vec![0; [MAX_SHORT_RESPONSE_LENGTH, 648][index]].into());
-            let reply = Reply { destination: Destination::Relay(RelayIndex(0)), layer };
-            buffer.add_reply(ChannelHandle(1), &mut awaited, reply, now);
+            let layer = Ok(vec![0; [MAX_SHORT_RESPONSE_LENGTH, COMPACT_FRAGMENT_RESPONSE_LENGTH][index]].into());
+            let response = ResponseEntry { destination: Destination::Relay(RelayIndex(0)), layer };
+            buffer.add_response(ChannelHandle(1), &mut awaited, response, now);
         }
-        buffer.pop_due_replies(now + delay).map_or(0, |(_, replies, _)| replies.len())
+        buffer.pop_due_responses(now + delay).map_or(0, |(_, responses, _)| responses.len())
     }
 
     #[test]
-    fn releases_fragments_in_pairs_and_short_replies_with_the_last_one_or_at_the_deadline() {
-        assert_eq!(count_due_replies(3, &[0, 0], Duration::ZERO), 0);
-        assert_eq!(count_due_replies(3, &[0, 0, 0], Duration::ZERO), 3);
-        assert_eq!(count_due_replies(3, &[0, 1, 0], Duration::ZERO), 0);
-        assert_eq!(count_due_replies(3, &[0, 1, 0, 1], Duration::ZERO), 2);
-        assert_eq!(count_due_replies(3, &[0, 1, 0, 0], Duration::ZERO), 4);
-        assert_eq!(count_due_replies(3, &[0, 0], SEND_HOLD_TIME), 2);
+    fn releases_fragments_in_pairs_and_short_responses_with_the_last_one_or_at_the_deadline() {
+        assert_eq!(count_due_responses(3, &[0, 0], Duration::ZERO), 0);
+        assert_eq!(count_due_responses(3, &[0, 0, 0], Duration::ZERO), 3);
+        assert_eq!(count_due_responses(3, &[0, 1, 0], Duration::ZERO), 0);
+        assert_eq!(count_due_responses(3, &[0, 1, 0, 1], Duration::ZERO), 2);
+        assert_eq!(count_due_responses(3, &[0, 1, 0, 0], Duration::ZERO), 4);
+        assert_eq!(count_due_responses(3, &[0, 0], SEND_HOLD_TIME), 2);
     }
 
     #[test]
     fn releases_pushes_with_the_last_of_an_envelope_or_at_the_deadline() {
-        assert_eq!(count_due_replies(0, &[1; 4], Duration::ZERO), 0);
-        assert_eq!(count_due_replies(0, &[1; 5], Duration::ZERO), 5);
-        assert_eq!(count_due_replies(0, &[1; 4], SEND_HOLD_TIME), 4);
+        assert_eq!(count_due_responses(0, &[1; 4], Duration::ZERO), 0);
+        assert_eq!(count_due_responses(0, &[1; 5], Duration::ZERO), 5);
+        assert_eq!(count_due_responses(0, &[1; 4], SEND_HOLD_TIME), 4);
     }
 }

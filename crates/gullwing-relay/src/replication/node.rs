@@ -47,7 +47,7 @@ pub(super) struct Timers {
 
 impl Timers {
     fn new(parameters: &Parameters) -> Self {
-        let interval = Duration::from_millis(parameters.directory_interval_ms).min(Duration::from_secs(60));
+        let interval = parameters.directory_interval().min(Duration::from_secs(60));
         Self {
             round_interval: interval.max(Duration::from_secs(4)),
             retry_interval: (interval / 4).max(Duration::from_secs(1)),

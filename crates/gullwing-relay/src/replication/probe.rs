@@ -1,4 +1,4 @@
-//! The query of what each member of a group has of one token, and the grants that follow from the answers.
+//! The query of what each member of a group has of one token, and the grants that follow from the responses.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{OptionFuture, join_all};
-use gullwing_protocol::directory::{RelayEntry, RelayIndex};
+use gullwing_protocol::directory::RelayIndex;
 use rand::RngExt as _;
 use rand::seq::IndexedRandom as _;
 use tokio::time::Instant;
@@ -104,7 +104,7 @@ impl GroupHistory {
         let timeout = node.timers.departure_timeout;
         let Some(postponed_since) = self.postponed_since.filter(|time| time.elapsed() < timeout) else { return false };
         let checks = self.undecided_since.iter().map(|(&relay, &undecided_since)| async move {
-            node.get_directory().get_relay(relay).is_some_and(RelayEntry::is_active)
+            node.get_directory().is_relay_active(relay)
                 && node.rpc.call_peer(relay, group, Request::GetSummary).await.is_none()
                 && !has_departed(node, relay)
                 && postponed_since.min(undecided_since).elapsed() < timeout

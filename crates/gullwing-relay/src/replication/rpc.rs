@@ -82,11 +82,17 @@ impl PeerStatus {
     }
 }
 
+/// Consecutive timeouts between which a peer's packets arrived. After more than one, its link is probably congested, and
+/// the requests of a thousand members would keep it so.
+#[derive(Clone, Copy)]
+struct TimeoutSeries {
+    count: u32,
+    last_timeout_at: Instant,
+}
+
 struct Peer {
     status: PeerStatus,
-    /// The number and the end of the consecutive timeouts between which the peer's packets arrived. Above one, its link
-    /// is probably congested, and the requests of a thousand members would keep it so.
-    congestion: Option<(u32, Instant)>,
+    timeouts: Option<TimeoutSeries>,
     window: Arc<Semaphore>,
     /// Terms have their own window: a helper answers only after its own probes, which would otherwise wait behind
     /// its own requests for terms.
@@ -96,7 +102,7 @@ struct Peer {
 impl Default for Peer {
     fn default() -> Self {
         let [window, term_window] = [(); 2].map(|()| Arc::new(Semaphore::new(WINDOW_LENGTH)));
-        Self { status: PeerStatus::default(), congestion: None, window, term_window }
+        Self { status: PeerStatus::default(), timeouts: None, window, term_window }
     }
 }
 
@@ -139,7 +145,7 @@ impl Rpc {
         versions.get(versions.len() / 2).copied().unwrap_or(0)
     }
 
-    /// Returns the answer of `peer` to `request`, or `None` after a timeout.
+    /// Returns the response of `peer` to `request`, or `None` after a timeout.
     pub(crate) async fn call_peer(&self, peer: RelayIndex, group: GroupId, request: Request) -> Option<Response> {
         let is_term = matches!(request, Request::GetTerm(_));
         let window = {
@@ -176,10 +182,12 @@ impl Rpc {
 
     fn is_backing_off(&self, peer: RelayIndex) -> bool {
         let state = self.state.lock();
-        let Peer { status, congestion, .. } = &state.peers[&peer];
+        let Peer { status, timeouts, .. } = &state.peers[&peer];
         let get_delay = |retry_count| self.congestion_backoff.with_retry_count(retry_count).get_upper_bound();
         status.silence.is_some_and(|(_, end)| end.elapsed() < SILENCE_BACKOFF)
-            || congestion.is_some_and(|(count, end)| Some(end.elapsed()) < count.checked_sub(2).map(get_delay))
+            || timeouts.is_some_and(|series| {
+                series.count >= 2 && series.last_timeout_at.elapsed() < get_delay(series.count - 2)
+            })
     }
 
     /// Returns the median of the recent round-trip times, which include the queueing delays of both ends.
@@ -209,12 +217,14 @@ impl Rpc {
     fn record_timeout(&self, peer: RelayIndex, id: u32, started_at: Instant) {
         let mut state = self.state.lock();
         state.pending_requests.remove(&(peer, id));
-        let Peer { status, congestion, .. } = state.peers.entry(peer).or_default();
+        let Peer { status, timeouts, .. } = state.peers.entry(peer).or_default();
         if status.last_seen_at.is_none_or(|time| time <= started_at) {
             status.silence = Some((status.silence.map_or(started_at, |(start, _)| start), Instant::now()));
         }
-        if congestion.is_none_or(|(_, end)| end <= started_at && Some(end) < status.last_seen_at) {
-            *congestion = Some((congestion.map_or(1, |(count, _)| count + 1), Instant::now()));
+        let last_timeout_at = timeouts.map(|series| series.last_timeout_at);
+        if last_timeout_at.is_none_or(|time| time <= started_at && Some(time) < status.last_seen_at) {
+            let count = timeouts.map_or(1, |series| series.count + 1);
+            *timeouts = Some(TimeoutSeries { count, last_timeout_at: Instant::now() });
         }
     }
 
@@ -226,7 +236,7 @@ impl Rpc {
     pub(crate) fn handle_response(&self, peer: RelayIndex, id: u32, response: Response) {
         let mut state = self.state.lock();
         if let Some(sender) = state.pending_requests.remove(&(peer, id)) {
-            state.peers.entry(peer).or_default().congestion = None;
+            state.peers.entry(peer).or_default().timeouts = None;
             sender.send(response).ok();
         }
     }

@@ -123,7 +123,7 @@ impl<'a> Scheduler<'a> {
 
     fn update_group(&mut self, directory: &DirectoryView, group: GroupId) {
         let mut members = directory.get_placement(group.epoch, group.group).members.clone();
-        members.retain(|&index| directory.get_relay(index).is_some_and(|relay| relay.is_active()));
+        members.retain(|&index| directory.is_relay_active(index));
         let schedule = self.groups.entry(group).or_default();
         if schedule.active_members == members {
             return;

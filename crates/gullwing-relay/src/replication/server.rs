@@ -1,4 +1,4 @@
-//! The answers to peers' requests.
+//! The responses to peers' requests.
 
 use std::collections::HashMap;
 use std::time::Duration;

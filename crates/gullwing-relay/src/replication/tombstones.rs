@@ -41,7 +41,7 @@ pub(super) fn apply_tombstones(node: &Node, group: GroupId, peer: RelayIndex, re
 /// Returns the same member for all relays of one operator, so that they cannot corroborate each other.
 fn find_operator_representative(node: &Node, group: GroupId, peer: RelayIndex) -> RelayIndex {
     let directory = node.get_directory();
-    let get_operator = |index| directory.get_relay(index).map(|relay| relay.operator);
+    let get_operator = |index| directory.get_operator(index);
     let placement = directory.get_placement(group.epoch, group.group);
     placement.members.iter().copied().filter(|&member| get_operator(member) == get_operator(peer)).min().unwrap_or(peer)
 }

@@ -40,7 +40,7 @@ pub enum Message {
         /// The operation.
         request: Request,
     },
-    /// The answer to a request.
+    /// The response to a request.
     Response {
         /// The request's id.
         id: u32,

@@ -16,8 +16,8 @@ pub(super) const HEADER_LENGTH: usize = 64;
 /// Linux sizes a page cache folio by the write that creates it, and each later write and writeback visits all blocks of
 /// its folio. So preallocating in long writes would make every slot write slower.
 const ZERO_CHUNK_LENGTH: usize = 32 << 10;
-/// The bytes that a scan reads at a time. A read of at least half as many adds nothing to the page cache: in a virtual machine,
-/// filling it takes longer than reading and indexing the records.
+/// The bytes that a scan reads at a time. A read of at least half as many adds nothing to the page cache: in a virtual
+/// machine, filling it takes longer than reading and indexing the records.
 const SCAN_LENGTH: usize = 512 << 10;
 
 /// The first record of a file. Its layout is the same in every format version.

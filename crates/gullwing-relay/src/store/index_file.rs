@@ -1,4 +1,5 @@
-//! The stored summaries of regions of the slot file, which spare a start from reading those regions, even after a crash.
+//! The stored summaries of regions of the slot file, which spare a start from reading those regions, even after a
+//! crash.
 //!
 //! A summary is durably erased before any slot of its region is written. So it is never stale, and never describes a
 //! deleted fragment. Each change also gives the file a new nonce, and the file is valid only while a *marker* slot has
@@ -97,7 +98,8 @@ impl IndexFile {
         self.file.as_ref().map_or(Ok(0), |file| Ok(file.count_records()? as u32 - 1))
     }
 
-    /// Returns the summaries of `regions` that are readable and within `slot_count` slots. The next commit erases the others.
+    /// Returns the summaries of `regions` that are readable and within `slot_count` slots. The next commit erases the
+    /// others.
     pub(crate) fn load_summaries(&mut self, regions: Range<u32>, slot_count: u32) -> Vec<(u32, Vec<SlotSummary>)> {
         let (Some(file), mut summaries) = (self.file.clone(), Vec::new()) else { return Vec::new() };
         self.changes.extend(regions.clone().map(|region| (region, None)));
@@ -105,7 +107,7 @@ impl IndexFile {
             let region = position as u32 - 1;
             match decode_record::<Vec<_>>(record) {
                 Some(slots) if slots.len() == REGION_LENGTH as usize && region < slot_count / REGION_LENGTH => {
-                    *self.get_region_state(region) = RegionState::Summarized;
+                    *self.get_region_state_mut(region) = RegionState::Summarized;
                     summaries.push((region, slots));
                 }
                 _ if record == [0; RECORD_LENGTH] => {}
@@ -119,14 +121,14 @@ impl IndexFile {
         summaries
     }
 
-    fn get_region_state(&mut self, region: u32) -> &mut RegionState {
+    fn get_region_state_mut(&mut self, region: u32) -> &mut RegionState {
         self.regions.resize(self.regions.len().max(region as usize + 1), RegionState::Written(0));
         &mut self.regions[region as usize]
     }
 
     /// Returns those of the first `region_count` regions that have no summary, each after the number of its last write.
     pub(crate) fn list_written_regions(&mut self, region_count: u32) -> impl Iterator<Item = (WriteNumber, u32)> {
-        (0..region_count).filter_map(|region| match *self.get_region_state(region) {
+        (0..region_count).filter_map(|region| match *self.get_region_state_mut(region) {
             RegionState::Written(write_number) => Some((write_number, region)),
             RegionState::Summarized => None,
         })
@@ -139,7 +141,7 @@ impl IndexFile {
         (write_number, region): (WriteNumber, u32),
         slots: Vec<SlotSummary>,
     ) -> io::Result<()> {
-        if *self.get_region_state(region) != RegionState::Written(write_number) {
+        if *self.get_region_state_mut(region) != RegionState::Written(write_number) {
             return Ok(());
         }
         let file = match &self.file {
@@ -148,7 +150,7 @@ impl IndexFile {
         };
         // A commit then only overwrites, so a full disk cannot fail it.
         file.write_zeros(file.count_records()?..u64::from(region) + 2)?;
-        *self.get_region_state(region) = RegionState::Summarized;
+        *self.get_region_state_mut(region) = RegionState::Summarized;
         self.changes.insert(region, Some(slots));
         Ok(())
     }
@@ -157,7 +159,7 @@ impl IndexFile {
     pub(crate) fn record_write(&mut self, slot_number: u32) {
         self.last_write_number += 1;
         let (region, state) = (slot_number / REGION_LENGTH, RegionState::Written(self.last_write_number));
-        if std::mem::replace(self.get_region_state(region), state) == RegionState::Summarized {
+        if std::mem::replace(self.get_region_state_mut(region), state) == RegionState::Summarized {
             self.changes.insert(region, None);
         }
     }

@@ -146,7 +146,8 @@ impl State {
         if region_count > 0 { self.apply_recent_tombstones() } else { Ok(()) }
     }
 
-    /// Has the effect of [`Self::find_logged_deletions`] for the summarized regions, without a lookup for each fragment.
+    /// Has the effect of [`Self::find_logged_deletions`] for the summarized regions, without a lookup for each
+    /// fragment.
     fn apply_recent_tombstones(&mut self) -> io::Result<()> {
         let mut records = Vec::new();
         for (epoch, table) in &self.tombstones {
@@ -176,8 +177,8 @@ impl State {
         Ok(())
     }
 
-    /// Returns those of `slots` whose fragment a tombstone log deletes. In a backup of a running relay, the slot file can be older
-    /// than the logs.
+    /// Returns those of `slots` whose fragment a tombstone log deletes. In a backup of a running relay, the slot file
+    /// can be older than the logs.
     fn find_logged_deletions(&self, region: u32, slots: &[SlotSummary]) -> io::Result<Vec<u32>> {
         let mut slot_numbers = Vec::new();
         for (epoch, table) in &self.tombstones {

@@ -92,7 +92,7 @@ pub trait Replica: Send + Sync {
     /// Returns every tombstone of the tokens with `prefix`, the most credible first.
     fn find_tombstones(&self, group: GroupId, prefix: TokenPrefix) -> Result<Vec<Tombstone>, StoreError>;
 
-    /// Sets the first epoch whose answers can be final, unless it is already set. A new store gives no final answer
+    /// Sets the first epoch whose responses can be final, unless it is already set. A new store gives no final response
     /// before this call and the next [`Replica::run_maintenance`].
     fn initialize_intact_epoch(&self, epoch: Epoch);
 
@@ -100,8 +100,8 @@ pub trait Replica: Send + Sync {
     fn set_issuers(&self, issuers: &[IssuerEntry]);
 
     /// Closes the epochs whose put cutoff has passed at `now`, erases the expired ones, writes a checkpoint if one is
-    /// due, extends the index file, and commits, so that an erasure that no request waits for reaches the files. Calls must
-    /// not overlap.
+    /// due, extends the index file, and commits, so that an erasure that no request waits for reaches the files. Calls
+    /// must not overlap.
     async fn run_maintenance(&self, now: Timestamp) -> Result<(), StoreError>;
 
     /// Commits, and adds the recently written slots to the index file too. That shortens the next start.

@@ -152,7 +152,8 @@ impl SlotFile {
         matches!(record, Some(SlotRecord::IndexMarker(nonce)) if nonce == marker.nonce)
     }
 
-    /// Erases `previous`, and writes a marker with a new nonce. It moves, so that it does not keep the file from shrinking.
+    /// Erases `previous`, and writes a marker with a new nonce. It moves, so that it does not keep the file from
+    /// shrinking.
     fn replace_marker(&mut self, previous: Option<Marker>) -> Option<Marker> {
         previous.inspect(|marker| self.erase_slot(marker.slot_number));
         let (slot_number, nonce) = (self.allocate_reserved_slot().ok()?, RandomState::new().hash_one(()));

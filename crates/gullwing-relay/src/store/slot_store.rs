@@ -34,8 +34,8 @@ const CHECKPOINT_RECORD_COUNT: usize = 1024;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 /// The number of expired fragments after which their erasure is committed. It bounds the delay of concurrent puts.
 const EXPIRY_BATCH_LENGTH: usize = 1024;
-/// The number of most recently written regions that a running relay leaves without a summary. A start reads their 176 MB,
-/// and a commit that writes to another region takes a second `fdatasync`.
+/// The number of most recently written regions that a running relay leaves without a summary. A start reads their 176
+/// MB, and a commit that writes to another region takes a second `fdatasync`.
 pub(super) const ACTIVE_REGION_COUNT: usize = 512;
 /// The most regions that one run of the maintenance summarizes: 22 MB.
 pub(super) const MAINTENANCE_REGION_COUNT: usize = 64;
@@ -124,8 +124,8 @@ impl SlotStore {
         write_checkpoint(self).await
     }
 
-    /// Gives up to `max_count` of the least recently written regions a summary, and leaves at least `active_count` without
-    /// one. The next commit stores the summaries.
+    /// Gives up to `max_count` of the least recently written regions a summary, and leaves at least `active_count`
+    /// without one. The next commit stores the summaries.
     pub(super) async fn summarize_regions(&self, active_count: usize, max_count: usize) -> Result<(), StoreError> {
         let (reader, regions) = {
             let state = &mut *self.state.lock();

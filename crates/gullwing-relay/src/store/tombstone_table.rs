@@ -248,7 +248,8 @@ impl TombstoneTable {
         ids.iter().filter_map(|&id| self.read_record(id).transpose()).collect()
     }
 
-    /// Returns one value for each of `prefixes`, which is `false` only if no such token has a record. It does not read the log.
+    /// Returns one value for each of `prefixes`, which is `false` only if no such token has a record. It does not read
+    /// the log.
     pub(crate) fn may_contain(&self, prefixes: impl Iterator<Item = TokenPrefix>) -> impl Iterator<Item = bool> {
         self.prefetch_tokens(prefixes).into_iter().map(|token_tag| self.find_ids(token_tag).next().is_some())
     }

@@ -11,7 +11,9 @@ use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::receipt::Receipt;
 use gullwing_protocol::request::{FragmentForm, MailboxAuthorization, Refusal, Request, Response, ServedFragment};
 use gullwing_protocol::tombstone::TombstoneTarget;
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, Reply, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::cell::{
+    Cell, CircuitTag, Destination, Forward, ForwardFailure, ResponseEntry, SESSION_IDLE_TIMEOUT,
+};
 use gullwing_transport::link::{Link, LinkProtocol, Network};
 use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer};
 use tokio::time::Instant;
@@ -71,7 +73,7 @@ pub struct Circuit {
     pub link: Link,
     pub middle_channel: ClientChannel<MiddleLayer>,
     pub storage_channel: ClientChannel<DestinationLayer>,
-    replies: VecDeque<Reply>,
+    responses: VecDeque<ResponseEntry>,
     unread_cells: VecDeque<Cell>,
     last_request_at: Option<Instant>,
 }
@@ -84,7 +86,7 @@ impl Circuit {
             storage_channel: ClientChannel::new(&storage.node.onion_key, &mut rand::rng()).unwrap(),
             storage: storage.clone(),
             middle: middle.clone(),
-            replies: VecDeque::new(),
+            responses: VecDeque::new(),
             unread_cells: VecDeque::new(),
             last_request_at: None,
         }
@@ -120,16 +122,16 @@ impl Circuit {
     }
 
     pub async fn receive_response(&mut self) -> Result<Response, ForwardFailure> {
-        if self.replies.is_empty() {
+        if self.responses.is_empty() {
             if self.unread_cells.is_empty() {
                 self.unread_cells.extend(receive_cell(&mut self.link).await);
             }
             let Some(Cell::FromGuard { tag: CircuitTag(1), layer }) = self.unread_cells.pop_front() else {
                 panic!("expected a response with the request's tag");
             };
-            self.replies.extend(self.middle_channel.open_response(&layer?).unwrap());
+            self.responses.extend(self.middle_channel.open_response(&layer?).unwrap());
         }
-        Ok(self.storage_channel.open_response(&self.replies.pop_front().unwrap().layer?).unwrap().1)
+        Ok(self.storage_channel.open_response(&self.responses.pop_front().unwrap().layer?).unwrap().1)
     }
 
     /// Sends `request` and returns the next response.

@@ -80,7 +80,7 @@ async fn forwards_without_links_and_falls_back_to_them_when_datagrams_are_blocke
     for relay in [&guard, &middle, &mailbox.storage] {
         network.restart_relay(relay, configure).await;
     }
-    // A repeated answer to an earlier stage would go to that stage's circuit.
+    // A repeated response to an earlier stage would go to that stage's circuit.
     let save_fragment = async |network: &TestNetwork| {
         let put = Request::Put(Box::new(network.target.seal_envelope(&mailbox).fragments.remove(0)));
         let mut circuit = network.target.open_circuit(Direction::Send, &mailbox.storage).await;

@@ -74,7 +74,7 @@ async fn reports_a_stopped_or_silent_hop_and_resumes_the_circuit_when_it_returns
 }
 
 #[tokio::test]
-async fn answers_status_and_directory_requests_and_closes_on_a_malformed_cell() {
+async fn responds_to_status_and_directory_requests_and_closes_on_a_malformed_cell() {
     let network = TestNetwork::start().await;
     let mut link = connect_relay(&network.target.network, network.target.get_forwarders(Direction::Send)[0]).await;
     let Some(Cell::Status { time, directory_version, silent_relays, .. }) =

@@ -229,7 +229,7 @@ async fn asks_for_the_manifest_of_a_receipt_that_follows_the_deletion() {
 }
 
 #[tokio::test]
-async fn keeps_a_final_answer_after_a_restart_with_an_earlier_clock() {
+async fn keeps_a_final_response_after_a_restart_with_an_earlier_clock() {
     let mut network = TestNetwork::start().await;
     let (mailbox, epoch) = (network.target.create_mailbox(), network.target.epoch);
     let mut circuit = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
@@ -292,7 +292,7 @@ async fn stores_for_a_quiet_mailbox_and_still_serves_a_flooded_one() {
 }
 
 #[tokio::test]
-async fn answers_every_fetch_of_a_burst_by_shortening_its_pages() {
+async fn responds_to_every_fetch_of_a_burst_by_shortening_its_pages() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     let mailbox = target.create_mailbox();
     for _ in 0..64 {

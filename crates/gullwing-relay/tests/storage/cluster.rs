@@ -242,7 +242,8 @@ impl Cluster {
         }
     }
 
-    /// Acknowledges as a dishonest recipient, with invalid signatures of `signature_byte`. Returns the erased fragment count.
+    /// Acknowledges as a dishonest recipient, with invalid signatures of `signature_byte`. Returns the erased fragment
+    /// count.
     pub async fn send_invalid_tombstones(&self, envelopes: &[Envelope], rank: usize, signature_byte: u8) -> usize {
         let store = &self.relays[&rank].store;
         let erase_fragment = |envelope: &&Envelope| {

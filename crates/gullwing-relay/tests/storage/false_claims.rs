@@ -14,7 +14,7 @@ use crate::cluster::*;
 use crate::fixture::*;
 
 const LYING_RANK: usize = 9;
-/// The longest time from a request for a term until the answer to the probe that it causes.
+/// The longest time from a request for a term until the response to the probe that it causes.
 const TERM_PROBE_DELAY: Duration = Duration::from_millis(100);
 
 /// What the lying member knows when it answers about one token.
@@ -144,7 +144,7 @@ async fn repairs_although_a_member_lies_only_in_the_probes_of_candidates() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn repairs_although_a_member_lies_in_every_answer_to_candidates() {
+async fn repairs_although_a_member_lies_in_every_response_to_candidates() {
     let strategy: Strategy = |query| query.missing_index.filter(|_| query.receiver_index.is_none());
     assert_eq!(count_surviving_indexes(strategy, 360).await, [5, 5, 5]);
 }

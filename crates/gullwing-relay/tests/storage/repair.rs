@@ -298,7 +298,7 @@ async fn repairs_within_two_minutes_after_the_latest_detection_and_a_takeover() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_relay_with_an_old_empty_or_damaged_disk_is_current_before_it_answers() {
+async fn a_relay_with_an_old_empty_or_damaged_disk_is_current_before_it_responds() {
     let (mut cluster, old_envelopes) = Cluster::start_with_envelopes(20).await;
     let old_disk = cluster.relays[&2].disk.copy_disk();
     let new_envelopes = seal_envelopes(2, 20);
@@ -327,7 +327,7 @@ async fn catch_up_is_bounded_when_peers_are_unreachable() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_wiped_relay_gives_no_final_answer_for_an_epoch_that_it_may_have_lost() {
+async fn a_wiped_relay_gives_no_final_response_for_an_epoch_that_it_may_have_lost() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
     cluster.start_relay(0, MemoryDisk::default()).await;
     sleep_seconds(5).await;

@@ -98,15 +98,15 @@ impl Dialer<'_> {
         self.shared.update_context(|Context { links, now, has_changed, .. }| {
             let link = links.get_link_mut(self.plan.id).ok_or(io::ErrorKind::ConnectionAborted)?;
             match &result {
-                Ok(session) if session.is_resumed => {
-                    link.record_handshake(session.round_trip_time, Some(session.loss.clone()));
-                    link.record_resumption(*now);
-                    *has_changed = true;
-                }
                 Ok(session) => {
                     link.record_handshake(session.round_trip_time, Some(session.loss.clone()));
-                    links.network.record_step(session.round_trip_time, *now);
-                    links.network.may_block_datagrams = false;
+                    if session.is_resumed {
+                        link.record_resumption(*now);
+                        *has_changed = true;
+                    } else {
+                        links.network.record_step(session.round_trip_time, *now);
+                        links.network.may_block_datagrams = false;
+                    }
                 }
                 Err(error) if error.kind() == io::ErrorKind::ResourceBusy => links.network.may_block_datagrams = false,
                 Err(error) if error.kind() == io::ErrorKind::Unsupported => links.network.has_proxy = true,

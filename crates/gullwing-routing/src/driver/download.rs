@@ -19,8 +19,9 @@ const CHUNK_QUEUE_CAPACITY: usize = 128;
 /// The timeout grows by the age of the client's directory divided by this. A week of changes can take 20 minutes on a
 /// slow link.
 const DOWNLOAD_AGE_DIVISOR: u32 = 256;
-/// A request names the start of a period of this many directory intervals. The exact timestamp would identify the
-/// connection that served it, so it is named only to that guard in that epoch, which can recognize the client anyway.
+/// A request's `since` is rounded down to a multiple of this many directory intervals, because the exact timestamp
+/// would identify the connection that served it. Only the guard of that connection gets the exact one, in the same
+/// epoch.
 const ROUNDING_INTERVAL_COUNT: u64 = 16;
 
 impl Shared {
@@ -40,8 +41,8 @@ impl Shared {
         let source @ (_, epoch) = source.ok_or(RoutingError::Timeout)?;
         let served_timestamp = self.update_state(|state| {
             state.download = Some((status.link_id, sender.downgrade()));
-            state.served_timestamps.retain(|&((_, other_epoch), _)| other_epoch >= epoch);
-            state.served_timestamps.extract_if(.., |(other, _)| *other == source).last().map(|(_, time)| time)
+            state.served_timestamps.retain(|&(_, other_epoch), _| other_epoch >= epoch);
+            state.served_timestamps.remove(&source)
         });
         let since = self.round_base_time(&base).max(served_timestamp.unwrap_or_default().min(base.timestamp()));
         let send_request = |cell| {
@@ -59,7 +60,7 @@ impl Shared {
         let (version, update) = result.map_err(|_| RoutingError::Timeout)?;
         let directory = self.directory_cache.apply_update(&base, version, &update);
         let directory = directory.map_err(|error| self.reject_guard(status.link_id, error.into()))?;
-        self.update_state(|state| state.served_timestamps.push((source, directory.timestamp())));
+        self.update_state(|state| state.served_timestamps.insert(source, directory.timestamp()));
         Ok(self.install_directory(directory, Some(update))?)
     }
 

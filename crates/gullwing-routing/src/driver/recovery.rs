@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt as _;
 use futures::stream::FuturesUnordered;
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{RelayEntry, RelayIndex};
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::directory_download::{download_from_mirror, download_from_relay};
 use gullwing_transport::link::{Link, LinkProtocol};
@@ -41,14 +41,10 @@ impl Shared {
         let mut relays: Vec<_> = context.directory.directory().relays.iter().collect();
         relays.shuffle(&mut context.rng);
         relays.sort_by_key(|relay| (!relay.is_active(), relay.class.phase == storage_phase));
-        let mut sources: Vec<_> = relays
-            .into_iter()
-            .map(|relay| DirectorySource {
-                relay: Some(relay.index),
-                id: relay.node.id,
-                address: relay.node.address.clone(),
-            })
-            .collect();
+        let mut sources = Vec::new();
+        for RelayEntry { index, node, .. } in relays {
+            sources.push(DirectorySource { relay: Some(*index), id: node.id, address: node.address.clone() });
+        }
         let mut mirrors = context.directory.list_mirrors();
         mirrors.shuffle(&mut context.rng);
         let index = LEADING_RELAY_COUNT.min(sources.len());
@@ -58,8 +54,8 @@ impl Shared {
         sources
     }
 
-    /// Dials up to `dial_count` sources at a rising rate. Each download in progress makes the next source wait eight times longer: a
-    /// source that stalls must not block the others, and a slow link must not carry many downloads.
+    /// Dials up to `dial_count` sources at a rising rate. Each download in progress makes the next source wait eight
+    /// times longer: a source that stalls must not block the others, and a slow link must not carry many downloads.
     pub(super) async fn recover_directory(&self, dial_count: usize) {
         let sources = self.update_context(|context| self.list_sources(context));
         let (mut sources, mut connections, mut downloads) =

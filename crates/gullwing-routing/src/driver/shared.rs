@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use gullwing_protocol::directory::{DirectoryView, RelayEntry};
+use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::store::{Store, StoreError};
@@ -81,8 +81,8 @@ impl Shared {
         self.read_context(|context| context.directory.clone())
     }
 
-    /// Returns the key that separates, at a proxy, this identity's connections to the guards of `set` in this epoch from
-    /// all others. A directory recovery has no set.
+    /// Returns the key that separates, at a proxy, this identity's connections to the guards of `set` in this epoch
+    /// from all others. A directory recovery has no set.
     pub fn derive_isolation_key(&self, set: Option<GuardSet>) -> IsolationKey {
         let input = self.update_context(|context| (context.samples.secret, context.get_epoch(), set));
         IsolationKey(compute_hash("gullwing/v1/proxy-isolation", &input))
@@ -93,7 +93,7 @@ impl Shared {
         let is_newer = self.update_context(|context| {
             context.has_changed = directory.version() > context.directory.version();
             if context.has_changed {
-                let is_active = |view: &DirectoryView, guard| view.get_relay(guard).is_some_and(RelayEntry::is_active);
+                let is_active = |view: &DirectoryView, guard| view.is_relay_active(guard);
                 // A guard that has been unlisted may respond to probes, and forward nothing.
                 context.links.close_matching(|link| {
                     is_active(&context.directory, link.guard) && !is_active(&directory, link.guard)

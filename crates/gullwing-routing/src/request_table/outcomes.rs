@@ -71,7 +71,7 @@ impl RequestTable {
         }
     }
 
-    /// Records that the middle has the prefix of a put to which it has replied, for all the puts that share it.
+    /// Records that the middle has the prefix of a put to which it has responded, for all the puts that share it.
     fn confirm_leader(&mut self, (request_id, attempt_index): AttemptKey, context: &Context) {
         let Some(request) = self.requests.get(&request_id).filter(|request| request.kind == RequestKind::Send) else {
             return;

@@ -90,10 +90,10 @@ async fn exchange_hellos(
             .send(&ControlMessage::ClientHello { attempt_index, cookie, flight: first_flight.to_vec() }.encode(id))?;
         let is_copied = is_redundant && attempt_index == 0;
         let delay = if is_copied { REDUNDANCY_DELAY } else { backoff.next_upper_bound() };
-        let Ok(answer) = timeout(delay, receive_message(channel, id)).await else {
+        let Ok(response) = timeout(delay, receive_message(channel, id)).await else {
             continue;
         };
-        match answer? {
+        match response? {
             ControlMessage::ClientAccept { attempt_index, flight } => {
                 return Ok((flight, send_times.get(usize::from(attempt_index)).unwrap_or(&send_times[0]).elapsed()));
             }

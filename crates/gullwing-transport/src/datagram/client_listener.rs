@@ -19,7 +19,7 @@ pub use self::session_table::{ClientEvent, ClientId};
 use self::session_table::{SessionKey, SessionTable};
 use self::tickets::TicketTable;
 use super::cipher::Side;
-use super::noise::{ANSWER_OVERHEAD_LENGTH, Answer, RelayIdentity};
+use super::noise::{HandshakeResponse, RESPONSE_OVERHEAD_LENGTH, RelayIdentity};
 use super::packet::{CLIENT_HELLO_LENGTH, ControlMessage, Cookie, MAX_HELLO_COUNT, SessionId};
 use super::sealed_stream::SealedStream;
 use super::stream::{ReliableStream, SegmentBudget};
@@ -31,10 +31,10 @@ use crate::socket::DatagramSocket;
 const AMPLIFICATION_FACTOR: usize = 3;
 /// The longest answer to a hello.
 const MAX_ACCEPT_LENGTH: usize = AMPLIFICATION_FACTOR * CLIENT_HELLO_LENGTH;
-/// The bytes of that answer around its flight, and of the flight's payload around the greeting.
+/// The bytes of that response around its flight, and of the flight's payload around the greeting.
 const ACCEPT_FRAMING_LENGTH: usize = 14 + 5;
-/// The longest greeting that fits that answer. A longer one follows the handshake, which costs a round trip.
-const MAX_EARLY_GREETING_LENGTH: usize = MAX_ACCEPT_LENGTH - ACCEPT_FRAMING_LENGTH - ANSWER_OVERHEAD_LENGTH;
+/// The longest greeting that fits that response. A longer one follows the handshake, which costs a round trip.
+const MAX_EARLY_GREETING_LENGTH: usize = MAX_ACCEPT_LENGTH - ACCEPT_FRAMING_LENGTH - RESPONSE_OVERHEAD_LENGTH;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Handshakes that wait for their client, under 1 MB.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
@@ -46,8 +46,8 @@ const SHARED_SEGMENT_COUNT: usize = 16_384;
 
 struct PendingHandshake {
     /// `None` if the hello was invalid.
-    answer: Option<Answer>,
-    answer_count: u8,
+    response: Option<HandshakeResponse>,
+    response_count: u8,
     late_greeting: Option<Bytes>,
     started_at: Instant,
 }
@@ -106,7 +106,7 @@ impl ClientListener {
             ((source.ip(), id), datagram.get(packet_offset + size_of::<SessionId>()..).unwrap_or_default());
         let response = match message {
             ControlMessage::ClientHello { attempt_index, cookie, flight } => {
-                self.answer_hello(origin, attempt_index, cookie, &flight, now)
+                self.respond_to_hello(origin, attempt_index, cookie, &flight, now)
             }
             _ if self.sessions.find_session(&key).is_some() => None,
             ControlMessage::ClientFinish { round_trip_ms } => {
@@ -124,8 +124,8 @@ impl ClientListener {
         }
     }
 
-    /// Returns the answer to a hello, unless its handshake is complete or it was repeated too often.
-    fn answer_hello(
+    /// Returns the response to a hello, unless its handshake is complete or it was repeated too often.
+    fn respond_to_hello(
         &mut self,
         (id, source): (SessionId, SocketAddr),
         attempt_index: u8,
@@ -135,7 +135,7 @@ impl ClientListener {
     ) -> Option<ControlMessage> {
         let key = (source.ip(), id);
         if let Some(handshake) = self.handshakes.get_mut(&key) {
-            return (handshake.answer_count < MAX_HELLO_COUNT).then(|| handshake.build_answer(attempt_index));
+            return (handshake.response_count < MAX_HELLO_COUNT).then(|| handshake.build_response(attempt_index));
         } else if self.sessions.find_session(&key).is_some() {
             return None;
         }
@@ -153,15 +153,15 @@ impl ClientListener {
         if is_full {
             self.handshakes.pop_front();
         }
-        Some(self.handshakes.entry(key).or_insert(handshake).build_answer(attempt_index))
+        Some(self.handshakes.entry(key).or_insert(handshake).build_response(attempt_index))
     }
 
     fn start_handshake(&self, id: SessionId, flight: &[u8], greeting: Bytes, now: Instant) -> Option<PendingHandshake> {
         let is_greeting_late = greeting.len() > MAX_EARLY_GREETING_LENGTH;
         let payload = borsh::to_vec(&(!is_greeting_late).then_some(&greeting)).ok()?;
         Some(PendingHandshake {
-            answer: self.identity.answer_client(id, flight, &payload),
-            answer_count: 0,
+            response: self.identity.respond_to_client(id, flight, &payload),
+            response_count: 0,
             late_greeting: is_greeting_late.then_some(greeting),
             started_at: now,
         })
@@ -176,8 +176,8 @@ impl ClientListener {
         now: Instant,
     ) -> Option<ClientId> {
         let key = (source.ip(), id);
-        let Answer { cipher, .. } =
-            self.handshakes.get_mut(&key)?.answer.take_if(|answer| answer.cipher.is_authentic(body))?;
+        let HandshakeResponse { cipher, .. } =
+            self.handshakes.get_mut(&key)?.response.take_if(|response| response.cipher.is_authentic(body))?;
         let PendingHandshake { late_greeting, started_at, .. } = self.handshakes.remove(&key)?;
         // The guard's own measurement includes retransmissions, and the client's wait for its first request.
         let round_trip_time = Duration::from_millis(round_trip_ms.into()).min(now - started_at);
@@ -232,9 +232,9 @@ impl ClientListener {
 }
 
 impl PendingHandshake {
-    fn build_answer(&mut self, attempt_index: u8) -> ControlMessage {
-        self.answer_count += 1;
-        let Some(Answer { flight, .. }) = &self.answer else { return ControlMessage::Reset };
+    fn build_response(&mut self, attempt_index: u8) -> ControlMessage {
+        self.response_count += 1;
+        let Some(HandshakeResponse { flight, .. }) = &self.response else { return ControlMessage::Reset };
         ControlMessage::ClientAccept { attempt_index, flight: flight.clone() }
     }
 }

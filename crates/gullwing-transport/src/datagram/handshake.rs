@@ -103,7 +103,7 @@ impl Handshakes {
         Some(flight)
     }
 
-    /// Reads an initiator's flight, and returns the answer.
+    /// Reads an initiator's flight, and returns the response.
     pub(super) fn accept_hello(
         &mut self,
         (id, source): (SessionId, SocketAddr),
@@ -120,13 +120,13 @@ impl Handshakes {
             hello_count: 1,
             started_at: now,
         });
-        let (peer, answer) = self.identity.answer_relay(id, flight, is_relay)?;
-        accepted.session = Some(Box::new(Session::new(id, peer, source, answer.cipher, now)));
-        accepted.flight.clone_from(&answer.flight);
-        Some(answer.flight)
+        let (peer, response) = self.identity.respond_to_relay(id, flight, is_relay)?;
+        accepted.session = Some(Box::new(Session::new(id, peer, source, response.cipher, now)));
+        accepted.flight.clone_from(&response.flight);
+        Some(response.flight)
     }
 
-    /// Returns the answer to a repeated hello.
+    /// Returns the response to a repeated hello.
     pub(super) fn repeat_accept(&mut self, id: SessionId) -> Option<Vec<u8>> {
         let accepted = self.accepted.get_mut(&id).filter(|accepted| accepted.session.is_some())?;
         accepted.hello_count = accepted.hello_count.saturating_add(1);

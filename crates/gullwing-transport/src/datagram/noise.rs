@@ -25,7 +25,7 @@ const RELAY_PROTOCOL_NAME: &str = "Noise_IK_25519_AESGCM_SHA256";
 /// Carries the version of the wire format.
 const PROLOGUE_LABEL: &[u8] = b"gullwing/v2/datagram-session";
 /// The length of the responder's flight without its payload.
-pub(super) const ANSWER_OVERHEAD_LENGTH: usize = KEY_LENGTH + TAG_LENGTH;
+pub(super) const RESPONSE_OVERHEAD_LENGTH: usize = KEY_LENGTH + TAG_LENGTH;
 const MAX_OVERHEAD_LENGTH: usize = 2 * (KEY_LENGTH + TAG_LENGTH);
 
 /// What a relay proves in a handshake.
@@ -36,7 +36,7 @@ pub(crate) struct RelayIdentity {
 }
 
 /// The responder's result of a handshake.
-pub(super) struct Answer {
+pub(super) struct HandshakeResponse {
     pub flight: Vec<u8>,
     pub cipher: PacketCipher,
 }
@@ -47,25 +47,25 @@ impl RelayIdentity {
     }
 
     /// Answers a client's `flight` with `payload`.
-    pub(super) fn answer_client(&self, id: SessionId, flight: &[u8], payload: &[u8]) -> Option<Answer> {
+    pub(super) fn respond_to_client(&self, id: SessionId, flight: &[u8], payload: &[u8]) -> Option<HandshakeResponse> {
         let mut state = build_state(CLIENT_PROTOCOL_NAME, &build_prologue(id, &self.id), Some(self), None).ok()?;
         read_flight(&mut state, flight)?;
-        build_answer(&mut state, payload)
+        build_response(&mut state, payload)
     }
 
     /// Answers a relay's `flight` if `is_relay` holds for its id and static key, and returns that id.
-    pub(super) fn answer_relay(
+    pub(super) fn respond_to_relay(
         &self,
         id: SessionId,
         flight: &[u8],
         is_relay: impl FnOnce(&NodeId, &OnionKey) -> bool,
-    ) -> Option<(NodeId, Answer)> {
+    ) -> Option<(NodeId, HandshakeResponse)> {
         let mut state = build_state(RELAY_PROTOCOL_NAME, &build_prologue(id, &self.id), Some(self), None).ok()?;
         let peer = NodeId(read_flight(&mut state, flight)?.try_into().ok()?);
         if !is_relay(&peer, &OnionKey(state.get_remote_static()?.try_into().ok()?)) {
             return None;
         }
-        Some((peer, build_answer(&mut state, &[])?))
+        Some((peer, build_response(&mut state, &[])?))
     }
 }
 
@@ -144,8 +144,8 @@ fn write_flight(state: &mut HandshakeState, payload: &[u8]) -> Option<Vec<u8>> {
     Some(flight)
 }
 
-fn build_answer(state: &mut HandshakeState, payload: &[u8]) -> Option<Answer> {
-    Some(Answer { flight: write_flight(state, payload)?, cipher: derive_cipher(state, Side::Responder) })
+fn build_response(state: &mut HandshakeState, payload: &[u8]) -> Option<HandshakeResponse> {
+    Some(HandshakeResponse { flight: write_flight(state, payload)?, cipher: derive_cipher(state, Side::Responder) })
 }
 
 fn derive_cipher(state: &mut HandshakeState, side: Side) -> PacketCipher {
@@ -171,7 +171,7 @@ mod tests {
         let impostor = NodeDescriptor { id: NodeId([2; 32]), ..node.clone() };
         for (id, peer, is_valid) in [(ID, &node, true), (SessionId::MAX, &node, false), (ID, &impostor, false)] {
             let (_, flight) = Initiator::start(None, id, peer).unwrap();
-            assert_eq!(identity.answer_client(ID, &flight, &[]).is_some(), is_valid);
+            assert_eq!(identity.respond_to_client(ID, &flight, &[]).is_some(), is_valid);
         }
     }
 
@@ -181,20 +181,21 @@ mod tests {
         for (seed, expected_peer) in [(2, Some(listed.id)), (3, None)] {
             let initiator = RelayIdentity { id: listed.id, ..create_relay(seed).0 };
             let (_, flight) = Initiator::start(Some(&initiator), ID, &node).unwrap();
-            let answer = responder.answer_relay(ID, &flight, |id, key| (id, key) == (&listed.id, &listed.onion_key));
-            assert_eq!(answer.map(|(peer, _)| peer), expected_peer);
+            let response =
+                responder.respond_to_relay(ID, &flight, |id, key| (id, key) == (&listed.id, &listed.onion_key));
+            assert_eq!(response.map(|(peer, _)| peer), expected_peer);
         }
     }
 
     #[test]
-    fn rejects_a_low_order_onion_key_and_any_changed_byte_of_an_answer() {
+    fn rejects_a_low_order_onion_key_and_any_changed_byte_of_a_response() {
         let (identity, node) = create_relay(1);
         assert!(Initiator::start(None, ID, &NodeDescriptor { onion_key: OnionKey([0; 32]), ..node.clone() }).is_none());
-        for byte_index in 0..=ANSWER_OVERHEAD_LENGTH {
+        for byte_index in 0..=RESPONSE_OVERHEAD_LENGTH {
             let (initiator, flight) = Initiator::start(None, ID, &node).unwrap();
-            let mut answer = identity.answer_client(ID, &flight, &[7]).unwrap();
-            answer.flight[byte_index] ^= 0x80;
-            assert!(initiator.finish(&answer.flight).is_none());
+            let mut response = identity.respond_to_client(ID, &flight, &[7]).unwrap();
+            response.flight[byte_index] ^= 0x80;
+            assert!(initiator.finish(&response.flight).is_none());
         }
     }
 
@@ -202,8 +203,8 @@ mod tests {
     fn draws_new_ephemeral_keys_at_both_ends() {
         let (identity, node) = create_relay(1);
         let flights = [(); 2].map(|()| Initiator::start(None, ID, &node).unwrap().1);
-        let answers = [(); 2].map(|()| identity.answer_client(ID, &flights[0], &[]).unwrap().flight);
-        for [first, second] in [flights, answers] {
+        let responses = [(); 2].map(|()| identity.respond_to_client(ID, &flights[0], &[]).unwrap().flight);
+        for [first, second] in [flights, responses] {
             assert_ne!(first[..KEY_LENGTH], second[..KEY_LENGTH]);
         }
     }

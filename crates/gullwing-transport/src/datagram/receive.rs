@@ -71,9 +71,9 @@ impl DatagramEndpoint {
             Packet::Data(id, _) => return self.handle_data(id, datagram, source, now),
             Packet::Control(id, ControlMessage::Hello(flight), _) => {
                 if !self.is_id_used(id) {
-                    let answer = self.handshakes.accept_hello((id, source), &flight, is_relay, now);
-                    let answer = answer.map_or(ControlMessage::Reset, ControlMessage::Accept);
-                    self.socket.send_to(&answer.encode(id), source);
+                    let response = self.handshakes.accept_hello((id, source), &flight, is_relay, now);
+                    let response = response.map_or(ControlMessage::Reset, ControlMessage::Accept);
+                    self.socket.send_to(&response.encode(id), source);
                 } else if let Some(flight) = self.handshakes.repeat_accept(id) {
                     self.socket.send_to(&ControlMessage::Accept(flight).encode(id), source);
                 }
@@ -141,7 +141,7 @@ impl DatagramEndpoint {
             // The peer has restarted, so earlier failures say nothing about the next handshake.
             self.peers.entry(session.peer).and_modify(|peer| peer.reset_backoff(session.created_at));
             self.responsive_peers.push(session.peer);
-            self.returned_frames.push((session.peer, session.unanswered_frames));
+            self.returned_frames.push((session.peer, session.unacknowledged_frames));
         }
     }
 

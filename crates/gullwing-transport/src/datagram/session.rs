@@ -67,7 +67,7 @@ pub(super) struct Session {
     /// While set, no cell is sent until the packet with this number, or a later one, is acknowledged.
     suspension_number: Option<u32>,
     /// The frames sent since the last packet arrived. They are sent again if the peer has lost the session.
-    pub unanswered_frames: Vec<Bytes>,
+    pub unacknowledged_frames: Vec<Bytes>,
     window: SendWindow,
     protected_packets: Vec<ProtectedPacket>,
     round_trip: RoundTripEstimator<10, 20>,
@@ -87,7 +87,7 @@ impl Session {
             created_at: now,
             received_at: now,
             suspension_number: None,
-            unanswered_frames: Vec::new(),
+            unacknowledged_frames: Vec::new(),
             window: SendWindow::new(),
             protected_packets: Vec::new(),
             round_trip: RoundTripEstimator::new(Duration::ZERO),
@@ -126,12 +126,12 @@ impl Session {
         let is_protected = delivery > Delivery::BestEffort;
         let (number, now) = (self.cipher.sent_count(), output.now);
         self.transmit_packet(frames, is_protected, 0, output);
-        if self.unanswered_frames.len() < MAX_WINDOW_PACKET_COUNT {
+        if self.unacknowledged_frames.len() < MAX_WINDOW_PACKET_COUNT {
             // A peer that has lost the session has also lost the circuits of any responses.
-            self.unanswered_frames.extend(frames.iter().filter(|frame| !Cell::is_relay_response(frame)).cloned());
+            self.unacknowledged_frames.extend(frames.iter().filter(|frame| !Cell::is_relay_response(frame)).cloned());
         }
         if is_protected {
-            // A skipped transmission repeats the first number.
+            // Only an urgent packet gets an immediate copy. For any other, `number` also fills that copy's entry.
             let (numbers, next_copy_time) = match delivery {
                 Delivery::Urgent => (vec![number], now),
                 _ => (vec![number; 2], now + self.round_trip.get_timeout()),
@@ -223,7 +223,7 @@ impl Session {
             if header.requests_acknowledgement { MAX_UNACKNOWLEDGED_COUNT } else { (!cells.is_empty()).into() };
         self.unacknowledged_count = self.unacknowledged_count.saturating_add(weight);
         self.received_at = now;
-        self.unanswered_frames.clear();
+        self.unacknowledged_frames.clear();
         // A NAT may change the initiator's port. Only the handshake validates an IP address.
         if self.cipher.side == Side::Responder && source.ip() == self.address.ip() {
             self.address = source;

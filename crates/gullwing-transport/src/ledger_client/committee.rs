@@ -23,7 +23,7 @@ const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(4), Duration::f
 const MAX_QUERIED_RELAY_COUNT: usize = 64;
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// A search ends once this many relays have answered without naming another committee.
-const SUFFICIENT_ANSWER_COUNT: usize = 6;
+const SUFFICIENT_RESPONSE_COUNT: usize = 6;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -98,13 +98,13 @@ impl KnownCommittee {
             .map(|relay| self.query_relay(&*network, &base, &relay.node))
             .collect();
         let search = async {
-            let (mut results, mut answer_count) =
+            let (mut results, mut response_count) =
                 (stream::iter(requests).buffer_unordered(CONCURRENT_REQUEST_COUNT), 0);
-            while answer_count < SUFFICIENT_ANSWER_COUNT
+            while response_count < SUFFICIENT_RESPONSE_COUNT
                 && !self.has_changed_since(&connections)
                 && let Some(result) = results.next().await
             {
-                answer_count += usize::from(result.is_ok());
+                response_count += usize::from(result.is_ok());
             }
         };
         let _ = timeout(SEARCH_TIMEOUT, search).await;

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, UdpSocket};
 
-/// A name that has only [`WELL_KNOWN_IP`] and its successor, so that an IPv6 answer shows the prefix (RFC 7050).
+/// A name that has only [`WELL_KNOWN_IP`] and its successor, so that an IPv6 response shows the prefix (RFC 7050).
 const WELL_KNOWN_NAME: &str = "ipv4only.arpa";
 const WELL_KNOWN_IP: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 170);
 /// The indexes of the IPv4 octets in a translated address, for each prefix length (RFC 6052, section 2.2).

@@ -118,7 +118,8 @@ impl UdpSocket {
     }
 }
 
-/// Returns the best of `candidates` for a socket at `local_ip`. A dual-stack socket prefers IPv4, which every relay has.
+/// Returns the best of `candidates` for a socket at `local_ip`. A dual-stack socket prefers IPv4, which every relay
+/// has.
 fn select_peer_address(local_ip: IpAddr, candidates: impl Iterator<Item = SocketAddr>) -> Option<SocketAddr> {
     let prefers_ipv4 = local_ip.is_ipv4() || local_ip.is_unspecified();
     Some(match candidates.min_by_key(|candidate| candidate.is_ipv4() != prefers_ipv4)? {

@@ -81,7 +81,7 @@ fn list_datagram_lengths(path: &Path) -> Vec<usize> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn answers_a_request_in_two_round_trips_and_five_datagrams() {
+async fn responds_to_a_request_in_two_round_trips_and_five_datagrams() {
     let ((path, _guard), start) = (Path::start(build_greeting(20)).await, Instant::now());
     let mut session = open_session(&path).await;
     check_echo(&mut session.link, 1, 1000).await.unwrap();
@@ -279,14 +279,14 @@ async fn sends_an_unvalidated_address_at_most_three_times_its_bytes() {
         for datagram in datagrams.iter().flat_map(|datagram| [&datagram[..], &datagram[..datagram.len() * 3 / 4]]) {
             path.send_from(OTHER_ADDRESS.into(), datagram.to_vec());
             sleep(Duration::from_secs(60)).await;
-            let answers = path.0.lock().guard_datagrams.remove(&OTHER_ADDRESS.into()).unwrap_or_default();
-            assert!(answers.concat().len() <= 3 * datagram.len());
+            let responses = path.0.lock().guard_datagrams.remove(&OTHER_ADDRESS.into()).unwrap_or_default();
+            assert!(responses.concat().len() <= 3 * datagram.len());
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn answers_a_repeated_hello_eight_times() {
+async fn responds_to_a_repeated_hello_eight_times() {
     let (path, _guard, _session) = start_idle_session().await;
     let hello = path.0.lock().client_datagrams[0].clone();
     (0..300).for_each(|_| path.send_from(OTHER_ADDRESS.into(), hello.clone()));

@@ -20,7 +20,7 @@ use gullwing_protocol::seal_tag::SealTag;
 use gullwing_protocol::signature::Signature;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKeyId, Token};
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, Reply};
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ResponseEntry};
 use gullwing_transport::datagram::{Ticket, TicketSlot};
 use gullwing_transport::link::{Link, LinkProtocol, Network, SessionOptions};
 use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer, OnionError, RequestBatch, pack_entries};
@@ -56,7 +56,7 @@ struct Circuit {
 impl Circuit {
     /// Returns the destinations that have an authentic response in the middle's `layer`.
     fn list_responders(&self, layer: &[u8]) -> impl Iterator<Item = Destination> {
-        self.middle.open_response(layer).into_iter().flatten().filter_map(|Reply { destination, layer }| {
+        self.middle.open_response(layer).into_iter().flatten().filter_map(|ResponseEntry { destination, layer }| {
             let (_, channel) = self.destinations.iter().find(|(other, _)| *other == destination)?;
             channel.open_response(&layer.ok()?).ok().map(|_| destination)
         })

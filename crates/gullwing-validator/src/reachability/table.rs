@@ -133,8 +133,8 @@ impl RelayTable {
             Some(Instant::now() + self.heartbeat_interval * if is_reachable { PROBE_PERIOD } else { 1 });
     }
 
-    /// Keeps a host name from moving `relay` into a full `prefix`. The ledger has checked a literal address, and a relay
-    /// that this validator voted for before its start stays where it is.
+    /// Keeps a host name from moving `relay` into a full `prefix`. The ledger has checked a literal address, and a
+    /// relay that this validator voted for before its start stays where it is.
     fn check_prefix(&self, relay: &NodeId, prefix: Option<AddressPrefix>) -> Result<(), RelayFault> {
         let is_exempt = prefix.is_none()
             || self.relays.get(relay).is_none_or(|observation| {

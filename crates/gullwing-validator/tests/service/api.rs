@@ -71,12 +71,12 @@ impl Fixture {
         };
         let sequencer = self.sequencer.clone();
         let task = tokio::spawn(async move { sequencer.run(inputs).await.unwrap() });
-        let wait_for_answer = async {
+        let wait_for_response = async {
             while self.client.query_state(Query::Summary).await.is_err() {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
         };
-        tokio::time::timeout(Duration::from_secs(120), wait_for_answer).await.unwrap();
+        tokio::time::timeout(Duration::from_secs(120), wait_for_response).await.unwrap();
         task
     }
 
@@ -122,7 +122,7 @@ async fn names_the_reason_of_a_rejection_and_closes_a_link_with_a_malformed_fram
 }
 
 #[tokio::test]
-async fn answers_every_since_of_an_anonymous_link_from_a_few_cached_updates() {
+async fn responds_to_every_since_of_an_anonymous_link_from_a_few_cached_updates() {
     let fixture = Fixture::new(1);
     fixture.start_sequencer().await;
     let (ValidatorEntry { id, address, .. }, initial) =

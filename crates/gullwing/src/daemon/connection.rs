@@ -38,15 +38,15 @@ pub(super) async fn serve_connection(
                 match line {
                     Some(Ok(line)) => {
                         // A task of its own keeps running while a write to the peer blocks or fails.
-                        requests.push(tokio::spawn(answer_line(client.clone(), data_directory.clone(), line)));
+                        requests.push(tokio::spawn(respond_to_line(client.clone(), data_directory.clone(), line)));
                         continue;
                     }
                     Some(Err(error)) => vec![build_response(Value::Null, Err(convert_line_error(error)))],
                     None => continue,
                 }
             }
-            Some(answer) = requests.next() => {
-                let (response, cursor) = answer?;
+            Some(result) = requests.next() => {
+                let (response, cursor) = result?;
                 if let Some(cursor) = cursor {
                     subscription.set_cursor(cursor);
                 }
@@ -66,7 +66,7 @@ struct SubscribeParameters {
 }
 
 /// Returns the response to `line`, and the cursor of its `subscribe` request, which takes effect after the response.
-async fn answer_line(client: Client, data_directory: Arc<Path>, line: String) -> (Option<Value>, Option<u64>) {
+async fn respond_to_line(client: Client, data_directory: Arc<Path>, line: String) -> (Option<Value>, Option<u64>) {
     let (client, data_directory, requested_cursor) = (&client, &data_directory, &OnceLock::new());
     let dispatch_method = |method: String, parameters: Parameters| async move {
         if method != "subscribe" {

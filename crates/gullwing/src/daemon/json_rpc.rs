@@ -114,7 +114,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn answers_the_requests_of_a_batch_but_not_its_notifications() {
+    async fn responds_to_the_requests_of_a_batch_but_not_its_notifications() {
         let notification = build_notification("a", json!({}));
         let batch = json!([notification, {"jsonrpc": "2.0", "id": "x", "method": "b", "params": {"c": 1}}]);
         assert_eq!(
@@ -125,7 +125,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn answers_malformed_requests_with_the_standard_codes() {
+    async fn responds_to_malformed_requests_with_the_standard_codes() {
         for (line, expected_code) in [
             ("{", -32700),
             ("[]", -32600),

@@ -25,7 +25,7 @@ fn delivers_once_then_erases_and_receipts_every_fragment() {
 }
 
 #[test]
-fn lets_a_recipient_answer_a_stranger() {
+fn lets_a_recipient_reply_to_a_stranger() {
     let network = TestNetwork::start(&[]);
     let (alice, bob) = (network.create_client("alice"), network.create_client("bob"));
     alice.add_contact(&bob);

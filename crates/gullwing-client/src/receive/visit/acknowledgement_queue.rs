@@ -20,8 +20,8 @@ use crate::store::{StoreError, Transaction};
 
 /// The most acknowledgements that await a response on one circuit.
 const MAX_IN_FLIGHT_COUNT: usize = 2560;
-/// The same while pages are being fetched. An acknowledgement waits for its relay's commit, and would occupy most of the
-/// link's window.
+/// The same while pages are being fetched. An acknowledgement waits for its relay's commit, and would occupy most of
+/// the link's window.
 const MAX_IN_FLIGHT_COUNT_WHILE_PAGING: usize = 480;
 /// With this many unsent acknowledgements, of about 900 bytes each, fetching pauses.
 const MAX_WAITING_COUNT: usize = 25_000;

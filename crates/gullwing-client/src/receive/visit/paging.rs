@@ -29,8 +29,8 @@ pub(super) struct Pager {
 }
 
 impl Pager {
-    /// Returns the indexes of the sources and ranges whose next page is due, in token order. `has_memory` says whether a
-    /// source may advance past others.
+    /// Returns the indexes of the sources and ranges whose next page is due, in token order. `has_memory` says whether
+    /// a source may advance past others.
     pub(super) fn list_due_pages(
         &mut self,
         sources: &mut [Source],

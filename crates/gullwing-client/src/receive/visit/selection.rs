@@ -83,8 +83,8 @@ impl Visit<'_> {
         });
     }
 
-    /// Starts fetching from the best `count` unqueried sources that satisfy `predicate`. An overlap does not move a source
-    /// out of the first n, so n-k+1 sources include an honest holder.
+    /// Starts fetching from the best `count` unqueried sources that satisfy `predicate`. An overlap does not move a
+    /// source out of the first n, so n-k+1 sources include an honest holder.
     fn query_sources(&mut self, count: usize, predicate: impl Fn(&Source) -> bool) {
         for _ in 0..count {
             let unqueried =

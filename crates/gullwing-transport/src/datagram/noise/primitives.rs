@@ -181,7 +181,7 @@ mod tests {
 
     /// The values are from the test vectors of Cacophony, an independent implementation of Noise.
     #[test]
-    fn answers_as_in_the_published_test_vector() {
+    fn responds_as_in_the_published_test_vector() {
         let [prologue, static_key, ephemeral_key, first_flight, payload, expected_flight] = [
             "4a6f686e2047616c74",
             "4a3acbfdb163dec651dfa3194dece676d437029c62a408b4c5ea9114246e4893",

@@ -10,7 +10,8 @@ use super::MAX_WINDOW_LENGTH;
 pub(super) const INITIAL_WINDOW_LENGTH: usize = 12;
 const INITIAL_LENGTH: f32 = INITIAL_WINDOW_LENGTH as f32;
 const MIN_LENGTH: f32 = 2.0;
-/// The decrease on a loss and the least increase per round trip, which together are as fair as Reno (RFC 9438, section 4.3).
+/// The decrease on a loss and the least increase per round trip, which together are as fair as Reno (RFC 9438, section
+/// 4.3).
 const DECREASE_FACTOR: f32 = 0.7;
 const ADDITIVE_INCREASE: f32 = 0.53;
 /// In segments per cubed second.

@@ -14,9 +14,9 @@ use super::{MAX_WINDOW_LENGTH, SegmentBudget};
 use crate::cell::MAX_CELL_LENGTH;
 use crate::link::check_frame_length;
 
-/// The time between the parity of several segments and its *reminder*, a copy without the payload. If an outage has
-/// dropped the whole flight and its parity, the reminder saves a timeout. Otherwise it causes no acknowledgement.
-const REMINDER_DELAY: Duration = Duration::from_millis(40);
+/// The time between the parity of several segments and its *tail probe*, a copy without the payload. If an outage has
+/// dropped the whole flight and its parity, the tail probe saves a timeout. Otherwise it causes no acknowledgement.
+const TAIL_PROBE_DELAY: Duration = Duration::from_millis(40);
 /// On a busy link that bandwidth limits, one segment in this many requests an acknowledgement. Segments arrive further
 /// apart there than the acknowledgement delay, so each would get its own.
 const SLOW_LINK_ACKNOWLEDGEMENT_PERIOD: u16 = 4;
@@ -30,7 +30,7 @@ pub(super) struct Sender {
     next_index: u16,
     /// The open group, and when its parity is due. It is empty on a link that bandwidth limits, and a probe is sent.
     parity: Option<(ParityGroup, Instant)>,
-    reminder: Option<(PacketKind, Instant)>,
+    tail_probe: Option<(PacketKind, Instant)>,
     budget: SegmentBudget,
 }
 
@@ -43,7 +43,7 @@ impl Sender {
             first_unacknowledged_index: 0,
             next_index: 0,
             parity: None,
-            reminder: None,
+            tail_probe: None,
             budget,
         }
     }
@@ -71,7 +71,7 @@ impl Sender {
             acknowledgement.first_missing_index.clamp(self.first_unacknowledged_index, self.next_index);
         self.recovery.handle_acknowledgement(acknowledgement, now);
         if self.recovery.count_unacknowledged() == 0 {
-            (self.parity, self.reminder) = (None, None);
+            (self.parity, self.tail_probe) = (None, None);
         }
     }
 
@@ -80,8 +80,8 @@ impl Sender {
         let is_paced = |time: &Instant| *time > now && has_segment && self.recovery.count_free_segments() > 0;
         let (release_time, parity_time) =
             (self.recovery.window.release_time, self.parity.as_ref().map(|(_, time)| *time));
-        let reminder_time = self.reminder.as_ref().map(|(_, time)| *time);
-        [release_time.filter(is_paced), parity_time, reminder_time, self.recovery.get_deadline()]
+        let tail_probe_time = self.tail_probe.as_ref().map(|(_, time)| *time);
+        [release_time.filter(is_paced), parity_time, tail_probe_time, self.recovery.get_deadline()]
             .into_iter()
             .flatten()
             .min()
@@ -105,7 +105,7 @@ impl Sender {
                 return Ok(Some(self.recovery.transmit_segment(segment, now)));
             }
         }
-        if let Some((kind, _)) = self.reminder.take_if(|(_, time)| *time <= now) {
+        if let Some((kind, _)) = self.tail_probe.take_if(|(_, time)| *time <= now) {
             return Ok(Some((kind, Bytes::new())));
         }
         match self.parity.take_if(|(_, time)| *time <= now) {
@@ -122,7 +122,7 @@ impl Sender {
         }
         let build_kind = || PacketKind::Parity { transmission_id, first_index, segment_count };
         if segment_count > 1 {
-            self.reminder = Some((build_kind(), now + REMINDER_DELAY));
+            self.tail_probe = Some((build_kind(), now + TAIL_PROBE_DELAY));
         }
         (build_kind(), group.sum.into())
     }

@@ -108,7 +108,8 @@ async fn flood_guard(target: &Target, direction: Direction, build_cell: impl Fn(
     println!("{direction:?} guard: request_count={request_count} response_count={response_count}");
 }
 
-/// Prints the latencies through two guards before, during and after a flood of both. Asserts that no request is refused.
+/// Prints the latencies through two guards before, during and after a flood of both. Asserts that no request is
+/// refused.
 async fn measure_guard_flood(
     network: &TestNetwork,
     build_cell: impl Fn(&RelayEntry, u64) -> Cell + Copy + Send + 'static,
