@@ -25,7 +25,7 @@ differ by up to 35 ms at the p99 and 90 ms at the p99.9.
 | 1 | Before | 668 / 887 | 1,754 / 3,174 |
 | 2 | 1, and relays duplicate and retransmit every cell of a poll | 683 / 899 | 1,113 / 1,413 |
 | 3 | 1, and they do so only for fragments | 691 / 902 | 1,665 / 2,577 |
-| 4 | 1, with a reminder after the parity, and reordering not counted as loss | 667 / 789 | 1,599 / 2,321 |
+| 4 | 1, with a tail probe after the parity, and reordering not counted as loss | 667 / 789 | 1,599 / 2,321 |
 | 5 | 4, and a fetch's timer restarts at the loss, not at its own expiry | 680 / 762 | 1,548 / 2,487 |
 | 6 | 4, and a lost acknowledgement not counted as loss | 661 / 854 | 1,450 / 2,244 |
 | 7 | 6, and a probe as soon as arriving responses extend a timer | 666 / 781 | 1,428 / 1,969 |
@@ -36,7 +36,7 @@ differ by up to 35 ms at the p99 and 90 ms at the p99.9.
   loss. And one outage of a guard drops both its acknowledgement to the client and the cell that it forwards, so the client waited a second
   timeout for a request that was gone.
 - **The sends' p99.9 was a flight that was lost together with its parity**, because 13% of the outages last 20 ms. It waited for a timeout and a
-  probe. A second parity would cost 1 kB per send, and a later one would raise the p99 under independent loss. The reminder has no payload.
+  probe. A second parity would cost 1 kB per send, and a later one would raise the p99 under independent loss. The tail probe has no payload.
 - Row 2 is the fastest, but has about 3.6 times the packets for every empty poll. Row 8 adds an acknowledgement per packet with fragments, and only
   while the relay sees loss. Its replay took the same CPU time as row 6, which excludes system calls.
 - Row 7 gains nothing at the p99, and would add probes on slow links. `experiments/poll-repair-variants.patch` has rows 2, 3 and 7.

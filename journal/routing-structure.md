@@ -11,7 +11,8 @@ Routing was meant to become smaller when it became a crate. It grew instead, bec
 | bb8c1ea, after the merges below | 5,057 | 4,990 | 36 |
 | e40eb73, with later fixes for overload, slow links and latency | 5,176 | 5,109 | 36 |
 
-**It is still 31% larger than at 989ba4b.**
+**It is still 31% larger than at 989ba4b.** Without comments, imports and blank lines, it has 3,581 lines against 2,820.
+A second pass that kept the behaviour exactly (3c9869e) removed a few repeated lookups and branches, which saved 6 of those lines.
 
 ## What was merged
 
