@@ -212,7 +212,7 @@ fn list_rolled_back_deliveries(history: &History, timeline: &Timeline) -> HashSe
 /// Returns, for each envelope of which a fragment remains, a mask of its indexes.
 fn compute_index_masks(history: &History) -> HashMap<Digest, u64> {
     let mut masks = HashMap::new();
-    for &(id, index) in history.inventories.iter().flat_map(|inventory| &inventory.envelopes) {
+    for &(id, index) in history.inventories.iter().flat_map(|inventory| &inventory.fragments) {
         *masks.entry(id).or_default() |= 1 << index;
     }
     masks
@@ -230,7 +230,7 @@ fn check_deletion(
         let faults = events.filter(|event| !EventKind::IMPAIRMENTS.contains(&event.kind));
         let past_events = faults.filter(|event| event.interval.start < rules.drain_end);
         let last_fault_end = past_events.map(|event| event.interval.end).max().unwrap_or_default();
-        for (id, &time) in inventory.envelopes.iter().filter_map(|(id, _)| delivered_envelopes.get_key_value(id)) {
+        for (id, &time) in inventory.fragments.iter().filter_map(|(id, _)| delivered_envelopes.get_key_value(id)) {
             verdict.counts.undeleted_fragments += 1;
             if time.max(last_fault_end) + rules.deletion_deadline < rules.drain_end {
                 verdict.add_violation(

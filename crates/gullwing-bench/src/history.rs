@@ -140,15 +140,15 @@ pub struct Inventory {
     /// The relay's workload index.
     pub relay: u32,
     /// The envelope id and the index of each fragment.
-    pub envelopes: Vec<(Digest, u8)>,
+    pub fragments: Vec<(Digest, u8)>,
 }
 
 impl Inventory {
     /// Lists the fragments in the files on `disk`, which belongs to `relay`.
     pub fn read(relay: u32, disk: &dyn Disk) -> Result<Self, StoreError> {
-        let envelopes =
+        let fragments =
             list_stored_manifests(disk)?.iter().map(|(manifest, index)| (manifest.into(), *index)).collect();
-        Ok(Self { relay, envelopes })
+        Ok(Self { relay, fragments })
     }
 }
 

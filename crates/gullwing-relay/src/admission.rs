@@ -28,8 +28,8 @@ use crate::rate_limit::TokenBucket;
 /// refused first.
 const RECEIVE_TARGET_DELAY: Duration = Duration::from_millis(45);
 const SEND_TARGET_DELAY: Duration = Duration::from_millis(200);
-/// The sessions that are admitted at any delay, for about 0.2% of a core. A relay with so few is slow for another reason,
-/// and refusing them would not shorten its delay.
+/// The sessions that are admitted at any delay, for about 0.2% of a core. A relay with so few is slow for another
+/// reason, and refusing them would not shorten its delay.
 const MIN_SESSIONS_PER_SECOND: u64 = 5;
 const MIN_BURST_SESSION_COUNT: u64 = 10;
 /// Bounds the time in which the probability returns to 1 after an overload.

@@ -193,7 +193,7 @@ impl Fleet {
         self.start_probe_responders();
     }
 
-    /// Starts a stand-in for each relay that is not running and has none.
+    /// Starts a probe responder for each relay that is not running and has none.
     fn start_probe_responders(&self) {
         let (started_relays, mut responders) = (self.started_relays.lock(), self.probe_responders.lock());
         for (index, keys) in (0..).map(RelayIndex).zip(&self.population.lock().keys.relays) {

@@ -1,4 +1,4 @@
-//! A stand-in for a relay that no client needs. Without it, guards would report most of the fleet as silent.
+//! A stub for a relay that no client needs. Without it, guards would report most of the fleet as silent.
 
 use std::future::poll_fn;
 use std::io;

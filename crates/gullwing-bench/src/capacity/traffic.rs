@@ -210,7 +210,7 @@ impl Population {
         loop {
             let machine = Arc::clone(&self.machine);
             let inventories = spawn_blocking(move || machine.list_inventories()).await??;
-            let is_empty = inventories.iter().all(|inventory| inventory.envelopes.is_empty());
+            let is_empty = inventories.iter().all(|inventory| inventory.fragments.is_empty());
             self.records.lock().inventories = inventories;
             if is_empty {
                 return Ok(());

@@ -80,7 +80,7 @@ fn an_impairment_postpones_neither_a_qualifying_poll_nor_the_deletion_deadline()
         let text = format!("day_length_s = 60\nevent = [{{relay_range = [0, 24], kind = {kind}}}]");
         assert_eq!(compute_verdict(&build_history(&[]), &text, 20.0).violations.lost, 1, "{kind}");
         let mut history = build_history(&[22.0]);
-        history.inventories.push(Inventory { relay: 0, envelopes: vec![(Digest(3), 0)] });
+        history.inventories.push(Inventory { relay: 0, fragments: vec![(Digest(3), 0)] });
         assert_eq!(compute_verdict(&history, &text, 20.0).violations.late_deletion, 1, "{kind}");
     }
 }
@@ -149,7 +149,7 @@ fn detects_a_wrong_payload_device_or_id() {
 fn starts_the_deletion_deadline_after_the_delivery_and_the_last_fault() {
     for (delivery_s, pause_end_s, late_count) in [(104.0, 104, 1), (106.0, 104, 0), (104.0, 106, 0)] {
         let mut history = build_history(&[delivery_s]);
-        history.inventories.push(Inventory { relay: 0, envelopes: vec![(Digest(3), 0), (Digest(4), 0)] });
+        history.inventories.push(Inventory { relay: 0, fragments: vec![(Digest(3), 0), (Digest(4), 0)] });
         let text =
             format!("day_length_s = 60\nevent = [{{kind = 'pause', relay_range = [0, 1], end_s = {pause_end_s}}}]");
         let verdict = compute_verdict(&history, &text, 20.0);
@@ -164,7 +164,7 @@ fn starts_the_deletion_deadline_at_the_first_qualifying_poll_only_for_a_seal_sav
     {
         let mut history = build_history(&[delivery_s]);
         history.deliveries[0].envelopes = [Digest(7)].into();
-        history.inventories.push(Inventory { relay: 0, envelopes: vec![(Digest(3), 0)] });
+        history.inventories.push(Inventory { relay: 0, fragments: vec![(Digest(3), 0)] });
         let verdict = compute_verdict(&history, "day_length_s = 60", poll_s);
         assert_eq!((verdict.counts.undeleted_fragments, verdict.violations.late_deletion), (1, late_count));
     }
@@ -177,7 +177,7 @@ fn excuses_a_fragment_only_if_a_rollback_undid_its_last_delivery_and_it_cannot_b
         [(&[22.0][..], [0, 1, 1], 0), (&[22.0], [0, 1, 2], 3), (&[20.5], [0, 1, 1], 3), (&[22.0, 40.0], [0, 1, 1], 3)]
     {
         let mut history = build_history(delivery_times_s);
-        let build_inventory = |(relay, index)| Inventory { relay, envelopes: vec![(Digest(3), index)] };
+        let build_inventory = |(relay, index)| Inventory { relay, fragments: vec![(Digest(3), index)] };
         history.inventories.extend((0..).zip(indexes).map(build_inventory));
         assert_eq!(compute_verdict(&history, text, 20.0).violations.late_deletion, late_count);
     }

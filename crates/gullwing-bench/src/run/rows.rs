@@ -53,7 +53,7 @@ pub(super) fn list_unfinished_message_rows(history: &History) -> impl Iterator<I
         move |message: &&SentMessage| message.save.as_ref().is_some_and(|save| !delivered_ids.contains(&save.id));
     let mut holders_by_envelope = HashMap::<_, Vec<u32>>::new();
     for inventory in &history.inventories {
-        inventory.envelopes.iter().for_each(|(id, _)| holders_by_envelope.entry(id).or_default().push(inventory.relay));
+        inventory.fragments.iter().for_each(|(id, _)| holders_by_envelope.entry(id).or_default().push(inventory.relay));
     }
     let undeleted_rows = history.deliveries.iter().filter_map(move |delivery| {
         let holders: Vec<_> =
@@ -103,7 +103,7 @@ mod tests {
             messages: (0..4).map(build_message).collect(),
             deliveries: [Digest(1), Digest(3)].map(build_delivery).into(),
             inventories: [7, 8]
-                .map(|relay| Inventory { relay, envelopes: vec![(Digest(2), 0), (Digest(3), 0)] })
+                .map(|relay| Inventory { relay, fragments: vec![(Digest(2), 0), (Digest(3), 0)] })
                 .into(),
             ..History::default()
         };

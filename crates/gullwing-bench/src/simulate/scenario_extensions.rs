@@ -27,7 +27,8 @@ const DEFAULT_EPOCH_MS: u64 = 86_400_000;
 pub(super) const RECOVERY_S: f64 = 120.0;
 
 impl Scenario {
-    /// Adds each extension with a probability of a quarter. One seed in 16 also has default epochs and an unnoticed outage.
+    /// Adds each extension with a probability of a quarter. One seed in 16 also has default epochs and an unnoticed
+    /// outage.
     pub(super) fn add_extensions(&mut self) -> anyhow::Result<()> {
         let rng = &mut derive_rng(self.plan.seed, Stream::Messages, 1);
         let has_default_epochs = derive_rng(self.plan.seed, Stream::Messages, 2).random_ratio(1, 16);

@@ -24,7 +24,8 @@ const MAX_GAP_COUNT: usize = 2;
 /// The round intervals for which a contradiction makes a member a suspect. The group's repairs must fit in them.
 const SUSPICION_ROUNDS: u32 = 10;
 
-/// Returns for how long a gap is published unless a later round confirms it. A report can outlast an honest repair by this much.
+/// Returns for how long a gap is published unless a later round confirms it. A report can outlast an honest repair by
+/// this much.
 fn get_max_report_age(timers: Timers) -> Duration {
     timers.round_interval + timers.retry_interval
 }

@@ -1,8 +1,8 @@
 //! Hints about *displaced* fragments: those that are stored outside the first n relays of a preference list.
 //!
 //! Routine polls and subscriptions ask only relays among the first n. A holder outside them therefore tells each which
-//! mailboxes it has new fragments of. A fetch returns the age of the mailbox's newest hint, and a client that has made no
-//! full poll since then makes one. A subscriber also gets each new hint as a push.
+//! mailboxes it has new fragments of. A fetch returns the age of the mailbox's newest hint, and a client that has made
+//! no full poll since then makes one. A subscriber also gets each new hint as a push.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,7 +21,8 @@ use crate::store::{Digest, GroupId, Inventory, KeyRange};
 const MAX_HINTED_FRAGMENT_COUNT: usize = 128;
 /// Covers the rounding of a fragment's age.
 const AGE_MARGIN: Duration = Duration::from_secs(2);
-/// The time between hints while a relay gets fragments that a routine poll may miss entirely, as in and after an outage.
+/// The time between hints while a relay gets fragments that a routine poll may miss entirely, as in and after an
+/// outage.
 const URGENT_INTERVAL: Duration = Duration::from_secs(1);
 /// For how long after such a fragment that interval applies. Senders avoid a relay that was silent for this long.
 const URGENT_PERIOD: Duration = Duration::from_secs(120);

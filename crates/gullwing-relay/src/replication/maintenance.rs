@@ -21,7 +21,8 @@ pub(super) async fn maintain_store(node: &Node) {
         if directory_version.replace(directory.version()) != Some(directory.version()) {
             node.replica().set_issuers(&directory.directory().issuers);
         }
-        // Closing and expiry cannot be undone, so they wait for the certified time, however long the validators are down.
+        // Closing and expiry cannot be undone, so they wait for the certified time, however long the validators are
+        // down.
         let now = node.clock.now().min(directory.timestamp());
         drop(directory);
         if let Err(error) = node.replica().run_maintenance(now).await

@@ -79,7 +79,8 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
         node.maintenance_requested.notify_one();
     }
     let local_fragment = node.replica().read_held_fragment(group, prefix).ok().flatten().map(|held| held.fragment);
-    // Fragments of a token's other envelopes cannot help to repair this one, and do not make up for its missing indexes.
+    // Fragments of a token's other envelopes cannot help to repair this one, and do not make up for its missing
+    // indexes.
     let selected_envelope = match &local_fragment {
         Some(fragment) => Some((&fragment.manifest).into()),
         None => draw_envelope(node, &peers, &responses),
@@ -130,7 +131,8 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     }
 }
 
-/// Returns a random one of the envelopes that k operators hold. A fixed choice could stay with one that cannot be repaired.
+/// Returns a random one of the envelopes that k operators hold. A fixed choice could stay with one that cannot be
+/// repaired.
 fn draw_envelope(node: &Node, peers: &[&RelayEntry], responses: &[Option<Response>]) -> Option<EnvelopeTag> {
     let claims = std::iter::zip(peers, responses).filter_map(|(peer, response)| match response {
         Some(Response::Holding { envelope, .. }) => Some((*envelope, peer.operator)),
@@ -146,7 +148,8 @@ fn draw_envelope(node: &Node, peers: &[&RelayEntry], responses: &[Option<Respons
     envelopes.choose(&mut *node.rng.lock()).copied()
 }
 
-/// Returns whether at least k peers fell silent together, and are as many as the members that remain besides a requester.
+/// Returns whether at least k peers fell silent together, and are as many as the members that remain besides a
+/// requester.
 ///
 /// A requester may reach both sides of a partition, so one side must refuse it. Members that leave one at a time never
 /// stop repairs, even with no validator running.

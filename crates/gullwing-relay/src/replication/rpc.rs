@@ -82,8 +82,8 @@ impl PeerStatus {
     }
 }
 
-/// Consecutive timeouts between which a peer's packets arrived. After more than one, its link is probably congested, and
-/// the requests of a thousand members would keep it so.
+/// Consecutive timeouts between which a peer's packets arrived. After more than one, its link is probably congested,
+/// and the requests of a thousand members would keep it so.
 #[derive(Clone, Copy)]
 struct TimeoutSeries {
     count: u32,

@@ -68,7 +68,8 @@ pub enum Request {
     GetManifest(TokenPrefix),
     /// Answered by [`Response::Term`].
     GetTerm(TermRequest),
-    /// Asks for a round, because the receiver may have something to rebuild or fetch. Answered by [`Response::Accepted`].
+    /// Asks for a round, because the receiver may have something to rebuild or fetch. Answered by
+    /// [`Response::Accepted`].
     StartRound {
         /// Whether to list every range, whatever the digests say.
         is_exhaustive: bool,
@@ -89,8 +90,8 @@ pub struct TermRequest {
     pub helpers: Vec<(RelayIndex, u8)>,
     /// Random for each attempt.
     pub nonce: [u8; 16],
-    /// Whether the requester needs the index even if another member claims it. That claim may be false, so a helper then
-    /// refuses only if no index at all is missing.
+    /// Whether the requester needs the index even if another member claims it. That claim may be false, so a helper
+    /// then refuses only if no index at all is missing.
     pub overrides_claims: bool,
 }
 
