@@ -42,7 +42,7 @@ pub struct LinkabilityOptions {
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(2..=100_000))]
     pub pair_count: u32,
     /// The length of each run.
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(7..=40))]
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(8..=40))]
     pub epoch_count: u32,
     /// Run only these populations [default: all].
     #[arg(long = "population")]
