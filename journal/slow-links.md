@@ -46,9 +46,11 @@ first confirmation changed almost nothing. A trace of the refusals showed the ch
 
 **Sending acknowledgements after all pages** took 78 to 100 s instead of 72 to 94 s, and no fewer bytes.
 
-**Open.** An envelope's five acknowledgements take over a second to leave. If anti-entropy brings its tombstone to a holder first, that relay
+**Overtaken receipts.** An envelope's five acknowledgements take over a second to leave. If anti-entropy brings its tombstone to a holder first, that relay
 needs the receipt again with its manifest, which is 1.2 kB. That explained each simulated outlier that was traced. The outliers of the real runs
-also have their excess mostly on the uplink, but were not traced. A relay that kept a deleted envelope's public manifest for some seconds would avoid it.
+also have their excess mostly on the uplink, but were not traced. A relay now keeps the last 256 such manifests in memory, which removed the outliers.
+Five runs of 60 messages then took 74 to 86 s and 347, 347, 348, 350 and 366 kB over UDP, and 81 to 90 s and 352 to 354 kB over SOCKS5. The first
+message was printed after 8.2 to 8.4 s. The results below precede that change.
 
 ## Results
 

@@ -4,6 +4,7 @@ mod admission;
 mod checkpoint;
 mod decorator;
 mod deletion;
+mod erased_manifests;
 pub(crate) mod format;
 mod fragment_index;
 mod fragment_keys;
@@ -194,7 +195,8 @@ pub trait Store: Send + Sync + 'static {
     fn read_fragments(&self, token_id: &TokenId) -> Result<Vec<Fragment>, StoreError>;
 
     /// Erases an envelope's fragments, and returns their manifest if there were any. Otherwise the tombstone
-    /// cannot be verified, and is kept within the quota of `source`.
+    /// cannot be verified, and is kept within the quota of `source`. The owner also gets the manifest of fragments
+    /// that a peer's tombstone has recently erased.
     fn add_tombstone(
         &self,
         epoch: Epoch,

@@ -115,11 +115,16 @@ impl State {
         let Some(StoredFragment { slot_number, fragment, .. }) = fragments.pop() else {
             return match (self.add_unverified_tombstone(group, tombstone, source), source) {
                 // There is nothing to erase, and the relays that held the envelope keep its tombstone.
-                (Ok(()), _) | (Err(StoreError::Full), TombstoneSource::Owner(_)) => Ok(None),
-                (Err(error), _) => Err(error),
+                (Ok(()) | Err(StoreError::Full), TombstoneSource::Owner(address)) => {
+                    Ok(self.erased_manifests.take_manifest(&address, tombstone.target))
+                }
+                (result, _) => result.map(|()| None),
             };
         };
         let evidence = self.authenticate_deletion(&fragment.manifest, tombstone, source)?;
+        if let TombstoneSource::Peer(_) = source {
+            self.erased_manifests.insert_manifest(&fragment.manifest);
+        }
         let public = fragment.manifest.public;
         let record = build_record((&public).into(), tombstone, evidence);
         let issuer = self.admission.get_issuer_tag(&public);

@@ -87,6 +87,7 @@ pub(super) async fn recover_state(
         tombstones: BTreeMap::new(),
         receipts: BTreeMap::new(),
         journal_slots: Vec::new(),
+        erased_manifests: Default::default(),
         open_journal_slots: HashMap::new(),
         admission: Admission::new(limits.capacity_bytes),
         metadata: Metadata::default(),

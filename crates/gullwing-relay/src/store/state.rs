@@ -13,6 +13,7 @@ use gullwing_protocol::token::{IssuerKeyId, TokenId};
 use gullwing_protocol::tombstone::TombstoneTarget;
 
 use super::admission::Admission;
+use super::erased_manifests::ErasedManifests;
 use super::fragment_index::FragmentIndex;
 use super::fragment_keys::FragmentKeys;
 use super::index_file::IndexFile;
@@ -55,6 +56,7 @@ pub(super) struct State {
     pub journal_slots: Vec<u32>,
     /// The journal slots that no commit or checkpoint has seen, to which a receipt can still be added.
     pub open_journal_slots: HashMap<TombstoneTarget, u32>,
+    pub erased_manifests: ErasedManifests,
     pub admission: Admission,
     /// Decides which puts are refused.
     pub metadata: Metadata,

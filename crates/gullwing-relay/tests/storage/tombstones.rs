@@ -143,3 +143,15 @@ async fn a_restart_keeps_a_repaired_fragment_whose_token_has_an_earlier_deletion
         assert_eq!(open_store(&disk).await.read_fragments(&second.id).unwrap(), second.fragments[..1]);
     }
 }
+
+#[tokio::test]
+async fn only_the_recipient_gets_the_manifest_that_a_peers_tombstone_erased() {
+    let envelopes = seal_envelopes(1, 1);
+    let (envelope, (_, store)) = (&envelopes[0], create_store(&envelopes).await);
+    let add_tombstone = |source| store.add_tombstone(EPOCH, GROUP.group, &envelope.tombstone, source).unwrap();
+    add_tombstone(TombstoneSource::Peer(RelayIndex(1)));
+    assert_eq!(add_tombstone(TombstoneSource::Owner(seal_envelopes(2, 1)[0].address)), None);
+    let receipt = envelope.build_receipt();
+    assert_eq!(add_tombstone(TombstoneSource::Owner(envelope.address)).as_ref(), Some(&receipt.manifest));
+    assert!(store.add_receipt(&receipt).unwrap());
+}
