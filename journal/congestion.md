@@ -1,0 +1,55 @@
+# Background traffic among 3,000 relays
+
+## Problem
+
+3,000 relays on 24 six-core machines had collapsed twice, with only 200,000 devices and 1,800 messages/s (`scaling.md`). Both times the
+explanation was a storm of TCP dials, and those now have a budget. I repeated the run five times, and it **still collapses**.
+
+Each machine's tunnel carries 40,000 to 60,000 packets a second each way, which is 320 to 480 per relay. Beyond that it queues for up to a minute.
+That is harsher than most real links, but a relay on a full home uplink is in the same position.
+
+## What the runs showed
+
+Each machine sampled its CPU time by program, its packets and the ICMP round trip to the others, and the relays' metrics were saved several times.
+
+- **Replication sent two thirds of all cells.** Periodic rounds account for about 900 a second in each epoch, and the relays ran 4,000 to 10,000. When 5% of the
+  relays fall silent, half of the groups of 14 have a silent member. Each member of those repeated its whole round every 5 s until the departure timeout.
+- **A congested machine never recovered.** The paused machine of the first run was offered 100,000 packets a second after it resumed, and its
+  round trip was 37 s at the end. In the third run two machines were in that state from the setup on, and the others sent twice their usual packets.
+- **A late packet ends a silence.** So a congested peer is never treated as down. Each request to it was sent three times, and started a new series of about five probes. A probe
+  is sent in both sessions and acknowledged in both. In the fourth run's drain, 1.4 million packets a second carried 380,000 cells.
+- **The machines have no CPU to spare.** They are 60% busy before the peak, and the tunnels take a third of that. From 35 s on, the forwarders also open a million
+  sessions to the next epoch's storage. The devices on the same machines then fall up to 50 s behind their schedule.
+
+## Attempts
+
+One run each, and each has the changes above it, except for the round limit. Other changes to the relays and clients landed between the runs, and only the last two
+had the same machines. The table therefore does not isolate a change.
+
+| Change | Saved, of 215,316 | `lost` | Packets/s in the drain | Note |
+| --- | --- | --- | --- | --- |
+| None (22bcc0f) | | | 0.8 million | I released the machines before I had the report. About half of the messages were delivered. |
+| Probes back off (af9e65a); a postponed round asks only the silent members (6321fc0) | 110,334 | 79,538 | 1.2 million | The new delay lines took 14 of the 144 cores, and I had lowered the devices' priority. |
+| One round per batch while round trips are long; devices on four other machines | 119,250 | 86,618 | 0.75 million | 50,000 devices had 35,000 UDP ports, and spent their time in the kernel. Their results are void. |
+| Replication backs off from a congested peer (2d1c7ef); idle delay lines sleep (7ce7bc1) | 180,515 | 57,964 | 1.4 million | A machine that was congested in the setup recovered. The p99 before the peak was 603 ms. |
+| A budget for repeated probes (5270e3a) | 159,528 | 67,253 | 1.2 million | About a quarter fewer packets without cells, and no better result. |
+
+`lost` counts messages that were undelivered when the drain of 60 s ended, with the machines still saturated. No run continued long enough to show
+that they arrive later.
+
+By itself, on simulated time:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Rounds of a group of ten until a silent holder's fragments are rebuilt, which takes 30 s in both | 31 | 14 |
+| Probes of a silent peer from 30 to 90 s, among 3,000 relays | about 60 | 5 or 6 |
+
+The round limit (`experiments/overloaded-round-limit.patch`) was a wrong guess. It reacts to the median round trip, which stayed short
+while two machines were congested, and the rounds did not become fewer.
+
+## What remains
+
+- Replication has no congestion control of its own: in the last run's final 80 s it still sent 390,000 packets a second. Overload leaves sends
+  unfinished and members late, both make rounds repeat, and every member asks every other. A budget of rounds per relay would bound that, at the price of slower repair after a mass failure.
+- A probe in one session would halve the probes' packets, but a suspended session needs its own.
+- The warm-up could open its sessions over ten minutes instead of 40 s, and probe only at the end. It took about 45 cores in the fleet run of 5ca0824.
