@@ -1,11 +1,13 @@
 //! A guard's estimate of the queueing delay beyond it: at the storage relays, and on the network between relays.
 //!
-//! It is the median over probes of random storage relays. Neither a client nor a minority of relays can raise it, and
-//! the probes say nothing about any request.
+//! It is the median over probes of random storage relays of distinct operators. While all respond, fewer than three
+//! cannot raise it, and a larger minority only at times. The probes say nothing about any request.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayIndex};
+use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayEntry, RelayIndex};
+use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Phase;
 use gullwing_runtime::median_filter::MedianFilter;
 use rand::Rng;
@@ -13,6 +15,8 @@ use rand::seq::IteratorRandom as _;
 use tokio::time::Instant;
 
 const SAMPLE_COUNT: usize = 5;
+/// Bounds the effect of false reports while they are the median.
+const MAX_SAMPLE_DELAY: Duration = Duration::from_secs(1);
 /// The time between probes while no recent sample has a delay. Otherwise each tick sends one.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// An unanswered probe yields no sample, because its relay may be down, or a full queue may have dropped it.
@@ -22,10 +26,18 @@ const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(150);
 /// The growth of the baseline with each sample, so that it follows a change of route within minutes.
 const BASELINE_GROWTH: Duration = Duration::from_micros(200);
 
+struct Probe {
+    relay: RelayIndex,
+    operator: AccountId,
+    sent_at: Instant,
+}
+
 #[derive(Default)]
 pub(super) struct StorageMonitor {
-    /// The unanswered probes, with their times.
-    probes: Vec<(RelayIndex, Instant)>,
+    /// The unanswered probes.
+    probes: Vec<Probe>,
+    /// The operators of the samples that remain after the next one, newest first.
+    sampled_operators: VecDeque<AccountId>,
     last_probe_time: Option<Instant>,
     round_trip_times: MedianFilter<SAMPLE_COUNT>,
     /// The lowest recent median of `round_trip_times`.
@@ -48,7 +60,10 @@ impl StorageMonitor {
         rng: &mut impl Rng,
         now: Instant,
     ) -> Option<RelayIndex> {
-        self.probes.retain(|&(_, time)| now < time + PROBE_TIMEOUT);
+        for _ in self.probes.extract_if(.., |probe| now >= probe.sent_at + PROBE_TIMEOUT) {
+            // The estimate must keep changing if fewer than `SAMPLE_COUNT` operators respond.
+            self.sampled_operators.pop_back();
+        }
         if self.last_probe_time.is_some_and(|time| now >= time + 2 * IDLE_PROBE_INTERVAL) {
             self.delays = MedianFilter::default();
         }
@@ -56,29 +71,33 @@ impl StorageMonitor {
         if is_idle && self.last_probe_time.is_some_and(|time| now < time + IDLE_PROBE_INTERVAL) {
             return None;
         }
-        let list_relays = |direction| directory.get_active_relays(OperatorClass { phase: storage_phase, direction });
-        let &relay = list_relays(Direction::Send).iter().chain(list_relays(Direction::Receive)).choose(rng)?;
         self.last_probe_time = Some(now);
-        self.add_probe(relay, now).then_some(relay)
-    }
-
-    /// Returns false if `relay` already owes a response, which could then not be attributed.
-    fn add_probe(&mut self, relay: RelayIndex, now: Instant) -> bool {
-        let is_new = self.probes.iter().all(|&(other, _)| other != relay);
-        self.probes.extend(is_new.then_some((relay, now)));
-        is_new
+        let list_relays = |direction| directory.get_active_relays(OperatorClass { phase: storage_phase, direction });
+        let indexes = list_relays(Direction::Send).iter().chain(list_relays(Direction::Receive));
+        let is_eligible = |relay: &&RelayEntry| {
+            !self.sampled_operators.contains(&relay.operator)
+                && self.probes.iter().all(|probe| probe.operator != relay.operator)
+        };
+        let relay = indexes.filter_map(|&index| directory.get_relay(index)).filter(is_eligible).choose(rng)?;
+        self.probes.push(Probe { relay: relay.index, operator: relay.operator, sent_at: now });
+        Some(relay.index)
     }
 
     /// Records a status in which `relay` reports `queueing_delay`, if a probe has requested it.
     pub(super) fn record_status(&mut self, relay: RelayIndex, queueing_delay: Duration, now: Instant) {
-        let Some((_, sent_at)) = self.probes.extract_if(.., |&mut (other, _)| other == relay).next() else { return };
+        let Some(Probe { operator, sent_at, .. }) = self.probes.extract_if(.., |probe| probe.relay == relay).next()
+        else {
+            return;
+        };
+        self.sampled_operators.push_front(operator);
+        self.sampled_operators.truncate(SAMPLE_COUNT - 1);
         self.round_trip_times.add_sample(now - sent_at);
         if !self.round_trip_times.samples().contains(&Duration::ZERO) {
             let median = self.round_trip_times.compute_median();
             self.baseline = Some(self.baseline.map_or(median, |baseline| median.min(baseline + BASELINE_GROWTH)));
         }
         let excess = self.baseline.map(|baseline| (now - sent_at).saturating_sub(baseline + ROUND_TRIP_TOLERANCE));
-        self.delays.add_sample(queueing_delay.max(excess.unwrap_or_default() / 2));
+        self.delays.add_sample(queueing_delay.max(excess.unwrap_or_default() / 2).min(MAX_SAMPLE_DELAY));
     }
 }
 
@@ -91,7 +110,7 @@ mod tests {
     fn measure_delay_ms(monitor: &mut StorageMonitor, samples_ms: &[(u64, u64)]) -> u128 {
         for &(round_trip_ms, reported_ms) in samples_ms {
             let now = Instant::now();
-            assert!(monitor.add_probe(RelayIndex(0), now));
+            monitor.probes.push(Probe { relay: RelayIndex(0), operator: AccountId([0; 32]), sent_at: now });
             let response_time = now + Duration::from_millis(round_trip_ms);
             monitor.record_status(RelayIndex(0), Duration::from_millis(reported_ms), response_time);
         }
@@ -105,6 +124,7 @@ mod tests {
         (0..9).for_each(|_| monitor.record_status(RelayIndex(0), Duration::from_secs(9), Instant::now()));
         assert_eq!(measure_delay_ms(monitor, &[]), 0);
         assert_eq!(measure_delay_ms(monitor, &[(50, 300); 3]), 300);
+        assert_eq!(measure_delay_ms(monitor, &[(50, 9000); 3]), MAX_SAMPLE_DELAY.as_millis());
     }
 
     #[test]
@@ -117,6 +137,21 @@ mod tests {
             monitor.start_probe(&directory, phase, &mut rand::rng(), now);
         }
         assert_eq!(monitor.get_delay(now), Duration::from_millis(300));
+    }
+
+    #[test]
+    fn two_operators_cannot_raise_the_estimate() {
+        let (monitor, directory) = (&mut StorageMonitor::default(), DirectoryView::from_genesis(&build_test_genesis()));
+        let (relays, mut now) = (&directory.directory().relays, Instant::now());
+        let phase = relays[0].class.phase;
+        let dishonest_relays = relays.iter().filter(|relay| relay.class.phase == phase).take(2);
+        for _ in 0..1000 {
+            now += IDLE_PROBE_INTERVAL;
+            let index = monitor.start_probe(&directory, phase, &mut rand::rng(), now).unwrap();
+            let is_dishonest = dishonest_relays.clone().any(|relay| relay.index == index);
+            monitor.record_status(index, Duration::from_secs(60) * is_dishonest.into(), now);
+            assert_eq!(monitor.get_delay(now), Duration::ZERO);
+        }
     }
 
     #[test]
