@@ -198,3 +198,91 @@ it, and then verified a third copy. Acknowledgements now wait four timeouts. One
 
 The rate rose from 595 to 768 messages/s, but that build also had cheaper verification. Puts are still hedged on a slow disk, because a
 user waits for them.
+
+## Counting the amplifiers
+
+`overload-recovery.toml` never recovered, and the fleet's rollover left 134,620 late deletions. I summed the relays' counters every few
+seconds, and added temporary ones to the client's routing. The machine had a load average of 50 to 600 and one disk of about 6,000 writes
+a second, so the counts say more than the times. Each figure is one run.
+
+| Overloaded resource | Counted per second | Cause |
+| --- | --- | --- |
+| Storage CPU | Storage relays had a delay of 200 ms, while guards had 30 ms and refused few | A guard saw only its own CPU |
+| Disk | 1 to 12 commits in the whole network; 5,100 repeated acknowledgements for 3,400 new ones; 1,700 `Unauthorized` | No signal covered the disk. Each repeat took a new middle, and so a key agreement, a refusal and a signature |
+| Devices' CPU | For 720 send attempts: 1,900 probes, 1,000 further guards dialed and 740 TCP dials, while the guards had no delay | A device took its own delay for a silent guard. An overdue probe was repeated for every request. After 5 s a device also starts a directory recovery, and the workers ran out of file descriptors |
+| Guards' CPU | Two refusals per poll, at about 40 µs each; up to 3,800 requests shed by middles after admission | The controller oscillates, and admitted most clients while it reported no delay |
+| Guards' bandwidth | 900 admitted connections for 20 fetches | No signal covered the network |
+
+With a shortage of CPU or disk alone, refusals for an unreachable peer stayed below 10 a second until a collapse was complete.
+
+### Changes
+
+1. A guard probes random storage relays, and uses the median of their delays. A relay's delay includes its commits.
+2. A refusing guard reports at least its target, and middles shed a poll after 1 s instead of 0.5 s. The integral term pauses while the delay falls.
+3. Five sessions a second are always admitted. A starved machine used to refuse 98% of a load that was not the cause.
+4. The device's scheduling delay extends every timer of its links, and suppresses the directory recovery.
+5. Fetches and acknowledgements wait like puts once two guards have reported overload.
+6. A poll repeats failed acknowledgements until its timeout, and the guard keeps its session admitted for 20 s after a fragment.
+
+They were measured only together, except where stated below. 1 and 3 to 6 each have a test that fails without it.
+
+| `overload-recovery.toml` | Sends normal after | Unsaved | `lost` |
+| --- | --- | --- | --- |
+| 22bcc0f, ended 100 s after the burst | Never, in two runs | 532 and 32,308 of 36,239 | 1,278 and 743 |
+| 22bcc0f, half the size on one core | About 45 s | 0 | 0 |
+| c317346, ended as the first | 45 s | 0 | 0 |
+| 4c83fad, the same | 17 s | 0 | 0 |
+| 4c83fad, the whole workload | 33 s | 0 | 0 |
+
+Normal means a p99 under 1 s in each second. Two runs had a few such seconds a minute or more later, which I did not trace. Both collapses
+coincided with commits of several seconds. The saturated relays saved and delivered 530 to 730 messages a second, so the
+backlog at the end of the burst needed 23 to 41 s. Repeated acknowledgements fell to 16% of the new ones in the worst 10 s.
+
+### A saturated link
+
+5,000 devices polled in a rollover of 15 s through 30 relays of 1.2 Mbit/s, and 342 messages were sent.
+
+| Version | Send p99 | Delivered after a drain of 20 s | Polls after the rollover |
+| --- | --- | --- | --- |
+| 22bcc0f | 8.9 s | 17 | Under 30 fetches a second until the drain |
+| Probes, of which a lost one counted as no delay | 2.8 s | 140 | Still overloaded |
+| A lost probe yields no sample | 1.15 s | 295 | Normal within 15 s |
+
+The drain's full polls saturate those links again. With 12,000 devices, whose routine polls alone nearly fill them, the first two versions
+delivered under 1%. The third was not run there.
+
+### Deliveries at three times the load did not improve
+
+Receipts divided by five at 24 s of `burst.toml`. A third of the load gives 715, and half of it 864.
+
+| Version | In the burst | With a drain of 12 s | Send p99, s |
+| --- | --- | --- | --- |
+| 22bcc0f | 258, 447, 513 | 2,283 to 2,975 | 1.06 to 1.81 |
+| 4c83fad and ca55280 | 329, 401, 475, 843 | 2,944 to 3,835 | 0.70 to 0.93 |
+
+Four consecutive runs of one build, with the relays' files in memory:
+
+| Variant | In the burst | Send p99, s |
+| --- | --- | --- |
+| The old controller, with a target of 30 ms | 685 | 0.72 |
+| Changes 1 to 3, with 45 ms | 772 | 0.71 |
+| With 80 ms | 681 | 1.06 |
+| With 80 ms, and batches of 128 while refusing | 219 | 1.89 |
+
+**Wrong guess: a higher target gives more goodput**, through larger batches. It admits seconds of work at the start of the burst instead.
+The scheduler gives the five receive guards a fifth of the core whatever they need, and refusals take about half of that. One refusal per
+poll would free it, but then one lying guard could fail a poll.
+
+### `lost` on a starved machine
+
+`faults/destroy.toml` and `faults/mixed.toml` ran on one core beside three busy loops. They counted 64 and 56 `lost` at 22bcc0f, with
+251 and 126 messages saved, and 9 and 91 at 4c83fad, with 423 and 179 saved. With the same 40 s of starvation and then eight cores for a
+longer drain, both saved, delivered and erased everything. So those messages were late. `field.toml` on four shared cores lagged by 2 s and
+lost none.
+
+### Options not built
+
+- **Admission by the response times of clients' requests.** It needs no probes, but a client with one slow storage relay could close a guard.
+- **A timer that repeats acknowledgements after the poll.** A suspended phone has no timers, so it would help only the load generator.
+- **Stricter priority for sends.** In `overload-recovery.toml` the five guaranteed sessions a second are half of all polls, so deliveries
+  continue while sends wait. At the fleet's load per guard they are a few percent.
