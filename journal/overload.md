@@ -273,6 +273,15 @@ Four consecutive runs of one build, with the relays' files in memory:
 The scheduler gives the five receive guards a fifth of the core whatever they need, and refusals take about half of that. One refusal per
 poll would free it, but then one lying guard could fail a poll.
 
+### Dials while nothing responds
+
+A fleet run collapsed in the rollover, when its network's queues grew to 70 s. A million devices with a pending send or poll kept them full
+with 600,000 to 2 million TCP dials a second. Its guards still counted a lost probe as no delay.
+
+Each attempt of a send dialed its whole sample, and a process's first directory recovery could dial every relay. A send now dials two guards, as a
+routine poll does, and the directory's age limits a recovery. On simulated time a pending send makes 31 dials in the first two minutes, and then 4.4 a minute.
+That was not measured on the fleet. Explicit polls still dial every guard.
+
 ### `lost` on a starved machine
 
 `faults/destroy.toml` and `faults/mixed.toml` ran on one core beside three busy loops. They counted 64 and 56 `lost` at 22bcc0f, with

@@ -101,8 +101,12 @@ impl Context {
 
     /// Spends the whole dial budget on a directory recovery, unless one is running or the budget is too small.
     pub fn start_recovery(&mut self) {
-        let elapsed_ms = self.dial_budget_start.0.abs_diff(self.device_time.0);
-        let dial_count = elapsed_ms.saturating_mul(DIALS_PER_EPOCH) / self.calendar().epoch_ms;
+        let count_dials_since = |time: Timestamp| {
+            time.0.abs_diff(self.device_time.0).saturating_mul(DIALS_PER_EPOCH) / self.calendar().epoch_ms
+        };
+        // Few relays can have left a recent directory, so its guards are more likely silent because of congestion.
+        let max_dial_count = count_dials_since(self.directory.timestamp()).saturating_add(MIN_DIAL_COUNT);
+        let dial_count = count_dials_since(self.dial_budget_start).min(max_dial_count);
         if self.recovery_task.is_none() && dial_count >= MIN_DIAL_COUNT {
             self.dial_budget_start = self.device_time;
             self.recovery_task =

@@ -1,6 +1,6 @@
 //! The choice of the first working guard of a sample, with hedged connections.
 
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_transport::cell::Congestion;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -121,12 +121,15 @@ impl Context {
         }
     }
 
-    /// Returns those of `guards` that `query` may dial. Once nearly all have failed, the device is probably offline,
-    /// and a background operation dials only the first and the one that has waited longest.
+    /// Returns those of `guards` that `query` may dial. Once nearly all have failed, the device is probably offline
+    /// or the network congested. A send or background operation, which is repeated anyway, then dials only the first
+    /// and the one that has waited longest.
     fn limit_dials(&self, guards: &[RelayIndex], query: &LinkQuery) -> Vec<RelayIndex> {
         let get_failure_time = |&guard: &RelayIndex| self.links.get_failure_time(guard);
         let failed_count = guards.iter().filter_map(get_failure_time).count();
-        if query.priority == Priority::Foreground || failed_count < SAMPLE_LENGTH.max(guards.len().saturating_sub(1)) {
+        let is_explicit_poll =
+            query.priority == Priority::Foreground && query.set.class.direction == Direction::Receive;
+        if is_explicit_poll || failed_count < SAMPLE_LENGTH.max(guards.len().saturating_sub(1)) {
             return guards.to_vec();
         }
         let is_dialed = |guard: &RelayIndex| {

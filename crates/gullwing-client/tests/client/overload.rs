@@ -350,3 +350,20 @@ async fn a_device_that_lacks_cpu_time_dials_one_relay_for_a_poll() {
         assert!(connection_count <= 1, "delay_ms={delay_ms}, connection_count={connection_count}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_send_dials_rarely_while_no_relay_responds() {
+    let (network, alice, _bob) = create_conversation();
+    alice.mint_tokens(1);
+    network.lock().faults.silent_relays = list_all_relays(&network);
+    let count_dials = async {
+        sleep(Duration::from_mins(2)).await;
+        let (initial_count, _) = take_connection_counts(&network);
+        sleep(Duration::from_mins(10)).await;
+        network.lock().faults = Faults::default();
+        (initial_count, take_connection_counts(&network).0)
+    };
+    let (report, counts) = tokio::join!(alice.send("bob", b"text", Duration::from_mins(13)), count_dials);
+    assert_eq!(report.unwrap().status, SendStatus::Saved);
+    assert!(counts.0 <= 40 && counts.1 <= 60, "counts={counts:?}");
+}
