@@ -88,7 +88,8 @@ impl MailboxService {
     pub(crate) fn push_hints(&mut self, context: &mut RelayContext) {
         let mailboxes = self.catch_up.hints().take_new_mailboxes();
         if !mailboxes.is_empty() {
-            for route in self.subscriptions.find_subscribers(&mailboxes, context.now) {
+            let group_count = context.directory.parameters().group_count;
+            for route in self.subscriptions.find_subscribers(&mailboxes, group_count, context.now) {
                 self.send_response(context, route.request, Response::Hint);
             }
         }

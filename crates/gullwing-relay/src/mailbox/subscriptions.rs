@@ -1,16 +1,18 @@
 //! Leases on mailboxes. They end by time only, so a relay does not learn when a client disconnects.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::mailbox::MailboxAddress;
+use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::Epoch;
 use tokio::time::Instant;
 
 use super::FragmentRoute;
 use crate::cache::FairCache;
 use crate::replication::AddressTag;
+use crate::store::GroupId;
 
 const MAX_LEASE: Duration = Duration::from_secs(900);
 /// Another subscriber replaces the oldest, which is normally a circuit that the same client has abandoned.
@@ -55,8 +57,19 @@ impl Subscriptions {
     }
 
     /// Returns the routes whose leases on any of `mailboxes` are in force. It visits every lease.
-    pub(super) fn find_subscribers(&self, mailboxes: &BTreeSet<AddressTag>, now: Instant) -> Vec<FragmentRoute> {
-        let entries = self.0.iter().filter(|((_, address), _)| mailboxes.contains(&address.into()));
+    ///
+    /// A mailbox counts only with its own group. A guard could otherwise mark a subscriber through a group that it stores.
+    pub(super) fn find_subscribers(
+        &self,
+        mailboxes: &BTreeMap<AddressTag, Vec<GroupId>>,
+        group_count: u32,
+        now: Instant,
+    ) -> Vec<FragmentRoute> {
+        let entries = self.0.iter().filter(|&(&(epoch, ref address), _)| {
+            mailboxes.get(&address.into()).is_some_and(|groups| {
+                groups.contains(&GroupId { epoch, group: compute_placement_group(epoch, address, group_count) })
+            })
+        });
         entries.flat_map(|(_, leases)| leases).filter(|lease| lease.expires_at > now).map(|lease| lease.route).collect()
     }
 
@@ -67,12 +80,27 @@ impl Subscriptions {
 
 #[cfg(test)]
 mod tests {
+    use gullwing_protocol::directory::PlacementGroup;
     use gullwing_protocol::request::FragmentForm;
     use gullwing_transport::onion::SequenceNumber;
 
     use super::*;
     use crate::channels::ChannelHandle;
     use crate::mailbox::RequestId;
+
+    #[test]
+    fn a_hint_reaches_only_subscribers_of_its_own_group() {
+        let (mut subscriptions, address, now) = (Subscriptions::new(), MailboxAddress([0; 32]), Instant::now());
+        let request = RequestId { channel: ChannelHandle(1), number: SequenceNumber(0) };
+        let route = FragmentRoute { request, form: FragmentForm::Compact };
+        subscriptions.add_lease(RelayIndex(0), (Epoch(1), address), route, MAX_LEASE, now);
+        let PlacementGroup(own_group) = compute_placement_group(Epoch(1), &address, 2);
+        for (epoch, group, expected_count) in [(1, own_group, 1), (0, own_group, 0), (1, 1 - own_group, 0)] {
+            let mailboxes =
+                [((&address).into(), vec![GroupId { epoch: Epoch(epoch), group: PlacementGroup(group) }])].into();
+            assert_eq!(subscriptions.find_subscribers(&mailboxes, 2, now).len(), expected_count, "epoch={epoch}");
+        }
+    }
 
     #[test]
     fn keeps_one_lease_per_channel_until_it_expires() {

@@ -55,10 +55,16 @@ impl HintTable {
         now.duration_since(time).as_secs().try_into().unwrap_or(u16::MAX)
     }
 
-    /// Returns the mailboxes that hints have named since the last call. A hint for a whole group is left out, so that
-    /// its subscribers do not all poll at once.
-    pub(crate) fn take_new_mailboxes(&self) -> BTreeSet<AddressTag> {
-        self.groups.write().values_mut().flat_map(|hints| std::mem::take(&mut hints.new_mailboxes)).collect()
+    /// Returns the mailboxes that hints have named since the last call, each with the groups of those hints. A hint for
+    /// a whole group is left out, so that its subscribers do not all poll at once.
+    pub(crate) fn take_new_mailboxes(&self) -> BTreeMap<AddressTag, Vec<GroupId>> {
+        let mut mailboxes = BTreeMap::<_, Vec<_>>::new();
+        for (&group, hints) in &mut *self.groups.write() {
+            for tag in std::mem::take(&mut hints.new_mailboxes) {
+                mailboxes.entry(tag).or_default().push(group);
+            }
+        }
+        mailboxes
     }
 
     /// Records a hint for `mailboxes`, or for the whole `group`.
