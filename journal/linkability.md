@@ -88,3 +88,40 @@ and sees which of its clients polled in that minute. The fifth row isolates this
 | One mailbox, routine polls after the absence | none | 0.2 / 2.2 (2.3) |
 | The same, with delays and drops | none | 3.0 / 1.3 (3.2) |
 | Control: two mailboxes, polled together at all their relays | **96.3** / 1.0 (1.0) | **23.8** / 2.9 (8.0) |
+
+## The run at 2156ce4
+
+| Clients and operators | Two addresses of a mailbox | Address and its recipient | Address and its sender |
+| --- | --- | --- | --- |
+| Routine polls, with common outages of 0.4 and 1.6 epochs | 1.2 / 1.2 (0.8) | 7.4 / 6.9 (1.8) | 5.4 / 6.9 (3.5) |
+| The same; a fifth of the operators delay and drop cells | 1.1 / 1.2 (0.9) | 6.8 / 6.2 (4.1) | 7.6 / 6.3 (7.2) |
+| Routine polls, each client with its own offline periods | 1.2 / 1.2 (0.8) | 8.3 / 7.4 (1.9) | 8.3 / 7.5 (3.9) |
+| Pushes, with common outages | 1.2 / 1.2 (0.6) | 6.5 / 6.8 (1.7) | 7.8 / 7.1 (3.9) |
+| The same, with delays and drops | 1.1 / 1.2 (0.8) | 7.5 / 6.0 (4.5) | 4.4 / 6.1 (6.5) |
+| Full polls, with common outages | 1.1 / 1.1 (0.9) | 6.8 / 7.0 (1.8) | 7.4 / 7.0 (3.6) |
+| Routine polls after an absence of six epochs | 1.4 / 1.2 (0.8) | 9.9 / 7.7 (2.6) | 7.7 / 7.9 (4.6) |
+| The same, with delays and drops | 0.6 / 1.2 (0.7) | 7.9 / 7.1 (5.7) | 4.8 / 7.6 (8.0) |
+| Pushes after that absence | 1.1 / 1.2 (0.7) | 8.1 / 6.9 (2.1) | 7.2 / 7.1 (3.8) |
+| Full polls after that absence | 0.9 / 1.1 (0.7) | 8.8 / 8.0 (2.4) | 8.1 / 8.1 (4.8) |
+| Two mailboxes each, routine polls, with common outages | 1.0 / 1.0 (0.5) | 7.2 / 6.1 (1.4) | 6.3 / 5.8 (2.7) |
+| The same, with pushes | 1.0 / 1.0 (0.6) | 5.2 / 5.0 (1.2) | 5.8 / 5.2 (2.2) |
+| Control: each epoch is polled through the guards of its own day | 1.1 / 1.2 (0.9) | **21.8** / 7.1 (2.1) | 8.9 / 7.0 (3.6) |
+| The same, after the absence and all at once | **86.8** / 1.2 (1.0) | **41.9** / 8.1 (3.2) | 11.3 / 8.2 (5.1) |
+| Control: an operator has half of the relays, in all classes | **95.5** / 1.0 (1.5) | **62.7** / 1.0 (2.9) | **59.6** / 1.0 (3.4) |
+| The same, guessing by equal bytes | **69.1** / 1.0 (6.5) | **67.2** / 1.0 (6.2) | **30.5** / 1.0 (5.8) |
+| Control: requests carry a client identifier, guessing by equal bytes | **100.0** / 1.2 (0.3) | no link | no link |
+
+Guesses from the times of first and last events, or from the ends of long silences, are also at chance outside the controls.
+
+The run does not fail when a shared guard pairs two correspondents, which is a known limit. With two mailboxes each, such a guard was right
+for 35% of the pushed pairs and 16% of the polling ones, against 6% by chance.
+
+Two further guesses concern one client's addresses of the same moment:
+
+| Clients and operators | Storage pairs two mailboxes | A middle pairs two receive circuits |
+| --- | --- | --- |
+| Two mailboxes each, routine polls | 0.3 / 0.7 (0.3) | 0.0 / 1.7 (0.8) |
+| Two mailboxes each, pushes | 0.5 / 0.7 (0.2) | 0.0 / 1.5 (0.7) |
+| One mailbox, routine polls after the absence | none | 0.9 / 2.2 (2.2) |
+| The same, with delays and drops | none | 3.4 / 1.3 (4.1) |
+| Control: two mailboxes, polled together at all their relays | **95.3** / 0.7 (1.1) | **27.7** / 2.9 (8.7) |
