@@ -1,4 +1,4 @@
-# Background traffic among 3,000 relays
+# Congestion among 3,000 relays
 
 ## Problem
 
@@ -46,6 +46,23 @@ By itself, on simulated time:
 
 The round limit (`experiments/overloaded-round-limit.patch`) was a wrong guess. It reacts to the median round trip, which stayed short
 while two machines were congested, and the rounds did not become fewer.
+
+## The whole fleet on 128 machines
+
+`fleet.toml` filled the tunnels at the rollover, before any machine failed. Here the clients sustained the congestion.
+
+| Time, s | Packets/s, millions | Median round trip | TCP connects/s |
+| --- | --- | --- | --- |
+| 475 | 1.2 | 2 ms | 800 |
+| 480 | 5.0 | 27 ms | 5,800 |
+| 485 | 6.9 | 67 ms | 30,000 |
+| 495 | 7.7 | 1.1 s | 260,000 |
+| 545 | 9.7 | 37 s | 2,100,000 |
+| 605 | 10.3 | 68 s | 600,000 |
+
+At 615 s, about three quarters of the packets on six sampled machines were SYN, SYN-ACK and RST. The relays had almost no queueing delay, and refused few clients.
+I stopped the run there. Two faults were then fixed: a pending send dialed without a limit while no guard responded (df65eb9), and a guard counted a lost probe as no delay (7879301).
+Neither fix has been run on several machines. Explicit polls still dial every guard.
 
 ## What remains
 

@@ -22,6 +22,25 @@ undelivered. The third had a drain of 40 s, no lag and no violation.
 
 By class, over a whole midday run before the speed work: forwarding 1.72 in both directions, storage 1.25 to 1.28, and the third phase 0.01.
 
+## At 3,000 relays
+
+The fleet run of `docs/scaling.md`. Each figure is an operator's relay CPU over the mean of all 1,000, for 20 s: the mean of its class, and then the class's busiest.
+
+| Load | Mean, % of a core | Recipients' forwarders | Senders' forwarders | The first epoch's storage | The second's |
+| --- | --- | --- | --- | --- | --- |
+| Mean load | 5.5 | 1.73, 2.71 | 1.19, 1.73 | 1.40, 2.56 | 0.05, 0.18 |
+| Peak | 8.1 | 1.26, 2.43 | 1.62, 2.38 | 1.59, 3.08 | 0.03, 0.12 |
+| Rollover window | 18.8 | 1.53, 2.21 | 0.68, 1.03 | 0.77, 1.13 | 0.98, 1.49 |
+| Peak, after the rollover | 10.1 | 1.16, 1.64 | 1.31, 1.95 | 0.46, 0.77 | 1.33, 2.21 |
+| Polls only, in the drain | 5.4 | 2.11, 2.91 | 0.30, 0.48 | 0.69, 1.61 | 0.80, 1.51 |
+
+While messages flow, no class averages more than 1.73. The rest is the spread within a class. Forwarders get equal shares of the clients, so for them it shows the machines'
+speeds, which differed by a factor of 2.3. Storage also has busy mailboxes. On ten more similar machines with 81 operators, the busiest had 1.7 to 1.8 for most of the window,
+2.2 in its first 10 s, and 2.0 to 2.5 at the peak before it.
+
+The most that an operator needs is in the window, about 0.4 cores, and all three phases are at work then. Using the idle phase would lower the ratio at midday, but not the size
+of the machine.
+
 ## Options
 
 None was built.

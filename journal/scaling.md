@@ -271,7 +271,17 @@ The ratios fell below 1.5 because the figures at 60 relays rose, within their no
 
 ## The whole workload on 1,000 cores
 
-`docs/scaling.md` has the figures of these three runs.
+The fleet ran at commit 5ca0824 on 248 four-core machines. All 5,394,962 messages were saved, 9 were `lost` and 134,620 fragments were deleted late. The rollover's p99 was 113 s.
+
+| Interval | Messages/s | Polls/s | Send to saved, p50 / p99 | Cores: relays, devices | Median machine |
+| --- | --- | --- | --- | --- | --- |
+| 60–240 s | 2,900 | 60,000 | 286 / 514 ms | 74, 81 | 39% busy |
+| 240–480 s, the peak | 8,700 | 60,000 | 289 / 495 ms | 106, 102 | 47% |
+| 480–540 s, the rollover window | 8,700 | 114,000 | 11 / 101 s | 197, 278 | 98% |
+| 540–720 s, the rest of the peak | 8,700 | 64,000 | 0.75 / 29 s | 212, 160 | 84% |
+| 780–900 s | 2,900 | 60,000 | 289 / 504 ms | 110, 111 | 53% |
+
+Two rehearsals with 3,000 relays preceded it: 200,000 devices on 24 six-core machines (fa986ce), and 150,000 on 66 four-core machines (cc06af0), with 1 `lost` and 8 missed claims.
 
 **125 relays per machine** saturated again, now with nearly every message saved. Each machine had 80,000 to 110,000 TCP sockets. A
 relay that was short of CPU took its peers for silent, sent hints about them (6,393 from one relay that received 19,035 cells), and
@@ -323,6 +333,62 @@ neither was tested. The interval between failed handshakes grows to 10 minutes, 
 socket is read only while the other is empty, so it can starve for as long as clients saturate that one.
 
 The next run should count late fragments by relay and by token, and record the outcome of each poll of a recipient with a lost message.
+
+## Two more runs of the whole workload
+
+`docs/scaling.md` has the figures.
+
+### Choosing the machines' size
+
+A tunnel is two single-threaded programs on each machine. I sent 440-byte datagrams from one machine to 120 others, which returned them. One run of 5 s per row:
+
+| Packets/s each way | Cores used, of eight | Round trip, p50 / p90 in ms |
+| --- | --- | --- |
+| 7,500 | 1.5 | 2 / 3 |
+| 15,000 | 2.1 | 2 / 4 |
+| 30,000 | 2.0 | 16 / 22 |
+| 45,000 | 2.4 | 18 / 26 |
+
+It takes about two cores at any high rate, so 125 large machines leave more CPU than 250 small ones. Rehearsals with a twelfth of the fleet on ten eight-core
+machines agreed. They had 26,000 to 29,000 packets a second per machine, and no violation:
+
+| Commit | Relays that fail | Rollover p99 / p99.9, ms | Cores in the window: relays, devices | Median machine |
+| --- | --- | --- | --- | --- |
+| 22bcc0f, without LTO | none | 482 / 563 | 16.1, 19.6 | 67% |
+| The same | 3.6% | 478 / 796 | 16.4, 19.3 | 64% |
+| 3aceb08 with `overloaded-round-limit.patch` | none | 454 / 484 | 12.9, 16.3 | 62% |
+
+**That prediction was wrong, and the run on 128 machines collapsed** (`congestion.md`). The rehearsals had their rollover at 75 s, as `fleet-peak.toml` does, when few messages
+are waiting. In `fleet.toml` 1.6 million are, and the window's polls deliver them at three times the rate of the sends. Its first 5 s had 5.0 million packets a second, and I had
+expected 3.2. A rehearsal needs the real backlog, so scale `fleet.toml` itself.
+
+### 248 machines
+
+With half the packets per tunnel, the CPU ran out first. Guards detect that, and refused 2.6 million connections.
+
+| Measure | 5ca0824 | This run |
+| --- | --- | --- |
+| Relay and device CPU, s | 132,628 and 128,127 | 90,939 and 92,812. The delay between relays is no longer in the first. |
+| Rollover p50 / p99, s | 6.9 / 113 | 1.7 / 58 |
+| Each second's p99 is normal again | after the peak, at 720 s | at 620 s, and under 1 s from 580 s |
+| `lost`; `late_deletion` | 9; 134,620 | 0; 14,875 |
+
+The tail and the late deletions follow the machine that simulates the device, and not the relays. No machine held more than 155 of the late fragments.
+
+| Longest lag of a machine's traced operations | Machines | Sends over 3 s | Over 30 s | Messages deleted late |
+| --- | --- | --- | --- | --- |
+| Under 0.3 s | 30 | 622 | 0 | 6 |
+| 0.3 to 1 s | 67 | 13,335 | 0 | 42 |
+| Over 1 s | 144 | 173,774 | 19,436 | 2,997 |
+
+So phones with their own processors would have fared much better, though 1% of the window's sends took over 3 s even in the first row. Giving the devices a lower priority
+probably made this worse, and I did not compare it.
+
+`--traces` keeps the first 20 slow operations of each kind that a worker finishes for each minute. Under overload those are the mildest, so it had none of the polls whose
+acknowledgements failed. It should keep the slowest too. It did show routine polls that ran for 30 s outside the overload, each repeating one short request through several
+middles. Those are probably acknowledgements for a holder that is down.
+
+Not run: the peak on 1,000 one-core machines. The repeated run took its budget.
 
 ## Figures of version 0.1.0
 
