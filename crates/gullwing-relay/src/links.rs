@@ -185,12 +185,11 @@ impl Links {
     /// Opens a link, unless it would replace datagrams beyond the [`DialBudget`].
     fn open_link(&mut self, node: &NodeDescriptor, reason: DialReason) -> Option<LinkId> {
         let is_fallback = self.datagrams.as_ref().is_some_and(|endpoint| endpoint.has_peer(&node.id));
-        if is_fallback && !self.dial_budget.admit_dial(reason, Instant::now()) {
-            return None;
-        }
+        let dial_cost = if is_fallback { self.dial_budget.admit_dial(reason, Instant::now())? } else { 0 };
         let (network, peer, address) = (Arc::clone(&self.network), node.id, node.address.clone());
         let handshake = Box::pin(async move { network.connect(peer, &address, LinkProtocol::Cells).await });
         let id = self.insert_link(Some(peer), ConnectionState::Connecting(handshake));
+        self.update_connection(id, |connection| connection.dial_cost = dial_cost);
         self.peers.update_peer(peer, |peer| peer.link = Some(id));
         Some(id)
     }
@@ -239,6 +238,9 @@ impl Links {
         if let Some(entry) = self.entries.remove(&id) {
             self.shared_cell_count -= entry.connection.count_shared_cells();
             self.closed_links.push(id);
+            if entry.connection.is_refused {
+                self.dial_budget.refund_dial(entry.connection.dial_cost);
+            }
         }
         if let Some((endpoint, session)) = self.datagrams.as_mut().zip(id.to_session()) {
             endpoint.close_client(session);
@@ -336,5 +338,42 @@ impl Links {
         self.last_tick = (now, TICK_INTERVAL.min(now - self.last_tick.0));
         self.check_silent_peers(directory);
         self.metrics.open_links.set(self.entries.len() as i64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::StreamExt as _;
+    use gullwing_protocol::signature::SigningKey;
+    use gullwing_runtime::config::NodeAddresses;
+    use gullwing_testnet::network::{Machine, SimulatedNetwork};
+    use gullwing_transport::onion::build_descriptor;
+    use rand::SeedableRng as _;
+
+    use super::*;
+    use crate::test_fixture::build_test_genesis;
+
+    #[tokio::test(start_paused = true)]
+    async fn refused_connections_do_not_use_up_the_dial_budget() {
+        let (hosts, mut rng) = (Arc::new(SimulatedNetwork::default()), StdRng::seed_from_u64(0));
+        let [(network, local), (_, peer)] = [0, 1].map(Machine::Relay).map(|machine| {
+            let identity = SigningKey::generate(&mut rng);
+            (hosts.start_machine(machine, Some(&identity)), build_descriptor(&identity, &machine.get_address()))
+        });
+        let mut endpoint = network.bind_datagrams(&local.address).await.unwrap().unwrap();
+        endpoint.try_send(&peer, &[], Delivery::BestEffort, false, Instant::now());
+        let (config, incoming) =
+            (RelayConfig::new(NodeAddresses::from_address(&local.address)), futures::stream::pending().boxed());
+        let metrics = Arc::new(Metrics::register(&mut Default::default()));
+        let mut links = Links::new(local.id, network, incoming, Some(endpoint), &config, metrics, rng);
+        let directory = DirectoryView::from_genesis(&build_test_genesis());
+        for _ in 0..100 {
+            let (id, mut events) = (links.open_link(&peer, DialReason::Probe).unwrap(), Vec::new());
+            while events.is_empty() {
+                std::future::poll_fn(|context| links.poll_events(context, &directory, &mut events)).await;
+            }
+            assert!(matches!(events[..], [LinkEvent::ConnectFailed(..)]));
+            links.close_link(id);
+        }
     }
 }

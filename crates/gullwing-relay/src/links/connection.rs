@@ -27,6 +27,10 @@ pub(super) enum ConnectionState {
 pub(super) struct Connection {
     pub(super) state: ConnectionState,
     pub(super) queue: VecDeque<Bytes>,
+    /// What opening it has cost of the dial budget.
+    pub(super) dial_cost: usize,
+    /// Whether the peer's host has refused the connection.
+    pub(super) is_refused: bool,
     /// Whether the sink may hold bytes that are not written.
     needs_flush: bool,
     /// Schedules the next [`Self::poll_events`].
@@ -36,7 +40,7 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(state: ConnectionState, waker: Waker) -> Self {
         waker.wake_by_ref();
-        Self { state, queue: VecDeque::new(), needs_flush: false, waker }
+        Self { state, queue: VecDeque::new(), dial_cost: 0, is_refused: false, needs_flush: false, waker }
     }
 
     pub(super) fn has_unsent_cells(&self) -> bool {
@@ -60,6 +64,7 @@ impl Connection {
                 Poll::Ready(Ok(link)) => self.state = ConnectionState::Open(link),
                 Poll::Ready(Err(error)) => {
                     tracing::debug!(%error, "cannot open a link");
+                    self.is_refused = error.kind() == io::ErrorKind::ConnectionRefused;
                     self.state = ConnectionState::Failed;
                     return events.push(LinkEvent::ConnectFailed(id, std::mem::take(&mut self.queue).into()));
                 }

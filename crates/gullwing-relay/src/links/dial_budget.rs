@@ -39,12 +39,20 @@ impl DialBudget {
         self.last_datagram_time = now;
     }
 
-    pub(super) fn admit_dial(&mut self, reason: DialReason, now: Instant) -> bool {
+    /// Returns the tokens that the dial has cost, or `None` if it is not admitted.
+    pub(super) fn admit_dial(&mut self, reason: DialReason, now: Instant) -> Option<usize> {
         let cost = if now < self.last_datagram_time + BLOCKED_TIMEOUT { BLOCKED_LINKS_PER_SECOND } else { 1 };
         let reserve = if reason == DialReason::Probe { BLOCKED_LINKS_PER_SECOND * BURST_LINK_COUNT / 2 } else { 0 };
-        self.bucket.try_spend_tokens(0, now)
+        let is_admitted = self.bucket.try_spend_tokens(0, now)
             && self.bucket.count_tokens() >= reserve + cost
-            && self.bucket.try_spend_tokens(cost, now)
+            && self.bucket.try_spend_tokens(cost, now);
+        is_admitted.then_some(cost)
+    }
+
+    /// Refunds the `cost` of a refused connection, which had no handshake. The redials of one stopped relay would
+    /// otherwise use the whole budget.
+    pub(super) fn refund_dial(&mut self, cost: usize) {
+        self.bucket.refund_tokens(cost);
     }
 }
 
@@ -57,7 +65,7 @@ mod tests {
     fn admits_few_links_unless_no_datagram_arrives() {
         let (mut budget, start) = (DialBudget::new(), Instant::now());
         let counts = [(Probe, 0), (Cells, 0), (Probe, 3), (Cells, 3), (Cells, 10)].map(|(reason, time_s)| {
-            (0..1000).filter(|_| budget.admit_dial(reason, start + Duration::from_secs(time_s))).count()
+            (0..1000).filter(|_| budget.admit_dial(reason, start + Duration::from_secs(time_s)).is_some()).count()
         });
         assert_eq!(counts, [24, 24, 0, 3, 7 * BLOCKED_LINKS_PER_SECOND]);
     }
