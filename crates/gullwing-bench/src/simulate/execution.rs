@@ -195,7 +195,13 @@ impl Execution {
         };
         let phases = self.world.keys.list_machines().filter_map(find_phase).collect();
         let (recorder, coding) = (&mut *self.recorder.lock(), self.world.genesis.parameters.coding);
-        recorder.violations.extend(check_repairs(recorder, coding, &self.schedule, &phases, &self.world.disks)?);
+        recorder.violations.extend(check_repairs(
+            &recorder.history,
+            coding,
+            &self.schedule,
+            &phases,
+            &self.world.disks,
+        )?);
         Ok(())
     }
 

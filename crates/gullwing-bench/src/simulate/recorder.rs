@@ -10,7 +10,6 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_relay::store::{PutOutcome, Store, StoreDecorator, StoreError, TombstoneSource};
-use gullwing_testnet::network::Machine;
 use parking_lot::Mutex;
 
 use crate::history::{Delivery, Digest, History, Save, SentMessage};
@@ -28,8 +27,6 @@ pub(super) struct Recorder {
     pub(super) violations: Vec<String>,
     /// The relay and the envelope id of each fragment that a tombstone has erased, or kept from being stored.
     pub(super) erasures: BTreeSet<(u32, Digest)>,
-    /// The relay, the envelope id and the index of each fragment that a sender has stored.
-    pub(super) puts: BTreeSet<(Machine, Digest, u8)>,
     message_indexes: BTreeMap<MessageId, usize>,
 }
 
@@ -78,11 +75,8 @@ impl StoreDecorator for RecordingStore {
 
     fn put_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
         let outcome = self.inner.put_fragment(fragment)?;
-        let (mut recorder, id) = (self.recorder.lock(), Digest::from(&fragment.manifest.public));
-        match outcome {
-            PutOutcome::Stored => _ = recorder.puts.insert((Machine::Relay(self.relay), id, fragment.index)),
-            PutOutcome::AlreadyDeleted => _ = recorder.erasures.insert((self.relay, id)),
-            PutOutcome::Duplicate => {}
+        if outcome == PutOutcome::AlreadyDeleted {
+            self.recorder.lock().erasures.insert((self.relay, Digest::from(&fragment.manifest.public)));
         }
         Ok(outcome)
     }

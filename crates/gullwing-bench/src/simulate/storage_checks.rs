@@ -7,7 +7,6 @@ use gullwing_protocol::time::Phase;
 use gullwing_protocol::token::TokenId;
 use gullwing_relay::store::{StoreError, list_stored_manifests};
 use gullwing_testnet::network::Machine;
-use itertools::Itertools as _;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
@@ -60,7 +59,7 @@ pub(super) fn check_acknowledgements(recorder: &Recorder, schedule: &FaultSchedu
 ///
 /// A Byzantine member can withhold one index, and an honest one can have only one. `phases` has each relay's phase.
 pub(super) fn check_repairs(
-    Recorder { history, puts, .. }: &Recorder,
+    history: &History,
     coding: Coding,
     schedule: &FaultSchedule,
     phases: &BTreeMap<Machine, Phase>,
@@ -79,14 +78,8 @@ pub(super) fn check_repairs(
         let (byzantine_members, honest_members): (Vec<_>, Vec<_>) = members.partition(is_byzantine);
         let byzantine_holder_count = holders.iter().filter(|(machine, _)| is_byzantine(machine)).count();
         let withheld_count = byzantine_holder_count.max(byzantine_members.len().min(1));
-        // A sender's hedged put binds a member to an index that another already has.
-        let is_from_sender = |&&(machine, index): &&(Machine, u8)| {
-            honest_members.contains(&machine) && puts.contains(&(machine, envelope.id, index))
-        };
-        let first_holders = stored.holders.iter().filter(is_from_sender).unique_by(|(machine, _)| *machine);
-        let duplicate_count = first_holders.clone().count() - count_indexes(first_holders);
-        let expected_count = (honest_members.len() - duplicate_count)
-            .min(usize::from(coding.fragment_count).saturating_sub(withheld_count));
+        let expected_count =
+            honest_members.len().min(usize::from(coding.fragment_count).saturating_sub(withheld_count));
         let is_unrepaired = count_honest_indexes(&stored.holders) >= coding.required_count.into()
             && count_honest_indexes(&holders) < expected_count;
         is_unrepaired.then(|| format!("unrepaired: {envelope:?}: holders={holders:?}, honest_members={honest_members:?}, byzantine_members={byzantine_members:?}"))
