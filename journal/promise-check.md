@@ -32,6 +32,7 @@ unreachable and had not expired by the erasure deadline. *Remaining* is what all
 | 37 machines, compact fragments | 446b314 | 6,704 | 6,704 | 6,704 | 0.21 / 37.4 s | 510 | 0 / 0 | 419 | 35,723 / 46,155 | Passed |
 | Local 14 | Half an hour before caf315d | 909 | 909 | 909 | 0.19 / 0.55 s | 154 | 0 / 0 | 310 | 4,522 / 5,190 | Passed |
 | 39 machines, rolled-back clients | caf315d | 6,688 | 6,688 | 6,688 | 0.24 / 25.6 s | 630 | 0 / 0 | 438 of 440 | 35,041 / 46,415 | Passed |
+| 39 machines, shared commits | 3e35cc9 | 6,687 | 6,687 | 6,687 | 0.21 / 25.8 s | 660 | 0 / 0 | 444 of 446 | 33,779 / 44,760 | Passed |
 
 No completed run lost, repeated, altered or misdelivered a message, and the balances always summed to the supply. Each
 unsaved send had returned no result, as is expected when its daemon is killed.
@@ -366,6 +367,63 @@ fixture changed. Most differences only follow a new signature. These change what
 | `a_relay_joins_a_founded_network_goes_silent_moves_and_retires` | Waits until every vote for the old address is withdrawn | Same assertions, and one more. It no longer moves a relay that still has a vote |
 | Tests of the issuer's links and of relays' datagrams | Use the shared simulated network | Same assertions and counts |
 | The `envelope` fuzz target | A header may lose ranges, and then the advertised key | Exact without a header, as before |
+
+## Shared commits, pushed hints and admission by the storage delay
+
+A sixth checker, a model that wrote none of these changes, read the product's and the tests' diffs since 22bcc0f against the promises, and
+repeated the run on 39 machines. It then wrote the first fix below, which nobody else has reviewed. It only skimmed the changes to the benchmarks and one renaming commit.
+
+### Findings of the review
+
+It found nothing that loses a saved message, gives a wrong answer or breaks a stored format. These two faults were found by reading, and not exploited.
+
+1. **A guard could mark a follower.** A relay accepted a hint from any member of the group that the request named, but pushed it to every subscriber
+   with that address tag. A guard that knew an address could name it under one of its own groups, and see which client got the push, without spending a
+   token. Fixed by "Push a hint only to subscribers of its own group".
+2. **One lying storage relay could make guards refuse clients.** Probes were drawn with replacement, so one relay of nine had three of the last five samples 1% of
+   the time. A reported delay of 65 s then cut admissions to 2% in one step. Fixed by "Probe five distinct operators for the storage delay". Three
+   lying operators are still the median at times, and fewer can be while other probes go unanswered. Five sessions a second are always admitted.
+
+It left these:
+
+- A member of a mailbox's own group can repeat hints, and the follower does not limit the full polls that they cause.
+- The index file summarizes what the page cache holds. After a failed `fdatasync`, a restart and then a power loss, it could list a slot as empty whose erasure never reached the
+  disk. That fragment would not be served, but its bytes would stay until the slot is reused or read.
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| `late_deletion`, `unsynchronized_save`, `unrepaired` | The six changes listed [below](#review-of-the-changed-fault-tests) | Sound. Each new exemption is a case in which no node can act |
+| `unrepaired`, hedged puts | Excused a member that a sender had bound to a duplicate index | **Weaker:** it would have passed seeds 464 and 9063. Reverted |
+| The simulator's extended scenario | One seed in 16 has default epochs and an unnoticed outage | Tests hints more strictly. Those seeds have another extended history, without a rollover |
+| Three latency bounds over 24 seeds | Moved to `tests/clients` | Same limits and seeds, but other random draws |
+| `a_slow_guard_with_few_clients_refuses_none` | A unit test instead of a service test | Five sessions a second instead of three, but no running relay |
+| Two tests of the index file | The file stays after a start | Required by its new design. Same assertions on the content |
+| The tests of the timer, the pacer, frame buffers, shared prefixes and protected cells | New constants and signatures | As strict |
+
+### The run
+
+An optimized build of 3e35cc9 without LTO ran once, and all 15, 6 and 8 checks passed. No check was changed. The machines, the MTU, the three networks, the load and
+the faults' times are those of the previous run. Both rollback machines ran, one on each side of the first partition, and one of them had the 10% loss and the delay.
+It took 9 minutes and 9 core-hours.
+
+| New behavior | Coverage |
+| --- | --- |
+| Acknowledgements share the commit of a put | The relays' three power losses, with the checks of durability and receipts |
+| Batched and repeated acknowledgements, pushed hints, shorter directory updates, the store's writer thread | By their outcome only. The record does not count them |
+| Sends through the idle phase | The last partition left one relay in a send class of the first network |
+| The index file | Not covered: a store needs 8,192 slots to write one, and over 131,000 to write one while it runs |
+| Admission by the storage delay, lying relays, slow links | Not covered |
+
+- **Power losses.** At the relays' first two, 513 and 939 saved messages were undelivered, of which 14 and 22 had been saved in the last second. All arrived
+  within 24 s. The two failed claims are those of destroyed relays, with `missing_response`.
+- **A send class with one relay.** Of the 301 sends of the epoch from second 185, 300 took under 1 s, against 7 to 14.5 s in the previous run. The other
+  started at the rollover, returned `pending` without an acknowledgement or a reason, and was saved after 14.5 s. The record does not show why.
+- **A receive class with one relay.** The same faults left one relay in the third network's receive class, and polls use no other. So `receive` exited 172 times with
+  "no relay answered" during those 25 s, and once in the first partition.
+- **Rollbacks.** 450 rollbacks undid 945 saved sends and 911 deliveries. All 4,302 saved messages arrived, and none of 3,412 confirmations was early.
+  `receive` exited 2,874 times with 0 and 793 times with 3. It had missed a saved message in 235 of the exits with 3, and in none with 0.
+- After the first partition healed, the pending sends of 14 daemons took up to 6 s more, against 9 s. The other two were then paused. 512 sends first returned `pending`, against 664.
+- The second network's 777 messages were each printed once, with 12 completed and 8 interrupted waits. All 35 incomplete seals were erased.
 
 ## What failed, and why
 
