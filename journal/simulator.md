@@ -213,3 +213,21 @@ Each change has a test that failed with the change switched off. Two forced seed
 - In 61162 replacements left six relays in a phase with 4-of-7, so `pending` was right and `unsaved` a false alarm.
 
 A profile of a seed is flat: X25519 takes 15%, BLS about 12%, and no other function 4%. I found no cheap way to make it faster.
+
+## 10,000 seeds with the extensions
+
+At f3bbe42 six seeds failed. `docs/simulation.md` lists them.
+
+**Seed 7060.** A lying relay kept asking two replaced relays, and their refused connections took its whole dial budget of one link a
+second. Its datagrams to most relays were blocked, so for 107 s it refused to forward to them. Refused connections are now refunded. The seed
+passes with that change alone applied to its commit. The new unit test was not run without the change.
+
+**Seeds 566, 1557, 9270 and 9279.** On a short list a sender keeps no relay in reserve, so its hedges can bind every spare relay to a duplicate.
+I first took this for a wrong check, and excused a sender's duplicates (1cb8b1c). All four then passed, which confirms the cause. But a model review
+showed that the exemption would also have hidden seeds 464 and 9063, so it was reverted. The second pass over seeds 0 to 3,999, at 3e35cc9,
+still had that weaker rule. Seeds 566 and 1557 show only because a lying relay of another phase no longer excuses an index. Keeping a
+reserve on short lists too should remove the cause, at the price of fewer hedges there. That was not tried.
+
+**Seed 5368.** A send was pending for 28 s, so repair began. A relay was granted index 3, and the sender's put of index 4 reached it within 100 ms. Its
+operator then had two indexes, and was refused as a helper. After two other holders lost their disks, it was one of the last three. Letting it help is
+unsafe: a helper that may claim two indexes gives a colluding requester two combinations of the honest shards.
