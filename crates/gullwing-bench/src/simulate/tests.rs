@@ -43,6 +43,14 @@ fn a_follower_replaces_the_directory_of_an_outage() {
     assert_eq!(supervise_seed(1780).violations, Vec::<String>::new());
 }
 
+/// These seeds have 4-of-7 on eight or nine relays.
+#[test]
+fn hedges_leave_a_relay_for_repair_on_a_short_list() {
+    for seed in [1557, 9270, 9279] {
+        assert_eq!(supervise_seed(seed).violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_seed_determines_every_packet() {
     let [first, repeated, other] = [10, 10, 11].map(supervise_seed);

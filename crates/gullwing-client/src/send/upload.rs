@@ -17,10 +17,8 @@ use super::{OutgoingMessage, PutError, Saved, SendError, is_accepting_puts};
 use crate::routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router};
 use crate::store::{Store, StoreError};
 
-/// A preference list with more spare relays than this keeps the last one from hedges. A late put is often stored
-/// nonetheless, and only a relay without a fragment of the envelope can repair it.
-const MIN_HEDGE_COUNT: usize = 2;
-/// For how long after an attempt's last acknowledgement the last spare relay is kept. Puts that are this much slower
+/// For how long after an attempt's last acknowledgement the last spare relay is kept from hedges. A late put is often
+/// stored nonetheless, and only a relay without a fragment of the envelope can repair it. Puts that are this much slower
 /// than the others have probably failed.
 const RESERVE_DURATION: Duration = Duration::from_millis(1500);
 
@@ -80,8 +78,7 @@ impl<'a> Upload<'a> {
             progress,
             coding: directory.parameters().coding,
             exchange,
-            has_reserve: placement.preference_list.len()
-                > usize::from(directory.parameters().coding.fragment_count) + MIN_HEDGE_COUNT,
+            has_reserve: true,
             reserve_deadline: None,
             directory,
             placement,
