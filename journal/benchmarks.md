@@ -4,10 +4,100 @@ The runs behind [Performance](../docs/performance.md), and the figures that they
 
 ## Method
 
-Each comparison had a new 32-core AMD EPYC virtual machine that ran nothing else. The first had Linux 6.18 and a `net.core.rmem_max` of 4 MB, so
-these runs say nothing about the usual cap of 208 kB. Both versions were built with `cargo build --release -p gullwing -p gullwing-bench`, and ran alternately
+Each comparison had a new 32-core AMD EPYC virtual machine that ran nothing else. Where checked, it had Linux 6.18 and a `net.core.rmem_max` of 4 MB, so
+only the run that is marked says anything about the usual cap of 208 kB. Both versions were built with `cargo build --release -p gullwing -p gullwing-bench`, and ran alternately
 without a warm-up run. "0.1.0" is 989ba4b plus the load generator's [network emulation](network-emulation.md). Latencies are p50 / p99 / p99.9 in ms,
 and lag is `schedule_lag_p99_ms`.
+
+## 54fa1bf against 0.1.0
+
+Both machines had CPU family 25, model 1, which lacks AVX-512. Every message was saved and delivered, without a violation.
+On the first, each of three rounds ran `rollover.toml`, `capacity --seed 7` and, for 54fa1bf, `daemon`, one at a time. The second ran 54fa1bf in four
+concurrent sequences, which used 11.4 of the 32 cores for 747 s:
+
+| Cores | Sequence |
+| --- | --- |
+| 0 to 23 | lossy 1, bursty 1, lossy 2, bursty 2, bursty 3 |
+| 0 to 23 | backlog three times, field, relay-outage three times |
+| 0 to 23 | drop-forwarding |
+| 24 to 31 | overload-recovery, burst three times |
+
+Lossy 3 and the run with small buffers followed, beside only the burst at a third of its load. The build with small buffers had `BUFFER_LENGTH` set to 212,992.
+
+| Workload | Run | Rollover send to saved | Poll to delivered | CPU s: relays, devices, services | Bytes per device | Busiest relay over the mean | Resumed sends: count, p50 | Lag |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| rollover, 0.1.0 | 1 | 438 / 2,161 / 2,857 | 498 / 60,457 / 66,945 | 412, 443, 12 | 11,180 | | | 223 |
+| | 2 | 264 / 419 / 442 | 460 / 909 / 1,140 | 290, 340, 10 | 9,728 | | | 2 |
+| | 3 | 263 / 418 / 440 | 459 / 915 / 1,143 | 271, 319, 10 | 9,800 | | | 2 |
+| rollover | 1 | 263 / 418 / 433 | 503 / 958 / 1,113 | 222, 302, 11 | 9,700 | 1.73 | 261, 260 | 2 |
+| | 2 | 263 / 418 / 429 | 502 / 960 / 1,432 | 217, 295, 11 | 9,699 | 1.64 | 261, 259 | 2 |
+| | 3 | 263 / 418 / 427 | 502 / 962 / 1,236 | 218, 297, 11 | 9,731 | 1.55 | 261, 259 | 2 |
+| rollover-lossy | 1 | 470 / 703 / 764 | 609 / 1,319 / 1,915 | 290, 342, 11 | 10,876 | 1.84 | 258, 326 | 2 |
+| | 2 | 457 / 1,093 / 1,587 | 611 / 1,451 / 2,822 | 300, 351, 11 | 10,729 | 1.54 | 258, 326 | 95 |
+| | 3 | 348 / 527 / 663 | 608 / 1,315 / 1,817 | 286, 337, 11 | 10,750 | 1.56 | 258, 326 | 2 |
+| | 208 kB | 348 / 528 / 628 | 608 / 1,312 / 2,279 | 288, 338, 11 | 10,708 | 1.59 | 258, 324 | 2 |
+| rollover-bursty | 1 | 418 / 690 / 909 | 606 / 1,430 / 2,267 | 297, 347, 11 | 10,491 | 1.65 | 225, 325 | 2 |
+| | 2 | 417 / 659 / 797 | 606 / 1,451 / 2,398 | 305, 357, 12 | 10,437 | 1.56 | 224, 327 | 2 |
+| | 3 | 417 / 689 / 886 | 605 / 1,574 / 2,458 | 299, 352, 12 | 10,506 | 1.61 | 225, 327 | 2 |
+| relay-outage | 1 | 412 / 1,176 / 1,920 | 530 / 1,606 / 3,176 | 168, 159, 8 | 22,379 | 1.96 | 171, 260 | 3 |
+| | 2 | 412 / 1,175 / 1,760 | 527 / 1,412 / 2,605 | 175, 164, 9 | 22,366 | 1.98 | 177, 260 | 3 |
+| | 3 | 412 / 1,175 / 1,937 | 525 / 1,504 / 3,494 | 171, 158, 8 | 22,541 | 1.86 | 177, 262 | 3 |
+| field | 1 | 800 / 3,906 / 6,296 | 945 / 6,218 / 9,241 | 221, 187, 15 | 22,510 | 2.60 | 260, 685 | 2 |
+| backlog | 1 | | 4,039 / 6,750 / 7,152 | 24, 19, 4 | 36,532 | 2.25 | | 3 |
+| | 2 | | 4,755 / 7,811 / 8,176 | 24, 19, 4 | 36,100 | 3.20 | | 3 |
+| | 3 | | 4,252 / 7,180 / 7,406 | 23, 19, 4 | 36,169 | 2.41 | | 3 |
+| burst | 1 | 474 / 796 / 846 | 10,797 / 33,817 / 37,814 | 49, 76, 8 | 7,588 | 1.33 | | 4 |
+| | 2 | 472 / 852 / 931 | 10,027 / 33,980 / 37,814 | 50, 76, 8 | 7,545 | 1.27 | | 4 |
+| | 3 | 468 / 773 / 850 | 8,462 / 34,046 / 37,913 | 49, 73, 8 | 7,475 | 1.33 | | 3 |
+| A third of burst | 1 | 417 / 570 / 609 | 509 / 606 / 686 | 27, 28, 7 | 8,722 | 1.30 | | 2 |
+| | 2 | 416 / 474 / 564 | 504 / 560 / 585 | 26, 26, 7 | 7,939 | 1.44 | | 2 |
+| | 3 | 416 / 470 / 568 | 502 / 538 / 541 | 25, 25, 7 | 7,214 | 1.54 | | 2 |
+| overload-recovery, all sends | 1 | 1,310 / 19,071 / 23,740 | 349 / 30,867 / 31,818 | 250, 190, 31 | 127,137 | 2.65 | | 3 |
+| drop-forwarding, all sends | 1 | 261 / 2,572 / 2,656 | 465 / 2,456 / 2,894 | 327, 265, 64 | 36,212 | 2.42 | 4,621, 260 | 2 |
+
+- **0.1.0's first round is invalid.** The host withheld 931 CPU seconds, against 28 in the first round of 54fa1bf and under 3 in the others.
+- **The lossy runs differ, and the cause was not traced.** The first overlapped the burst of overload-recovery. Sends of drop-forwarding were also 30 to 60 ms
+  slower in that minute, while lossy polls were not, which suggests the shared disk. The second had a lag above the limit, although the longest machine stall was 12 ms.
+  The workload still lacks three runs alone.
+- **Burst.** The relays' receipts divided by five were 781, 806 and 872 at 24 s, and 718, 723 and 724 at a third of the load. That load used 64 to 74% of the core,
+  so demand limited it. An earlier run at half the load gave 864, of which the three are 90 to 101%.
+- **Recovery.** The burst ended at 50 s, and the sends of each second from 58 s on had a p99 of at most 0.7 s. Deliveries had caught up at 90 s. From 30 to 70 s the relays
+  delivered 612 messages/s, so the backlog at capacity is 20 s × (1,500 − 612) / (612 − 60), or 32 s.
+- **Relays that forward nothing** began at 60 s. The median of each second's p99 was about 2.6 s until 360 s, 568 ms in the next 30 s, and 415 to 423 ms from then on.
+  54 of the 60 relays were active at the end.
+
+| `field.toml`, all sends | Send to saved | Poll to delivered | Bytes per device |
+| --- | --- | --- | --- |
+| 2G | 3,033 / 5,419 / 8,040 | 3,711 / 8,651 / 12,124 | 21,717 |
+| Proxy | 2,053 / 3,783 / 4,465 | 2,613 / 5,079 / 5,722 | 20,022 |
+| 3G | 805 / 1,205 / 1,569 | 936 / 2,710 / 6,181 | 23,352 |
+| 4G | 607 / 925 / 976 | 640 / 1,443 / 2,118 | 23,109 |
+
+| `capacity` | Round | Messages per core-second: saturated, half rate | Messages/s | Empty poll in µs: first, new connection, resumed, open | Life cycle, µs | p99 at half the rate: saved, delivered |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 1 | 690; 421 | 1,980 | 1,255; 740 | | 48, 60 |
+| | 2 | 964; 598 | 2,834 | 995; 535 | | 30, 47 |
+| | 3 | 962; 576 | 2,811 | 970; 510 | | 31, 47 |
+| 54fa1bf | 1 | 956; 758 | 3,041 | 1,280; 855; 750; 580 | 1,710 | 32, 51 |
+| | 2 | 1,067; 767 | 3,474 | 1,015; 605; 375; 345 | 1,607 | 41, 58 |
+| | 3 | 921; 748 | 2,893 | 1,150; 710; 565; 525 | 1,756 | 32, 49 |
+
+`daemon` gave 788, 791 and 798 sends a second, with a p99 of 70, 77 and 69 ms, and backlogs of 5.33, 5.49 and 4.83 s.
+
+`bandwidth` at f3bbe42 gave 488, 555 and 520 kB idle for seeds 1 to 3, and 1,255, 1,356 and 1,315 kB active. With 1% loss it gave 495, 564 and 551 kB, and
+1,262, 1,372 and 1,341 kB. `--follow-hours 24` gave 1,505 kB.
+
+### Empty polls
+
+Each figure above is of 2,000 polls, or about one CPU second, so any periodic work in that moment changes it. Whether that explains the spread was not established.
+Three alternated rounds with `--poll-count 10000` ran on a newer CPU, at a load average of 30 to 75:
+
+| Empty poll, µs | 0.1.0 | f3bbe42 |
+| --- | --- | --- |
+| First | 1,107, 859, 1,085 | 1,104, 928, 980 |
+| New connection | 646, 430, 642 | 533, 508, 628 |
+| Resumed | | 336, 355, 415 |
+| Open connection | | 354, 340, 368 |
 
 ## 003a593 against 0.1.0
 
@@ -61,6 +151,36 @@ The rows of 0.1.0 are from the comparison with 5ca0824.
 
 The medians do not show the [suspected regression](capacity-comparison.md) per message. The last run took about a minute longer than the others, which fits
 a wait for anti-entropy. Its lower rate was not traced.
+
+### Other figures of that time
+
+These were measured during development, shortly before the commit that records them. Except for the daemon's, they are single runs on a machine
+that was busy with other work.
+
+| Measure | Method | Target | Result | Recorded in |
+| --- | --- | --- | --- | --- |
+| 1 kB sends through the daemon, 32 at once | `gullwing-bench daemon`, three runs on an idle machine | 1,000 a second | **Missed:** 653 to 709 | 08dda65 |
+| Their p99 | The same | 100 ms | 82 to 92 ms | 08dda65 |
+| A 60 kB send at 64 kbit/s | `gullwing send` through a shaped TUN link, with round trips of 50 to 700 ms | 45 s | 35 to 39 s over UDP, and 37 to 42 s over SOCKS5 | 931bbb2 |
+| Its IP bytes | The same | 305 kB | 258 to 280 kB uploaded. **Missed** if downloads count too: 335 to 371 kB | 931bbb2 |
+| 60 waiting messages at 32 kbit/s | One `gullwing receive`, with a round trip of 800 ms | 100 s and 350 kB, the first within 10 s | 78 and 84 s, with 253 and 262 kB downloaded. The upload and the first message's time were not measured | 37193f1 |
+| Cold start of a full store after a shutdown | [`gullwing-bench full-store`](../docs/storage.md#measurements) on one core | 5 s | 4.0 to 4.9 s in three runs. A fourth **missed:** 6.1 s | 928db96 |
+| The same after a crash | The same | 5 s | **Missed:** 9.2 s | 928db96 |
+| Deliveries at three times the relays' capacity | `burst.toml` on one core; the devices were short of CPU too | 90% of capacity | **Missed:** 71 and 73% | 928db96 |
+| Recovery from a burst | `overload-recovery.toml`; the devices were short of CPU too | 1.5 times the backlog at capacity | **Missed:** still saturated at the end, 280 s after the burst, with 8% of the messages unsaved and 241 `lost` | 32fa6c0 |
+| A tenth of the relays forward nothing | `drop-forwarding.toml` | A normal p99, about 430 ms, within 10 minutes | **Missed:** 1,028 ms. Clients now leave unlisted guards, which was not measured | da65c1b |
+
+`gullwing-bench bandwidth` counts [one phone's day](../docs/benchmarking.md#bandwidth). 003a593 had no valid figure for a phone that polls.
+
+| Phone | Target | Version 0.1.0 | Last run |
+| --- | --- | --- | --- |
+| Idle, with a poll every 15 minutes | 0.6 MB a day | 0.52 (0.49–0.59) MB | **Missed:** 1.13 MB |
+| 62 messages each way | 1.4 MB a day | 1.20 (1.15–1.23) MB | **Missed:** 2.21 MB |
+| Idle and connected | 2 MB a day | 4.9 MB | **Missed:** 2.07 MB |
+| Its connection attempts in an outage | 6 a minute | About 30 | **Missed:** 6.9 if packets vanish, and 6.1 if they are refused |
+
+The last run of the first two rows had 90 relays and 1% loss. It advanced the calendar but not the timers, which [inflated it](phone-data.md).
+The other two rows are of `--follow-hours 3` at commit 2085308, scaled to a day without a rollover.
 
 ## 5ca0824 against 0.1.0
 
