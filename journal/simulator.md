@@ -226,8 +226,25 @@ passes with that change alone applied to its commit. The new unit test was not r
 I first took this for a wrong check, and excused a sender's duplicates (1cb8b1c). All four then passed, which confirms the cause. But a model review
 showed that the exemption would also have hidden seeds 464 and 9063, so it was reverted. The second pass over seeds 0 to 3,999, at 3e35cc9,
 still had that weaker rule. Seeds 566 and 1557 show only because a lying relay of another phase no longer excuses an index. Keeping a
-reserve on short lists too should remove the cause, at the price of fewer hedges there. That was not tried.
+reserve on short lists too removed the cause (4611da9), at the price of a later last hedge there. Lists of the default length are unaffected.
 
 **Seed 5368.** A send was pending for 28 s, so repair began. A relay was granted index 3, and the sender's put of index 4 reached it within 100 ms. Its
 operator then had two indexes, and was refused as a helper. After two other holders lost their disks, it was one of the last three. Letting it help is
 unsafe: a helper that may claim two indexes gives a colluding requester two combinations of the honest shards.
+
+## The runs of 10,000 seeds
+
+At commit f3bbe42 every message was saved, and **six seeds failed**. In each of them the message kept at least k fragments.
+
+| Seeds | Violation | Cause | State |
+| --- | --- | --- | --- |
+| 566, 1557, 9270, 9279 | `unrepaired` | With 4-of-7 on eight or nine relays, a sender's hedged puts gave every spare relay a duplicate. A holder then left, and no relay could take its index | Fixed in 4611da9 |
+| 5368 | `unrepaired` | A slow sender's put gave a relay one index just after repair had granted it another. It may then not help a repair, and only k holders remained | Open |
+| 7060 | `lost` | A relay had no dial budget left to replace its blocked datagrams, so the validators excluded it and the message stayed pending | Fixed in 3e35cc9 |
+
+A seed's schedule changes with the code. At f00cdff, seeds 1557, 9270 and 9279 still fail, and the other three pass, as do seeds
+4,000 to 5,749. Seeds 0 to 3,999 ran at 3e35cc9 without a violation, but with a weaker check that excused the first cause.
+The remaining seeds were not repeated.
+
+At 4611da9, with the strict check, seeds 0 to 9,999 had no violation: 172,083 faults, and 126,155 messages, all saved. The cause of 5368 is
+unchanged, and no schedule of that build meets it. The 20 fault workloads passed with `--settle` at f3bbe42 and at 4611da9.
