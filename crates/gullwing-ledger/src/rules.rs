@@ -13,13 +13,15 @@ pub enum Rules {
     /// value, so that replaying blocks and migrating a later snapshot give equal states.
     #[default]
     V1,
-    /// The rules in `docs/credit.md` and `docs/directory.md`.
+    /// The rules of release 0.2.0.
     V2,
+    /// The rules in `docs/credit.md` and `docs/directory.md`.
+    V3,
 }
 
 impl Rules {
     /// The version that new blocks name.
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 
     /// Returns whether `action` exists in this version.
     pub(crate) fn supports_action(self, action: &Action) -> bool {
