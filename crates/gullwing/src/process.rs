@@ -11,13 +11,16 @@ use tracing_subscriber::EnvFilter;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Sends log records to stderr, filtered by `GULLWING_LOG` or else by `default_filter`.
+/// Sends log records to stderr, filtered by `GULLWING_LOG` or else by `default_filter`. A record that cannot be
+/// written is dropped.
 pub fn init_logging(default_filter: &str) {
     let filter = EnvFilter::try_from_env("GULLWING_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
+        // The report of a failed write would panic.
+        .log_internal_errors(false)
         .init();
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::{IpAddr, TcpStream};
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use gullwing_runtime::clock::{Clock as _, SystemClock};
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::STATE_DIRECTORY_NAME;
 
-use crate::harness::{TestNetwork, wait_until};
+use crate::harness::{BackgroundProcess, TestNetwork, build_command, wait_until};
 
 /// File contents by path.
 type Files = BTreeMap<PathBuf, Vec<u8>>;
@@ -200,4 +201,21 @@ fn relays_keep_no_client_address_no_plaintext_and_nothing_of_a_delivered_message
             "found {secret:?}"
         );
     }
+}
+
+#[test]
+fn commands_work_when_stderr_refuses_writes() {
+    let mut network = TestNetwork::start(&[]);
+    let id = network.list_ids(Role::Relay)[0];
+    network.kill_nodes(&[id]);
+    let build_relay_command = |name: &str| {
+        let mut command = build_command();
+        command.arg("--data-dir").arg(&network.get_node(id).node.data_directory).args(["relay", name]);
+        command.stdout(Stdio::null()).stderr(fs::File::create("/dev/full").unwrap());
+        command
+    };
+    assert_eq!(build_relay_command("status").status().unwrap().code(), Some(1));
+    let mut relay = BackgroundProcess::spawn(&mut build_relay_command("run"));
+    wait_until("the relay answers", || build_relay_command("status").status().unwrap().success());
+    assert_eq!(relay.terminate(), Some(0));
 }
