@@ -168,6 +168,11 @@ impl<V> TrieBuilder<V> {
         commitments.clear();
     }
 
+    /// Returns the number of distinct keys.
+    pub fn count_keys(&self) -> usize {
+        self.trie.leaves.len()
+    }
+
     /// Hashes up to `branch_count` branches, and returns whether any remain. An insertion discards this work.
     pub fn hash_branches(&mut self, branch_count: usize) -> bool {
         let trie = &mut self.trie;

@@ -56,17 +56,23 @@ pub async fn run_claims(context: ClaimsContext) {
 }
 
 /// Does the work of [`run_claims`] for a relay that is not running, and returns once all its receipts have
-/// settled. It fetches the directory versions after `context.directory` itself.
+/// settled. It fetches the directory versions after `context.directory` itself, and erases what expires meanwhile.
 pub async fn finish_claims(mut context: ClaimsContext) {
     let sender = watch::Sender::new(Arc::clone(&context.directory.borrow()));
     context.directory = sender.subscribe();
     let (ledger, store) = (context.ledger.clone(), Arc::clone(&context.store));
     let mut worker = ClaimWorker::new(context);
     let settle_receipts = async {
-        worker.run_step().await;
-        while !store.list_receipt_keys().is_empty() {
-            worker.wait_for_work().await;
+        loop {
             worker.run_step().await;
+            let certified_time = sender.borrow().timestamp();
+            if let Err(error) = store.replica().run_expiry(certified_time).await {
+                tracing::warn!(%error, "cannot erase the expired records");
+            }
+            if store.list_receipt_keys().is_empty() {
+                break;
+            }
+            worker.wait_for_work().await;
         }
     };
     let log_error = |error| tracing::warn!(%error, "cannot fetch the directory");

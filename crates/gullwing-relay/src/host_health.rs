@@ -45,7 +45,8 @@ impl HostHealth {
         let put_error = observations.put_error.as_ref().filter(|(_, time)| time.elapsed() < PUT_ERROR_LIFETIME);
         let write_error = observations.commit_error.as_ref().or(put_error.map(|(error, _)| error));
         let disk_fault = write_error.map(|error| format!("the disk refuses writes: {error}"));
-        [limit_fault, disk_fault, self.clock.describe_fault()].into_iter().flatten().collect()
+        let faults = [limit_fault, disk_fault, self.clock.describe_fault()].into_iter().flatten();
+        faults.chain(self.store.replica().list_faults()).collect()
     }
 
     fn log_faults(&self) {

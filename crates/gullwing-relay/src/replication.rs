@@ -69,7 +69,7 @@ pub struct ReplicationContext {
 }
 
 /// Maintains the store and replicates its content. Returns when, after `context.retirement` is cancelled, other
-/// relays hold everything that this one must hand over.
+/// relays hold everything that this one must hand over, and it has erased its fragments.
 pub async fn run_replication(mut context: ReplicationContext) {
     let node = node::Node::new(&mut context);
     let catch_up = catch_up::CatchUp::new(&node, context.catch_up);
@@ -81,5 +81,9 @@ pub async fn run_replication(mut context: ReplicationContext) {
         () = node.rpc.send_packets(context.outbound, || node.build_header()) => {}
         () = hints::exchange_hints(&node) => {}
         () = maintenance::maintain_store(&node) => {}
+    }
+    let commit_error = node.store.commit().await.err().map(|error| error.to_string());
+    for fault in commit_error.into_iter().chain(node.replica().list_faults()) {
+        tracing::warn!(fault, "fragments may remain on the disk; destroy the state directory after `relay claim`");
     }
 }

@@ -13,9 +13,11 @@ mod index_file;
 mod inspection;
 mod inventory;
 mod metadata;
+mod quarantine;
 pub(crate) mod record_log;
 mod recovery;
 mod replica;
+mod retry_schedule;
 mod slot_file;
 mod slot_scan;
 mod slot_store;
@@ -171,7 +173,7 @@ pub struct StoreStatistics {
     pub used_bytes: u64,
     /// See [`StoreLimits::capacity_bytes`].
     pub capacity_bytes: u64,
-    /// The number of records that failed their checksum since the store was opened.
+    /// The number of records that failed their checksum or were unreadable since the store was opened.
     pub damaged_record_count: u64,
 }
 
@@ -224,7 +226,8 @@ pub trait Store: Send + Sync + 'static {
     /// Moves every receipt of `key_id` to its append-only log, and returns the log's record count.
     async fn flush_receipts(&self, key_id: &IssuerKeyId) -> Result<u64, StoreError>;
 
-    /// Returns the undamaged records at `positions` of the log of `key_id`. A crash can repeat a record.
+    /// Returns the undamaged records at `positions` of the log of `key_id`, followed by the journal. A crash can repeat
+    /// a record, and a restart can reorder those of the journal.
     fn read_receipts(
         &self,
         key_id: &IssuerKeyId,

@@ -299,6 +299,37 @@ async fn claims_with_a_full_disk() {
 }
 
 #[tokio::test]
+async fn claims_the_receipts_that_a_full_disk_keeps_in_the_journal() {
+    for is_freed_before_audit in [false, true] {
+        let mut scenario = Scenario::start().await;
+        scenario.flush_receipts().await;
+        scenario.add_receipts(1_000..1_010, Epoch(0)).await;
+        scenario.disk.set_capacity(Some(0));
+        scenario.publish_claim().await;
+        scenario.disk.set_capacity((!is_freed_before_audit).then_some(0));
+        scenario.assert_settled_credit(FULL_CREDIT + 9).await;
+    }
+}
+
+#[tokio::test]
+async fn passes_the_audit_with_a_truncated_copy_and_late_receipts() {
+    let mut scenario = Scenario::start().await;
+    scenario.publish_claim().await;
+    scenario.add_receipts(2_000..2_010, Epoch(0)).await;
+    let copy = scenario.disk.open_file(&format!("claim-{}.log", scenario.factory.key_id)).unwrap();
+    copy.set_length(copy.get_length().unwrap() - 1).unwrap();
+    scenario.assert_settled_credit(FULL_CREDIT).await;
+}
+
+#[tokio::test]
+async fn erases_expired_records_while_it_claims_for_a_stopped_relay() {
+    let mut scenario = Scenario::start().await;
+    scenario.publish_claim().await;
+    scenario.assert_settled_credit(FULL_CREDIT).await;
+    assert_eq!(scenario.open_store().await.get_statistics().used_bytes, 0);
+}
+
+#[tokio::test]
 async fn claims_for_a_retired_relay() {
     let mut scenario = Scenario::start().await;
     let retirement = Action::RetireRelay { relay: derive_id(RELAY_SEED) };

@@ -2,14 +2,15 @@
 //!
 //! Before a claim is published, the receipt log is copied. The copy's length excludes receipts that arrive later,
 //! and it stores `None` for a record that was unreadable or invalid. A record that is damaged in the copy is read from
-//! the log. So the audit rebuilds the same trie.
+//! the log. So the audit rebuilds the same trie. If the copy is truncated or missing, the published leaf count
+//! replaces its length.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use gullwing_ledger::audit::is_eligible;
-use gullwing_ledger::trie::{Trie, TrieBuilder, TrieLeaf as _};
+use gullwing_ledger::trie::{Commitment, Trie, TrieBuilder, TrieLeaf as _};
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::signature::NodeId;
@@ -38,6 +39,11 @@ fn get_temporary_name(key_id: &IssuerKeyId) -> String {
     format!("claim-{key_id}.tmp")
 }
 
+/// Returns the number of records of `key_id`, in its log and in the journal.
+pub(super) fn count_receipts(store: &dyn Store, key_id: &IssuerKeyId) -> u64 {
+    store.list_receipt_keys().into_iter().find(|(other, _)| other == key_id).map_or(0, |(_, record_count)| record_count)
+}
+
 /// The receipts that a relay claims for one issuer key.
 pub struct ClaimSnapshot {
     store: Arc<dyn Store>,
@@ -48,7 +54,7 @@ pub struct ClaimSnapshot {
 
 impl ClaimSnapshot {
     /// Opens the snapshot of `key_id`, and creates it if there is none. If the copy cannot be written, the snapshot
-    /// reads the log alone: a full disk must not cost the claim.
+    /// reads the store alone: a full disk must not cost the claim.
     pub async fn open(
         store: Arc<dyn Store>,
         disk: &dyn Disk,
@@ -62,7 +68,10 @@ impl ClaimSnapshot {
             let copy = RecordFile::open(disk, &file_name, record_length)?;
             return Ok(Self { store, key_id, record_count: copy.count_records()?, copy: Some(copy) });
         }
-        let record_count = store.flush_receipts(&key_id).await?;
+        let record_count = store.flush_receipts(&key_id).await.unwrap_or_else(|error| {
+            tracing::warn!(%key_id, %error, "cannot move a claim's receipts to their log; reading the journal too");
+            count_receipts(&*store, &key_id)
+        });
         let mut snapshot = Self { store, key_id, record_count, copy: None };
         match snapshot.create_copy(disk, record_length).await {
             Ok(copy) => snapshot.copy = Some(copy),
@@ -105,12 +114,10 @@ impl ClaimSnapshot {
     fn read_batch(&self, positions: Range<u64>) -> Result<Vec<Option<ReceiptRecord>>, StoreError> {
         let start = positions.start;
         let mut entries: Vec<Option<Option<ReceiptRecord>>> = vec![None; positions.clone().count()];
-        if let Some(copy) = &self.copy
-            && let Err(error) = copy.scan_records(positions.clone(), |position, bytes| {
+        if let Some(copy) = &self.copy {
+            copy.scan_records(positions.clone(), |position, bytes| {
                 entries[(position - start) as usize] = decode_record(bytes);
-            })
-        {
-            tracing::debug!(%error, "cannot read the copy of a claim's receipts; reading the log");
+            });
         }
         if entries.iter().any(Option::is_none) {
             for (position, record) in self.store.read_receipts(&self.key_id, positions)? {
@@ -129,10 +136,38 @@ impl ClaimSnapshot {
     /// Builds the claim of `relay`, yielding to other tasks as it goes. It omits each receipt for which `view` shows
     /// the relay to be ineligible, since the relay may have accepted it under an older directory.
     pub async fn build_trie(&self, relay: &NodeId, view: &DirectoryView) -> Result<Trie<u64>, StoreError> {
+        self.build_limited_trie(relay, view, usize::MAX).await
+    }
+
+    /// Builds the claim that was published with `root`. The result has another root if a claimed receipt is lost.
+    pub(super) async fn rebuild_trie(
+        &mut self,
+        relay: &NodeId,
+        view: &DirectoryView,
+        root: Commitment,
+    ) -> Result<Trie<u64>, StoreError> {
+        self.record_count = self.record_count.max(count_receipts(&*self.store, &self.key_id));
+        let trie = self.build_limited_trie(relay, view, root.leaf_count as usize).await?;
+        // A restart reorders journaled receipts, which then cannot fill the gaps of a copy.
+        if trie.root() == root || self.copy.take().is_none() {
+            return Ok(trie);
+        }
+        drop(trie);
+        self.build_limited_trie(relay, view, root.leaf_count as usize).await
+    }
+
+    async fn build_limited_trie(
+        &self,
+        relay: &NodeId,
+        view: &DirectoryView,
+        max_leaf_count: usize,
+    ) -> Result<Trie<u64>, StoreError> {
         let mut builder = TrieBuilder::default();
         for positions in split_into_batches(self.record_count) {
             for (record, position) in self.read_batch(positions.clone())?.iter().zip(positions) {
-                if let Some(record) = record.as_ref().filter(|record| is_eligible(view, relay, record)) {
+                if let Some(record) = record.as_ref().filter(|record| is_eligible(view, relay, record))
+                    && builder.count_keys() < max_leaf_count
+                {
                     builder.insert_leaf(record.compute_key(), record, position);
                 }
             }

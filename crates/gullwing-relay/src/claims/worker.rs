@@ -8,7 +8,7 @@ use gullwing_ledger::audit::{AuditPlan, Challenge};
 use gullwing_ledger::get_claim_opening;
 use gullwing_ledger::report::{Answer, ClaimReport, ClaimState, Phase, Query};
 use gullwing_ledger::transaction::{Action, Transaction};
-use gullwing_ledger::trie::{KeyPrefix, Trie};
+use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
@@ -19,7 +19,7 @@ use rand::RngExt as _;
 use rand::seq::SliceRandom as _;
 
 use super::ClaimsContext;
-use super::snapshot::{ClaimSnapshot, remove_snapshot};
+use super::snapshot::{ClaimSnapshot, count_receipts, remove_snapshot};
 use crate::store::StoreError;
 
 /// The fewest passes in an epoch while a claim is open. Random spacing spreads the relays' load on the validators.
@@ -191,16 +191,15 @@ impl ClaimWorker {
         Ok(self.context.ledger.submit_transaction(&transaction).await?)
     }
 
-    async fn load_claim(&self, key_id: IssuerKeyId) -> Result<(ClaimSnapshot, Trie<u64>), StoreError> {
-        let snapshot =
-            ClaimSnapshot::open(Arc::clone(&self.context.store), &*self.context.disk, key_id, &self.view).await?;
-        let trie = snapshot.build_trie(&self.id, &self.view).await?;
-        Ok((snapshot, trie))
+    async fn open_snapshot(&self, key_id: IssuerKeyId) -> Result<ClaimSnapshot, StoreError> {
+        ClaimSnapshot::open(Arc::clone(&self.context.store), &*self.context.disk, key_id, &self.view).await
     }
 
     async fn publish_claim(&self, key_id: IssuerKeyId) -> Result<Progress, ClaimError> {
-        let root = self.load_claim(key_id).await?.1.root();
+        let root = self.open_snapshot(key_id).await?.build_trie(&self.id, &self.view).await?.root();
         if root.leaf_count == 0 {
+            // The disk may have been unreadable, so the next pass makes a new copy.
+            remove_snapshot(&*self.context.disk, &key_id).await.map_err(StoreError::from)?;
             return Ok(Progress::Waiting);
         }
         self.submit_action(Action::Claim { key_id, root }).await?;
@@ -210,7 +209,8 @@ impl ClaimWorker {
 
     async fn respond_to_audit(&mut self, claim: &ClaimReport, challenge: Challenge) -> Result<Progress, ClaimError> {
         let key_id = claim.key_id;
-        let (snapshot, trie) = self.load_claim(key_id).await?;
+        let mut snapshot = self.open_snapshot(key_id).await?;
+        let trie = snapshot.rebuild_trie(&self.id, &self.view, claim.root).await?;
         if trie.root() != claim.root {
             let (leaf_count, expected_count) = (trie.root().leaf_count, claim.root.leaf_count);
             return Err(ClaimError::ReceiptsLost { key_id, leaf_count, expected_count });
@@ -232,7 +232,7 @@ impl ClaimWorker {
     /// than the key. A key is published before its own epoch expires, and no receipt has an earlier epoch.
     async fn remove_settled_receipts(&self, key_id: &IssuerKeyId, ledger_time: Timestamp) -> Result<(), StoreError> {
         let store = &self.context.store;
-        let positions = 0..store.flush_receipts(key_id).await?;
+        let positions = 0..count_receipts(&**store, key_id);
         let read_record =
             |position| store.read_receipts(key_id, position..position + 1).map(|mut records| records.pop());
         let first_record = positions.map(read_record).find_map(Result::transpose).transpose()?;

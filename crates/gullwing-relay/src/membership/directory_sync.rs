@@ -28,9 +28,8 @@ pub fn load_directory(genesis: &Genesis, disk: &dyn Disk) -> io::Result<Arc<Dire
     if !disk.list_files()?.iter().any(|name| name == DIRECTORY_FILE_NAME) {
         return Ok(DirectoryView::from_genesis(genesis));
     }
-    let bytes = read_file(disk, DIRECTORY_FILE_NAME)?;
-    let content = verify_checksum(&bytes).map_err(DirectoryError::from);
-    content.and_then(|content| DirectoryView::decode_file(genesis, content)).or_else(|error| match error {
+    let read_cache = || DirectoryView::decode_file(genesis, verify_checksum(&read_file(disk, DIRECTORY_FILE_NAME)?)?);
+    read_cache().or_else(|error| match error {
         DirectoryError::UnsupportedFormat(_) => Err(io::Error::other(error)),
         _ => {
             tracing::warn!(%error, "ignoring the cached directory");

@@ -40,7 +40,7 @@ pub(super) struct IndexScan {
     pub incomplete_prefixes: Vec<TokenPrefix>,
     /// The member indexes of the candidates that could repair a defect.
     pub candidate_positions: BTreeSet<usize>,
-    /// Whether a recoverable token would lose an index with this relay, or the scan could not tell.
+    /// Whether a token that may be recoverable would lose an index with this relay, or the scan could not tell.
     pub has_sole_copy: bool,
     /// The members that gave a summary, and then failed a request.
     pub failed_members: BTreeSet<RelayIndex>,
@@ -202,7 +202,10 @@ impl Search<'_> {
             let primary = counted_holders().find(|(_, entry)| entry.index == local_entry.index);
             let is_duplicate = primary.is_some_and(|(position, _)| position < local_position);
             node.replica().set_spare(group, prefix, is_duplicate || (!is_recoverable && has_repair_age(local_entry)));
-            scan.has_sole_copy |= is_recoverable && primary.is_none();
+            // Each member that gave no summary may return with an index, even if the directory has unlisted it.
+            let absent_count = self.group_view.absent_count + self.group_view.inactive_absent_count;
+            scan.has_sole_copy |=
+                primary.is_none() && count_indexes(holders.iter()) + absent_count >= node.required_count();
             if missing_count > 0 && has_repair_age(local_entry) {
                 scan.incomplete_prefixes.push(prefix);
             }

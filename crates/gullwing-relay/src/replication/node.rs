@@ -124,7 +124,7 @@ impl Node {
     }
 
     pub(crate) fn has_fragment(&self, group: GroupId, prefix: TokenPrefix) -> bool {
-        !self.replica().list_fragments(group, prefix.into(), 1).is_empty()
+        self.replica().has_fragment(group, prefix)
     }
 
     /// Returns k.

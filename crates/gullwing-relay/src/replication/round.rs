@@ -29,6 +29,8 @@ const EXHAUSTIVE_PERIOD: u32 = 512;
 const DELAY_COOLDOWN_ROUNDS: u32 = 10;
 /// The consecutive unfinished rounds after which a round stops waiting for peers to act.
 const MAX_WAIT_ROUND_COUNT: u32 = 3;
+/// One in this many unfinished rounds of a hand-over is logged.
+const WAIT_LOG_PERIOD: u32 = 60;
 /// The most defects for which a round asks for tombstones by token.
 const MAX_DEFECT_LOOKUP_COUNT: usize = 256;
 /// The number of fragments above which a scan needs a permit.
@@ -46,6 +48,8 @@ pub(super) struct GroupHistory {
     defect_times: DefectTimes,
     /// The fragment count of each counted member at the last scan.
     fragment_counts: Option<BTreeMap<RelayIndex, u32>>,
+    /// The uncounted members that had fragments at the last scan.
+    uncounted_holders: BTreeSet<RelayIndex>,
     /// Since when the scan has been postponed for a silent member.
     postponed_since: Option<Instant>,
     /// When a new exclusion last deferred the repairs.
@@ -72,6 +76,10 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
     }
     node.metrics.replication_rounds.inc();
     let is_retiring = node.retirement.is_cancelled();
+    if is_retiring {
+        // The scan must see the last puts. If this commit fails, they are refused.
+        node.store.commit().await.ok();
+    }
     let mut group_view = GroupView::collect(node, group).await;
     if history.has_newly_silent_holder(&group_view) {
         notify_candidates(&group_view).await;
@@ -93,6 +101,13 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
     is_finished &= !group_view.has_refusal || history.unfinished_round_count > 2 * MAX_WAIT_ROUND_COUNT;
     history.unfinished_round_count =
         if is_finished { 0 } else { history.unfinished_round_count.saturating_add((!is_postponed).into()) };
+    if is_retiring && !is_postponed && history.unfinished_round_count % WAIT_LOG_PERIOD == 2 * MAX_WAIT_ROUND_COUNT {
+        tracing::info!(
+            epoch = %group.epoch,
+            silent_member_count = group_view.absent_count + group_view.inactive_absent_count,
+            "retiring: a hand-over is waiting for other relays, at most until its epoch expires"
+        );
+    }
     let has_peer_fragments = group_view.list_peers().any(|peer| peer.summary.fragments.count > 0);
     RoundOutcome { is_finished, is_postponed, has_majority: group_view.has_majority(), has_peer_fragments }
 }
@@ -166,6 +181,14 @@ impl GroupHistory {
         self.scan_failure_times.len() - previous_count
     }
 
+    /// Returns whether an uncounted member with fragments has appeared since the last scan. It changes no sum of digests,
+    /// but can make a token recoverable whose other fragments are spare.
+    fn update_uncounted_holders(&mut self, group_view: &GroupView<'_>) -> bool {
+        let holders = group_view.list_peers().filter(|peer| !peer.is_counted && peer.summary.fragments.count > 0);
+        let previous_holders = std::mem::replace(&mut self.uncounted_holders, holders.map(|peer| peer.index).collect());
+        !self.uncounted_holders.is_subset(&previous_holders)
+    }
+
     /// Returns whether, since the last scan, a holder has left or a member has gained or lost much of the group.
     fn update_fragment_counts(&mut self, group_view: &GroupView<'_>) -> bool {
         let counted_members = group_view.members.iter().filter(|member| member.is_counted);
@@ -201,6 +224,7 @@ async fn restore_redundancy(
         group_view.members.iter().filter(|member| member.summary.fragments.count > LARGE_GROUP_SIZE).count() > 1;
     let _permit = OptionFuture::from(is_large.then(|| node.large_scan_permits.acquire())).await;
     let mut undecided_holder_count = history.count_undecided_holders(group_view);
+    history.is_exhaustive |= history.update_uncounted_holders(group_view);
     let is_exhaustive = history.update_fragment_counts(group_view) || history.is_exhaustive || is_retiring;
     let mut scan = scan_indexes(group_view, is_exhaustive).await;
     undecided_holder_count += history.record_scan_failures(node, &scan);

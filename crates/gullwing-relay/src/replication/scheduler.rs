@@ -57,6 +57,8 @@ pub(super) struct Scheduler<'a> {
     rounds: FuturesUnordered<BoxFuture<'a, (GroupId, GroupHistory, RoundOutcome)>>,
     /// The groups that a retiring relay has not handed over yet.
     hand_over_groups: Option<BTreeSet<GroupId>>,
+    /// The groups that it has handed over, and not yet erased.
+    handed_over_groups: Vec<GroupId>,
 }
 
 impl<'a> Scheduler<'a> {
@@ -70,6 +72,7 @@ impl<'a> Scheduler<'a> {
             batch_time: Instant::now(),
             rounds: FuturesUnordered::new(),
             hand_over_groups: None,
+            handed_over_groups: Vec::new(),
         }
     }
 
@@ -80,7 +83,7 @@ impl<'a> Scheduler<'a> {
         // Relays that start together would otherwise have their tombstone rounds in the same minute.
         let mut tick_count = node.rng.lock().random_range(0..TOMBSTONE_ROUND_PERIOD);
         self.update_groups();
-        while !self.hand_over_groups.as_ref().is_some_and(BTreeSet::is_empty) {
+        while !self.finish_hand_over() {
             let deadlines = [self.start_due_rounds(), self.catch_up.poll_completion()];
             tokio::select! {
                 biased;
@@ -171,6 +174,19 @@ impl<'a> Scheduler<'a> {
         self.hand_over_groups = Some(groups);
     }
 
+    /// Erases the fragments once every group is handed over, and returns whether the relay may exit. A group that only
+    /// the relay's clock shows as expired must expire by the certified time, or become live again.
+    fn finish_hand_over(&mut self) -> bool {
+        if !self.hand_over_groups.as_ref().is_some_and(BTreeSet::is_empty) {
+            return false;
+        }
+        self.handed_over_groups.drain(..).for_each(|group| self.node.replica().erase_fragments(group));
+        if self.list_stored_groups().into_iter().any(|group| self.node.build_summary(group).fragments.count > 0) {
+            self.start_hand_over();
+        }
+        self.node.store.get_statistics().fragment_count == 0
+    }
+
     fn schedule_round(&mut self, group: GroupId, delay: Duration) {
         let schedule = self.groups.entry(group).or_default();
         let earliest_start =
@@ -229,7 +245,7 @@ impl<'a> Scheduler<'a> {
             self.queue.insert((due_at, group));
         } else if let Some(groups) = self.hand_over_groups.as_mut().filter(|_| outcome.is_finished) {
             // A round that started before the retirement has a successor, and so does not get here.
-            groups.remove(&group);
+            self.handed_over_groups.extend(groups.take(&group));
         }
         if !outcome.is_finished && self.node.get_live_epochs().contains(&group.epoch.0) {
             self.schedule_round(group, retry_delay);

@@ -3,9 +3,6 @@
 //! A deletion overwrites the fragment's slot with a journal record of the tombstone and the receipt. So one write
 //! erases the fragment and makes both durable, and a checkpoint later moves them to their logs.
 
-use std::collections::btree_map::Entry;
-use std::io;
-
 use gullwing_protocol::compact;
 use gullwing_protocol::fragment::{Manifest, PublicManifest};
 use gullwing_protocol::receipt::ReceiptRecord;
@@ -44,13 +41,10 @@ fn upgrade_evidence(previous: Option<Evidence>, source: TombstoneSource) -> Opti
 }
 
 impl State {
-    pub(crate) fn get_tombstone_table(&mut self, epoch: Epoch) -> io::Result<&mut TombstoneTable> {
-        Ok(match self.tombstones.entry(epoch) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let log = RecordLog::new(LogName::Tombstones(epoch), TOMBSTONE_RECORD_LENGTH);
-                entry.insert(TombstoneTable::load(log, &mut self.damaged_record_count)?)
-            }
+    pub(crate) fn get_tombstone_table(&mut self, epoch: Epoch) -> &mut TombstoneTable {
+        self.tombstones.entry(epoch).or_insert_with(|| {
+            let log = RecordLog::new(LogName::Tombstones(epoch), TOMBSTONE_RECORD_LENGTH);
+            TombstoneTable::load(log, &mut self.damaged_record_count)
         })
     }
 
@@ -62,41 +56,41 @@ impl State {
     }
 
     /// Returns the records of a token in every epoch, of all envelopes that have used it.
-    pub(crate) fn find_tombstone_records(&self, token: compact::TokenPrefix) -> io::Result<Vec<TombstoneRecord>> {
+    pub(crate) fn find_tombstone_records(&self, token: compact::TokenPrefix) -> Vec<TombstoneRecord> {
         let mut records = Vec::new();
         for table in self.tombstones.values() {
-            records.extend(table.find_records((&token.to_lower_bound()).into())?);
+            records.extend(table.find_records((&token.to_lower_bound()).into()));
         }
         records.retain(|record| record.target.token_prefix() == token);
-        Ok(records)
+        records
     }
 
     /// Fails if the token of `manifest` has paid for another envelope, which is deleted.
     pub(crate) fn check_token_reuse(&self, manifest: &PublicManifest) -> Result<(), StoreError> {
-        let records = self.find_tombstone_records(manifest.token.compute_id().into())?;
+        let records = self.find_tombstone_records(manifest.token.compute_id().into());
         let mut digests = records.iter().filter_map(|record| record.evidence.get_manifest_digest());
         if digests.any(|digest| digest != manifest.into()) { Err(StoreError::TokenReused) } else { Ok(()) }
     }
 
     /// Returns whether the recipient has deleted the envelope of `manifest`.
-    pub(crate) fn check_deletion(&mut self, token_id: &TokenId, manifest: &Manifest) -> io::Result<bool> {
-        let records = self.find_tombstone_records((*token_id).into())?;
+    pub(crate) fn check_deletion(&mut self, token_id: &TokenId, manifest: &Manifest) -> bool {
+        let records = self.find_tombstone_records((*token_id).into());
         if records.is_empty() {
-            return Ok(false);
+            return false;
         }
         let (digest, target) = ((&manifest.public).into(), TombstoneTarget::from(&manifest.public));
         let evidence = Evidence::Verified(digest);
         if records.iter().any(|record| record.evidence == evidence && record.signature.is_some()) {
-            return Ok(true);
+            return true;
         }
         let is_valid = |tombstone| verify_tombstone(tombstone, &manifest.private.address).is_ok();
         let mut records = records.into_iter().filter(|record| record.target == target || record.is_deletion_of(digest));
         let Some(record) = records.find(|record| record.to_tombstone().is_some_and(is_valid)) else {
-            return Ok(false);
+            return false;
         };
         let (group, issuer) = (GroupId::from(&manifest.public), self.admission.get_issuer_tag(&manifest.public));
-        self.get_tombstone_table(group.epoch)?.write_record(&TombstoneRecord { group, evidence, ..record }, issuer)?;
-        Ok(true)
+        self.get_tombstone_table(group.epoch).write_record(&TombstoneRecord { group, evidence, ..record }, issuer);
+        true
     }
 
     pub(crate) fn add_tombstone(
@@ -105,11 +99,12 @@ impl State {
         tombstone: &Tombstone,
         source: TombstoneSource,
     ) -> Result<Option<PublicManifest>, StoreError> {
-        let mut fragments = self.find_fragments(tombstone.target.token_prefix())?;
-        if let TombstoneSource::Owner(address) = source
-            && fragments.iter().any(|stored| stored.fragment.manifest.private.address != address)
-        {
-            return Err(StoreError::ForeignTombstone);
+        let mut fragments = self.find_fragments(tombstone.target.token_prefix());
+        if let TombstoneSource::Owner(address) = source {
+            if fragments.iter().any(|stored| stored.fragment.manifest.private.address != address) {
+                return Err(StoreError::ForeignTombstone);
+            }
+            self.erase_unreadable_fragments(&address, tombstone.target.into());
         }
         fragments.retain(|stored| tombstone.target == (&stored.fragment.manifest.public).into());
         let Some(StoredFragment { slot_number, fragment, .. }) = fragments.pop() else {
@@ -124,11 +119,12 @@ impl State {
         let evidence = self.authenticate_deletion(&fragment.manifest, tombstone, source)?;
         if let TombstoneSource::Peer(_) = source {
             self.erased_manifests.insert_manifest(&fragment.manifest);
+            self.erase_unreadable_fragments(&fragment.manifest.private.address, tombstone.target.into());
         }
         let public = fragment.manifest.public;
         let record = build_record((&public).into(), tombstone, evidence);
         let issuer = self.admission.get_issuer_tag(&public);
-        self.get_tombstone_table(public.epoch)?.write_record(&record, issuer)?;
+        self.get_tombstone_table(public.epoch).write_record(&record, issuer);
         self.write_journal_record(slot_number, record)?;
         self.open_journal_slots.insert(tombstone.target, slot_number);
         self.unindex_fragment(slot_number, &public);
@@ -149,7 +145,7 @@ impl State {
         let digest = (&manifest.public).into();
         if let TombstoneSource::Owner(_) = source {
             // Only the first deletion is unchecked, so invalid signatures cause at most one repair per relay and token.
-            let records = self.find_tombstone_records(tombstone.target.token_prefix())?;
+            let records = self.find_tombstone_records(tombstone.target.token_prefix());
             if !records.iter().any(TombstoneRecord::is_verified_deletion) {
                 return Ok(Evidence::Authorized(digest));
             }
@@ -164,8 +160,9 @@ impl State {
     }
 
     fn write_journal_record(&mut self, slot_number: u32, tombstone: TombstoneRecord) -> Result<(), StoreError> {
+        let epoch = tombstone.group.epoch;
         self.slots.write_slot(slot_number, encode_journal_record(tombstone, None)?);
-        self.journal_slots.push(slot_number);
+        self.journal_slots.push((slot_number, epoch));
         Ok(())
     }
 
@@ -178,8 +175,8 @@ impl State {
         // No token pays for such a tombstone, so a client's may only take idle space.
         let has_capacity =
             self.check_total_capacity().is_ok_and(|is_busy| !is_busy || matches!(source, TombstoneSource::Peer(_)));
-        let table = self.get_tombstone_table(group.epoch)?;
-        let records = table.find_records(tombstone.target.into())?;
+        let table = self.get_tombstone_table(group.epoch);
+        let records = table.find_records(tombstone.target.into());
         if records.iter().any(|record| record.target == tombstone.target && record.is_verified_deletion()) {
             return Ok(());
         }
@@ -196,7 +193,7 @@ impl State {
             return Err(StoreError::Full);
         }
         let record = build_record(group, tombstone, evidence);
-        table.write_record(&record, IssuerTag::default())?;
+        table.write_record(&record, IssuerTag::default());
         // A peer's tombstone needs no journal record: after a crash, anti-entropy fetches it again.
         if evidence == Evidence::Client {
             let slot_number = self.slots.allocate_slot().map_err(|_| StoreError::Full)?;
@@ -207,7 +204,7 @@ impl State {
 
     pub(crate) fn add_receipt(&mut self, receipt: &ReceiptRecord) -> Result<bool, StoreError> {
         let manifest = &receipt.manifest;
-        let records = self.find_tombstone_records(manifest.token.compute_id().into())?;
+        let records = self.find_tombstone_records(manifest.token.compute_id().into());
         if records.iter().any(|record| record.has_receipt) {
             return Ok(false);
         }
@@ -216,7 +213,7 @@ impl State {
         let record = match deletions.max_by_key(|record| record.evidence) {
             Some(record) => TombstoneRecord { has_receipt: true, ..record },
             None => {
-                let fragments = self.find_fragments(manifest.token.compute_id().into())?;
+                let fragments = self.find_fragments(manifest.token.compute_id().into());
                 if fragments.iter().all(|stored| stored.fragment.manifest.public != *manifest) {
                     return Err(StoreError::UnknownManifest);
                 }
@@ -235,12 +232,12 @@ impl State {
                 // Only a receipt that takes its fragment's slot needs no capacity.
                 self.check_issuer_capacity(manifest)?;
                 let slot_number = self.slots.allocate_reserved_slot()?;
-                self.journal_slots.push(slot_number);
+                self.journal_slots.push((slot_number, record.group.epoch));
                 slot_number
             }
         };
         let issuer = self.admission.get_issuer_tag(manifest);
-        self.get_tombstone_table(record.group.epoch)?.write_record(&record, issuer)?;
+        self.get_tombstone_table(record.group.epoch).write_record(&record, issuer);
         self.slots.write_slot(slot_number, slot);
         self.get_receipt_table(manifest.token.issuer_key_id).journal_slots.push(slot_number);
         Ok(true)

@@ -48,14 +48,18 @@ pub(super) fn verify_record(record: &[u8]) -> Option<&[u8]> {
     (u32::from_le_bytes(*checksum) == crc32fast::hash(payload)).then_some(payload)
 }
 
-/// Returns the record length in the header of the file `name`, or `None` if the header is missing or damaged.
+fn read_with_retry(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    file.read_exact_at(buffer, offset).or_else(|_| file.read_exact_at(buffer, offset))
+}
+
+/// Returns the record length in the header of the file `name`, or `None` if the header is missing, damaged or
+/// unreadable.
 pub(crate) fn read_header(disk: &dyn Disk, name: &str) -> Result<Option<usize>, StoreError> {
     let file = disk.open_file(name)?;
-    if file.get_length()? < HEADER_LENGTH as u64 {
+    let mut record = [0; HEADER_LENGTH];
+    if read_with_retry(&*file, &mut record, 0).is_err() {
         return Ok(None);
     }
-    let mut record = [0; HEADER_LENGTH];
-    file.read_exact_at(&mut record, 0)?;
     match decode_record::<Header>(&record).filter(|header| header.magic == MAGIC) {
         Some(Header { version, .. }) if version != FORMAT_VERSION => Err(StoreError::UnsupportedVersion {
             file_name: name.to_owned(),
@@ -100,7 +104,7 @@ impl RecordFile {
 
     pub(crate) fn read_records(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
         match buffer.len() < SCAN_LENGTH / 2 {
-            true => self.file.read_exact_at(buffer, self.get_offset(position)),
+            true => read_with_retry(&*self.file, buffer, self.get_offset(position)),
             false => self.file.read_uncached_at(buffer, self.get_offset(position)),
         }
     }
@@ -117,21 +121,29 @@ impl RecordFile {
         })
     }
 
-    /// Calls `visit_record` with the position and the bytes of each record at `positions`.
-    pub(crate) fn scan_records(
+    /// Calls `visit_record` with the position and the bytes of each record at `positions`. An unreadable record has no
+    /// bytes.
+    pub(crate) fn scan_records(&self, positions: Range<u64>, visit_record: impl FnMut(u64, &[u8])) {
+        self.scan_records_with_buffer(positions, &mut Vec::new(), visit_record);
+    }
+
+    /// Like [`Self::scan_records`], but reuses `buffer`.
+    pub(crate) fn scan_records_with_buffer(
         &self,
         positions: Range<u64>,
+        buffer: &mut Vec<u8>,
         mut visit_record: impl FnMut(u64, &[u8]),
-    ) -> io::Result<()> {
-        let (mut buffer, batch_length) = (Vec::new(), SCAN_LENGTH.div_ceil(self.record_length));
+    ) {
+        let batch_length = SCAN_LENGTH.div_ceil(self.record_length);
         for first_position in positions.clone().step_by(batch_length) {
-            buffer.resize(batch_length.min((positions.end - first_position) as usize) * self.record_length, 0);
-            self.read_records(&mut buffer, first_position)?;
-            for (position, record) in (first_position..).zip(buffer.chunks_exact(self.record_length)) {
-                visit_record(position, record);
+            let record_count = batch_length.min((positions.end - first_position) as usize);
+            buffer.resize(record_count * self.record_length, 0);
+            let is_batch_read = self.read_records(buffer, first_position).is_ok();
+            for (position, record) in (first_position..).zip(buffer.chunks_exact_mut(self.record_length)) {
+                let is_read = is_batch_read || (record_count > 1 && self.read_records(record, position).is_ok());
+                visit_record(position, if is_read { record } else { &[] });
             }
         }
-        Ok(())
     }
 
     pub(crate) async fn sync_data(&self) -> io::Result<()> {

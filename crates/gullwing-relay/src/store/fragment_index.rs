@@ -57,6 +57,7 @@ impl Element for Entry {
 
 #[derive(Default)]
 struct GroupIndex {
+    /// The committed fragments. Peers must not count one that a crash or a failing disk would lose.
     by_token: OrderedSet,
     /// Slot numbers, sorted by [`Entry::mailbox_key`].
     by_mailbox: Vec<u32>,
@@ -68,12 +69,13 @@ impl GroupIndex {
     }
 
     fn remove(&mut self, entries: &[Entry], slot: u32) -> bool {
-        if !self.by_token.remove(entries, slot) {
-            return false;
-        }
-        let start = self.find_mailbox_position(entries, entries[slot as usize].mailbox_key());
-        let offset = self.by_mailbox[start..].iter().position(|&other| other == slot);
-        self.by_mailbox.remove(start + offset.expect("both orders hold the same slots"));
+        let key = entries[slot as usize].mailbox_key();
+        let start = self.find_mailbox_position(entries, key);
+        let mut candidates =
+            self.by_mailbox[start..].iter().take_while(|&&other| entries[other as usize].mailbox_key() == key);
+        let Some(offset) = candidates.position(|&other| other == slot) else { return false };
+        self.by_mailbox.remove(start + offset);
+        self.by_token.remove(entries, slot);
         true
     }
 }
@@ -83,6 +85,8 @@ pub(super) struct FragmentIndex {
     entries: Vec<Entry>,
     slots_by_token: HashTable<u32>,
     groups: BTreeMap<GroupId, GroupIndex>,
+    /// The slots of the fragments that await their first commit, oldest first.
+    uncommitted_slots: Vec<(u32, GroupId)>,
     /// Keyed, because senders choose the hashed values.
     hasher: RandomState,
     pub mailbox_hasher: MailboxHasher,
@@ -97,6 +101,7 @@ impl FragmentIndex {
             entries: Vec::with_capacity(slot_count as usize),
             slots_by_token: HashTable::with_capacity(slot_count as usize),
             groups: BTreeMap::new(),
+            uncommitted_slots: Vec::new(),
             hasher: RandomState::new(),
             mailbox_hasher,
             fragment_count,
@@ -131,9 +136,16 @@ impl FragmentIndex {
         self.write_entry(slot, keys, flags, self.get_uptime_s());
         self.insert_token_entry(slot, self.hasher.hash_one(prefix));
         let group = self.groups.entry(keys.group).or_default();
-        group.by_token.insert(&self.entries, slot);
         let position = group.find_mailbox_position(&self.entries, self.entries[slot as usize].mailbox_key());
         group.by_mailbox.insert(position, slot);
+        self.uncommitted_slots.push((slot, keys.group));
+    }
+
+    /// Adds to their groups' inventories the new fragments whose slot `is_durable`.
+    pub(crate) fn mark_committed(&mut self, is_durable: impl Fn(u32) -> bool) {
+        for (slot, id) in self.uncommitted_slots.extract_if(.., |(slot, _)| is_durable(*slot)) {
+            self.groups.entry(id).or_default().by_token.insert(&self.entries, slot);
+        }
     }
 
     /// Adds a fragment during recovery, which ends with [`Self::finish_loading`].
@@ -171,8 +183,9 @@ impl FragmentIndex {
         }
     }
 
-    /// Removes the fragment in `slot`. `group` is unknown for a damaged slot, in which case every group is searched.
-    pub(crate) fn remove(&mut self, slot: u32, group: Option<GroupId>) {
+    /// Removes the fragment in `slot`, and returns its group. `group` is unknown for a damaged slot, in which case
+    /// every group is searched.
+    pub(crate) fn remove(&mut self, slot: u32, group: Option<GroupId>) -> Option<GroupId> {
         let mut groups = match group {
             Some(id) => self.groups.range_mut(id..=id),
             None => self.groups.range_mut(..),
@@ -183,6 +196,8 @@ impl FragmentIndex {
             self.groups.remove(&id);
         }
         self.remove_token_entry(slot);
+        self.uncommitted_slots.retain(|&(other, _)| other != slot);
+        removal.map(|(id, _)| id)
     }
 
     fn remove_token_entry(&mut self, slot: u32) {
@@ -196,6 +211,7 @@ impl FragmentIndex {
     pub(crate) fn remove_group(&mut self, id: GroupId) -> Vec<u32> {
         let slots = self.groups.remove(&id).unwrap_or_default().by_mailbox;
         slots.iter().for_each(|&slot| self.remove_token_entry(slot));
+        self.uncommitted_slots.retain(|&(_, other)| other != id);
         slots
     }
 
@@ -235,6 +251,16 @@ impl FragmentIndex {
 
     pub(crate) fn get_prefix(&self, slot: u32) -> TokenPrefix {
         self.entries[slot as usize].prefix
+    }
+
+    pub(crate) fn get_mailbox_tag(&self, slot: u32) -> u32 {
+        self.entries[slot as usize].mailbox_tag
+    }
+
+    /// Returns the oldest slot of a token of the group `id` that awaits its first commit.
+    pub(crate) fn find_uncommitted_slot(&self, id: GroupId, prefix: TokenPrefix) -> Option<u32> {
+        let mut slots = self.uncommitted_slots.iter();
+        slots.find(|&&(slot, other)| other == id && self.get_prefix(slot) == prefix).map(|&(slot, _)| slot)
     }
 
     /// Returns, for each token in `range`, the slot and the description of the fragment for which the relay counts.

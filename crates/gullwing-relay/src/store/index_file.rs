@@ -103,7 +103,7 @@ impl IndexFile {
     pub(crate) fn load_summaries(&mut self, regions: Range<u32>, slot_count: u32) -> Vec<(u32, Vec<SlotSummary>)> {
         let (Some(file), mut summaries) = (self.file.clone(), Vec::new()) else { return Vec::new() };
         self.changes.extend(regions.clone().map(|region| (region, None)));
-        let result = file.scan_records(u64::from(regions.start) + 1..u64::from(regions.end) + 1, |position, record| {
+        file.scan_records(u64::from(regions.start) + 1..u64::from(regions.end) + 1, |position, record| {
             let region = position as u32 - 1;
             match decode_record::<Vec<_>>(record) {
                 Some(slots) if slots.len() == REGION_LENGTH as usize && region < slot_count / REGION_LENGTH => {
@@ -115,9 +115,6 @@ impl IndexFile {
             }
             self.changes.remove(&region);
         });
-        if let Err(error) = result {
-            tracing::warn!(%error, ?regions, "cannot read part of {FILE_NAME}; reading its slots instead");
-        }
         summaries
     }
 
@@ -184,6 +181,18 @@ impl IndexFile {
             file.write_records(&record, u64::from(region) + 1)?;
         }
         Ok(file)
+    }
+
+    /// Durably removes the file. [`Self::clear_summaries`] must follow.
+    pub(crate) async fn remove_file(disk: &dyn Disk) -> io::Result<()> {
+        match disk.remove_file(FILE_NAME) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => disk.sync_directory().await,
+        }
+    }
+
+    pub(crate) fn clear_summaries(&mut self) {
+        (self.file, self.regions, self.changes) = Default::default();
     }
 
     pub(crate) fn finish_changes(&mut self) {

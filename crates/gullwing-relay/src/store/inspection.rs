@@ -18,13 +18,9 @@ fn scan_slots<T>(disk: &dyn Disk, extract_value: impl Fn(SlotRecord) -> Option<T
     if disk.list_files()?.iter().any(|name| name == SLOT_FILE_NAME) {
         read_header(disk, SLOT_FILE_NAME)?;
         let file = RecordFile::open(disk, SLOT_FILE_NAME, SLOT_LENGTH)?;
-        match file.scan_records(0..file.count_records()?, |_, bytes| {
+        file.scan_records(0..file.count_records()?, |_, bytes| {
             values.extend(decode_slot(bytes).and_then(&extract_value))
-        }) {
-            // The relay has truncated free slots meanwhile.
-            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {}
-            result => result?,
-        }
+        });
     }
     Ok(values)
 }
@@ -54,7 +50,7 @@ pub fn list_stored_receipts(disk: &dyn Disk) -> Result<Vec<ReceiptRecord>, Store
             && let Some(record_length) = read_header(disk, &file_name)?
         {
             RecordLog::open(disk, name, record_length)?
-                .scan_records::<ReceiptRecord>(0..u64::MAX, |_, receipt| receipts.extend(receipt))?;
+                .scan_records::<ReceiptRecord>(0..u64::MAX, |_, receipt| receipts.extend(receipt));
         }
     }
     let by_token: BTreeMap<_, _> =

@@ -69,22 +69,22 @@ impl RecordLog {
         self.record_count
     }
 
-    /// Calls `visit_record` for each existing record at `positions`, with `None` for a damaged one.
+    /// Calls `visit_record` for each existing record at `positions`, with `None` for a damaged or unreadable one.
     pub(crate) fn scan_records<T: BorshDeserialize>(
         &self,
         positions: Range<u64>,
         mut visit_record: impl FnMut(u64, Option<T>),
-    ) -> io::Result<()> {
-        let Some(file) = &self.file else { return Ok(()) };
+    ) {
+        let Some(file) = &self.file else { return };
         let positions = positions.start..positions.end.min(self.record_count);
-        file.scan_records(positions, |position, record| visit_record(position, decode_record(record)))
+        file.scan_records(positions, |position, record| visit_record(position, decode_record(record)));
     }
 
     /// Returns the undamaged records at `positions`, each with its position.
-    pub(crate) fn read_records<T: BorshDeserialize>(&self, positions: Range<u64>) -> io::Result<Vec<(u64, T)>> {
+    pub(crate) fn read_records<T: BorshDeserialize>(&self, positions: Range<u64>) -> Vec<(u64, T)> {
         let mut records = Vec::new();
-        self.scan_records(positions, |position, record| records.extend(record.map(|record| (position, record))))?;
-        Ok(records)
+        self.scan_records(positions, |position, record| records.extend(record.map(|record| (position, record))));
+        records
     }
 
     /// Appends `records` durably. On an error the record count is unchanged, so a retry writes the same range again:
@@ -99,7 +99,8 @@ impl RecordLog {
             file.write_header()?;
             disk.sync_directory().await?;
         }
-        file.write_records(records, self.record_count)?;
+        // A partial append would keep the last free space of a full disk.
+        file.write_records(records, self.record_count).inspect_err(|_| _ = file.truncate(self.record_count))?;
         file.sync_data().await?;
         self.file = Some(file);
         self.record_count += (records.len() / self.record_length) as u64;

@@ -38,17 +38,19 @@ fn repair_headers(disk: &dyn Disk, parameters: &Parameters) -> Result<(), StoreE
             None => continue,
         };
         match read_header(disk, &file_name)? {
-            None => damaged_files.push(RecordFile::open(disk, &file_name, expected_length)?),
+            None => damaged_files.push((RecordFile::open(disk, &file_name, expected_length)?, file_name)),
             Some(record_length) if record_length == expected_length => {}
             Some(record_length) => {
                 return Err(StoreError::WrongRecordLength { file_name, record_length, expected_length });
             }
         }
     }
-    for file in damaged_files {
+    for (file, file_name) in damaged_files {
         // A file without records gets its header with the first one, so a full disk cannot prevent a restart.
-        if file.count_records()? > 0 {
-            file.write_header()?;
+        if file.count_records()? > 0
+            && let Err(error) = file.write_header()
+        {
+            tracing::warn!(%error, "cannot rewrite the damaged header of {file_name}");
         }
     }
     Ok(())
@@ -93,21 +95,27 @@ pub(super) async fn recover_state(
         metadata: Metadata::default(),
         durable_metadata: Metadata::default(),
         damaged_record_count: 0,
+        quarantine: Default::default(),
+        checkpoint_error: None,
+        maintenance_error: None,
     };
     state.load_logs(disk)?;
     state.load_slots()?;
     state.durable_metadata = state.metadata.clone();
-    for slot_number in state.journal_slots.clone() {
-        if let Some(SlotRecord::Journal(record)) = state.slots.read_slot(slot_number)?.decode() {
-            state.replay_journal_record(slot_number, *record)?;
+    for (slot_number, _) in std::mem::take(&mut state.journal_slots) {
+        match state.slots.read_slot(slot_number).map(|slot| slot.decode()) {
+            Ok(Some(SlotRecord::Journal(record))) => state.replay_journal_record(slot_number, *record, false),
+            _ => state.quarantine_unknown_slot(slot_number),
         }
     }
+    state.retry_unreadable_slots();
     // This process is about to treat as durable what the previous one wrote but did not, or failed to, synchronize.
-    // A fragment is written again when its put is retried.
+    // A fragment is written again when its put is retried. An unreadable slot is not in the page cache.
     let mut bytes = [0; SLOT_LENGTH];
-    for slot_number in (0..METADATA_SLOT_COUNT).chain(state.journal_slots.iter().copied()) {
-        file.read_records(&mut bytes, slot_number.into())?;
-        file.write_records(&bytes, slot_number.into())?;
+    for slot_number in (0..METADATA_SLOT_COUNT).chain(state.journal_slots.iter().map(|&(slot_number, _)| slot_number)) {
+        if file.read_records(&mut bytes, slot_number.into()).is_ok() {
+            file.write_records(&bytes, slot_number.into())?;
+        }
     }
     file.sync_data().await?;
     disk.sync_directory().await?;
@@ -120,7 +128,7 @@ impl State {
             let log = RecordLog::open(disk, name, get_record_length(name, &self.parameters))?;
             match name {
                 LogName::Tombstones(epoch) => {
-                    self.tombstones.insert(epoch, TombstoneTable::load(log, &mut self.damaged_record_count)?);
+                    self.tombstones.insert(epoch, TombstoneTable::load(log, &mut self.damaged_record_count));
                 }
                 LogName::Receipts(key_id) => self.get_receipt_table(key_id).log = log,
             }
@@ -135,33 +143,37 @@ impl State {
         for start in (0..region_count).step_by(SUMMARY_BATCH_LENGTH as usize) {
             let regions = start..region_count.min(start + SUMMARY_BATCH_LENGTH);
             for (region, slots) in self.index_file.load_summaries(regions, reader.slot_count) {
-                self.load_region(region, &slots, &[])?;
+                self.load_region(region, &slots, &[]);
             }
         }
         let regions = self.index_file.list_written_regions(reader.slot_count.div_ceil(REGION_LENGTH));
         let regions: Vec<_> = regions.map(|(_, region)| region).collect();
         reader.scan_regions(&regions, |region, slots| {
-            self.load_region(region, slots, &self.find_logged_deletions(region, slots)?)
+            reader.rewrite_empty_slots(region, slots);
+            self.load_region(region, slots, &self.find_logged_deletions(region, slots));
         })?;
         self.fragments.finish_loading();
-        if region_count > 0 { self.apply_recent_tombstones() } else { Ok(()) }
+        if region_count > 0 {
+            self.apply_recent_tombstones();
+        }
+        Ok(())
     }
 
     /// Has the effect of [`Self::find_logged_deletions`] for the summarized regions, without a lookup for each
     /// fragment.
-    fn apply_recent_tombstones(&mut self) -> io::Result<()> {
+    fn apply_recent_tombstones(&mut self) {
         let mut records = Vec::new();
         for (epoch, table) in &self.tombstones {
             table.scan_log(self.index_file.tombstone_counts.get(epoch).copied().unwrap_or(0), |record| {
                 if self.fragments.get_index_mask(record.target.into()) != 0 {
                     records.push(record);
                 }
-            })?;
+            });
         }
-        records.iter().try_for_each(|record| self.erase_deleted_fragments(record))
+        records.iter().for_each(|record| self.erase_deleted_fragments(record));
     }
 
-    fn load_region(&mut self, region: u32, slots: &[SlotSummary], deleted_slots: &[u32]) -> io::Result<()> {
+    fn load_region(&mut self, region: u32, slots: &[SlotSummary], deleted_slots: &[u32]) {
         for (slot, slot_number) in slots.iter().zip(region * REGION_LENGTH..) {
             match slot {
                 SlotSummary::Empty => self.slots.release_slot(slot_number),
@@ -172,15 +184,14 @@ impl State {
                     self.fragments.load_fragment(slot_number, keys);
                     self.admission.add_fragment(keys);
                 }
-                SlotSummary::Other => self.load_other_slot(slot_number)?,
+                SlotSummary::Other => self.load_other_slot(slot_number),
             }
         }
-        Ok(())
     }
 
     /// Returns those of `slots` whose fragment a tombstone log deletes. In a backup of a running relay, the slot file
     /// can be older than the logs.
-    fn find_logged_deletions(&self, region: u32, slots: &[SlotSummary]) -> io::Result<Vec<u32>> {
+    fn find_logged_deletions(&self, region: u32, slots: &[SlotSummary]) -> Vec<u32> {
         let mut slot_numbers = Vec::new();
         for (epoch, table) in &self.tombstones {
             let fragments = slots.iter().zip(region * REGION_LENGTH..).filter_map(|(slot, slot_number)| match slot {
@@ -190,9 +201,10 @@ impl State {
             let matches = table.may_contain(fragments.clone().map(|(prefix, _)| prefix));
             for ((prefix, slot_number), is_candidate) in fragments.zip(matches) {
                 if is_candidate
-                    && let Some(SlotRecord::Fragment(fragment)) = self.slots.read_slot(slot_number)?.decode()
+                    && let Ok(Some(SlotRecord::Fragment(fragment))) =
+                        self.slots.read_slot(slot_number).map(|slot| slot.decode())
                     && table
-                        .find_records(prefix)?
+                        .find_records(prefix)
                         .iter()
                         .any(|record| record.is_deletion_of((&fragment.manifest.public).into()))
                 {
@@ -200,16 +212,21 @@ impl State {
                 }
             }
         }
-        Ok(slot_numbers)
+        slot_numbers
     }
 
-    fn load_other_slot(&mut self, slot_number: u32) -> io::Result<()> {
+    fn load_other_slot(&mut self, slot_number: u32) {
         let is_marker = self.index_file.marker.is_some_and(|marker| marker.slot_number == slot_number);
-        match (self.slots.read_slot(slot_number)?.decode(), slot_number < METADATA_SLOT_COUNT) {
+        match (self.slots.read_slot(slot_number).map(|slot| slot.decode()), slot_number < METADATA_SLOT_COUNT) {
             _ if is_marker => {}
-            (Some(SlotRecord::Journal(_)), false) => self.journal_slots.push(slot_number),
-            (Some(SlotRecord::IndexMarker(_)), false) => self.slots.erase_slot(slot_number),
-            (Some(SlotRecord::Metadata(metadata)), true) => {
+            // Such a fragment was unreadable when its region was scanned or summarized.
+            (Err(_) | Ok(Some(SlotRecord::Fragment(_))), false) => self.quarantine_unknown_slot(slot_number),
+            (Err(_), true) => self.damaged_record_count += 1,
+            (Ok(Some(SlotRecord::Journal(record))), false) => {
+                self.journal_slots.push((slot_number, record.tombstone.group.epoch))
+            }
+            (Ok(Some(SlotRecord::IndexMarker(_))), false) => self.slots.erase_slot(slot_number),
+            (Ok(Some(SlotRecord::Metadata(metadata))), true) => {
                 if metadata.sequence_number > self.metadata.sequence_number {
                     self.metadata = metadata;
                 }
@@ -219,16 +236,17 @@ impl State {
                 self.slots.erase_slot(slot_number);
             }
         }
-        Ok(())
     }
 
-    fn replay_journal_record(&mut self, slot_number: u32, record: JournalRecord) -> io::Result<()> {
+    /// If the slot `was_unreadable`, a checkpoint may have logged its tombstone without its receipt.
+    pub(crate) fn replay_journal_record(&mut self, slot_number: u32, record: JournalRecord, was_unreadable: bool) {
         let JournalRecord { tombstone, receipt } = record;
-        let records = self.find_tombstone_records(tombstone.target.token_prefix())?;
-        if let Some(receipt) = receipt.filter(|_| !records.iter().any(|record| record.has_receipt)) {
+        self.journal_slots.push((slot_number, tombstone.group.epoch));
+        let records = self.find_tombstone_records(tombstone.target.token_prefix());
+        if let Some(receipt) = receipt.filter(|_| was_unreadable || !records.iter().any(|record| record.has_receipt)) {
             self.get_receipt_table(receipt.manifest.token.issuer_key_id).journal_slots.push(slot_number);
         }
-        self.erase_deleted_fragments(&tombstone)?;
+        self.erase_deleted_fragments(&tombstone);
         // Slots are not in write order, so the most advanced version is kept. It is appended even if the log has
         // it, because the log's last append may not be durable.
         let is_same_tombstone = |record: &TombstoneRecord| {
@@ -239,17 +257,16 @@ impl State {
             .filter(is_same_tombstone)
             .find(|record| (record.evidence, record.has_receipt) > (tombstone.evidence, tombstone.has_receipt))
             .unwrap_or(tombstone);
-        self.get_tombstone_table(newest.group.epoch)?.write_record(&newest, IssuerTag::default())
+        self.get_tombstone_table(newest.group.epoch).write_record(&newest, IssuerTag::default());
     }
 
-    fn erase_deleted_fragments(&mut self, record: &TombstoneRecord) -> io::Result<()> {
-        for stored in self.find_fragments(record.target.token_prefix())? {
+    fn erase_deleted_fragments(&mut self, record: &TombstoneRecord) {
+        for stored in self.find_fragments(record.target.token_prefix()) {
             let manifest = &stored.fragment.manifest.public;
             if record.is_deletion_of(manifest.into()) {
                 self.unindex_fragment(stored.slot_number, manifest);
                 self.slots.erase_slot(stored.slot_number);
             }
         }
-        Ok(())
     }
 }

@@ -11,8 +11,9 @@ use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::tombstone::Tombstone;
 
+use super::slot_file::SLOT_FILE_NAME;
 use super::slot_store::{ACTIVE_REGION_COUNT, MAINTENANCE_REGION_COUNT};
-use super::state::{State, StoredFragment};
+use super::state::State;
 use super::tombstone_table::{TombstoneRecord, TombstoneTable};
 use super::{Digest, GroupId, Inventory, KeyRange, PutOutcome, SlotStore, Store as _, StoreError, TokenPrefix};
 
@@ -63,6 +64,8 @@ pub struct HeldFragment {
 }
 
 /// The part of a store that the replication task uses. Changes are durable after [`super::Store::commit`].
+///
+/// Digests, listings and held fragments omit a new fragment until that commit has succeeded.
 #[async_trait]
 pub trait Replica: Send + Sync {
     /// Returns the groups that have fragments or replicated tombstones.
@@ -73,6 +76,15 @@ pub trait Replica: Send + Sync {
 
     /// Returns the first `limit` tokens in `range`.
     fn list_fragments(&self, group: GroupId, range: KeyRange, limit: usize) -> Vec<InventoryEntry>;
+
+    /// Returns whether the store has a fragment of the token, even an uncommitted one.
+    fn has_fragment(&self, group: GroupId, prefix: TokenPrefix) -> bool;
+
+    /// Erases the fragments of a group that other relays have taken over. It adds no tombstones.
+    fn erase_fragments(&self, group: GroupId);
+
+    /// Describes each current fault of the disk that is not the result of a put or a commit.
+    fn list_faults(&self) -> Vec<String>;
 
     /// Sets whether a fragment is left out of its group's digest, until the next restart.
     fn set_spare(&self, group: GroupId, prefix: TokenPrefix, is_spare: bool);
@@ -104,18 +116,21 @@ pub trait Replica: Send + Sync {
     /// must not overlap.
     async fn run_maintenance(&self, now: Timestamp) -> Result<(), StoreError>;
 
+    /// Erases the epochs that have expired at `now` and commits, without the other steps of the maintenance.
+    async fn run_expiry(&self, now: Timestamp) -> Result<(), StoreError>;
+
     /// Commits, and adds the recently written slots to the index file too. That shortens the next start.
     async fn save_index(&self) -> Result<(), StoreError>;
 }
 
 impl State {
-    fn read_counted_fragment(
-        &mut self,
-        group: GroupId,
-        prefix: TokenPrefix,
-    ) -> Result<Option<StoredFragment>, StoreError> {
-        let Some((slot_number, _)) = self.fragments.list_range(group, prefix.into()).next() else { return Ok(None) };
-        Ok(self.read_fragment(slot_number)?)
+    fn find_counted_slot(&self, group: GroupId, prefix: TokenPrefix) -> Option<u32> {
+        self.fragments.list_range(group, prefix.into()).next().map(|(slot_number, _)| slot_number)
+    }
+
+    /// Returns the slot for which the relay counts, or will count after the next commit.
+    fn find_first_slot(&self, group: GroupId, prefix: TokenPrefix) -> Option<u32> {
+        self.find_counted_slot(group, prefix).or_else(|| self.fragments.find_uncommitted_slot(group, prefix))
     }
 }
 
@@ -140,13 +155,39 @@ impl Replica for SlotStore {
         self.state.lock().fragments.list_range(group, range).take(limit).map(|(_, entry)| entry).collect()
     }
 
+    fn has_fragment(&self, group: GroupId, prefix: TokenPrefix) -> bool {
+        self.state.lock().find_first_slot(group, prefix).is_some()
+    }
+
+    fn erase_fragments(&self, group: GroupId) {
+        self.state.lock().erase_group(group);
+    }
+
+    fn list_faults(&self) -> Vec<String> {
+        let state = self.state.lock();
+        let slot_faults = [("read", state.quarantine.len()), ("write", state.slots.count_unwritable_slots())]
+            .into_iter()
+            .filter(|&(_, slot_count)| slot_count > 0)
+            .map(|(operation, slot_count)| {
+                format!("the disk cannot {operation} {slot_count} slots of {SLOT_FILE_NAME}")
+            });
+        let errors = [("checkpoint", &state.checkpoint_error), ("maintenance", &state.maintenance_error)]
+            .into_iter()
+            .filter_map(|(step, error)| Some(format!("the store's last {step} failed: {}", error.as_ref()?)));
+        slot_faults.chain(errors).collect()
+    }
+
     fn set_spare(&self, group: GroupId, prefix: TokenPrefix, is_spare: bool) {
         self.state.lock().fragments.set_spare(group, prefix, is_spare);
     }
 
     fn read_held_fragment(&self, group: GroupId, prefix: TokenPrefix) -> Result<Option<HeldFragment>, StoreError> {
         let mut state = self.state.lock();
-        let Some(stored) = state.read_counted_fragment(group, prefix)? else { return Ok(None) };
+        let Some(stored) =
+            state.find_counted_slot(group, prefix).and_then(|slot_number| state.read_fragment(slot_number))
+        else {
+            return Ok(None);
+        };
         Ok(Some(HeldFragment {
             grants: state.slots.read_slot(stored.slot_number)?.get_grants(),
             fragment: stored.fragment,
@@ -156,7 +197,9 @@ impl Replica for SlotStore {
 
     fn set_grants(&self, group: GroupId, prefix: TokenPrefix, grants: &[Grant]) -> Result<(), StoreError> {
         let mut state = self.state.lock();
-        if let Some(stored) = state.read_counted_fragment(group, prefix)? {
+        if let Some(stored) =
+            state.find_first_slot(group, prefix).and_then(|slot_number| state.read_fragment(slot_number))
+        {
             let mut slot = state.slots.read_slot(stored.slot_number)?;
             slot.set_grants(grants);
             state.slots.write_slot(stored.slot_number, slot);
@@ -166,7 +209,7 @@ impl Replica for SlotStore {
 
     fn put_repaired_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
         let mut state = self.state.lock();
-        if !state.find_fragments(fragment.manifest.public.token.compute_id().into())?.is_empty() {
+        if !state.find_fragments(fragment.manifest.public.token.compute_id().into()).is_empty() {
             return Ok(PutOutcome::Duplicate);
         }
         state.put_fragment(fragment, State::check_capacity)
@@ -175,13 +218,13 @@ impl Replica for SlotStore {
     fn list_tombstones(&self, group: GroupId, range: KeyRange, limit: usize) -> Result<Vec<Tombstone>, StoreError> {
         let state = self.state.lock();
         let Some(table) = state.tombstones.get(&group.epoch) else { return Ok(Vec::new()) };
-        Ok(table.list_range(group, range, limit)?.iter().filter_map(TombstoneRecord::to_tombstone).collect())
+        Ok(table.list_range(group, range, limit).iter().filter_map(TombstoneRecord::to_tombstone).collect())
     }
 
     fn find_tombstones(&self, group: GroupId, prefix: TokenPrefix) -> Result<Vec<Tombstone>, StoreError> {
         let state = self.state.lock();
         let Some(table) = state.tombstones.get(&group.epoch) else { return Ok(Vec::new()) };
-        let mut records = table.find_records(prefix)?;
+        let mut records = table.find_records(prefix);
         records.retain(|record| record.group == group);
         records.sort_by_key(|record| std::cmp::Reverse(record.evidence));
         Ok(records.iter().filter_map(TombstoneRecord::to_tombstone).collect())
@@ -196,11 +239,19 @@ impl Replica for SlotStore {
     }
 
     async fn run_maintenance(&self, now: Timestamp) -> Result<(), StoreError> {
-        self.update_metadata(now).await?;
-        self.erase_expired_epochs(now).await?;
-        self.write_checkpoint_if_due().await?;
-        let result = self.summarize_regions(ACTIVE_REGION_COUNT, MAINTENANCE_REGION_COUNT).await;
-        self.commit().await.and(result)
+        self.state.lock().retry_unreadable_slots();
+        self.state.lock().slots.retry_unwritable_slots();
+        // The failure of one step does not skip the others.
+        let result = self.update_metadata(now).await.and(self.erase_expired_epochs(now).await);
+        let checkpoint_result = self.write_checkpoint_if_due().await;
+        let result = result.and(self.summarize_regions(ACTIVE_REGION_COUNT, MAINTENANCE_REGION_COUNT).await);
+        let result = result.and(self.commit().await);
+        self.state.lock().maintenance_error = result.as_ref().err().map(ToString::to_string);
+        result.and(checkpoint_result)
+    }
+
+    async fn run_expiry(&self, now: Timestamp) -> Result<(), StoreError> {
+        self.erase_expired_epochs(now).await.and(self.commit().await)
     }
 
     async fn save_index(&self) -> Result<(), StoreError> {

@@ -17,6 +17,7 @@ use super::fragment_keys::{FragmentKeys, MailboxHasher};
 use super::free_slots::FreeSlots;
 use super::index_file::{IndexFile, Marker};
 use super::metadata::Metadata;
+use super::retry_schedule::RetrySchedule;
 use super::slot_scan::{REGION_LENGTH, RegionReader};
 use super::tombstone_table::TombstoneRecord;
 use super::{Grant, MAX_GRANT_COUNT, StoreError};
@@ -32,6 +33,12 @@ const RESERVED_SLOT_COUNT: usize = 16;
 /// The bounds of one extension of the file, in slots. The upper one bounds the delay that it adds to a commit.
 const MIN_GROWTH: u32 = 64;
 const MAX_GROWTH: u32 = 1024;
+/// The most slots that overlap a block of 4 KiB.
+const BLOCK_SLOT_COUNT: u32 = 4;
+/// The most unwritable slots that one allocation skips.
+const MAX_SKIPPED_SLOT_COUNT: u32 = 2 * BLOCK_SLOT_COUNT;
+/// The number of writes of failed commits, 44 MB, from which no slot is allocated.
+const MAX_UNSYNCED_WRITE_COUNT: usize = 1 << 15;
 /// The first byte of an encoded [`SlotRecord::Fragment`].
 const FRAGMENT_TAG: u8 = 0;
 
@@ -122,6 +129,9 @@ pub(super) struct SlotFile {
     pending_writes: SlotWrites,
     /// The writes of a commit that is in progress, or that failed or was cancelled.
     unsynced_writes: SlotWrites,
+    /// The unused slots that could not be overwritten with zeros: bad sectors, or holes on a full disk.
+    unwritable_slots: BTreeSet<u32>,
+    erasure_retries: RetrySchedule<u32>,
 }
 
 impl SlotFile {
@@ -134,6 +144,8 @@ impl SlotFile {
             stale_slots: BTreeSet::new(),
             pending_writes: SlotWrites::new(),
             unsynced_writes: SlotWrites::new(),
+            unwritable_slots: BTreeSet::new(),
+            erasure_retries: RetrySchedule::default(),
         }
     }
 
@@ -144,7 +156,17 @@ impl SlotFile {
     /// Returns whether every write to `region` is durable.
     pub(crate) fn is_durable(&self, region: u32) -> bool {
         let numbers = region * REGION_LENGTH..(region + 1) * REGION_LENGTH;
-        self.pending_writes.range(numbers.clone()).chain(self.unsynced_writes.range(numbers)).next().is_none()
+        self.unwritable_slots.range(numbers.clone()).next().is_none()
+            && self.pending_writes.range(numbers.clone()).chain(self.unsynced_writes.range(numbers)).next().is_none()
+    }
+
+    /// Returns whether slot `number` has a write that is not durable.
+    pub(crate) fn has_write(&self, number: u32) -> bool {
+        self.pending_writes.contains_key(&number) || self.unsynced_writes.contains_key(&number)
+    }
+
+    pub(crate) fn count_unwritable_slots(&self) -> usize {
+        self.unwritable_slots.len()
     }
 
     pub(crate) fn has_marker(&self, marker: Marker) -> bool {
@@ -170,25 +192,19 @@ impl SlotFile {
         Ok(slot)
     }
 
-    /// Calls `visit_record` for each of `numbers`, in ascending order. It reads consecutive slots together.
-    pub(crate) fn read_records(
-        &self,
-        numbers: &[u32],
-        mut visit_record: impl FnMut(Option<SlotRecord>),
-    ) -> io::Result<()> {
-        let is_in_file =
-            |number| !self.pending_writes.contains_key(&number) && !self.unsynced_writes.contains_key(&number);
-        let mut numbers = numbers.to_vec();
-        numbers.sort_unstable();
-        for run in numbers.chunk_by(|&left, &right| left + 1 == right && is_in_file(left) && is_in_file(right)) {
+    /// Calls `visit_slot` with the bytes of each of `numbers`, in order. An unreadable slot has no bytes. It reads
+    /// consecutive slots together.
+    pub(crate) fn scan_slots(&self, numbers: &[u32], mut visit_slot: impl FnMut(u32, &[u8])) {
+        for run in
+            numbers.chunk_by(|&left, &right| left + 1 == right && !self.has_write(left) && !self.has_write(right))
+        {
             if let [number] = *run {
-                visit_record(self.read_slot(number)?.decode());
+                visit_slot(number, self.read_slot(number).as_ref().map_or(&[], |slot| &slot.0));
             } else {
                 let positions = run[0].into()..u64::from(run[0]) + run.len() as u64;
-                self.file.scan_records(positions, |_, bytes| visit_record(decode_slot(bytes)))?;
+                self.file.scan_records(positions, |position, bytes| visit_slot(position as u32, bytes));
             }
         }
-        Ok(())
     }
 
     pub(crate) fn write_slot(&mut self, number: u32, slot: Slot) {
@@ -199,10 +215,27 @@ impl SlotFile {
         }
     }
 
-    /// Overwrites a slot with zeros, and releases it.
+    /// Overwrites a slot with zeros. The next commit releases it.
     pub(crate) fn erase_slot(&mut self, number: u32) {
         self.pending_writes.insert(number, None);
-        self.release_slot(number);
+        self.free_slots.set_free(number, false);
+    }
+
+    /// Writes zeros to the unused slot `number` at once. A record that no commit can write would fail them all.
+    pub(crate) fn check_writable(&self, number: u32) -> io::Result<()> {
+        self.file.write_records(&[0; SLOT_LENGTH], number.into())
+    }
+
+    /// Erases, if a retry is due, the unwritable slots that accept a write again.
+    pub(crate) fn retry_unwritable_slots(&mut self) {
+        let mut retries = self.erasure_retries;
+        retries.run_retries(retries.list_due_keys(self.unwritable_slots.iter()), |number| {
+            if self.check_writable(number).is_ok() {
+                self.unwritable_slots.remove(&number);
+                self.erase_slot(number);
+            }
+        });
+        self.erasure_retries = retries;
     }
 
     /// Makes a zero-filled slot available for allocation, unless it is a metadata slot.
@@ -217,10 +250,13 @@ impl SlotFile {
     pub(crate) fn replace_stale_slots(&mut self, numbers: BTreeSet<u32>) {
         numbers.iter().for_each(|&number| self.release_slot(number));
         let unused_slots = std::mem::replace(&mut self.stale_slots, numbers);
-        self.pending_writes.extend(unused_slots.into_iter().map(|number| (number, None)));
+        unused_slots.into_iter().for_each(|number| self.erase_slot(number));
     }
 
     pub(crate) fn allocate_slot(&mut self) -> io::Result<u32> {
+        if self.unsynced_writes.len() >= MAX_UNSYNCED_WRITE_COUNT {
+            return Err(io::Error::other(format!("{} slot writes are not synchronized", self.unsynced_writes.len())));
+        }
         if self.free_slots.len() <= RESERVED_SLOT_COUNT {
             self.grow_file()?;
         } else if self.free_slots.find_contiguous_slot().is_none()
@@ -230,19 +266,36 @@ impl SlotFile {
         {
             self.max_sparse_slot_count = self.slot_count.into();
         }
-        Ok(self.free_slots.allocate_slot().expect("growth adds free slots"))
+        self.take_writable_slot()
+    }
+
+    fn take_writable_slot(&mut self) -> io::Result<u32> {
+        let mut last_error = io::ErrorKind::StorageFull.into();
+        for _ in 0..MAX_SKIPPED_SLOT_COUNT {
+            let Some(number) = self.free_slots.allocate_slot() else { break };
+            // A stale slot was written recently.
+            if self.stale_slots.contains(&number) {
+                return Ok(number);
+            }
+            let Err(error) = self.check_writable(number) else { return Ok(number) };
+            self.unwritable_slots.insert(number);
+            last_error = error;
+        }
+        Err(last_error)
     }
 
     /// Like [`Self::allocate_slot`], but takes a reserved slot if the file cannot grow.
     pub(crate) fn allocate_reserved_slot(&mut self) -> io::Result<u32> {
-        self.allocate_slot().or_else(|error| self.free_slots.allocate_slot().ok_or(error))
+        self.allocate_slot().or_else(|error| self.take_writable_slot().or(Err(error)))
     }
 
     /// Extends the file by writing zeros: a sparse extension would defer a full disk's error to a commit.
     fn grow_file(&mut self) -> io::Result<()> {
         let added_count = (self.slot_count / 4).clamp(MIN_GROWTH, MAX_GROWTH);
         let slot_count = self.slot_count.checked_add(added_count).ok_or(io::ErrorKind::FileTooLarge)?;
-        if let Err(error) = self.file.write_zeros(self.slot_count.into()..slot_count.into()) {
+        let write_zeros = |first_number: u32| self.file.write_zeros(first_number.into()..slot_count.into());
+        // The file's last block may be a bad one. The allocation of each skipped slot tests it.
+        if let Err(error) = write_zeros(self.slot_count).or_else(|_| write_zeros(self.slot_count + BLOCK_SLOT_COUNT)) {
             self.file.truncate(self.slot_count.into())?;
             return Err(error);
         }
@@ -260,6 +313,7 @@ impl SlotFile {
             let slot_count = self.slot_count - free_count + MAX_GROWTH;
             self.file.truncate(slot_count.into())?;
             (slot_count..self.slot_count).for_each(|number| self.free_slots.set_free(number, false));
+            self.stale_slots.retain(|&number| number < slot_count);
             self.slot_count = slot_count;
         }
         Ok(())
@@ -284,22 +338,41 @@ impl SlotFile {
 
     /// Writes the slots of a commit, and returns the file to synchronize, if there were any.
     ///
-    /// They include those of a failed commit, whose pages the kernel may have marked clean.
+    /// They include those of a failed commit, whose pages the kernel may have marked clean. A slot that cannot be erased
+    /// becomes unwritable and does not fail the commit: a journal record or the calendar keeps its content deleted.
     pub(crate) fn write_slots(&mut self) -> io::Result<Option<RecordFile>> {
-        let mut run = Vec::new();
+        let (mut run, mut failed_runs) = (Vec::new(), Vec::new());
         let mut writes = self.unsynced_writes.iter().peekable();
         while let Some((&number, write)) = writes.next() {
             run.extend_from_slice(write.as_ref().map_or(&[0; SLOT_LENGTH], |slot| slot.0.as_slice()));
             if writes.peek().is_none_or(|(next_number, _)| **next_number != number + 1) {
-                self.file.write_records(&run, u64::from(number) + 1 - (run.len() / SLOT_LENGTH) as u64)?;
+                let first_number = number + 1 - (run.len() / SLOT_LENGTH) as u32;
+                if self.file.write_records(&run, first_number.into()).is_err() {
+                    failed_runs.push(first_number..=number);
+                }
                 run.clear();
             }
         }
-        Ok((!self.unsynced_writes.is_empty()).then(|| self.file.clone()))
+        let mut result = Ok(());
+        for number in failed_runs.into_iter().flatten() {
+            if let Some(slot) = &self.unsynced_writes[&number] {
+                result = result.and(self.file.write_records(&slot.0, number.into()));
+            } else if self.check_writable(number).is_err() {
+                self.unsynced_writes.remove(&number);
+                self.unwritable_slots.extend((number >= METADATA_SLOT_COUNT).then_some(number));
+            }
+        }
+        result.map(|()| (!self.unsynced_writes.is_empty()).then(|| self.file.clone()))
     }
 
-    /// Records that the file was synchronized after [`Self::write_slots`].
-    pub(crate) fn finish_commit(&mut self) {
-        self.unsynced_writes.clear();
+    /// Records that the file was synchronized after [`Self::write_slots`], and returns the writes.
+    pub(crate) fn finish_commit(&mut self) -> SlotWrites {
+        let writes = std::mem::take(&mut self.unsynced_writes);
+        for (&number, write) in &writes {
+            if write.is_none() && !self.has_write(number) {
+                self.release_slot(number);
+            }
+        }
+        writes
     }
 }

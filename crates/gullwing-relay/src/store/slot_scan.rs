@@ -22,7 +22,7 @@ const QUEUED_REGION_COUNT: usize = 32;
 pub(super) enum SlotSummary {
     Empty,
     Fragment(FragmentKeys),
-    /// Another record, or damage. A start reads the slot.
+    /// Another record, damage or a read error. A start reads the slot.
     Other,
 }
 
@@ -34,20 +34,35 @@ pub(super) struct RegionReader {
 }
 
 impl RegionReader {
-    pub(crate) fn read_region(&self, region: u32, buffer: &mut Vec<u8>) -> io::Result<Vec<SlotSummary>> {
-        let start = region * REGION_LENGTH;
-        buffer.resize(REGION_LENGTH.min(self.slot_count - start) as usize * SLOT_LENGTH, 0);
-        self.file.read_records(buffer, start.into())?;
-        let summarize_slot = |(bytes, slot_number): (&[u8], u32)| match decode_fragment_keys(bytes, self.mailbox_hasher)
-        {
-            Some(keys) if slot_number >= METADATA_SLOT_COUNT => SlotSummary::Fragment(keys),
-            _ if bytes == [0; SLOT_LENGTH] => SlotSummary::Empty,
-            _ => SlotSummary::Other,
-        };
-        Ok(buffer.chunks_exact(SLOT_LENGTH).zip(start..).map(summarize_slot).collect())
+    pub(crate) fn read_region(&self, region: u32, buffer: &mut Vec<u8>) -> Vec<SlotSummary> {
+        let (start, mut slots) = (region * REGION_LENGTH, Vec::with_capacity(REGION_LENGTH as usize));
+        let end = start + REGION_LENGTH.min(self.slot_count - start);
+        self.file.scan_records_with_buffer(start.into()..end.into(), buffer, |position, bytes| {
+            slots.push(match decode_fragment_keys(bytes, self.mailbox_hasher) {
+                Some(keys) if position >= METADATA_SLOT_COUNT.into() => SlotSummary::Fragment(keys),
+                _ if bytes == [0; SLOT_LENGTH] => SlotSummary::Empty,
+                _ => SlotSummary::Other,
+            });
+        });
+        slots
     }
 
-    fn read_regions(&self, regions: &[u32]) -> impl Iterator<Item = (u32, io::Result<Vec<SlotSummary>>)> {
+    /// Writes the empty ones of the `slots` of `region` again. After an earlier process's failed fsync, their erasure
+    /// may exist in the page cache only. It also fills holes.
+    pub(crate) fn rewrite_empty_slots(&self, region: u32, slots: &[SlotSummary]) {
+        let is_empty = |slot: &SlotSummary| matches!(slot, SlotSummary::Empty);
+        let mut start = u64::from(region * REGION_LENGTH);
+        for run in slots.chunk_by(|left, right| is_empty(left) == is_empty(right)) {
+            let end = start + run.len() as u64;
+            if is_empty(&run[0]) {
+                // The allocation of a slot repeats this write, and handles its error.
+                self.file.write_zeros(start..end).ok();
+            }
+            start = end;
+        }
+    }
+
+    fn read_regions(&self, regions: &[u32]) -> impl Iterator<Item = (u32, Vec<SlotSummary>)> {
         let mut buffer = Vec::new();
         regions.iter().map(move |&region| (region, self.read_region(region, &mut buffer)))
     }
@@ -56,10 +71,11 @@ impl RegionReader {
     pub(crate) fn scan_regions(
         &self,
         regions: &[u32],
-        mut load_region: impl FnMut(u32, &[SlotSummary]) -> io::Result<()>,
+        mut load_region: impl FnMut(u32, &[SlotSummary]),
     ) -> io::Result<()> {
         if regions.len() < MIN_CONCURRENT_REGION_COUNT {
-            return self.read_regions(regions).try_for_each(|(region, slots)| load_region(region, &slots?));
+            self.read_regions(regions).for_each(|(region, slots)| load_region(region, &slots));
+            return Ok(());
         }
         thread::scope(|scope| {
             let (sender, receiver) = mpsc::sync_channel(QUEUED_REGION_COUNT);
@@ -70,7 +86,8 @@ impl RegionReader {
                     .spawn_scoped(scope, move || self.read_regions(part).try_for_each(|result| sender.send(result)))?;
             }
             drop(sender);
-            receiver.into_iter().try_for_each(|(region, slots)| load_region(region, &slots?))
+            receiver.into_iter().for_each(|(region, slots)| load_region(region, &slots));
+            Ok(())
         })
     }
 }

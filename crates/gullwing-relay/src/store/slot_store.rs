@@ -20,7 +20,8 @@ use itertools::Itertools as _;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::checkpoint::write_checkpoint;
+use super::checkpoint::{decode_journaled_receipt, write_checkpoint};
+use super::index_file::IndexFile;
 use super::record_log::{LogName, remove_log};
 use super::recovery::recover_state;
 use super::slot_file::{METADATA_SLOT_COUNT, Slot, SlotRecord};
@@ -88,6 +89,10 @@ impl SlotStore {
             state.metadata.sequence_number = state.durable_metadata.sequence_number + 1;
             let metadata = state.metadata.clone();
             let slot_number = (metadata.sequence_number % u64::from(METADATA_SLOT_COUNT)) as u32;
+            // A write that is being synchronized must stay in the file.
+            if !state.slots.has_write(slot_number) {
+                state.slots.check_writable(slot_number)?;
+            }
             state.slots.write_slot(slot_number, Slot::encode(&SlotRecord::Metadata(metadata.clone()))?);
             metadata
         };
@@ -108,7 +113,9 @@ impl SlotStore {
             self.state.lock().slots.replace_stale_slots(BTreeSet::new());
             self.commit().await?;
             remove_log(self.disk.as_ref(), LogName::Tombstones(epoch)).await?;
-            self.state.lock().tombstones.remove(&epoch);
+            let mut state = self.state.lock();
+            state.tombstones.remove(&epoch);
+            state.erase_obsolete_journal_records();
         }
         Ok(())
     }
@@ -142,7 +149,7 @@ impl SlotStore {
         let (mut summaries, mut buffer) = (Vec::new(), Vec::new());
         for version @ (_, region) in regions.take(max_count) {
             if self.state.lock().slots.is_durable(region) {
-                summaries.push((version, reader.read_region(region, &mut buffer)?));
+                summaries.push((version, reader.read_region(region, &mut buffer)));
             }
             tokio::task::yield_now().await;
         }
@@ -167,11 +174,11 @@ impl Store for SlotStore {
         start: &TokenId,
         limit: usize,
     ) -> Result<Page, StoreError> {
-        Ok(self.state.lock().read_page(epoch, address, start, limit)?)
+        Ok(self.state.lock().read_page(epoch, address, start, limit))
     }
 
     fn read_fragments(&self, token_id: &TokenId) -> Result<Vec<Fragment>, StoreError> {
-        Ok(self.state.lock().find_fragments((*token_id).into())?.into_iter().map(|stored| stored.fragment).collect())
+        Ok(self.state.lock().find_fragments((*token_id).into()).into_iter().map(|stored| stored.fragment).collect())
     }
 
     fn add_tombstone(
@@ -189,10 +196,7 @@ impl Store for SlotStore {
     }
 
     fn has_receipt(&self, token_id: &TokenId) -> bool {
-        self.state
-            .lock()
-            .find_tombstone_records((*token_id).into())
-            .is_ok_and(|records| records.iter().any(|record| record.has_receipt))
+        self.state.lock().find_tombstone_records((*token_id).into()).iter().any(|record| record.has_receipt)
     }
 
     async fn commit(&self) -> Result<(), StoreError> {
@@ -206,16 +210,26 @@ impl Store for SlotStore {
         let index_file = {
             let state = &mut *self.state.lock();
             state.open_journal_slots.clear();
-            state.slots.start_commit(&mut state.index_file)?
+            state.slots.start_commit(&mut state.index_file)
         };
-        if let Some(file) = index_file {
-            file.sync_data().await?;
-            self.state.lock().index_file.finish_changes();
+        match index_file {
+            Ok(None) => {}
+            Ok(Some(file)) => {
+                file.sync_data().await?;
+                self.state.lock().index_file.finish_changes();
+            }
+            Err(error) => {
+                IndexFile::remove_file(&*self.disk).await?;
+                self.state.lock().index_file.clear_summaries();
+                tracing::warn!(%error, "removed the fragment index file after a failed write; it will be rebuilt");
+            }
         }
         let file = self.state.lock().slots.write_slots()?;
         if let Some(file) = file {
             file.sync_data().await?;
-            self.state.lock().slots.finish_commit();
+            let mut state = self.state.lock();
+            let writes = state.slots.finish_commit();
+            state.fragments.mark_committed(|slot_number| writes.contains_key(&slot_number));
         }
         *durable_commit_number = commit_number;
         Ok(())
@@ -242,13 +256,25 @@ impl Store for SlotStore {
         key_id: &IssuerKeyId,
         positions: Range<u64>,
     ) -> Result<Vec<(u64, ReceiptRecord)>, StoreError> {
-        let log = self.state.lock().receipts.get(key_id).map(|table| table.log.clone());
-        Ok(log.map(|log| log.read_records(positions)).transpose()?.unwrap_or_default())
+        let state = self.state.lock();
+        let Some(table) = state.receipts.get(key_id) else { return Ok(Vec::new()) };
+        let (log, mut journaled_receipts) = (table.log.clone(), Vec::new());
+        let get_index = |position: u64| position.min(table.count_records()).saturating_sub(log.record_count()) as usize;
+        let slot_numbers = table.journal_slots.get(get_index(positions.start)..get_index(positions.end));
+        state.slots.scan_slots(slot_numbers.unwrap_or_default(), |_, bytes| {
+            journaled_receipts.push(decode_journaled_receipt(bytes))
+        });
+        drop(state);
+        let journaled_receipts = (positions.start.max(log.record_count())..).zip(journaled_receipts);
+        let mut records = log.read_records(positions);
+        records.extend(journaled_receipts.filter_map(|(position, receipt)| Some((position, receipt?))));
+        Ok(records)
     }
 
     async fn remove_receipts(&self, key_id: &IssuerKeyId) -> Result<(), StoreError> {
         let _guard = self.checkpoint_lock.lock().await;
         self.state.lock().receipts.remove(key_id);
+        self.state.lock().erase_obsolete_journal_records();
         Ok(remove_log(self.disk.as_ref(), LogName::Receipts(*key_id)).await?)
     }
 

@@ -1,7 +1,6 @@
 //! The store's mutable state, and the writing and reading of fragments.
 
 use std::collections::{BTreeMap, HashMap};
-use std::io;
 
 use gullwing_protocol::compact;
 use gullwing_protocol::fragment::{Fragment, Manifest};
@@ -18,6 +17,7 @@ use super::fragment_index::FragmentIndex;
 use super::fragment_keys::FragmentKeys;
 use super::index_file::IndexFile;
 use super::metadata::Metadata;
+use super::quarantine::Quarantine;
 use super::record_log::{RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
 use super::slot_file::{SLOT_LENGTH, Slot, SlotFile, SlotRecord};
 use super::tombstone_table::TombstoneTable;
@@ -52,8 +52,8 @@ pub(super) struct State {
     pub fragments: FragmentIndex,
     pub tombstones: BTreeMap<Epoch, TombstoneTable>,
     pub receipts: BTreeMap<IssuerKeyId, ReceiptTable>,
-    /// The slots with a journal record, oldest first.
-    pub journal_slots: Vec<u32>,
+    /// The slots with a journal record, oldest first, each with the epoch of its tombstone.
+    pub journal_slots: Vec<(u32, Epoch)>,
     /// The journal slots that no commit or checkpoint has seen, to which a receipt can still be added.
     pub open_journal_slots: HashMap<TombstoneTarget, u32>,
     pub erased_manifests: ErasedManifests,
@@ -63,6 +63,11 @@ pub(super) struct State {
     /// Decides which answers are final.
     pub durable_metadata: Metadata,
     pub damaged_record_count: u64,
+    pub quarantine: Quarantine,
+    /// The error of the last checkpoint, if it failed.
+    pub checkpoint_error: Option<String>,
+    /// The first error of the other steps of the last maintenance run.
+    pub maintenance_error: Option<String>,
 }
 
 impl State {
@@ -82,29 +87,33 @@ impl State {
         }
     }
 
-    /// Reads an indexed slot. A damaged one is erased and removed from the index, so that repair replaces it.
-    pub(crate) fn read_fragment(&mut self, slot_number: u32) -> io::Result<Option<StoredFragment>> {
-        if let Some(SlotRecord::Fragment(fragment)) = self.slots.read_slot(slot_number)?.decode()
+    /// Reads an indexed slot. A damaged or unreadable one is removed from the index, so that repair replaces it.
+    pub(crate) fn read_fragment(&mut self, slot_number: u32) -> Option<StoredFragment> {
+        let Ok(slot) = self.slots.read_slot(slot_number) else {
+            self.quarantine_slot(slot_number);
+            return None;
+        };
+        if let Some(SlotRecord::Fragment(fragment)) = slot.decode()
             && let token_id = fragment.manifest.public.token.compute_id()
             && self.fragments.get_prefix(slot_number) == (&token_id).into()
         {
-            return Ok(Some(StoredFragment { slot_number, token_id, fragment }));
+            return Some(StoredFragment { slot_number, token_id, fragment });
         }
         self.damaged_record_count += 1;
         self.fragments.remove(slot_number, None);
         self.slots.erase_slot(slot_number);
-        Ok(None)
+        None
     }
 
     /// Returns the fragments of a token, which all have one manifest.
-    pub(crate) fn find_fragments(&mut self, token: compact::TokenPrefix) -> io::Result<Vec<StoredFragment>> {
+    pub(crate) fn find_fragments(&mut self, token: compact::TokenPrefix) -> Vec<StoredFragment> {
         let mut fragments = Vec::new();
         for slot_number in self.fragments.find_token_slots((&token.to_lower_bound()).into()) {
-            let stored = self.read_fragment(slot_number)?;
+            let stored = self.read_fragment(slot_number);
             fragments.reserve_exact(1);
             fragments.extend(stored.filter(|stored| token == stored.token_id.into()));
         }
-        Ok(fragments)
+        fragments
     }
 
     /// Stores `fragment` if it is new, undeleted and accepted by `check_admission`.
@@ -114,7 +123,7 @@ impl State {
         check_admission: fn(&Self, &Manifest) -> Result<(), StoreError>,
     ) -> Result<PutOutcome, StoreError> {
         let token_id = fragment.manifest.public.token.compute_id();
-        let stored_fragments = self.find_fragments(token_id.into())?;
+        let stored_fragments = self.find_fragments(token_id.into());
         for stored in &stored_fragments {
             if stored.fragment.manifest != fragment.manifest {
                 return Err(StoreError::TokenReused);
@@ -125,7 +134,7 @@ impl State {
                 return Ok(PutOutcome::Duplicate);
             }
         }
-        if self.check_deletion(&token_id, &fragment.manifest)? {
+        if self.check_deletion(&token_id, &fragment.manifest) {
             return Ok(PutOutcome::AlreadyDeleted);
         }
         if stored_fragments.len() >= MAX_TOKEN_FRAGMENT_COUNT {
@@ -158,7 +167,7 @@ impl State {
         address: &MailboxAddress,
         start: &TokenId,
         limit: usize,
-    ) -> io::Result<Vec<(TokenId, Fragment)>> {
+    ) -> Vec<(TokenId, Fragment)> {
         let mut fragments: Vec<(TokenId, Fragment)> = Vec::new();
         let mut next_prefix = Some(TokenPrefix::from(start));
         while let Some(prefix) = next_prefix
@@ -171,7 +180,7 @@ impl State {
             let slot_numbers: Vec<u32> = runs.by_ref().take(missing_count).flatten().copied().collect();
             next_prefix = runs.next().map(|run| self.fragments.get_prefix(run[0]));
             for slot_number in slot_numbers {
-                let Some(StoredFragment { token_id, fragment, .. }) = self.read_fragment(slot_number)? else {
+                let Some(StoredFragment { token_id, fragment, .. }) = self.read_fragment(slot_number) else {
                     continue;
                 };
                 if fragment.manifest.private.address == *address && token_id >= *start {
@@ -181,18 +190,12 @@ impl State {
         }
         fragments.sort_by_key(|(token_id, fragment)| (*token_id, fragment.index));
         fragments.dedup_by_key(|(token_id, fragment)| (*token_id, fragment.index));
-        Ok(fragments)
+        fragments
     }
 
-    pub(crate) fn read_page(
-        &mut self,
-        epoch: Epoch,
-        address: &MailboxAddress,
-        start: &TokenId,
-        limit: usize,
-    ) -> io::Result<Page> {
+    pub(crate) fn read_page(&mut self, epoch: Epoch, address: &MailboxAddress, start: &TokenId, limit: usize) -> Page {
         let group = GroupId { epoch, group: compute_placement_group(epoch, address, self.parameters.group_count) };
-        let fragments = self.read_mailbox(group, address, start, limit)?;
+        let fragments = self.read_mailbox(group, address, start, limit);
         let mut page_length = 0;
         for token_fragments in fragments.chunk_by(|left, right| left.0 == right.0) {
             if page_length + token_fragments.len() > limit && (page_length > 0 || limit == 0) {
@@ -200,11 +203,12 @@ impl State {
             }
             page_length += token_fragments.len();
         }
-        Ok(Page {
+        Page {
             next_start: fragments.get(page_length).map(|(token_id, _)| *token_id),
             fragments: fragments.into_iter().take(page_length).map(|(_, fragment)| fragment).collect(),
-            is_final: self.durable_metadata.is_final(epoch),
-        })
+            is_final: self.durable_metadata.is_final(epoch)
+                && !self.quarantine.may_contain_mailbox(self.fragments.mailbox_hasher.compute_tag(address)),
+        }
     }
 
     /// Erases whole groups of epochs before `oldest_epoch`, until at least `min_count` fragments are erased.
@@ -215,12 +219,17 @@ impl State {
             let Some(group) = self.fragments.list_groups().next().filter(|group| group.epoch < oldest_epoch) else {
                 break;
             };
-            for slot_number in self.fragments.remove_group(group) {
-                self.slots.erase_slot(slot_number);
-                erased_count += 1;
-            }
+            erased_count += self.erase_group(group);
         }
+        self.erase_expired_unreadable_slots(oldest_epoch);
         self.admission.remove_epochs_before(oldest_epoch);
         erased_count
+    }
+
+    /// Erases the fragments of `group` without tombstones, and returns their number.
+    pub(crate) fn erase_group(&mut self, group: GroupId) -> usize {
+        let slot_numbers = self.fragments.remove_group(group);
+        slot_numbers.iter().for_each(|&slot_number| self.slots.erase_slot(slot_number));
+        slot_numbers.len()
     }
 }

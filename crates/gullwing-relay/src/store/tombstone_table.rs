@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher as _, RandomState};
-use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::RelayIndex;
@@ -146,7 +145,7 @@ pub(super) struct TombstoneTable {
 
 impl TombstoneTable {
     /// Indexes `log`, adding the number of its damaged records to `damaged_record_count`.
-    pub(crate) fn load(log: RecordLog, damaged_record_count: &mut u64) -> io::Result<Self> {
+    pub(crate) fn load(log: RecordLog, damaged_record_count: &mut u64) -> Self {
         let mut table = Self {
             log: log.clone(),
             tail: Vec::new(),
@@ -160,17 +159,17 @@ impl TombstoneTable {
         };
         for start in (0..log.record_count()).step_by(LOAD_BATCH_LENGTH as usize) {
             let end = log.record_count().min(start + LOAD_BATCH_LENGTH);
-            let records = log.read_records::<LogRecord>(start..end)?;
+            let records = log.read_records::<LogRecord>(start..end);
             *damaged_record_count += end - start - records.len() as u64;
             for records in records.chunks(PREFETCH_LENGTH) {
                 let tags = table.prefetch_tokens(records.iter().map(|(_, record)| record.tombstone.target.into()));
                 for ((position, record), token_tag) in records.iter().zip(tags) {
-                    table.load_record(*position, record, token_tag)?;
+                    table.load_record(*position, record, token_tag);
                 }
             }
         }
         table.replicated_sets.values_mut().for_each(|set| set.sort(&table.entries));
-        Ok(table)
+        table
     }
 
     fn compute_token_tag(&self, prefix: TokenPrefix) -> u32 {
@@ -184,14 +183,13 @@ impl TombstoneTable {
         tags
     }
 
-    fn load_record(&mut self, position: u64, record: &LogRecord, token_tag: u32) -> io::Result<()> {
-        let (id, is_newly_replicated) = self.index_record(record, token_tag, position)?;
+    fn load_record(&mut self, position: u64, record: &LogRecord, token_tag: u32) {
+        let (id, is_newly_replicated) = self.index_record(record, token_tag, position);
         self.entries[id as usize].position = position as u32;
         *self.issuer_record_counts.entry(record.issuer).or_default() += 1;
         if is_newly_replicated {
             self.replicated_sets.entry(record.tombstone.group).or_default().push_unsorted(&self.entries, id);
         }
-        Ok(())
     }
 
     pub(crate) fn count_logged_records(&self) -> u64 {
@@ -199,7 +197,7 @@ impl TombstoneTable {
     }
 
     /// Calls `visit_record` for each undamaged record of the log, from the position `start` on.
-    pub(crate) fn scan_log(&self, start: u64, mut visit_record: impl FnMut(TombstoneRecord)) -> io::Result<()> {
+    pub(crate) fn scan_log(&self, start: u64, mut visit_record: impl FnMut(TombstoneRecord)) {
         self.log.scan_records(start..u64::MAX, |_, record: Option<LogRecord>| {
             record.into_iter().for_each(|record| visit_record(record.tombstone));
         })
@@ -235,17 +233,17 @@ impl TombstoneTable {
         Some(start..start + TOMBSTONE_RECORD_LENGTH)
     }
 
-    fn read_record(&self, id: u32) -> io::Result<Option<TombstoneRecord>> {
+    fn read_record(&self, id: u32) -> Option<TombstoneRecord> {
         let position = u64::from(self.entries[id as usize].position);
         let record: Option<LogRecord> = match self.get_tail_range(position) {
             Some(range) => decode_record(&self.tail[range]),
-            None => self.log.read_records(position..position + 1)?.pop().map(|(_, record)| record),
+            None => self.log.read_records(position..position + 1).pop().map(|(_, record)| record),
         };
-        Ok(record.map(|record| record.tombstone))
+        record.map(|record| record.tombstone)
     }
 
-    fn read_records(&self, ids: &[u32]) -> io::Result<Vec<TombstoneRecord>> {
-        ids.iter().filter_map(|&id| self.read_record(id).transpose()).collect()
+    fn read_records(&self, ids: &[u32]) -> Vec<TombstoneRecord> {
+        ids.iter().filter_map(|&id| self.read_record(id)).collect()
     }
 
     /// Returns one value for each of `prefixes`, which is `false` only if no such token has a record. It does not read
@@ -255,21 +253,21 @@ impl TombstoneTable {
     }
 
     /// Returns the records of the tokens with `prefix`, oldest first.
-    pub(crate) fn find_records(&self, prefix: TokenPrefix) -> io::Result<Vec<TombstoneRecord>> {
+    pub(crate) fn find_records(&self, prefix: TokenPrefix) -> Vec<TombstoneRecord> {
         let mut ids: Vec<_> = self.find_ids(self.compute_token_tag(prefix)).collect();
         ids.sort_unstable();
         ids.dedup();
-        let mut records = self.read_records(&ids)?;
+        let mut records = self.read_records(&ids);
         records.retain(|record| TokenPrefix::from(record.target) == prefix);
-        Ok(records)
+        records
     }
 
     /// Finds the entry of `record`, or adds one at `position`, and updates the quota counts. Returns the entry's id,
     /// and whether it must join its group's replicated set.
-    fn index_record(&mut self, record: &LogRecord, token_tag: u32, position: u64) -> io::Result<(u32, bool)> {
+    fn index_record(&mut self, record: &LogRecord, token_tag: u32, position: u64) -> (u32, bool) {
         let LogRecord { fingerprint, tombstone: ref record, .. } = *record;
         let existing_id = self.find_ids(token_tag).find(|&id| self.entries[id as usize].fingerprint == fingerprint);
-        let previous = existing_id.map(|id| self.read_record(id)).transpose()?.flatten();
+        let previous = existing_id.and_then(|id| self.read_record(id));
         let id = existing_id.unwrap_or_else(|| {
             let id = self.entries.len() as u32;
             self.entries.push(Entry { fingerprint, token_tag, position: position as u32 });
@@ -283,15 +281,15 @@ impl TombstoneTable {
         if record.evidence.get_manifest_digest().is_none() {
             *self.unverified_counts.entry(record.evidence).or_default() += 1;
         }
-        Ok((id, record.is_replicated() && !previous.is_some_and(|previous| previous.is_replicated())))
+        (id, record.is_replicated() && !previous.is_some_and(|previous| previous.is_replicated()))
     }
 
     /// Adds `record`, replacing the one with the same group, target and signature.
-    pub(crate) fn write_record(&mut self, record: &TombstoneRecord, issuer: IssuerTag) -> io::Result<()> {
+    pub(crate) fn write_record(&mut self, record: &TombstoneRecord, issuer: IssuerTag) {
         let (end_position, entry_count) = (self.count_records(), self.entries.len());
         let log_record = LogRecord { fingerprint: record.compute_fingerprint(), tombstone: record.clone(), issuer };
         let (id, is_newly_replicated) =
-            self.index_record(&log_record, self.compute_token_tag(record.target.into()), end_position)?;
+            self.index_record(&log_record, self.compute_token_tag(record.target.into()), end_position);
         let entry = &mut self.entries[id as usize];
         if u64::from(entry.position) < self.first_mutable_position {
             entry.position = end_position as u32;
@@ -310,7 +308,6 @@ impl TombstoneTable {
             }
             set.insert(&self.entries, id);
         }
-        Ok(())
     }
 
     /// Returns the log and the records to append to it, if there are any.
@@ -335,7 +332,7 @@ impl TombstoneTable {
     }
 
     /// Returns the first `limit` replicated records of `group` with a fingerprint in `range`.
-    pub(crate) fn list_range(&self, group: GroupId, range: KeyRange, limit: usize) -> io::Result<Vec<TombstoneRecord>> {
+    pub(crate) fn list_range(&self, group: GroupId, range: KeyRange, limit: usize) -> Vec<TombstoneRecord> {
         let ids = self.replicated_sets.get(&group).map_or(&[][..], |set| set.get_range(&self.entries, range));
         self.read_records(&ids[..ids.len().min(limit)])
     }

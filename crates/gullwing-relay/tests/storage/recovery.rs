@@ -134,7 +134,7 @@ async fn rewrites_a_retried_request_after_a_failed_sync_and_a_process_restart() 
 }
 
 /// Commits `fragment_count` fragments of distinct tokens, and returns their ids.
-async fn fill_store(store: &SlotStore, fragment_count: u32) -> Vec<TokenId> {
+pub async fn fill_store(store: &SlotStore, fragment_count: u32) -> Vec<TokenId> {
     let (mut fragment, mut token_ids) = (seal_envelopes(1, 1)[0].fragments[0].clone(), Vec::new());
     for number in 0..fragment_count {
         fragment.manifest.public.token.one_time_key[..4].copy_from_slice(&number.to_le_bytes());

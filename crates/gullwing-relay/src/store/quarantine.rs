@@ -1,0 +1,124 @@
+//! The slots that the disk cannot read.
+//!
+//! A read error can be transient, so such a slot is neither erased nor reused. It leaves the index, so that repair
+//! replaces its fragment, and the maintenance reads it again.
+
+use std::collections::BTreeMap;
+
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::mailbox::MailboxAddress;
+use gullwing_protocol::time::Epoch;
+
+use super::TokenPrefix;
+use super::fragment_keys::FragmentKeys;
+use super::retry_schedule::RetrySchedule;
+use super::slot_file::{Slot, SlotRecord};
+use super::state::State;
+
+/// The mailbox tag of a slot's fragment, if the slot was indexed, and the slot's number.
+type SlotKey = (Option<u32>, u32);
+
+#[derive(Default)]
+pub(super) struct Quarantine {
+    /// The epoch and the token of each slot that was indexed. Any other slot stays until it has been read.
+    slots: BTreeMap<SlotKey, Option<(Epoch, TokenPrefix)>>,
+    retries: RetrySchedule<SlotKey>,
+}
+
+impl Quarantine {
+    pub(crate) fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Returns whether an unreadable slot may have a fragment of the mailbox with `mailbox_tag`.
+    pub(crate) fn may_contain_mailbox(&self, mailbox_tag: u32) -> bool {
+        [None, Some(mailbox_tag)].into_iter().any(|tag| self.slots.range((tag, 0)..=(tag, u32::MAX)).next().is_some())
+    }
+}
+
+impl State {
+    /// Removes the unreadable slot `slot_number` from the index.
+    pub(crate) fn quarantine_slot(&mut self, slot_number: u32) {
+        self.damaged_record_count += 1;
+        let (mailbox_tag, prefix) =
+            (self.fragments.get_mailbox_tag(slot_number), self.fragments.get_prefix(slot_number));
+        let group = self.fragments.remove(slot_number, None);
+        self.quarantine.slots.insert((Some(mailbox_tag), slot_number), group.map(|group| (group.epoch, prefix)));
+    }
+
+    /// Like [`Self::quarantine_slot`], for a slot that is not in the index.
+    pub(crate) fn quarantine_unknown_slot(&mut self, slot_number: u32) {
+        self.damaged_record_count += 1;
+        self.quarantine.slots.insert((None, slot_number), None);
+    }
+
+    /// Erases the unreadable fragments of a token, whose deletion the owner of `address` has ordered.
+    pub(crate) fn erase_unreadable_fragments(&mut self, address: &MailboxAddress, prefix: TokenPrefix) {
+        let tag = Some(self.fragments.mailbox_hasher.compute_tag(address));
+        let slots = self
+            .quarantine
+            .slots
+            .extract_if((tag, 0)..=(tag, u32::MAX), |_, slot| slot.is_some_and(|(_, other)| other == prefix));
+        slots.for_each(|((_, slot_number), _)| self.slots.erase_slot(slot_number));
+    }
+
+    /// Erases the unreadable fragments of the epochs before `oldest_epoch`.
+    pub(crate) fn erase_expired_unreadable_slots(&mut self, oldest_epoch: Epoch) {
+        for ((_, slot_number), _) in
+            self.quarantine.slots.extract_if(.., |_, slot| slot.is_some_and(|(epoch, _)| epoch < oldest_epoch))
+        {
+            self.slots.erase_slot(slot_number);
+        }
+    }
+
+    /// Reads unreadable slots again if that is due, and restores the records of those that have recovered.
+    pub(crate) fn retry_unreadable_slots(&mut self) {
+        let mut retries = self.quarantine.retries;
+        retries.run_retries(retries.list_due_keys(self.quarantine.slots.keys()), |key @ (mailbox_tag, slot_number)| {
+            if self
+                .slots
+                .read_slot(slot_number)
+                .is_ok_and(|slot| self.restore_slot(slot_number, &slot, mailbox_tag.is_some()))
+            {
+                self.quarantine.slots.remove(&key);
+            }
+        });
+        self.quarantine.retries = retries;
+    }
+
+    /// Returns whether the slot has left the quarantine. If it `was_indexed`, its issuer's share still includes it.
+    fn restore_slot(&mut self, slot_number: u32, slot: &Slot, was_indexed: bool) -> bool {
+        match slot.decode() {
+            Some(SlotRecord::Fragment(fragment)) => return self.restore_fragment(slot_number, &fragment, was_indexed),
+            Some(SlotRecord::Journal(record)) => self.replay_journal_record(slot_number, *record, true),
+            _ => self.slots.erase_slot(slot_number),
+        }
+        true
+    }
+
+    fn restore_fragment(&mut self, slot_number: u32, fragment: &Fragment, was_indexed: bool) -> bool {
+        let token_id = fragment.manifest.public.token.compute_id();
+        let others = self.find_fragments(token_id.into());
+        // The index has one manifest per token, and a replacement counts only once it is durable.
+        if others
+            .iter()
+            .any(|other| other.fragment.manifest != fragment.manifest || self.slots.has_write(other.slot_number))
+        {
+            return false;
+        }
+        let keys = FragmentKeys::new(&token_id, fragment, self.fragments.mailbox_hasher);
+        if !was_indexed {
+            self.admission.add_fragment(&keys);
+        }
+        if others.iter().any(|other| other.fragment.index == fragment.index)
+            || self.check_deletion(&token_id, &fragment.manifest)
+        {
+            self.admission.remove_fragment(&fragment.manifest.public);
+            self.slots.erase_slot(slot_number);
+        } else {
+            self.fragments.insert(slot_number, &keys);
+            self.fragments.mark_committed(|number| number == slot_number);
+        }
+        true
+    }
+}

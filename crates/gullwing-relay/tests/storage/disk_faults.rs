@@ -1,0 +1,402 @@
+//! Bad sectors, transient I/O errors and full disks, each of which may cost only its own records.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_relay::store::{
+    Replica as _, SlotStore, Store as _, StoreError, StoreLimits, list_stored_receipts, list_stored_tokens,
+};
+use gullwing_runtime::disk::{Disk, File};
+use gullwing_runtime::memory_disk::MemoryDisk;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+
+use crate::fixture::*;
+use crate::recovery::fill_store;
+
+const SLOT_FILE_NAME: &str = "fragments.slots";
+const BLOCK_LENGTH: u64 = 4096;
+const EIO: i32 = 5;
+const ENOSPC: i32 = 28;
+
+/// A call of [`Disk`] or [`File`], with its byte range.
+enum Operation {
+    Read(Range<u64>),
+    Write(Range<u64>),
+    Sync,
+    Other,
+}
+
+/// Returns the error number with which an operation on the named file fails.
+type FaultRule = Box<dyn FnMut(&str, Operation) -> Option<i32> + Send>;
+
+#[derive(Clone, Default)]
+struct FaultyDisk {
+    inner: MemoryDisk,
+    rule: Arc<Mutex<Option<FaultRule>>>,
+}
+
+struct FaultyFile {
+    disk: FaultyDisk,
+    name: String,
+    inner: Arc<dyn File>,
+}
+
+impl FaultyDisk {
+    fn new(inner: MemoryDisk) -> Self {
+        Self { inner, rule: Arc::default() }
+    }
+
+    fn set_rule(&self, rule: impl FnMut(&str, Operation) -> Option<i32> + Send + 'static) {
+        *self.rule.lock() = Some(Box::new(rule));
+    }
+
+    fn clear_rule(&self) {
+        *self.rule.lock() = None;
+    }
+
+    /// Fails the reads of the block at `offset`. Its writes fail too, because Linux reads a block to modify it.
+    fn set_bad_block(&self, file_name: &str, offset: u64) {
+        let (file_name, start) = (file_name.to_owned(), offset - offset % BLOCK_LENGTH);
+        self.set_rule(move |name, operation| {
+            let (Operation::Read(range) | Operation::Write(range)) = operation else { return None };
+            (name == file_name && range.start < start + BLOCK_LENGTH && start < range.end).then_some(EIO)
+        });
+    }
+
+    /// Makes the block with the shard of fragment 0 of `envelope` a bad one.
+    fn set_bad_fragment(&self, envelope: &Envelope) {
+        let (content, shard) = (&self.inner.read_files()[SLOT_FILE_NAME], &envelope.fragments[0].data);
+        let offset = content.windows(shard.len()).position(|bytes| bytes == shard).unwrap();
+        self.set_bad_block(SLOT_FILE_NAME, offset as u64);
+    }
+
+    fn check_operation(&self, name: &str, operation: Operation) -> io::Result<()> {
+        let error_number = self.rule.lock().as_mut().and_then(|rule| rule(name, operation));
+        error_number.map_or(Ok(()), |number| Err(io::Error::from_raw_os_error(number)))
+    }
+
+    async fn open_store(&self) -> Result<SlotStore, StoreError> {
+        SlotStore::open(Arc::new(self.clone()), &GENESIS.parameters, StoreLimits { capacity_bytes: 1 << 40 }).await
+    }
+}
+
+#[async_trait]
+impl Disk for FaultyDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.check_operation(name, Operation::Other)?;
+        Ok(Arc::new(FaultyFile { disk: self.clone(), name: name.to_owned(), inner: self.inner.open_file(name)? }))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.check_operation(name, Operation::Other)?;
+        self.inner.remove_file(name)
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        self.check_operation(source, Operation::Other)?;
+        self.inner.rename_file(source, target)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.check_operation("", Operation::Other)?;
+        self.inner.list_files()
+    }
+
+    async fn sync_directory(&self) -> io::Result<()> {
+        self.check_operation("", Operation::Sync)?;
+        self.inner.sync_directory().await
+    }
+}
+
+#[async_trait]
+impl File for FaultyFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.disk.check_operation(&self.name, Operation::Read(offset..offset + buffer.len() as u64))?;
+        self.inner.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.disk.check_operation(&self.name, Operation::Write(offset..offset + bytes.len() as u64))?;
+        self.inner.write_all_at(bytes, offset)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.disk.check_operation(&self.name, Operation::Other)?;
+        self.inner.get_length()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.disk.check_operation(&self.name, Operation::Other)?;
+        self.inner.set_length(length)
+    }
+
+    async fn sync_data(&self) -> io::Result<()> {
+        let result = self.disk.check_operation(&self.name, Operation::Sync);
+        self.disk.inner.fail_next_syncs(result.is_err().into());
+        result.and(self.inner.sync_data().await)
+    }
+}
+
+async fn create_faulty_store(envelopes: &[Envelope]) -> (FaultyDisk, SlotStore) {
+    let disk = FaultyDisk::new(create_store(envelopes).await.0);
+    let store = disk.open_store().await.unwrap();
+    (disk, store)
+}
+
+/// Runs the maintenance at `now`, once each of its periodic steps is due.
+async fn run_due_maintenance(store: &SlotStore, now: Timestamp) -> Result<(), StoreError> {
+    tokio::time::advance(Duration::from_secs(31)).await;
+    store.run_maintenance(now).await
+}
+
+fn get_expiry() -> Timestamp {
+    GENESIS.parameters.calendar.get_expiry(EPOCH)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_block_hides_only_its_own_fragments_and_only_while_it_is_unreadable() {
+    let (envelopes, cutoff) = (seal_envelopes(1, 30), GENESIS.parameters.calendar.get_put_cutoff(EPOCH));
+    for is_restarted in [false, true] {
+        let (disk, mut store) = create_faulty_store(&envelopes).await;
+        store.initialize_intact_epoch(Epoch(0));
+        store.run_maintenance(cutoff).await.unwrap();
+        let expected = read_mailbox(&store, &envelopes[0].address);
+        disk.set_bad_fragment(&envelopes[15]);
+        if is_restarted {
+            store = disk.open_store().await.unwrap();
+        }
+        for _ in 0..3 {
+            let page = read_mailbox(&store, &envelopes[0].address);
+            assert_eq!((page.fragments.len(), page.is_final), (26, false));
+            assert_eq!(store.get_statistics().damaged_record_count, 4);
+            run_due_maintenance(&store, cutoff).await.unwrap();
+        }
+        assert_eq!(store.list_faults(), ["the disk cannot read 4 slots of fragments.slots"]);
+        disk.clear_rule();
+        run_due_maintenance(&store, cutoff).await.unwrap();
+        assert_eq!(read_mailbox(&store, &envelopes[0].address), expected);
+        assert!(store.list_faults().is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erases_an_unreadable_fragment_at_its_deletion_and_at_its_expiry() {
+    let envelopes = seal_envelopes(1, 2);
+    let (disk, store) = create_faulty_store(&envelopes).await;
+    disk.set_rule(|_, operation| matches!(operation, Operation::Read(_)).then_some(EIO));
+    let list_presence = || [0, 1].map(|index| contains_part_of(&disk.inner, &envelopes[index].fragments[0].data));
+    for envelope in [&envelopes[0], &envelopes[1].reuse_token(2)] {
+        assert!(matches!(envelope.acknowledge_at(&store), Err(StoreError::UnknownManifest)));
+    }
+    run_due_maintenance(&store, get_expiry() - Duration::from_millis(1)).await.unwrap();
+    assert_eq!(list_presence(), [false, true]);
+    store.run_maintenance(get_expiry()).await.unwrap();
+    assert_eq!(list_presence(), [false, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn starts_stores_and_expires_with_a_bad_block_at_any_offset() {
+    let (envelopes, later_envelopes) = (seal_envelopes(1, 60), seal_envelopes(2, 130));
+    let (saved_disk, store) = create_store(&envelopes).await;
+    envelopes[..35].iter().for_each(|envelope| assert!(envelope.acknowledge_at(&store).unwrap()));
+    store.flush_receipts(&get_issuer_key_id()).await.unwrap();
+    envelopes[35..40].iter().for_each(|envelope| assert!(envelope.acknowledge_at(&store).unwrap()));
+    store.commit().await.unwrap();
+    for (name, content) in saved_disk.read_files() {
+        for offset in (0..content.len() as u64).step_by(BLOCK_LENGTH as usize) {
+            let (disk, case) = (FaultyDisk::new(saved_disk.copy_disk()), format!("name={name} offset={offset}"));
+            disk.set_bad_block(&name, offset);
+            let store = disk.open_store().await.expect(&case);
+            assert!((16..=20).contains(&read_mailbox(&store, &envelopes[0].address).fragments.len()), "{case}");
+            let receipts = store.read_receipts(&get_issuer_key_id(), 0..u64::MAX).unwrap();
+            let token_ids = BTreeSet::from_iter(receipts.iter().map(|(_, record)| record.manifest.token.compute_id()));
+            assert!(token_ids.len() >= 33, "{case}");
+            later_envelopes.iter().for_each(|envelope| _ = store.put_fragment(&envelope.fragments[0]).expect(&case));
+            store.commit().await.expect(&case);
+            assert_eq!(read_mailbox(&store, &later_envelopes[0].address).fragments.len(), 130, "{case}");
+            // This fails if the block has the metadata or the end of a log.
+            run_due_maintenance(&store, get_expiry()).await.ok();
+            assert!(list_stored_tokens(&disk.inner).unwrap().len() <= 4, "{case}");
+            disk.clear_rule();
+            run_due_maintenance(&store, get_expiry()).await.expect(&case);
+            assert_eq!(list_stored_tokens(&disk.inner).unwrap(), [], "{case}");
+            assert_eq!(list_stored_receipts(&disk.inner).unwrap().len(), 40, "{case}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_block_of_the_index_file_fails_no_commit() {
+    let envelopes = seal_envelopes(2, 1);
+    let (disk, store) = create_faulty_store(&envelopes).await;
+    fill_store(&store, 10_000).await;
+    store.save_index().await.unwrap();
+    disk.set_rule(|name, operation| {
+        (name.ends_with(".index") && matches!(operation, Operation::Write(_))).then_some(EIO)
+    });
+    envelopes[0].acknowledge_at(&store).unwrap();
+    store.commit().await.unwrap();
+    let store = open_store(&disk.inner.copy_after_power_loss(&mut StdRng::seed_from_u64(0))).await;
+    assert_eq!(store.get_statistics().fragment_count, 10_000);
+    assert!(store.has_receipt(&envelopes[0].id));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_file_that_has_filled_its_disk_accepts_puts_again() {
+    let envelopes = seal_envelopes(1, 80);
+    let (disk, store) = create_store(&envelopes[..1]).await;
+    disk.set_capacity(Some(0));
+    let stored_count =
+        envelopes.iter().take_while(|envelope| store.put_fragment(&envelope.fragments[0]).is_ok()).count();
+    envelopes[..stored_count].iter().for_each(|envelope| assert!(envelope.acknowledge_at(&store).unwrap()));
+    run_due_maintenance(&store, get_expiry()).await.unwrap_err();
+    assert!(store.list_faults()[0].contains("checkpoint"));
+    let store = open_store(&disk).await;
+    assert_eq!(store.read_receipts(&get_issuer_key_id(), 0..u64::MAX).unwrap().len(), stored_count);
+    store.remove_receipts(&get_issuer_key_id()).await.unwrap();
+    run_due_maintenance(&store, get_expiry()).await.unwrap();
+    let mut fragment = envelopes[79].fragments[0].clone();
+    fragment.manifest.public.epoch = EPOCH + 9;
+    store.put_fragment(&fragment).unwrap();
+    assert!(store.list_faults().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_truncated_slot_file_does_not_grow_again_with_holes() {
+    let envelopes = seal_envelopes(2, 1);
+    let (disk, store) = create_store(&[]).await;
+    fill_store(&store, 6000).await;
+    store.put_fragment(&envelopes[0].fragments[0]).unwrap();
+    envelopes[0].acknowledge_at(&store).unwrap();
+    for _ in 0..2 {
+        run_due_maintenance(&store, get_expiry()).await.unwrap();
+    }
+    assert!(disk.read_files()[SLOT_FILE_NAME].len() < 1100 * 1344);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_into_a_hole_of_a_full_disk_is_refused_and_fails_no_commit() {
+    let envelopes = seal_envelopes(1, 10);
+    let (disk, store) = create_faulty_store(&envelopes[..2]).await;
+    let content = disk.inner.read_files().remove(SLOT_FILE_NAME).unwrap();
+    disk.set_rule(move |_, operation| {
+        let Operation::Write(range) = operation else { return None };
+        let is_hole = |block: u64| {
+            let bytes = content.chunks(BLOCK_LENGTH as usize).nth(block as usize);
+            bytes.is_none_or(|bytes| bytes.iter().all(|&byte| byte == 0))
+        };
+        (range.start / BLOCK_LENGTH..range.end.div_ceil(BLOCK_LENGTH)).any(is_hole).then_some(ENOSPC)
+    });
+    let refused_count = envelopes.iter().filter(|envelope| store.put_fragment(&envelope.fragments[0]).is_err()).count();
+    store.commit().await.unwrap();
+    assert!(refused_count > 0);
+    assert_eq!(list_stored_tokens(&disk.inner).unwrap().len(), 10 - refused_count);
+    store.run_maintenance(get_expiry()).await.unwrap();
+    assert_eq!(list_stored_tokens(&disk.inner).unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_survives_a_failed_sync_a_restart_and_a_power_loss() {
+    let envelopes = seal_envelopes(2, 20);
+    let (disk, store) = create_store(&envelopes).await;
+    envelopes.iter().for_each(|envelope| _ = store.put_fragment(&envelope.fragments[1]).unwrap());
+    fill_store(&store, 10_000).await;
+    envelopes.iter().for_each(|envelope| assert!(envelope.acknowledge_at(&store).unwrap()));
+    disk.fail_next_syncs(1);
+    store.commit().await.unwrap_err();
+    let store = open_store(&disk).await;
+    for _ in 0..2 {
+        run_due_maintenance(&store, GENESIS.directory.timestamp).await.unwrap();
+    }
+    store.save_index().await.unwrap();
+    // Without the index file, a start would read every slot.
+    disk.sync_directory().await.unwrap();
+    let disk = disk.copy_after_power_loss(&mut StdRng::seed_from_u64(0));
+    open_store(&disk).await;
+    assert!(!contains_part_of(&disk, &envelopes[0].address.0));
+}
+
+/// Repeats `operation` until it succeeds, as a client or a service manager does.
+async fn retry_operation<T>(mut operation: impl AsyncFnMut() -> Result<T, StoreError>) -> T {
+    for _ in 0..100 {
+        if let Ok(value) = operation().await {
+            return value;
+        }
+    }
+    panic!("an operation still fails after the injected errors have ended");
+}
+
+/// Puts all `envelopes` and acknowledges those at even indexes, between random maintenance runs and restarts. Checks
+/// that each confirmed change would survive a power loss.
+async fn run_workload(disk: &FaultyDisk, envelopes: &[Envelope], seed: u64, case: &str) -> SlotStore {
+    let (mut rng, now) = (StdRng::seed_from_u64(seed), GENESIS.directory.timestamp);
+    let mut store = retry_operation(async || disk.open_store().await).await;
+    for pair in envelopes.chunks(2) {
+        for envelope in pair {
+            retry_operation(async || {
+                store.put_fragment(&envelope.fragments[0])?;
+                store.commit().await
+            })
+            .await;
+            let durable_tokens = list_stored_tokens(&disk.inner.copy_after_power_loss(&mut rng)).unwrap();
+            assert!(durable_tokens.contains(&(envelope.id, 0)), "{case}");
+        }
+        if rng.random() {
+            store = retry_operation(async || disk.open_store().await).await;
+        }
+        retry_operation(async || match pair[0].acknowledge_at(&store) {
+            // The fragment is unreadable, which costs its receipt.
+            Ok(_) | Err(StoreError::UnknownManifest) => store.commit().await,
+            Err(error) => Err(error),
+        })
+        .await;
+        if rng.random() {
+            run_due_maintenance(&store, now).await.ok();
+        }
+    }
+    store
+}
+
+#[tokio::test(start_paused = true)]
+async fn errors_at_any_disk_operation_cost_only_the_affected_records() {
+    let envelopes = seal_envelopes(1, 8);
+    let expected_tokens = BTreeSet::from_iter(envelopes.iter().skip(1).step_by(2).map(|envelope| (envelope.id, 0)));
+    for (seed, error_number, failure_count) in itertools::iproduct!(0..3, [EIO, ENOSPC], [1, 2, 6]) {
+        for first_failure in 0.. {
+            let case = format!("seed={seed} error={error_number} failures={first_failure}+{failure_count}");
+            let (disk, operation_count) = (FaultyDisk::default(), Arc::new(AtomicUsize::new(0)));
+            let failed_read_count = Arc::new(AtomicUsize::new(0));
+            let counters = [&operation_count, &failed_read_count].map(Arc::clone);
+            disk.set_rule(move |_, operation| {
+                let index = counters[0].fetch_add(1, Ordering::Relaxed);
+                let is_failing = (first_failure..first_failure + failure_count).contains(&index);
+                counters[1]
+                    .fetch_add((is_failing && matches!(operation, Operation::Read(_))).into(), Ordering::Relaxed);
+                is_failing.then_some(error_number)
+            });
+            let store = run_workload(&disk, &envelopes, seed, &case).await;
+            disk.clear_rule();
+            run_due_maintenance(&store, GENESIS.directory.timestamp).await.expect(&case);
+            assert_eq!(read_mailbox(&store, &envelopes[0].address).fragments.len(), 4, "{case}");
+            assert!(store.list_faults().is_empty(), "{case}");
+            let disk = disk.inner.copy_after_power_loss(&mut StdRng::seed_from_u64(seed));
+            assert_eq!(BTreeSet::from_iter(list_stored_tokens(&disk).unwrap()), expected_tokens, "{case}");
+            // This rewrites a log header whose synchronization has failed.
+            open_store(&disk).await;
+            // A record is unreadable only after two failed reads.
+            let lost_receipt_count = 4 - list_stored_receipts(&disk).unwrap().len();
+            assert!(lost_receipt_count <= failed_read_count.load(Ordering::Relaxed) / 2, "{case}");
+            if operation_count.load(Ordering::Relaxed) <= first_failure {
+                break;
+            }
+        }
+    }
+}

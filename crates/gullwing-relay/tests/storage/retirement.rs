@@ -1,0 +1,101 @@
+//! Hand-overs during outages and disk faults.
+
+use gullwing_relay::store::list_stored_tokens;
+use gullwing_runtime::memory_disk::MemoryDisk;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom as _;
+use rand::{RngExt as _, SeedableRng as _};
+
+use crate::cluster::*;
+use crate::fixture::*;
+
+async fn start_retirement(cluster: &mut Cluster, rank: usize) {
+    cluster.relays[&rank].retirement.cancel();
+    cluster.toggle_activity(rank).await;
+}
+
+/// Runs for `duration_s`, and returns the disks of the relays that have exited meanwhile.
+async fn collect_retired_disks(cluster: &mut Cluster, duration_s: u64) -> Vec<MemoryDisk> {
+    sleep_seconds(duration_s).await;
+    let finished_relays = cluster.relays.iter().filter(|(_, relay)| relay.task.is_finished());
+    let ranks: Vec<_> = finished_relays.map(|(&rank, _)| rank).collect();
+    ranks.into_iter().map(|rank| cluster.stop_relay(rank)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retired_relay_has_erased_its_fragments() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(3).await;
+    start_retirement(&mut cluster, 0).await;
+    let disk = collect_retired_disks(&mut cluster, 120).await.remove(0);
+    assert!(!contains_part_of(&disk, &envelopes[0].address.0));
+    cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fragment_whose_commit_fails_is_not_handed_over() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.relays[&5].disk.fail_next_syncs(usize::MAX);
+    start_retirement(&mut cluster, 0).await;
+    assert_eq!(collect_retired_disks(&mut cluster, 120).await.len(), 1);
+    let tokens: Vec<_> = (1..10).flat_map(|rank| list_stored_tokens(&cluster.stop_relay(rank)).unwrap()).collect();
+    assert!(tokens.contains(&(envelopes[0].id, 0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_incomplete_seal_does_not_delay_a_retirement_if_the_silent_members_cannot_complete_it() {
+    let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+    cluster.put_fragments(&envelopes, 0, 0).await;
+    cluster.remove_relay(1).await;
+    start_retirement(&mut cluster, 0).await;
+    assert_eq!(collect_retired_disks(&mut cluster, 120).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_index_is_lost_when_holders_retire_during_an_outage_of_the_others() {
+    let envelopes = seal_envelopes(1, 2);
+    for seed in 0..24 {
+        let (mut cluster, mut rng) = (Cluster::start_with_seed(seed).await, StdRng::seed_from_u64(seed));
+        sleep_seconds(1).await;
+        cluster.put_envelopes(&envelopes).await;
+        sleep_seconds(rng.random_range(0..20)).await;
+        let mut ranks = [0, 1, 2, 3, 4];
+        ranks.shuffle(&mut rng);
+        let (retiring_ranks, stopped_ranks) = ranks.split_at(rng.random_range(1..=3));
+        let disks: Vec<_> = stopped_ranks.iter().map(|&rank| (rank, cluster.stop_relay(rank))).collect();
+        for &rank in stopped_ranks {
+            cluster.toggle_activity(rank).await;
+        }
+        for &rank in retiring_ranks {
+            start_retirement(&mut cluster, rank).await;
+            sleep_seconds(rng.random_range(0..30)).await;
+        }
+        sleep_seconds(rng.random_range(0..600)).await;
+        // The first stopped holder never returns.
+        for (rank, disk) in disks.into_iter().skip(1) {
+            cluster.start_relay(rank, disk).await;
+            cluster.toggle_activity(rank).await;
+        }
+        assert_eq!(collect_retired_disks(&mut cluster, 300).await.len(), retiring_ranks.len(), "seed={seed}");
+        assert!(envelopes.iter().all(|envelope| cluster.count_indexes(envelope, &[]) == 5), "seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repairs_when_holders_return_that_the_directory_still_lists_as_inactive() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    // These keep the members' fragment counts from changing by much.
+    let other_envelopes = seal_envelopes(2, 10);
+    for index in 0..5 {
+        cluster.put_fragments(&other_envelopes, index, index + 3).await;
+    }
+    let disks = [0, 1, 2].map(|rank| (rank, cluster.stop_relay(rank)));
+    for rank in 0..3 {
+        cluster.toggle_activity(rank).await;
+    }
+    sleep_seconds(300).await;
+    for (rank, disk) in disks {
+        cluster.start_relay(rank, disk).await;
+    }
+    sleep_seconds(90).await;
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[0, 1, 2]), 5);
+}

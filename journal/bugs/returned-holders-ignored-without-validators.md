@@ -1,0 +1,11 @@
+# Unlisted holders that returned started no repair
+
+A model tester found that a message stayed at two listed fragments for 150 s after three unlisted holders returned while
+the validators were down.
+
+**Cause.** The survivors had marked their fragments as spare, and unlisted members are left out of the sums of digests,
+so no range was listed.
+
+**Fix.** The appearance of an uncounted member with fragments makes the scan exhaustive.
+
+**Test.** `repairs_when_holders_return_that_the_directory_still_lists_as_inactive`, which failed without the fix.
