@@ -4,7 +4,6 @@ mod actors;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +16,6 @@ use commonware_cryptography::Signer as _;
 use commonware_p2p::{Receiver as _, Recipients};
 use commonware_runtime::tokio::{Config as RuntimeConfig, Context as Runtime, Runner};
 use commonware_runtime::{Handle, Runner as _, Spawner as _, Supervisor as _};
-use commonware_utils::ordered::Map;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use zeroize::Zeroizing;
@@ -27,6 +25,7 @@ use self::actors::{Actors, compute_max_message_length};
 use crate::block::Block;
 use crate::execution::Executor;
 use crate::gate::VotingGate;
+use crate::host_names::resolve_host_names;
 use crate::key_share::{KeyShare, decode_identity, encode_validator_key};
 use crate::network::{self, ChannelReceiver, NetworkConfig, SharedSender};
 use crate::progress::{Position, SharedProgress};
@@ -168,21 +167,17 @@ impl Engine {
         }
         let mut peers = Vec::new();
         for member in members.iter() {
-            let text = addresses.get(&encode_validator_key(member)).map_or("", String::as_str);
-            let address = network::parse_address(text).ok_or_else(|| {
-                EngineError::Config(format!("validator {member} has the address {text:?}, expected host:port"))
-            })?;
-            peers.push((member.clone(), address));
+            let address = addresses.get(&encode_validator_key(member));
+            let address = address.ok_or_else(|| EngineError::Config(format!("validator {member} has no address")))?;
+            peers.push((member.clone(), address.clone()));
         }
-        // commonware panics if it cannot bind, so try first.
-        let listen_address = TcpListener::bind(listen_address)
-            .and_then(|listener| listener.local_addr())
+        let listen_address = network::select_listen_address(listen_address)
             .map_err(|cause| EngineError::Listen { address: listen_address.clone(), cause })?;
         Ok(NetworkConfig {
             identity,
             namespace: [HANDSHAKE_NAMESPACE, &self.config.chain_id[..]].concat(),
             listen_address,
-            peers: Map::from_iter_dedup(peers),
+            peers,
             max_message_length: compute_max_message_length(key_share.output.public().total().get()),
         })
     }
@@ -199,8 +194,10 @@ impl Engine {
         let gate = Arc::new(VotingGate::open(&self.config.storage_directory, progress.clone())?);
         let namespace = [VOTE_NAMESPACE, &self.config.chain_id].concat();
         let scheme = GatedScheme::new(&namespace, &self.config.key_share, Arc::clone(&gate));
+        let mut peer_addresses = network_config.peers.clone();
+        peer_addresses.remove(scheme.get_own_index().into());
         let (channels, oracle, network_task) = network::start_network(runtime.child("network"), network_config);
-        let mut actors = Actors::new(runtime, network_task, oracle, scheme.clone(), genesis);
+        let mut actors = Actors::new(runtime, network_task, oracle.clone(), scheme.clone(), genesis);
         let archive = actors.start_archive(channels.block_broadcast, channels.block_backfill, progress.clone()).await?;
         let recorder = EvidenceRecorder::new(progress.clone());
         let stored_view = load_archive_progress(&archive, &recorder, progress).await;
@@ -222,6 +219,7 @@ impl Engine {
         let recovery = Recovery { peers, key_share, scheme, gate, archive, progress: progress.clone(), downloads };
         tokio::select! {
             result = executor.run(download_receiver, signer) => result?,
+            () = resolve_host_names(&peer_addresses, &recovery.peers, &oracle) => {}
             () = recovery.peers.serve_channel(channels.recovery) => {}
             _ = futures::future::join(recovery.open_gate(stored_view, &*application), recovery.transfer_snapshots()) => {}
             () = signer.receive_partials(signer.sender.attach_channel(channels.partial_signatures)) => {}

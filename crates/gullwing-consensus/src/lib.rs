@@ -9,6 +9,7 @@ mod block;
 mod engine;
 mod execution;
 mod gate;
+mod host_names;
 mod key_generation;
 mod key_share;
 mod network;

@@ -1,6 +1,7 @@
 //! The encrypted, authenticated connections between validators.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 
@@ -9,9 +10,7 @@ use commonware_actor::Feedback;
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{
-    Address, AddressableManager as _, BlockedSubscription, Blocker, Ingress, Recipients, Sender as _,
-};
+use commonware_p2p::{Address, AddressableManager as _, BlockedSubscription, Blocker, Recipients, Sender as _};
 use commonware_runtime::tokio::Context as Runtime;
 use commonware_runtime::{Handle, Quota};
 use commonware_stream::cups::{self, Cups};
@@ -19,6 +18,7 @@ use commonware_stream::sake::{self, Sake};
 use commonware_utils::ordered::Map;
 use commonware_utils::{NZU32, NZUsize};
 use parking_lot::Mutex;
+use socket2::SockRef;
 
 use crate::progress::SharedProgress;
 
@@ -88,22 +88,28 @@ pub(crate) struct Channels {
     pub(crate) application: Channel,
 }
 
-/// Parses `host:port`. A host name is resolved at each connection attempt.
-pub(crate) fn parse_address(address: &str) -> Option<Address> {
-    if let Ok(address) = address.parse() {
-        return Some(Address::Symmetric(address));
+/// The address of a peer whose host name is not resolved yet. It refuses connections, but the peer can connect.
+const UNRESOLVED_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+/// Returns a socket address for `address` that can be bound, because commonware panics otherwise. An unspecified host
+/// is extended to both address families where the system's default for a socket allows that.
+pub(crate) fn select_listen_address(address: &str) -> io::Result<SocketAddr> {
+    let address = TcpListener::bind(address)?.local_addr()?;
+    if address.ip().is_unspecified()
+        && let Ok(listener) = TcpListener::bind((Ipv6Addr::UNSPECIFIED, address.port()))
+        && !SockRef::from(&listener).only_v6()?
+    {
+        return listener.local_addr();
     }
-    let (host, port) = address.rsplit_once(':')?;
-    let ingress = Ingress::Dns { host: host.try_into().ok()?, port: port.parse().ok()? };
-    // `bypass_ip_check` makes the egress address unused.
-    Some(Address::Asymmetric { ingress, egress: (Ipv4Addr::UNSPECIFIED, 0).into() })
+    Ok(address)
 }
 
 pub(crate) struct NetworkConfig {
     pub(crate) identity: PrivateKey,
     pub(crate) namespace: Vec<u8>,
     pub(crate) listen_address: SocketAddr,
-    pub(crate) peers: Map<PublicKey, Address>,
+    /// The `host:port` of each validator.
+    pub(crate) peers: Vec<(PublicKey, String)>,
     /// Sending a longer message panics.
     pub(crate) max_message_length: u32,
 }
@@ -138,7 +144,9 @@ pub(crate) fn start_network(runtime: Runtime, config: NetworkConfig) -> (Channel
         ..defaults
     };
     let (mut network, mut oracle) = lookup::Network::new(runtime, network_config);
-    oracle.track(0, config.peers);
+    let parse_address =
+        |(peer, address): (_, String)| (peer, Address::Symmetric(address.parse().unwrap_or(UNRESOLVED_ADDRESS)));
+    oracle.track(0, Map::from_iter_dedup(config.peers.into_iter().map(parse_address)));
     let mut register_channel = |index, rate| network.register(index, Quota::per_second(rate));
     let channels = Channels {
         votes: register_channel(0, SMALL_MESSAGE_RATE),

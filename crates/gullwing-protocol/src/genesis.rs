@@ -2,6 +2,7 @@
 
 mod builder;
 mod validation;
+mod validator_entry;
 
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::builder::{FoundingIssuer, FoundingRelay, GenesisPlan, build_genesis};
 pub use self::validation::{GenesisError, MIN_CLASS_OPERATOR_COUNT};
+pub use self::validator_entry::{CONSENSUS_ADDRESS_SYNTAX, ValidatorEntryError, is_consensus_address};
 use crate::define_bytes_type;
 use crate::directory::Directory;
 use crate::hash::compute_hash;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use gullwing_protocol::genesis::{CONSENSUS_ADDRESS_SYNTAX, is_consensus_address};
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::config::{
     ConfigError, NodeAddresses, check_address, check_advertised_address, check_node_addresses,
@@ -48,7 +49,16 @@ impl ValidatorAddresses {
     pub(crate) fn validate(&self) -> Result<(), ConfigError> {
         check_node_addresses(&self.node.listen, &self.node.advertised, &self.node.metrics)?;
         check_address("consensus_listen_address", &self.consensus_listen)?;
-        check_advertised_address("consensus_advertised_address", &self.consensus_advertised)
+        let name = "consensus_advertised_address";
+        check_advertised_address(name, &self.consensus_advertised)?;
+        if !is_consensus_address(&self.consensus_advertised) {
+            return Err(ConfigError {
+                name,
+                value: self.consensus_advertised.clone(),
+                expected: CONSENSUS_ADDRESS_SYNTAX.into(),
+            });
+        }
+        Ok(())
     }
 
     pub(crate) fn to_commented_toml(&self) -> String {

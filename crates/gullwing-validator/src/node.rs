@@ -11,9 +11,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use gullwing_consensus::{Application as _, Config, Engine, KeyShare, MAX_PROPOSAL_DELAY};
+use gullwing_ledger::Ledger;
 use gullwing_ledger::executor::ThreadExecutor;
+use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::bootstrap::{maintain_bootstrap_directory, read_bootstrap_directory};
@@ -38,12 +41,16 @@ use crate::service::{PeerHandler, Service};
 use crate::shares::{SecretFiles, ShareManager};
 use crate::{ProbeInputs, ServiceInputs, ValidatorError};
 
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 /// The parts of a validator that outlive a term.
 struct Node {
     data_directory: PathBuf,
     config: ValidatorConfig,
     service: Arc<Service>,
     ledger: LedgerClient,
+    /// The content of `network.directory` at the start.
+    bootstrap_directory: Arc<DirectoryView>,
     current_term: Arc<CurrentTerm>,
     shares: Arc<Mutex<ShareManager>>,
     watermark: Arc<Mutex<Watermark>>,
@@ -80,6 +87,7 @@ pub async fn run_validator(
     let watermark = Arc::new(Mutex::new(Watermark::open(data_directory)?));
 
     let listener = bind_listener(&config.metrics_address).await.map_err(ValidatorError::Listen)?;
+    config.peer_addresses.values().try_for_each(|address| check_address("peer_addresses", address))?;
     let mut probes = ProbeInputs::new(Arc::clone(&host.sockets));
     if let Some(proxy) = &config.probe_socks5_proxy {
         check_address("probe_socks5_proxy", proxy)?;
@@ -88,7 +96,8 @@ pub async fn run_validator(
     }
     let network = Arc::new(TlsNetwork::for_node(host.sockets, &identity));
     let ledger = LedgerClient::new(Arc::clone(&genesis), network.clone(), &mut rand::make_rng());
-    ledger.adopt_directory(&read_bootstrap_directory(&network_path, &genesis)?);
+    let bootstrap_directory = read_bootstrap_directory(&network_path, &genesis)?;
+    ledger.adopt_directory(&bootstrap_directory);
     let inputs = ServiceInputs {
         genesis,
         network,
@@ -105,6 +114,7 @@ pub async fn run_validator(
         config,
         service,
         ledger,
+        bootstrap_directory,
         current_term,
         shares,
         watermark,
@@ -124,7 +134,8 @@ pub async fn run_validator(
 }
 
 impl Node {
-    /// Runs the newest known term, until the handover of a later one is durable or `stop` is cancelled.
+    /// Runs the newest known term, until the handover of a later one is durable, its engine must start again, or
+    /// `stop` is cancelled.
     async fn run_term(&self, state: &StateDirectory, stop: CancellationToken) -> Result<(), ValidatorError> {
         let term = self.enter_term().await.with_path(&self.data_directory)?;
         let membership = term.membership.clone();
@@ -161,6 +172,8 @@ impl Node {
         if let Some(handover) = &handover {
             self.service.restore_state(0, &handover.state).await?;
             self.ledger.adopt_directory(self.service.ledger.read().await.directory());
+        } else {
+            *self.service.ledger.write().await = Ledger::new(&self.service.inputs.genesis);
         }
         let chain_id = handover.map_or(self.service.network_id.0, |handover| handover.certificate.header.hash);
         let term = Term::new(Arc::clone(&self.service), chain_id, Arc::clone(&self.watermark)).await;
@@ -182,11 +195,26 @@ impl Node {
             result = term.certify_handover() => result,
             handover = self.fetch_handover(term.membership.term) => Ok(handover),
             Err(error) = participate => Err(error),
+            () = self.wait_for_clock_step() => return Ok(()),
         };
         let handover = handover.with_path(&self.data_directory)?;
         handover.save_file(&self.data_directory)?;
         self.handover.send_replace(Some(handover));
         Ok(())
+    }
+
+    /// Returns once the clock has stepped back. The engine's deadlines and rate limits are in calendar time, so it
+    /// would pause for the size of the step.
+    async fn wait_for_clock_step(&self) {
+        let mut previous_time = self.service.inputs.clock.now();
+        loop {
+            tokio::time::sleep(CLOCK_CHECK_INTERVAL).await;
+            let now = self.service.inputs.clock.now();
+            if now < previous_time {
+                return tracing::warn!(?previous_time, ?now, "the clock stepped back: restarting the consensus engine");
+            }
+            previous_time = now;
+        }
     }
 
     fn create_engine(

@@ -163,6 +163,8 @@ impl ShareManager {
                 steps.push(ResharingStep::Start);
             }
             None => {}
+            // No share can be dealt to such a player, so the round stalls until a quorum removes it.
+            Some(resharing) if !resharing.players.iter().all(ValidatorEntry::has_valid_id) => {}
             Some(resharing) => {
                 let mut round = match self.active_round.take() {
                     Some(round) if round.parameters.number == membership.round => round,

@@ -81,6 +81,9 @@ pub(crate) fn read_descriptions(paths: &[PathBuf]) -> anyhow::Result<Description
     for path in paths {
         let Descriptions { validators, relays, issuers } = read_toml(path)?;
         ensure!(validators.len() + relays.len() + issuers.len() > 0, "{} describes no node", path.display());
+        for validator in &validators {
+            validator.node.validate().with_context(|| path.display().to_string())?;
+        }
         all.validators.extend(validators);
         all.relays.extend(relays);
         all.issuers.extend(issuers);

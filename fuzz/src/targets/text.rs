@@ -3,10 +3,9 @@
 use bech32::{Bech32m, Hrp};
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::directory::validate_address;
-use gullwing_protocol::genesis::{Genesis, NetworkId};
+use gullwing_protocol::genesis::{Genesis, NetworkId, is_consensus_address};
 use gullwing_protocol::voucher::Voucher;
 
-use crate::network::parse_address;
 use crate::samples::{GENESIS, read_bytes, read_text};
 
 const NETWORK_ID: NetworkId = NetworkId([3; 32]);
@@ -27,7 +26,7 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
         | parse_codes(&encode_code("gwlink"))
         | parse_codes(&encode_code("gwvoucher"))
         | validate_address(&text).is_ok()
-        | parse_address(&text).is_some()
+        | is_consensus_address(&text)
         | Genesis::from_toml(&text).map(|genesis| gullwing_ledger::Ledger::new(&genesis).build_report()).is_ok()
 }
 

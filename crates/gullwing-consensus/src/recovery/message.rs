@@ -24,12 +24,14 @@ pub(super) enum Message {
 pub(super) enum Request {
     Report,
     Chunk { snapshot: SnapshotId, offset: u64 },
+    Ping,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) enum Response {
     Report(Box<Report>),
     Chunk(Option<Bytes>),
+    Pong,
 }
 
 /// A peer's progress.

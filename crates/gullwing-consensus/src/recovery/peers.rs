@@ -61,7 +61,7 @@ impl Peers {
             requests.push(async move {
                 match self.send_request(peer, Request::Report, REPORT_RETRY_INTERVAL).await {
                     Response::Report(report) => Some((peer, *report)),
-                    Response::Chunk(_) => None,
+                    _ => None,
                 }
             });
         }
@@ -73,8 +73,13 @@ impl Peers {
         let expected_length = (snapshot.length - offset).min(CHUNK_LENGTH as u64);
         match self.send_request(peer, Request::Chunk { snapshot, offset }, CHUNK_RETRY_INTERVAL).await {
             Response::Chunk(chunk) => chunk.filter(|chunk| chunk.len() as u64 == expected_length),
-            Response::Report(_) => None,
+            _ => None,
         }
+    }
+
+    /// Returns once `peer` has answered a new request.
+    pub(crate) async fn ping_peer(&self, peer: &PublicKey) {
+        self.send_request(peer, Request::Ping, REPORT_RETRY_INTERVAL).await;
     }
 
     async fn send_request(&self, peer: &PublicKey, request: Request, retry_interval: Duration) -> Response {
@@ -109,6 +114,7 @@ impl Peers {
                 Ok(Message::Request { nonce, request }) => {
                     let response = match request {
                         Request::Report => Response::Report(Box::new(self.build_report(&peer).await)),
+                        Request::Ping => Response::Pong,
                         Request::Chunk { snapshot, offset } => {
                             Response::Chunk(self.read_chunk(uploads.entry(peer.clone()).or_default(), snapshot, offset))
                         }

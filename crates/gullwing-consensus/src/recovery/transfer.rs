@@ -57,8 +57,11 @@ impl Recovery {
         let height = id.position.height;
         if height > self.progress.get().applied.height {
             tracing::info!(height, length = id.length, "downloading a snapshot");
-            let download = self.download_snapshot(peer, id).await?;
-            self.downloads.send(download).await.map_err(io::Error::other)?;
+            let (snapshot, state) = self.download_snapshot(peer, id).await?;
+            // With the certificate, this validator alone can restore the others.
+            let source = reports.iter().find(|(_, report)| self.verify_snapshot_certificate(report) == Some(id));
+            let certificate = source.and_then(|(_, report)| report.snapshot_certificate);
+            self.downloads.send((Snapshot { certificate, ..snapshot }, state)).await.map_err(io::Error::other)?;
             self.progress.wait_until(|progress| progress.applied.height >= height).await;
         }
         if self.progress.get().stored_height < height {

@@ -79,6 +79,7 @@ pub struct TestCommittee {
     pub snapshot_stores: [Arc<MemorySnapshotStore>; VALIDATOR_COUNT],
     key_shares: Vec<KeyShare>,
     addresses: [String; VALIDATOR_COUNT],
+    listen_addresses: [String; VALIDATOR_COUNT],
     directory: TempDir,
 }
 
@@ -86,12 +87,19 @@ impl TestCommittee {
     pub async fn start() -> Self {
         // An address of its own keeps other tests from taking the port of a stopped validator.
         let host = format!("127.1.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
-        let listeners = [(); VALIDATOR_COUNT].map(|()| TcpListener::bind((host.as_str(), 0)).unwrap());
+        Self::start_with_hosts(&host, [&host; VALIDATOR_COUNT]).await
+    }
+
+    pub async fn start_with_hosts(listen_host: &str, advertised_hosts: [&str; VALIDATOR_COUNT]) -> Self {
+        let key_shares = generate_key_shares().await;
+        let listeners = [(); VALIDATOR_COUNT].map(|()| TcpListener::bind((listen_host, 0)).unwrap());
+        let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
         let mut committee = Self {
             validators: Default::default(),
             snapshot_stores: Default::default(),
-            key_shares: generate_key_shares().await,
-            addresses: listeners.map(|listener| listener.local_addr().unwrap().to_string()),
+            key_shares,
+            addresses: std::array::from_fn(|index| format!("{}:{}", advertised_hosts[index], ports[index])),
+            listen_addresses: ports.map(|port| format!("{listen_host}:{port}")),
             directory: tempfile::tempdir().unwrap(),
         };
         (0..VALIDATOR_COUNT).for_each(|index| committee.start_validator(index));
@@ -109,7 +117,7 @@ impl TestCommittee {
             chain_id: [9; 32],
             identity_seed: get_identity_seed(index).into(),
             key_share: self.key_shares[index].clone(),
-            listen_address: self.addresses[index].clone(),
+            listen_address: self.listen_addresses[index].clone(),
             addresses: (0..).map(get_validator_key).zip(self.addresses.clone()).collect(),
             storage_directory: self.get_storage_directory(index),
             snapshot_store: self.snapshot_stores[index].clone(),

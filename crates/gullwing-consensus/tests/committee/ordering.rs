@@ -66,3 +66,29 @@ async fn resumes_without_equivocation_when_the_quorum_needs_a_validator_with_an_
     committee.wait_for_blocks(10).await;
     committee.stop_validators().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn runs_with_host_names_of_which_one_is_malformed() {
+    let hosts = ["localhost", "localhost", "localhost", "validator..invalid"];
+    TestCommittee::start_with_hosts("0.0.0.0", hosts).await.stop_validators().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn accepts_both_address_families_on_the_default_listen_host() {
+    let host = if std::net::TcpListener::bind("[::1]:0").is_ok() { "[::1]" } else { "127.0.0.1" };
+    TestCommittee::start_with_hosts("0.0.0.0", [host; VALIDATOR_COUNT]).await.stop_validators().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stores_a_downloaded_snapshot_with_its_certificate() {
+    let mut committee = TestCommittee::start().await;
+    committee.stop_validator(0).await;
+    committee.wait_for_blocks(PRUNED_BLOCK_COUNT).await;
+    // Without a quorum there is no later snapshot before validator 0 has downloaded this one.
+    committee.stop_validator(3).await;
+    committee.erase_disk(0);
+    committee.start_validator(0);
+    committee.wait_for_blocks(0).await;
+    committee.stop_validators().await;
+    assert!(committee.snapshot_stores[0].0.lock().as_ref().unwrap().starts_with(b"gullwing-certified-snapshot"));
+}

@@ -61,6 +61,19 @@ impl Committee {
         is_decided
     }
 
+    /// Removes each validator's oldest votes until the rest fit its equal part of `max_total_length`.
+    pub(crate) fn truncate_votes(&mut self, max_total_length: usize, get_length: impl Fn(&ProposalId) -> usize) {
+        let max_length = max_total_length / self.open_votes.len().max(1);
+        for votes in self.open_votes.values_mut() {
+            let mut length: usize = votes.iter().map(&get_length).sum();
+            while length > max_length
+                && let Some(id) = votes.pop_front()
+            {
+                length -= get_length(&id);
+            }
+        }
+    }
+
     pub(crate) fn remove_votes(&mut self, id: &ProposalId) {
         self.open_votes.values_mut().for_each(|votes| votes.retain(|vote| vote != id));
     }

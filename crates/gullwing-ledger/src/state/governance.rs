@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::genesis::ValidatorEntry;
+use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
 
 use super::State;
@@ -13,6 +15,11 @@ use crate::rules::Rules;
 use crate::transaction::{Decision, Proposal, ProposalId};
 
 const RECENT_DECISION_COUNT: usize = 256;
+/// The most bytes that open votes add to a [`CommitteeReport`], which must fit one response. Each validator has an
+/// equal part.
+const MAX_OPEN_VOTES_LENGTH: usize = 2 << 20;
+/// The encoded length of an [`OpenProposal`] with one voter and no content.
+const VOTE_OVERHEAD: usize = size_of::<ProposalId>() + 1 + size_of::<u32>() + size_of::<NodeId>();
 
 /// What the committee's report needs besides the ids of the votes.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -58,6 +65,12 @@ impl State {
                 self.committee.remove_votes(id);
             }
         }
+        if self.rules >= Rules::V3 {
+            let get_length = |id: &ProposalId| {
+                VOTE_OVERHEAD + self.proposals.open.get(id).map_or(0, |proposal| encode_value(proposal).len())
+            };
+            self.committee.truncate_votes(MAX_OPEN_VOTES_LENGTH, get_length);
+        }
         let voters = self.committee.list_voters();
         self.proposals.open.retain(|id, _| voters.contains_key(id));
     }
@@ -65,7 +78,12 @@ impl State {
     pub(super) fn check_committee_change(&self, change: &CommitteeChange) -> Result<(), Rejection> {
         let is_used = |id| self.registry.is_id_used(id) || self.find_issuer(id).is_some();
         require_condition(!change.added.iter().any(|entry| is_used(&entry.id)), Rejection::NodeIdInUse)?;
-        self.membership.compute_players(change).map(drop)
+        self.membership.compute_players(change)?;
+        if self.rules >= Rules::V3 {
+            let result = change.added.iter().try_for_each(ValidatorEntry::validate);
+            result.map_err(|error| Rejection::InvalidCommittee(error.to_string()))?;
+        }
+        Ok(())
     }
 
     pub(super) fn apply_resharing_step(&mut self, signer: NodeId, step: &ResharingStep) {

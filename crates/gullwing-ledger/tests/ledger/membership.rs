@@ -1,10 +1,13 @@
 //! Changes of the committee, open votes and restarts.
 
-use gullwing_ledger::Rejection;
+use gullwing_ledger::executor::ThreadExecutor;
 use gullwing_ledger::membership::{CommitteeChange, ResharingStep, SharingId};
 use gullwing_ledger::report::{CommitteeReport, Query};
-use gullwing_ledger::transaction::{Action, Decision, Proposal};
+use gullwing_ledger::transaction::{Action, Decision, MAX_MIRROR_COUNT, Proposal};
+use gullwing_ledger::{Rejection, Rules};
+use gullwing_protocol::directory::{MAX_ADDRESS_LENGTH, Mirror};
 use gullwing_protocol::genesis::ValidatorEntry;
+use gullwing_protocol::signature::NodeId;
 
 use crate::network::{HOUR, MINUTE, Network, Party, build_plan};
 
@@ -155,4 +158,49 @@ fn a_restart_skips_the_numbers_of_lost_blocks_and_updates_their_directories() {
     let base = lost.certify_directory();
     let updated = base.apply_update(&restarted.certify_directory().encode_update(base.timestamp()).unwrap()).unwrap();
     assert_eq!((base.directory().relays.len(), updated.directory().relays.len()), (25, 24));
+}
+
+#[test]
+fn names_the_invalid_field_of_a_new_validator_and_replays_an_earlier_vote_for_it() {
+    let valid = describe_validator(Party::Validator(4));
+    let addresses = ["v_5.test:1", "v5.test.:1", "-v5.test:1", "v5..test:1", "::1:1", "[v5]:1"];
+    let entries = addresses.map(|address| {
+        (ValidatorEntry { consensus_address: address.into(), ..valid.clone() }, "invalid consensus_address")
+    });
+    for (entry, expected_text) in
+        entries.into_iter().chain([(ValidatorEntry { id: NodeId([2; 32]), ..valid }, "invalid id")])
+    {
+        let mut network = Network::new(build_plan(24));
+        let decision = Decision::ChangeCommittee(CommitteeChange { removed: [].into(), added: vec![entry] });
+        let vote =
+            network.sign_action(Party::Validator(1), Action::Vote(Proposal { nonce: 0, decision: decision.clone() }));
+        let outcomes = network.ledger.apply_block_with_rules(
+            Rules::V2,
+            network.ledger.timestamp(),
+            &[vote],
+            &ThreadExecutor::default(),
+        );
+        assert_eq!(outcomes, [Ok(())]);
+        let error = network.cast_vote(0, 0, &decision).unwrap_err().to_string();
+        assert!(error.contains(expected_text), "{error}");
+    }
+}
+
+#[test]
+fn one_validators_open_votes_neither_fill_the_report_nor_displace_those_of_others() {
+    let mut network = Network::new(build_plan(24));
+    network.cast_vote(1, 0, &build_grant()).unwrap();
+    let mirror = Mirror { id: NodeId([1; 32]), address: format!("{:a>MAX_ADDRESS_LENGTH$}", ".invalid:1") };
+    let build_proposal =
+        |nonce| Proposal { nonce, decision: Decision::SetMirrors(vec![mirror.clone(); MAX_MIRROR_COUNT]) };
+    let votes = Vec::from_iter(
+        (0..3_400).map(|nonce| network.sign_action(Party::Validator(0), Action::Vote(build_proposal(nonce)))),
+    );
+    network.ledger.apply_block(network.ledger.timestamp(), &votes, &ThreadExecutor::default());
+
+    let report = network.query_committee();
+    let length = borsh::object_length(&report).unwrap();
+    assert!(length < 1 << 20, "the report has {length} bytes");
+    let is_open = |proposal: Proposal| report.open_proposals.iter().any(|open| open.id == proposal.compute_id());
+    assert!(is_open(build_proposal(3_399)) && is_open(Proposal { nonce: 0, decision: build_grant() }));
 }

@@ -96,7 +96,10 @@ impl Node {
     }
 
     pub(super) fn publish_peers(&self, term: &Term, newest: &Membership) {
-        let validators = term.membership.members.iter().chain(&newest.members).chain(newest.get_players());
+        // A validator that has lost its handover may know no current validator but those of `bootstrap_directory`.
+        let is_directory_newer = self.bootstrap_directory.timestamp() > newest.started_at;
+        let listed = self.bootstrap_directory.validators().iter().filter(|_| is_directory_newer);
+        let validators = listed.chain(&term.membership.members).chain(&newest.members).chain(newest.get_players());
         let mut peers: BTreeMap<_, _> = validators.map(|validator| (validator.id, validator.clone())).collect();
         peers.remove(&self.service.get_id());
         if *self.peers.borrow() != peers {
@@ -120,7 +123,8 @@ impl Node {
             let (round, now) = (state.membership.round, state.timestamp);
             let pending_time = (state.membership.resharing.as_ref())
                 .map(|resharing| now.saturating_duration_since(resharing.pending_since));
-            let mut unacknowledged_players = Vec::new();
+            let invalid_players = state.membership.get_players().iter().filter(|player| !player.has_valid_id());
+            let mut unacknowledged_players: Vec<_> = invalid_players.map(|player| player.id).collect();
             for message in self.use_shares(move |shares| shares.advance_resharing(&state.membership, now)).await? {
                 let recipient = if let Outgoing::Dealing { player, .. } = &message { Some(player.id) } else { None };
                 unacknowledged_players.extend(recipient);

@@ -1,7 +1,9 @@
 //! The service on a single sequencer, through the real client and TLS, and the validator's data directory.
 
 mod api;
+mod committee;
 mod data_directory;
+mod recovery;
 
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::genesis::{

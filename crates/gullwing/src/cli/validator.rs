@@ -230,7 +230,8 @@ async fn generate_key(context: &Context, data_directory: &Path, description_path
     let group_key = run_key_generation(data_directory, None, &founders).await?;
     let text = format!(
         "Generated a share of the group key {group_key:.16}.\n\
-         Back up identity.key and key-share.key in {}: nothing else can restore them.",
+         Back up identity.key in {}. Keep no copy of key-share.key: a quorum of old shares can sign for ever, \
+         and the other validators replace a lost one.",
         data_directory.display()
     );
     Ok(context.output.print_record(&json!({"group_key": group_key}), text)?)

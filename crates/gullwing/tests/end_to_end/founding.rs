@@ -92,7 +92,9 @@ impl Deployment {
         std::thread::scope(|scope| {
             for name in &VALIDATORS {
                 scope.spawn(|| {
-                    deployment.run_command(name, &generate_key);
+                    let output = deployment.build_command(name, &generate_key).output().unwrap();
+                    let advice = String::from_utf8_lossy(&output.stdout);
+                    assert!(output.status.success() && advice.contains("Keep no copy of key-share.key"), "{output:?}");
                     deployment.save_output(name, "network describe validator");
                 });
             }
