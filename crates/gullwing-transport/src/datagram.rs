@@ -15,6 +15,7 @@ pub(crate) mod client_handshake;
 mod client_listener;
 mod client_session;
 mod clients;
+mod congestion;
 mod handshake;
 pub(crate) mod noise;
 mod packet;
@@ -43,6 +44,7 @@ use tokio::time::Instant;
 
 use self::client_listener::ClientListener;
 pub use self::client_listener::{ClientEvent, ClientId};
+use self::congestion::CongestionMonitor;
 use self::handshake::{Dial, Handshakes};
 use self::noise::RelayIdentity;
 use self::packet::{ControlMessage, SessionId, group_frames};
@@ -85,6 +87,7 @@ pub struct DatagramEndpoint {
     timed_sessions: BTreeSet<SessionId>,
     deadline: Option<Instant>,
     loss_rate: LossRate,
+    congestion: CongestionMonitor,
     responsive_peers: Vec<NodeId>,
     handshakes: Handshakes,
     lookups: FuturesUnordered<BoxFuture<'static, (SessionId, io::Result<SocketAddr>)>>,
@@ -108,6 +111,7 @@ impl DatagramEndpoint {
             timed_sessions: BTreeSet::new(),
             deadline: None,
             loss_rate: LossRate::default(),
+            congestion: CongestionMonitor::default(),
             responsive_peers: Vec::new(),
             handshakes: Handshakes::new(identity),
             lookups: FuturesUnordered::new(),
@@ -154,10 +158,15 @@ impl DatagramEndpoint {
     }
 
     /// Asks `relay` for an acknowledgement in each of its sessions, and returns whether one of them carries cells.
-    /// [`Self::drain_responsive_peers`] reports the response.
+    /// [`Self::drain_responsive_peers`] reports the response. During congestion a session has one probe per round trip.
     pub fn send_probe(&mut self, relay: &NodeId, now: Instant) -> bool {
         let sessions: Vec<_> = self.list_sessions(relay).map(|(id, session)| (id, session.is_usable(now))).collect();
-        sessions.iter().for_each(|&(id, _)| self.update_session(id, now, Session::send_probe));
+        let min_interval = self.get_congestion_delay(now).unwrap_or_default();
+        for &(id, _) in &sessions {
+            if !self.sessions[&id].has_recent_probe(min_interval, now) {
+                self.update_session(id, now, Session::send_probe);
+            }
+        }
         sessions.iter().any(|&(_, is_usable)| is_usable)
     }
 
@@ -202,7 +211,8 @@ impl DatagramEndpoint {
         // Slow handshakes indicate a lack of CPU time, which copies would make worse.
         let is_protected = delivery > Delivery::BestEffort
             && self.loss_rate.is_significant()
-            && self.get_round_trip_time() < FALLBACK_DELAY;
+            && self.get_round_trip_time() < FALLBACK_DELAY
+            && self.get_congestion_delay(now).is_none();
         let delivery = if is_protected { delivery } else { Delivery::BestEffort };
         self.update_session(id, now, |session, output| {
             group_frames(frames).for_each(|group| session.send_packet(group, delivery, output));
@@ -231,7 +241,7 @@ impl DatagramEndpoint {
     }
 
     fn dial_if_due(&mut self, relay: &NodeDescriptor, now: Instant) {
-        if self.list_sessions(&relay.id).any(|(_, session)| session.is_usable(now))
+        if self.list_sessions(&relay.id).any(|(_, session)| !session.needs_replacement(now))
             || self.peers.get(&relay.id).is_some_and(|peer| now < peer.next_dial_at)
         {
             return;
@@ -260,7 +270,7 @@ impl DatagramEndpoint {
     /// Stops sending cells in datagrams to `peer` until it acknowledges a later packet, or a new handshake succeeds.
     pub fn suspend_sessions(&mut self, peer: &NodeId) {
         for id in self.list_sessions(peer).map(|(id, _)| id).collect::<Vec<_>>() {
-            self.sessions.entry(id).and_modify(|session| session.suspend());
+            self.sessions.entry(id).and_modify(|session| session.suspend(Instant::now()));
         }
         self.peers.entry(*peer).and_modify(Peer::record_failure);
     }
@@ -273,6 +283,11 @@ impl DatagramEndpoint {
     /// Returns the median duration of the latest handshakes, each of which is one round trip, or zero at first.
     pub fn get_round_trip_time(&self) -> Duration {
         self.handshakes.durations.compute_median()
+    }
+
+    /// Returns the round-trip time of recent probes, if that to most peers indicates congestion.
+    pub fn get_congestion_delay(&self, now: Instant) -> Option<Duration> {
+        self.congestion.get_delay(now)
     }
 
     /// Returns the round-trip time of a session with `relay`, if there is one.
@@ -310,7 +325,10 @@ impl DatagramEndpoint {
         }
         let round_trip_time = self.get_round_trip_time();
         for (&id, dial) in self.handshakes.dials.iter_mut().filter(|(_, dial)| now < dial.started_at + fallback_delay) {
-            if let Some((flight, address)) = dial.repeat_hello(round_trip_time, now) {
+            // A hello is as long as the longest packet, so a retry in the background sends only one.
+            if self.peers.get(&dial.peer.id).is_some_and(|peer| peer.awaited_dial == Some(id))
+                && let Some((flight, address)) = dial.repeat_hello(round_trip_time, now)
+            {
                 self.socket.send_to(&ControlMessage::Hello(flight).encode(id), address);
             }
         }
@@ -330,6 +348,7 @@ impl DatagramEndpoint {
         let previous_time = std::mem::replace(&mut self.swept_at, now);
         self.sessions.retain(|_, session| {
             session.unacknowledged_frames = Vec::new();
+            session.take_long_frames();
             session.cipher.release_key_schedules();
             previous_time < session.created_at + SESSION_LIFETIME
         });

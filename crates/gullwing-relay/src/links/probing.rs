@@ -113,6 +113,9 @@ impl Links {
                         self.abandon_link(node, id);
                     }
                 }
+                (PeerAction::FallBack | PeerAction::Reconnect, _) if self.is_session_congested(&node) => {
+                    self.probe_sessions(&node);
+                }
                 (PeerAction::FallBack, Some(descriptor)) => match link {
                     Some(id) => self.probe_link(&node, id),
                     None => self.redial_peer(descriptor),
@@ -140,13 +143,21 @@ impl Links {
         }
     }
 
-    /// Returns whether this relay or most of its peers are short of CPU time, so that silence says little.
+    /// Returns whether `node` has a session whose silence congestion explains, so that a link would not help.
+    fn is_session_congested(&self, node: &NodeId) -> bool {
+        self.datagrams.as_ref().is_some_and(|endpoint| {
+            endpoint.get_congestion_delay(self.last_tick.0).is_some()
+                && endpoint.get_session_round_trip_time(node).is_some()
+        })
+    }
+
+    /// Returns whether this relay or most of its peers are short of CPU time or bandwidth, so that silence says little.
     pub(super) fn is_overloaded(&self) -> bool {
         self.queueing_delay >= OVERLOAD_DELAY
-            || self
-                .datagrams
-                .as_ref()
-                .is_some_and(|endpoint| endpoint.get_round_trip_time() >= OVERLOAD_ROUND_TRIP_TIME)
+            || self.datagrams.as_ref().is_some_and(|endpoint| {
+                endpoint.get_round_trip_time() >= OVERLOAD_ROUND_TRIP_TIME
+                    || endpoint.get_congestion_delay(self.last_tick.0).is_some()
+            })
     }
 
     /// Returns whether one of the probed sessions carries cells.

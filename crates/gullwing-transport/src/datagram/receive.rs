@@ -107,12 +107,21 @@ impl DatagramEndpoint {
             self.insert_session(id, session);
         }
         if let Some(session) = self.sessions.get_mut(&id) {
+            let (peer, had_low_mtu) = (session.peer, session.has_low_mtu());
             let cells = session.open_packet(body, source, now, &mut self.loss_rate)?;
+            if let Some(duration) = session.probe_duration.take() {
+                self.congestion.add_sample(peer, duration, now);
+            }
             if cells.is_empty() {
                 self.responsive_peers.push(session.peer);
             }
             self.timed_sessions.extend(session.get_deadline().map(|_| id));
-            return Some((session.peer, cells));
+            if session.has_low_mtu() && !had_low_mtu {
+                self.returned_frames.push((peer, session.take_long_frames()));
+                self.peers.entry(peer).and_modify(Peer::record_failure);
+                self.sessions.values_mut().for_each(|session| session.suspect_mtu());
+            }
+            return Some((peer, cells));
         }
         let reset = ControlMessage::Reset.encode(id);
         if reset.len() < body.len() && !self.handshakes.contains(id) {

@@ -1,5 +1,6 @@
 //! The state that two relays share: keys, packet numbers, the send window, and the packets that are repeated.
 
+mod mtu;
 mod window;
 
 use std::net::SocketAddr;
@@ -11,13 +12,14 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::round_trip::RoundTripEstimator;
 use tokio::time::Instant;
 
+use self::mtu::{MtuMonitor, MtuProbe};
 pub(super) use self::window::LossRate;
 use self::window::{Acknowledgement, SendWindow};
 pub use self::window::{MAX_WINDOW_PACKET_COUNT, MIN_WINDOW_PACKET_COUNT};
 use super::Delivery;
 use super::cipher::{PacketCipher, Side};
 use super::packet::SessionId;
-use crate::cell::Cell;
+use crate::cell::{Cell, MAX_CELL_LENGTH};
 use crate::onion::replay::ReplayWindow;
 use crate::socket::DatagramSocket;
 
@@ -27,10 +29,15 @@ pub(super) const SESSION_LIFETIME: Duration = Duration::from_secs(3600);
 pub(super) const HEADER_LENGTH: usize = 8;
 /// For how long the responder may send after a packet. The initiator's firewall or NAT may drop later packets.
 const RESPONSE_PERIOD: Duration = Duration::from_secs(20);
+/// For how long a suspended session is only probed. A handshake has 40 times the bytes of a probe, and a peer that has
+/// lost the session responds to a probe with a reset.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The received packets with cells after which an acknowledgement is sent without waiting for a cell.
 const MAX_UNACKNOWLEDGED_COUNT: u8 = MIN_WINDOW_PACKET_COUNT as u8 / 4;
 /// A protected packet is sent twice at once, and again after one and after two more retransmission timeouts.
 const TRANSMISSION_COUNT: usize = 4;
+/// The content of an MTU probe. No cell starts with this byte.
+const PADDING: [u8; MAX_CELL_LENGTH] = [u8::MAX; MAX_CELL_LENGTH];
 
 /// Precedes the cells of a data packet.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -64,8 +71,9 @@ pub(super) struct Session {
     pub cipher: PacketCipher,
     pub created_at: Instant,
     pub received_at: Instant,
-    /// While set, no cell is sent until the packet with this number, or a later one, is acknowledged.
-    suspension_number: Option<u32>,
+    /// While set, no cell is sent until the packet with this number, or a later one, is acknowledged. The time is
+    /// the start of the suspension.
+    suspension: Option<(u32, Instant)>,
     /// The frames sent since the last packet arrived. They are sent again if the peer has lost the session.
     pub unacknowledged_frames: Vec<Bytes>,
     window: SendWindow,
@@ -75,6 +83,12 @@ pub(super) struct Session {
     /// The numbers of the first transmissions whose cells were delivered.
     delivered_packets: ReplayWindow,
     unacknowledged_count: u8,
+    mtu: MtuMonitor,
+    /// The number and time of the oldest unacknowledged probe.
+    pending_probe: Option<(u32, Instant)>,
+    last_probe_at: Instant,
+    /// The round-trip time of a probe, until the endpoint takes it.
+    pub probe_duration: Option<Duration>,
 }
 
 impl Session {
@@ -86,7 +100,7 @@ impl Session {
             cipher,
             created_at: now,
             received_at: now,
-            suspension_number: None,
+            suspension: None,
             unacknowledged_frames: Vec::new(),
             window: SendWindow::new(),
             protected_packets: Vec::new(),
@@ -94,6 +108,10 @@ impl Session {
             received_packets: Acknowledgement::default(),
             delivered_packets: ReplayWindow::default(),
             unacknowledged_count: 0,
+            mtu: MtuMonitor::default(),
+            pending_probe: None,
+            last_probe_at: now,
+            probe_duration: None,
         }
     }
 
@@ -105,13 +123,42 @@ impl Session {
         self.round_trip.smoothed()
     }
 
-    pub(super) fn suspend(&mut self) {
-        self.suspension_number = Some(self.cipher.sent_count());
+    pub(super) fn suspend(&mut self, now: Instant) {
+        self.suspension = Some((self.cipher.sent_count(), self.suspension.map_or(now, |(_, start)| start)));
+    }
+
+    /// Returns whether the path drops the longest packets. The session then carries no more cells.
+    pub(super) fn has_low_mtu(&self) -> bool {
+        self.mtu.is_too_low()
+    }
+
+    /// Checks the MTU with the next long packet.
+    pub(super) fn suspect_mtu(&mut self) {
+        self.mtu.is_suspected = true;
+    }
+
+    /// Removes the cells that a low MTU may have dropped.
+    pub(super) fn take_long_frames(&mut self) -> Vec<Bytes> {
+        self.mtu.take_frames()
+    }
+
+    /// Returns whether a probe of the last `duration` is unacknowledged.
+    pub(super) fn has_recent_probe(&self, duration: Duration, now: Instant) -> bool {
+        self.pending_probe.is_some() && now < self.last_probe_at + duration
     }
 
     /// Returns whether the session carries cells.
     pub(super) fn is_usable(&self, now: Instant) -> bool {
-        self.suspension_number.is_none()
+        self.suspension.is_none() && self.is_current(now)
+    }
+
+    /// Returns whether the session carries no cells, and a probe is unlikely to change that.
+    pub(super) fn needs_replacement(&self, now: Instant) -> bool {
+        !self.is_current(now) || self.suspension.is_some_and(|(_, start)| now >= start + SUSPENSION_TIMEOUT)
+    }
+
+    fn is_current(&self, now: Instant) -> bool {
+        !self.has_low_mtu()
             && !self.cipher.is_exhausted()
             && now < self.created_at + SESSION_LIFETIME
             && (self.cipher.side == Side::Initiator || now < self.received_at + RESPONSE_PERIOD)
@@ -126,6 +173,7 @@ impl Session {
         let is_protected = delivery > Delivery::BestEffort;
         let (number, now) = (self.cipher.sent_count(), output.now);
         self.transmit_packet(frames, is_protected, 0, output);
+        self.mtu.record_packet(number, output.buffer.len(), frames);
         if self.unacknowledged_frames.len() < MAX_WINDOW_PACKET_COUNT {
             // A peer that has lost the session has also lost the circuits of any responses.
             self.unacknowledged_frames.extend(frames.iter().filter(|frame| !Cell::is_relay_response(frame)).cloned());
@@ -147,7 +195,18 @@ impl Session {
 
     /// Sends a packet without cells, which the peer acknowledges at once even if the session is suspended.
     pub(super) fn send_probe(&mut self, output: &mut Output<'_>) {
+        self.pending_probe.get_or_insert((self.cipher.sent_count(), output.now));
+        self.last_probe_at = output.now;
         self.transmit_packet(&[], true, 0, output);
+    }
+
+    fn send_mtu_probe(&mut self, probe: MtuProbe, output: &mut Output<'_>) {
+        if probe == MtuProbe::Padded && !self.cipher.is_exhausted() {
+            self.mtu.record_padded_probe(self.cipher.sent_count());
+            self.seal_packet(&[Bytes::from_static(&PADDING)], false, 0, output.buffer);
+            output.socket.send_to(output.buffer, self.address);
+        }
+        self.send_probe(output);
     }
 
     fn transmit_packet(
@@ -163,19 +222,29 @@ impl Session {
         if !frames.is_empty() {
             self.window.add_packet(self.cipher.sent_count(), output.now);
         }
+        self.seal_packet(frames, requests_acknowledgement, copy_distance, output.buffer);
+        output.socket.send_frames_to(output.buffer, frames, self.address);
+    }
+
+    fn seal_packet(
+        &mut self,
+        frames: &[Bytes],
+        requests_acknowledgement: bool,
+        copy_distance: u8,
+        buffer: &mut Vec<u8>,
+    ) {
         let header = Header { acknowledgement: self.received_packets, requests_acknowledgement, copy_distance };
         self.unacknowledged_count = 0;
-        output.buffer.clear();
-        self.cipher.seal_packet(self.id, output.buffer, |content| {
+        buffer.clear();
+        self.cipher.seal_packet(self.id, buffer, |content| {
             header.serialize(content).expect("a vector accepts every write");
             frames.iter().for_each(|frame| content.extend_from_slice(frame));
         });
-        output.socket.send_frames_to(output.buffer, frames, self.address);
     }
 
     /// Returns when [`Self::send_due_packets`] must next be called.
     pub(super) fn get_deadline(&self) -> Option<Instant> {
-        if self.unacknowledged_count >= MAX_UNACKNOWLEDGED_COUNT {
+        if self.unacknowledged_count >= MAX_UNACKNOWLEDGED_COUNT || self.mtu.due_probe.is_some() {
             return Some(self.received_at);
         }
         self.protected_packets.iter().map(|packet| packet.next_copy_time).min()
@@ -201,6 +270,9 @@ impl Session {
             packet.numbers.len() < TRANSMISSION_COUNT
         });
         self.protected_packets = packets;
+        if let Some(probe) = self.mtu.due_probe.take() {
+            self.send_mtu_probe(probe, output);
+        }
         if self.unacknowledged_count >= MAX_UNACKNOWLEDGED_COUNT {
             self.unacknowledged_count = 0;
             self.transmit_packet(&[], false, 0, output);
@@ -235,8 +307,11 @@ impl Session {
     fn apply_acknowledgement(&mut self, acknowledgement: Acknowledgement, now: Instant, loss_rate: &mut LossRate) {
         let (sent_count, overdue_time) = (self.cipher.sent_count(), now.checked_sub(self.round_trip.get_timeout() * 2));
         self.window.apply_acknowledgement(acknowledgement, sent_count, overdue_time, loss_rate);
-        self.suspension_number.take_if(|number| *number < acknowledgement.get_end(sent_count));
+        self.suspension.take_if(|(number, _)| *number < acknowledgement.get_end(sent_count));
         let has_arrived = |number: &u32| acknowledgement.has_packet(*number, sent_count) == Some(true);
+        self.mtu.apply_acknowledgement(acknowledgement, sent_count);
+        let probe = self.pending_probe.take_if(|(number, _)| *number < acknowledgement.get_end(sent_count));
+        self.probe_duration = probe.filter(|(number, _)| has_arrived(number)).map(|(_, sent_at)| now - sent_at);
         for packet in self.protected_packets.extract_if(.., |packet| packet.numbers.iter().any(has_arrived)) {
             if has_arrived(&packet.numbers[0]) {
                 self.round_trip.add_sample(now - packet.sent_at);

@@ -6,8 +6,10 @@ mod node;
 mod path;
 mod resumption;
 
+use bytes::Bytes;
 use gullwing_transport::cell::MAX_CHUNK_LENGTH;
 use gullwing_transport::datagram::{Delivery, MAX_DATAGRAM_LENGTH, MIN_WINDOW_PACKET_COUNT};
+use tokio::time::Instant;
 
 use crate::node::{Node, build_frames, connect_nodes};
 
@@ -200,4 +202,75 @@ async fn erases_the_keys_of_an_expired_session() {
     responder.take_datagrams();
     assert!(initiator.try_send(&frames));
     assert_eq!(initiator.deliver_frames(&mut responder), frames);
+}
+
+/// Exchanges the datagrams of ten round trips that satisfy `arrives`, and returns the frames that `receiver` gets.
+fn exchange_datagrams(sender: &mut Node, receiver: &mut Node, mut arrives: impl FnMut(&Vec<u8>) -> bool) -> Vec<Bytes> {
+    let run_round_trip = |_| {
+        let frames = receiver.receive_frames(sender.take_datagrams().into_iter().filter(&mut arrives).collect());
+        sender.receive_frames(receiver.take_datagrams());
+        frames
+    };
+    (0..10).flat_map(run_round_trip).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn returns_the_long_frames_and_stops_using_a_session_whose_mtu_has_fallen() {
+    let ((mut initiator, mut responder), frames) = (connect_nodes().await, build_frames(2, MAX_CHUNK_LENGTH));
+    assert!(initiator.try_send(&frames));
+    initiator.endpoint.send_probe(&initiator.peer.id, Instant::now());
+    assert!(exchange_datagrams(&mut initiator, &mut responder, |datagram| datagram.len() <= 1252).is_empty());
+    assert!(initiator.take_returned_frames() == frames, "the dropped frames were not returned");
+    assert!(!initiator.try_send(&frames));
+    initiator.advance_time(10).await;
+    initiator.try_send(&[]);
+    initiator.deliver_frames(&mut responder);
+    assert!(initiator.try_send(&frames), "a handshake shows that the MTU has risen again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_session_that_loses_a_few_long_packets() {
+    let ((mut initiator, mut responder), frames) = (connect_nodes().await, build_frames(1, MAX_CHUNK_LENGTH));
+    for _ in 0..3 {
+        let mut losses = 0..3;
+        assert!(initiator.try_send(&frames));
+        initiator.endpoint.send_probe(&initiator.peer.id, Instant::now());
+        let arrives = |datagram: &Vec<u8>| datagram.len() <= 1252 || losses.next().is_none();
+        assert!(exchange_datagrams(&mut initiator, &mut responder, arrives).is_empty());
+    }
+    assert!(initiator.take_returned_frames().is_empty() && initiator.try_send(&frames));
+}
+
+#[tokio::test(start_paused = true)]
+async fn probes_a_suspended_session_for_a_minute_before_it_sends_one_hello() {
+    let (mut initiator, _) = connect_nodes().await;
+    let mut hello_times_s = Vec::new();
+    for time_s in 0..65 {
+        initiator.endpoint.suspend_sessions(&initiator.peer.id);
+        initiator.try_send(&[]);
+        hello_times_s.extend(initiator.take_datagrams().iter().map(|_| time_s));
+        initiator.advance_time(1).await;
+    }
+    assert_eq!(hello_times_s, [60]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_no_probe_within_the_round_trip_time_while_most_peers_acknowledge_late() {
+    let mut initiator = Node::start(1, 2).await;
+    let count_probes = |initiator: &mut Node| {
+        (0..5).for_each(|_| _ = initiator.endpoint.send_probe(&initiator.peer.id, Instant::now()));
+        initiator.take_datagrams().len()
+    };
+    for (seed, expected_count) in [(2, 5), (3, 5), (4, 5), (5, 1)] {
+        let mut responder = Node::start(seed, 1).await;
+        initiator.peer = Node::start(1, seed).await.peer;
+        initiator.try_send(&[]);
+        initiator.deliver_frames(&mut responder);
+        initiator.endpoint.send_probe(&initiator.peer.id, Instant::now());
+        initiator.advance_time(2).await;
+        initiator.deliver_frames(&mut responder);
+        assert_eq!(count_probes(&mut initiator), expected_count, "seed={seed}");
+    }
+    initiator.advance_time(20).await;
+    assert_eq!(count_probes(&mut initiator), 5);
 }

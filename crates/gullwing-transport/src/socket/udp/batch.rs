@@ -88,7 +88,13 @@ impl SendBatch {
         let Some(destination) = self.destination.take() else { return };
         let segment_size = Some(self.segment_length).filter(|&length| length < self.contents.len());
         let transmit = Transmit { destination, ecn: None, contents: &self.contents, segment_size, src_ip: None };
-        state.try_send(socket.into(), &transmit).ok();
+        let result = state.try_send(socket.into(), &transmit);
+        if segment_size.is_some() && result.is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock) {
+            // A datagram that exceeds the MTU must not take the shorter one after it along.
+            for contents in self.contents.chunks(self.segment_length) {
+                state.try_send(socket.into(), &Transmit { contents, segment_size: None, ..transmit }).ok();
+            }
+        }
         self.contents.clear();
     }
 }
