@@ -34,10 +34,19 @@ const DIALS_PER_EPOCH: u64 = 1440;
 pub(crate) enum Task {
     /// Opens a guard link, and moves its cells.
     RunLink(LinkPlan, NodeDescriptor, Option<Box<Ticket>>, mpsc::Receiver<Bytes>),
-    /// Asks several guards for the time if the status disputes the clock, or else downloads the announced directory.
-    Synchronize(GuardStatus),
+    /// Asks several guards for the time.
+    CompareClocks,
+    /// Downloads the announced directory.
+    Synchronize(UpdateSources),
     /// Dials up to this many other relays and mirrors for the directory.
     RecoverDirectory(usize),
+}
+
+/// The guards from which a background task takes the directory.
+pub(crate) enum UpdateSources {
+    Guard(GuardStatus),
+    /// Those that have responded in a comparison of the clocks.
+    Comparison(Vec<GuardStatus>),
 }
 
 pub(crate) struct Context {
@@ -65,6 +74,8 @@ pub(crate) struct Context {
     pub late_delivery: Option<(Epoch, Timestamp)>,
     /// The device time since which the dial budget has grown. At first it is so distant that there is no limit.
     pub dial_budget_start: Timestamp,
+    /// Sends wait for it, so it downloads nothing.
+    pub clock_task: Option<AbortOnDropHandle<()>>,
     pub synchronization_task: Option<AbortOnDropHandle<()>>,
     pub recovery_task: Option<AbortOnDropHandle<()>>,
     pub start_task: Box<dyn Fn(Task) -> AbortOnDropHandle<()> + Send>,
@@ -96,7 +107,7 @@ impl Context {
 
     pub fn stop_tasks(&mut self) {
         self.links.close_matching(|_| true);
-        (self.synchronization_task, self.recovery_task, self.has_changed) = (None, None, true);
+        (self.clock_task, self.synchronization_task, self.recovery_task, self.has_changed) = (None, None, None, true);
     }
 
     /// Spends the whole dial budget on a directory recovery, unless one is running or the budget is too small.
@@ -127,14 +138,18 @@ impl Context {
             (self.dial_budget_start, self.recovery_task) =
                 (self.device_time - Duration::from_millis(min_budget_ms), None);
         }
-        if self.synchronization_task.is_none()
-            && (self.is_clock_disputed(&status) || status.directory_version > self.directory.version())
-        {
-            // If the link is to a spare guard, the preferred guard's greeting must not close it during the download.
-            if let Some(link) = self.links.get_link_mut(status.link_id) {
-                link.is_selected = true;
-            }
-            self.synchronization_task = Some((self.start_task)(Task::Synchronize(status)));
+        if self.clock_task.is_some() {
+            return;
+        } else if self.is_clock_disputed(&status) {
+            self.clock_task = Some((self.start_task)(Task::CompareClocks));
+        } else if self.synchronization_task.is_none() && status.directory_version > self.directory.version() {
+            self.synchronization_task = Some((self.start_task)(Task::Synchronize(UpdateSources::Guard(status))));
+        } else {
+            return;
+        }
+        // If the link is to a spare guard, the preferred guard's greeting must not close it during the download.
+        if let Some(link) = self.links.get_link_mut(status.link_id) {
+            link.is_selected = true;
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use gullwing_protocol::directory::{DirectoryError, DirectoryView};
-use gullwing_protocol::genesis::{Genesis, NetworkId};
+use gullwing_protocol::genesis::{Genesis, GroupSignature, NetworkId};
 use gullwing_runtime::store::{Store, StoreError, Table, Transaction};
 use parking_lot::Mutex;
 
@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 pub(crate) const SNAPSHOT: Table<(), Vec<u8>> = Table::new("directory_snapshot");
 /// The updates that follow the snapshot, by version.
 pub(crate) const UPDATES: Table<u64, Vec<u8>> = Table::new("directory_updates");
+/// The version to which the snapshot and the updates lead. Earlier releases and backups lack it.
+const VERSION: Table<(), u64> = Table::new("directory_version");
 
 /// The most updates stored after a snapshot. Each costs one signature verification when the client opens.
 const MAX_STORED_UPDATE_COUNT: usize = 24;
@@ -68,14 +70,33 @@ pub(crate) fn load_directory(store: &dyn Store, cache: &DirectoryCache) -> Resul
     let base = snapshot
         .and_then(|file| DirectoryView::decode_file(&cache.genesis, &file).ok())
         .unwrap_or_else(|| cache.genesis_directory.clone());
-    Ok(updates.iter().fold(base, |directory, (_, update)| directory.apply_update(update).unwrap_or(directory)))
+    Ok(updates.iter().fold(base, |directory, (_, update)| {
+        let result = directory.apply_update(update);
+        result.or_else(|_| directory.apply_update(&convert_version_1_update(update))).unwrap_or(directory)
+    }))
 }
 
+/// Inserts the absent `settings` before the signature of an update that release 0.1.0 has stored.
+fn convert_version_1_update(update: &[u8]) -> Vec<u8> {
+    let (fields, signature) = update.split_at(update.len().saturating_sub(size_of::<GroupSignature>()));
+    [fields, &[0], signature].concat()
+}
+
+/// Returns the version that a process has stored last, or zero.
+pub(crate) fn get_stored_version(transaction: &mut dyn Transaction) -> Result<u64, StoreError> {
+    Ok(VERSION.get(transaction, &())?.unwrap_or_default())
+}
+
+/// Stores `directory`, unless another process has stored that version or a newer one.
 pub(crate) fn save_directory(
     transaction: &mut dyn Transaction,
     directory: &DirectoryView,
     update: Option<Vec<u8>>,
 ) -> Result<(), StoreError> {
+    if directory.version() <= get_stored_version(transaction)? {
+        return Ok(());
+    }
+    VERSION.put(transaction, &(), &directory.version())?;
     if let Some(update) = update
         && UPDATES.count(transaction)? < MAX_STORED_UPDATE_COUNT
     {

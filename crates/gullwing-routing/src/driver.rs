@@ -20,7 +20,8 @@ pub(crate) fn spawn_task(shared: Arc<Shared>, task: Task) -> AbortOnDropHandle<(
         Task::RunLink(plan, node, ticket, frames) => {
             tokio::spawn(link_task::run_link(shared, plan, node, ticket, frames))
         }
-        Task::Synchronize(status) => tokio::spawn(async move { shared.run_synchronization(status).await }),
+        Task::CompareClocks => tokio::spawn(async move { shared.run_clock_comparison().await }),
+        Task::Synchronize(sources) => tokio::spawn(async move { shared.run_synchronization(sources).await }),
         Task::RecoverDirectory(dial_count) => tokio::spawn(async move {
             shared.recover_directory(dial_count).await;
             shared.update_context(|context| (context.recovery_task, context.has_changed) = (None, true));

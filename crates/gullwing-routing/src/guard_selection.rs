@@ -109,7 +109,9 @@ impl Context {
                 // A connected guard that has refused the client is asked again only after the others.
                 .filter(|&guard| open_link.is_none_or(|(_, rank)| get_refusal_rank(guard) < rank));
             let can_grow = refusals.is_none_or(RefusalRecord::allows_sample_growth);
-            if let Some(guard) = next_guard {
+            if let Some(dial_time) = self.links.dial_pacer.get_next_dial_time(now).filter(|_| open_link.is_none()) {
+                return Some(LinkSelection::Waiting(dial_time.min(query.started_at + Timers::LINK_TIMEOUT)));
+            } else if let Some(guard) = next_guard {
                 self.start_link(guard, query);
             } else if !(can_grow && self.samples.try_grow_guards(query.set, self.device_time)) {
                 return match open_link {

@@ -12,6 +12,7 @@ use gullwing_transport::datagram::{Ticket, TicketSlot};
 use tokio::time::Instant;
 
 use crate::device_network::DeviceNetwork;
+use crate::dial_pacer::DialPacer;
 use crate::guard_link::{GuardLink, LinkId, LinkPlan, Transport};
 use crate::guard_set::GuardSet;
 use crate::timers::Timers;
@@ -47,6 +48,7 @@ pub(crate) struct LinkTable {
     histories: BTreeMap<RelayIndex, GuardHistory>,
     pub next_id: LinkId,
     pub network: DeviceNetwork,
+    pub dial_pacer: DialPacer,
     uses_datagrams: bool,
     /// Whether the device's last task waited for the CPU for at least [`Timers::OVERLOAD_QUEUEING_DELAY`].
     pub is_device_overloaded: bool,
@@ -60,6 +62,7 @@ impl LinkTable {
             histories: BTreeMap::new(),
             next_id: LinkId(0),
             network,
+            dial_pacer: DialPacer::default(),
             uses_datagrams,
             is_device_overloaded: false,
             push_requirement_count: 0,
@@ -162,6 +165,7 @@ impl LinkTable {
     /// Adds `link`, which has [`Self::next_id`].
     pub fn insert_link(&mut self, link: GuardLink) {
         self.next_id.0 += 1;
+        self.dial_pacer.record_dial(link.started_at);
         self.links.reserve_exact(1);
         self.links.push(link);
     }
@@ -202,6 +206,7 @@ impl LinkTable {
         let Some(link) = self.get_link_mut(id) else { return };
         let guard = link.guard;
         link.opened_at = Some(now);
+        self.dial_pacer.record_outcome(false);
         self.histories.entry(guard).and_modify(|history| history.failed_at = None);
         self.close_matching(|link| !link.is_selected && less_preferred.contains(&link.guard));
     }
@@ -229,6 +234,7 @@ impl LinkTable {
     /// Removes link `id`. If `is_expected`, a resumed session has ended after one exchange.
     pub fn handle_close(&mut self, id: LinkId, is_expected: bool, now: Instant) {
         let Some(link) = self.get_link(id) else { return };
+        let dial_duration = link.opened_at.is_none().then(|| now - link.started_at);
         let lifetime = link.opened_at.map_or(Duration::ZERO, |opened_at| now - opened_at);
         if is_expected || link.is_resuming {
             // A guard that has restarted no longer has the ticket. It is judged by the handshake that follows.
@@ -237,6 +243,9 @@ impl LinkTable {
             self.record_session_failure(link.guard);
         } else if lifetime < Timers::MIN_LINK_LIFETIME {
             self.fail_link(id, link.started_at);
+        }
+        if let Some(duration) = dial_duration {
+            self.dial_pacer.record_outcome(duration >= Timers::LINK_TIMEOUT / 2);
         }
         self.close_matching(|link| link.id == id);
     }

@@ -79,6 +79,7 @@ impl Router {
                 contacts: Default::default(),
                 late_delivery,
                 dial_budget_start: Timestamp(u64::MAX),
+                clock_task: None,
                 synchronization_task: None,
                 recovery_task: None,
                 start_task: Box::new(move |task| spawn_task(shared.upgrade().expect("the state is locked"), task)),
@@ -193,7 +194,7 @@ impl Router {
                 .wait_for_status(set, set.get_dial_count(), |time, now| now.has_jumped_since(time, calendar))
                 .await?;
             if self.0.read_context(|context| context.is_clock_disputed(&status)) {
-                self.wait_for_synchronization().await;
+                self.0.wait_until(|context| context.clock_task.is_none()).await;
             }
             Ok(())
         };
@@ -256,7 +257,13 @@ impl Router {
 
     /// Waits for the end of a background synchronization or directory recovery, which [`Self::suspend`] would abort.
     pub async fn wait_for_synchronization(&self) {
-        self.0.wait_until(|context| context.synchronization_task.is_none() && context.recovery_task.is_none()).await;
+        self.0
+            .wait_until(|context| {
+                [&context.clock_task, &context.synchronization_task, &context.recovery_task]
+                    .iter()
+                    .all(|task| task.is_none())
+            })
+            .await;
     }
 
     /// Verifies a certified directory file, and uses it if it is newer than the current directory.

@@ -6,6 +6,7 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::Cell;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use crate::circuit::Outcome;
 use crate::circuit_id::CircuitId;
@@ -16,8 +17,10 @@ use crate::request_table::{ExchangeId, RequestTable};
 
 pub(crate) struct State {
     pub context: Context,
-    /// The link of the directory download in progress, and the receiver of its chunks.
-    pub download: Option<(LinkId, mpsc::WeakSender<Cell>)>,
+    /// The link of each directory download in progress, and the receiver of its chunks.
+    pub downloads: Vec<(LinkId, mpsc::WeakSender<Cell>)>,
+    /// The link whose download spare guards last made unnecessary, and when.
+    pub abandoned_download: Option<(LinkId, Instant)>,
     /// The timestamp of the last directory that each guard has served, by the epoch in which that link started.
     pub served_timestamps: BTreeMap<(RelayIndex, Epoch), Timestamp>,
     /// Sorted by id.
@@ -27,7 +30,14 @@ pub(crate) struct State {
 
 impl State {
     pub fn new(context: Context) -> Self {
-        Self { context, download: None, served_timestamps: BTreeMap::new(), exchanges: Vec::new(), next_exchange_id: 0 }
+        Self {
+            context,
+            downloads: Vec::new(),
+            abandoned_download: None,
+            served_timestamps: BTreeMap::new(),
+            exchanges: Vec::new(),
+            next_exchange_id: 0,
+        }
     }
 
     pub fn open_exchange(&mut self, circuit_id: CircuitId) -> ExchangeId {
@@ -113,7 +123,7 @@ impl State {
                 }
             }
             Cell::DirectoryChunk { .. } => {
-                let download = self.download.as_ref().filter(|(download_link_id, _)| *download_link_id == link_id);
+                let download = self.downloads.iter().rfind(|(download_link_id, _)| *download_link_id == link_id);
                 if let Some(sender) = download.and_then(|(_, sender)| sender.upgrade()) {
                     // A full queue is equivalent to a lost cell.
                     let _ = sender.try_send(cell);

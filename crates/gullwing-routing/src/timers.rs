@@ -102,7 +102,11 @@ impl Timers {
     pub const CLOCK_CONFIRMATION: Duration = Duration::from_secs(60);
     /// The time allowed for the next chunk of an update, in addition to the link's probe timeout.
     pub const CHUNK_TIMEOUT: Duration = Duration::from_secs(1);
-    /// The time allowed for a small update, which bounds how long one guard can block updates from the others.
+    /// After this time, plus four of its link's round trips, a download is hedged at spare guards.
+    pub const DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(2);
+    /// The time allowed for each of those, in which it shares a link that may just be slow.
+    pub const DOWNLOAD_HEDGE_TIMEOUT: Duration = Duration::from_secs(10);
+    /// The time allowed for a small update.
     pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
     /// For how long an operation waits for its guards before it starts a directory recovery.
     pub const RECOVERY_DELAY: Duration = Duration::from_secs(5);

@@ -367,3 +367,25 @@ async fn a_pending_send_dials_rarely_while_no_relay_responds() {
     assert_eq!(report.unwrap().status, SendStatus::Saved);
     assert!(counts.0 <= 40 && counts.1 <= 60, "counts={counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_dials_time_out_paces_them_and_reconnects_when_the_network_returns() {
+    let (network, alice, bob) = crate::user::create_conversation();
+    alice.save_text("bob", "text").await;
+    network.lock().faults.is_device_offline = true;
+    let count_dials_per_minute = async || {
+        network.lock().connections.clear();
+        let polls = async {
+            loop {
+                bob.run_poll(PollMode::Immediate).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), polls).await.ok();
+        network.lock().connections.len()
+    };
+    count_dials_per_minute().await;
+    let dial_count = count_dials_per_minute().await;
+    assert!(dial_count <= 16, "dial_count={dial_count}");
+    network.lock().faults.is_device_offline = false;
+    assert_eq!(bob.receive_texts(PollMode::Immediate).await, ["text"]);
+}

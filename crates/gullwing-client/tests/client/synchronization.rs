@@ -1,5 +1,7 @@
 //! Clock correction and directory updates.
 
+mod sources;
+
 use std::time::Duration;
 
 use gullwing_client::PollMode;

@@ -1,4 +1,4 @@
-//! The download of a directory update from one guard.
+//! The download of a directory update from a guard, and from its spares if that is late.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::directory_download::download_update;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::shared::Shared;
 use crate::error::RoutingError;
@@ -23,14 +23,59 @@ const DOWNLOAD_AGE_DIVISOR: u32 = 256;
 /// would identify the connection that served it. Only the guard of that connection gets the exact one, in the same
 /// epoch.
 const ROUNDING_INTERVAL_COUNT: u64 = 16;
+/// The spare guards that are asked when a download is late.
+const HEDGE_COUNT: usize = 2;
 
 impl Shared {
-    /// Downloads, verifies and installs the directory that `status` announces, if it is newer.
+    /// Downloads, verifies and installs the directory that `status` announces, if it is newer. A guard can announce
+    /// any version and serve it at any rate, so spare guards can end the wait.
     pub async fn update_directory(&self, status: GuardStatus) -> Result<(), RoutingError> {
         if status.directory_version <= self.get_directory().version() {
             return Ok(());
         }
         let _download_guard = self.download_lock.lock().await;
+        let is_abandoned = |(link_id, time): (LinkId, Instant)| {
+            link_id == status.link_id && status.received_at.instant < time + Timers::DOWNLOAD_HEDGE_TIMEOUT
+        };
+        if self.state.lock().abandoned_download.is_some_and(is_abandoned) {
+            return Ok(());
+        }
+        tokio::select! {
+            biased;
+            result = self.download_from_guard(status) => result,
+            Some(()) = Box::pin(self.hedge_download(status.link_id)) => {
+                self.update_state(|state| state.abandoned_download = Some((status.link_id, state.context.now)));
+                Ok(())
+            }
+        }
+    }
+
+    /// Waits until the download on `link_id` is late, and then updates the directory from the next guards of its
+    /// sample. Succeeds if one of them has no newer version than a current directory, or two none than a stale one.
+    async fn hedge_download(&self, link_id: LinkId) -> Option<()> {
+        let get_link = |id| {
+            self.read_context(|context| {
+                context.links.get_link(id).map(|link| (link.guard, link.set, link.round_trip.smoothed()))
+            })
+        };
+        let (guard, set, round_trip_time) = get_link(link_id)?;
+        sleep(Timers::DOWNLOAD_HEDGE_DELAY + 4 * round_trip_time.min(Timers::MAX_STEP_TIMEOUT / 2)).await;
+        let (mut asked_guards, mut confirmation_count) = (vec![guard], 0);
+        for _ in 0..HEDGE_COUNT {
+            let status = self.wait_for_other_status(set, 1, &asked_guards, |_, _| true).await.ok()?;
+            asked_guards.push(get_link(status.link_id)?.0);
+            // If this download is slow too, so is the device's link.
+            if timeout(Timers::DOWNLOAD_HEDGE_TIMEOUT, self.download_from_guard(status)).await.ok()?.is_ok() {
+                confirmation_count += 1;
+                if confirmation_count == HEDGE_COUNT || !self.update_context(|context| context.is_directory_stale()) {
+                    return Some(());
+                }
+            }
+        }
+        None
+    }
+
+    async fn download_from_guard(&self, status: GuardStatus) -> Result<(), RoutingError> {
         let base = self.get_directory();
         if status.directory_version <= base.version() {
             return Ok(());
@@ -40,7 +85,8 @@ impl Shared {
             self.read_context(|context| context.links.get_link(status.link_id).map(|link| (link.guard, link.epoch)));
         let source @ (_, epoch) = source.ok_or(RoutingError::Timeout)?;
         let served_timestamp = self.update_state(|state| {
-            state.download = Some((status.link_id, sender.downgrade()));
+            state.downloads.retain(|(_, sender)| sender.strong_count() > 0);
+            state.downloads.push((status.link_id, sender.downgrade()));
             state.served_timestamps.retain(|&(_, other_epoch), _| other_epoch >= epoch);
             state.served_timestamps.remove(&source)
         });
@@ -55,7 +101,7 @@ impl Shared {
         let chunks = stream::poll_fn(|context| receiver.poll_recv(context));
         let download = download_update(since, send_request, chunks);
         let result = timeout(get_download_timeout(&base, self.clock.now()), download).await;
-        self.update_state(|state| state.download = None);
+        self.update_state(|state| state.downloads.retain(|(link_id, _)| *link_id != status.link_id));
         let result = result.map_err(|_| self.reject_guard(status.link_id, RoutingError::Timeout))?;
         let (version, update) = result.map_err(|_| RoutingError::Timeout)?;
         let directory = self.directory_cache.apply_update(&base, version, &update);

@@ -27,6 +27,10 @@ pub(super) async fn run_link(
     let has_ticket = ticket.is_some();
     let result = transfer_cells(&shared, plan, &node, ticket, frames).await;
     let is_expected = has_ticket && result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::UnexpectedEof);
+    // The guard may have an address that only an imported directory lists.
+    if !is_expected && let Err(error) = shared.reload_directory() {
+        tracing::warn!(%error, "the stored directory was not read");
+    }
     shared.update_context(|context| {
         match result.map_err(io::Error::downcast) {
             Err(Ok(congestion)) => context.handle_refused_connection(&plan, congestion),

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::store::{Store, StoreError};
@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::clock::ClockReading;
 use crate::context::Context;
-use crate::directory::{DirectoryCache, save_directory};
+use crate::directory::{DirectoryCache, get_stored_version, load_directory, save_directory};
 use crate::error::RoutingError;
 use crate::guard_link::GuardStatus;
 use crate::guard_selection::{LinkQuery, LinkSelection};
@@ -108,6 +108,14 @@ impl Shared {
         Ok(())
     }
 
+    /// Installs the stored directory if another process has saved a newer one.
+    pub fn reload_directory(&self) -> Result<(), StoreError> {
+        if self.options.persist_directory && self.store.read(get_stored_version)? > self.get_directory().version() {
+            self.install_directory(load_directory(&*self.store, &self.directory_cache)?, None)?;
+        }
+        Ok(())
+    }
+
     /// Calls `condition` now and after each change, until it returns true.
     pub async fn wait_until(&self, condition: impl Fn(&mut Context) -> bool) {
         loop {
@@ -126,8 +134,19 @@ impl Shared {
         parallel_count: usize,
         is_outdated: impl Fn(&ClockReading, &ClockReading) -> bool,
     ) -> Result<GuardStatus, RoutingError> {
+        self.wait_for_other_status(set, parallel_count, &[], is_outdated).await
+    }
+
+    /// Like [`Self::wait_for_status`], without the `excluded_guards`.
+    pub async fn wait_for_other_status(
+        &self,
+        set: GuardSet,
+        parallel_count: usize,
+        excluded_guards: &[RelayIndex],
+        is_outdated: impl Fn(&ClockReading, &ClockReading) -> bool,
+    ) -> Result<GuardStatus, RoutingError> {
         let (priority, started_at) = (Priority::Foreground, Instant::now());
-        let query = LinkQuery { set, priority, started_at, parallel_count, excluded_guards: &[] };
+        let query = LinkQuery { set, priority, started_at, parallel_count, excluded_guards };
         loop {
             let mut retry_time = started_at;
             let change = self.changes.notified();

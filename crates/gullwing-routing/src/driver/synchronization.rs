@@ -4,6 +4,7 @@ use futures::future::join_all;
 use gullwing_protocol::directory::OperatorClass;
 
 use super::shared::Shared;
+use crate::context::{Task, UpdateSources};
 use crate::error::RoutingError;
 use crate::guard_link::GuardStatus;
 use crate::guard_set::GuardSet;
@@ -25,9 +26,23 @@ impl Shared {
         self.compare_guards().await
     }
 
-    pub(super) async fn run_synchronization(&self, status: GuardStatus) {
-        let is_disputed = self.read_context(|context| context.is_clock_disputed(&status));
-        let result = if is_disputed { self.compare_guards().await } else { self.update_directory(status).await };
+    pub(super) async fn run_clock_comparison(&self) {
+        let result = self.compare_clocks().await;
+        let statuses = result.inspect_err(|error| tracing::debug!(%error, "the clock offset was not saved"));
+        self.update_context(|context| {
+            if let (Ok(statuses), None) = (statuses, &context.synchronization_task) {
+                let task = Task::Synchronize(UpdateSources::Comparison(statuses));
+                context.synchronization_task = Some((context.start_task)(task));
+            }
+            (context.clock_task, context.has_changed) = (None, true);
+        });
+    }
+
+    pub(super) async fn run_synchronization(&self, sources: UpdateSources) {
+        let result = match sources {
+            UpdateSources::Guard(status) => self.update_directory(status).await,
+            UpdateSources::Comparison(statuses) => self.update_from_guards(&statuses).await,
+        };
         if let Err(error) = result {
             tracing::debug!(%error, "the background synchronization failed");
         }
@@ -40,9 +55,14 @@ impl Shared {
             .await
     }
 
-    /// Sets the clock to the median of one guard per class, which have distinct operators, and takes the newest
-    /// directory that one of them serves. The current epoch's storage is left out, because a request follows.
+    /// Takes the time and the directory from several guards.
     pub(super) async fn compare_guards(&self) -> Result<(), RoutingError> {
+        self.update_from_guards(&self.compare_clocks().await?).await
+    }
+
+    /// Sets the clock to the median of one guard per class, which have distinct operators, and returns their statuses.
+    /// The current epoch's storage is left out, because a request follows.
+    async fn compare_clocks(&self) -> Result<Vec<GuardStatus>, RoutingError> {
         let storage_phase = self.update_context(|context| context.get_epoch().phase());
         let classes = OperatorClass::ALL.into_iter().filter(|class| class.phase != storage_phase);
         let queries = classes.map(|class| self.query_status(class));
@@ -50,8 +70,13 @@ impl Shared {
         if let Some(offset) = self.update_context(|context| context.correct_clock(&statuses)) {
             offset.save(&*self.store)?;
         }
+        Ok(statuses)
+    }
+
+    /// Takes the newest directory that the guard of one of `statuses` serves.
+    async fn update_from_guards(&self, statuses: &[GuardStatus]) -> Result<(), RoutingError> {
         let mut result = Err(self.update_context(|context| context.refusals.get_connection_error(context.now)));
-        for &status in &statuses {
+        for &status in statuses {
             result = result.or(self.update_directory(status).await);
         }
         self.update_context(|context| {
