@@ -133,23 +133,24 @@ impl Samples {
             sample.is_provisional = false;
         }
         sample.members.retain(|&member| directory.get_relay(member).is_some());
-        let length = sample.growth.get_sample_length();
-        if let Some(members) = sample.members.get(..length)
-            && get_entries(directory, members).all(RelayEntry::is_active)
-        {
-            return members.to_vec();
+        let (length, member_count) = (sample.growth.get_sample_length(), sample.members.len());
+        let members = || get_entries(directory, &sample.members);
+        let ranking = std::iter::once_with(|| {
+            rank_relays(directory, set.class, compute_hash("gullwing/v1/guard-rank", &secret), |_| true)
+                .filter(|relay| set.contains(directory, relay.index))
+        });
+        // A member's replacement may have the same operator, and stays listed after that member returns.
+        let active_guards =
+            members().filter(|relay| relay.is_active()).chain(ranking.flatten()).unique_by(|relay| relay.operator);
+        let guards = active_guards.chain(members().filter(|relay| !relay.is_active()));
+        let guards: Vec<_> = guards.take(length).map(|relay| relay.index).collect();
+        for guard in &guards {
+            if !sample.members.contains(guard) {
+                sample.members.push(*guard);
+            }
         }
-        let (mut guards, inactive_members): (Vec<_>, Vec<_>) =
-            get_entries(directory, &sample.members).partition(|relay| relay.is_active());
-        if guards.len() < length {
-            let member_count = guards.len();
-            let ranking = rank_relays(directory, set.class, compute_hash("gullwing/v1/guard-rank", &secret), |_| true)
-                .filter(|relay| set.contains(directory, relay.index));
-            guards = guards.into_iter().chain(ranking).unique_by(|relay| relay.operator).take(length).collect();
-            sample.members.extend(guards[member_count..].iter().map(|relay| relay.index));
-            self.is_modified |= guards.len() > member_count;
-        }
-        guards.into_iter().chain(inactive_members).take(length).map(|relay| relay.index).collect()
+        self.is_modified |= sample.members.len() > member_count;
+        guards
     }
 
     /// Adds a guard to the sample of `set` if the rate limit allows, and returns whether it did.

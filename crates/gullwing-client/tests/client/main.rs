@@ -9,6 +9,7 @@ mod delivery;
 mod device;
 mod failover;
 mod fixtures;
+mod guard_samples;
 mod identity;
 mod network;
 mod nodes;
