@@ -27,6 +27,7 @@ mod starvation;
 pub(crate) mod state;
 mod superseded;
 mod time_limit;
+mod withheld_parts;
 
 // Planning.
 mod assignment;

@@ -38,9 +38,12 @@ pub struct Placement {
     /// relay that would have been on the list but for a recent deactivation, since it may have been partitioned
     /// from the validators together with senders.
     pub put_candidates: Vec<RelayIndex>,
-    /// The relays that may hold fragments and be paid: the put candidates, and those on the preference list at
-    /// any later time before the epoch expires.
+    /// The relays that may hold fragments: the put candidates, and those on the preference list at any later time
+    /// before the epoch expires.
     pub members: Vec<RelayIndex>,
+    /// The members that cannot be paid: they were never on the list, and left before [`get_history_start`], so the
+    /// ledger may forget them before the audit.
+    pub unpaid_members: Vec<RelayIndex>,
 }
 
 /// Returns the group of the mailbox with `address` in `epoch`. `group_count` is positive.
@@ -62,8 +65,13 @@ fn get_candidacy_start(parameters: &Parameters, epoch: Epoch) -> Timestamp {
     parameters.calendar.get_put_opening(epoch) - lag
 }
 
-/// Returns the time from which relay activity affects the placements of `epoch`. A sender that has been cut off
-/// from the network since then has no valid token left.
+/// Returns the earliest start of a partition in which a sender can still have a token for `epoch`. An issuer publishes
+/// each key one epoch ahead.
+fn get_partition_start(parameters: &Parameters, epoch: Epoch) -> Timestamp {
+    get_history_start(parameters, epoch - 1)
+}
+
+/// Returns the time from which relay activity affects who can be paid for `epoch`.
 pub fn get_history_start(parameters: &Parameters, epoch: Epoch) -> Timestamp {
     get_candidacy_start(parameters, epoch + 1 - parameters.token_lifetime_epochs)
 }

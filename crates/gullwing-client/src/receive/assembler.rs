@@ -13,9 +13,13 @@ use tokio::time::Instant;
 use super::acknowledgement::{Acknowledgement, COVER_TOKEN_ID};
 use super::progress::{PendingEnvelope, count_distinct};
 
-/// The most verified envelopes in memory, at about 4 kB each. Past it unopened ones are dropped, and a later poll
+/// The most verified, unopened envelopes in memory, at about 4 kB each. Past it some are dropped, and a later poll
 /// fetches them again.
 const MAX_ASSEMBLY_COUNT: usize = 2048;
+
+/// The most envelopes of one token in memory from one relay. An honest relay accepts one, but the owner of a token can
+/// sign any number.
+const MAX_ENVELOPES_PER_TOKEN: usize = 2;
 
 /// The id of an envelope whose manifest is unknown. No hash has this value.
 const UNVERIFIED_ID: EnvelopeId = EnvelopeId([0; 32]);
@@ -48,6 +52,8 @@ pub(crate) struct Assembly {
     pub committed_count: usize,
     /// Sent when the search ends: a tombstone that spread earlier would cost the other holders their receipts.
     pub acknowledgements: Vec<Acknowledgement>,
+    /// Whether `acknowledgements` wait for the last part of its message.
+    pub is_withheld: bool,
     /// From when further relays are asked for the missing indexes, if at all.
     pub search_start: Option<Instant>,
 }
@@ -64,6 +70,7 @@ impl Assembly {
             is_modified: false,
             committed_count: 0,
             acknowledgements: Vec::new(),
+            is_withheld: false,
             search_start: None,
         }
     }
@@ -72,6 +79,14 @@ impl Assembly {
         self.relays.push(relay);
         self.is_modified = true;
         self.search_start = self.search_start.or(search_start);
+    }
+
+    fn remove_relay(&mut self, relay: RelayIndex) {
+        // One of the two lists of fragments is empty.
+        let mut relays = self.relays.iter();
+        self.fragments.retain(|_| relays.next() != Some(&relay));
+        self.compact_fragments.retain(|_| relays.next() != Some(&relay));
+        self.relays.retain(|other| *other != relay);
     }
 
     fn list_indexes(&self) -> impl Iterator<Item = u8> {
@@ -130,6 +145,10 @@ impl Assembler {
         }
         let id = EnvelopeId::from(&manifest.public);
         let token_id = manifest.public.token.compute_id();
+        let is_sibling = |assembly: &&Assembly| assembly.id != id && assembly.relays.contains(&relay);
+        if self.list_assemblies(token_id.into()).filter(is_sibling).count() >= MAX_ENVELOPES_PER_TOKEN {
+            return Err(Rejection::Invalid);
+        }
         let fragment = if let Some(assembly) = self.assemblies.get(&(token_id.into(), id)) {
             assembly.fragments[0].verify_sibling(fragment, directory.parameters().coding)
         } else {
@@ -162,8 +181,12 @@ impl Assembler {
 
     /// Returns the manifest of a verified envelope with `prefix`.
     pub(crate) fn find_manifest(&self, prefix: TokenPrefix) -> Option<&Manifest> {
-        let mut assemblies = self.assemblies.range((prefix, UNVERIFIED_ID)..=(prefix, EnvelopeId([u8::MAX; 32])));
-        assemblies.find_map(|(_, assembly)| Some(&assembly.fragments.first()?.manifest))
+        self.list_assemblies(prefix).find_map(|assembly| Some(&assembly.fragments.first()?.manifest))
+    }
+
+    fn list_assemblies(&self, prefix: TokenPrefix) -> impl Iterator<Item = &Assembly> {
+        let keys = (prefix, UNVERIFIED_ID)..=(prefix, EnvelopeId([u8::MAX; 32]));
+        self.assemblies.range(keys).map(|(_, assembly)| assembly)
     }
 
     /// Removes and returns the unverified envelopes that have a new fragment, or whose manifest has arrived.
@@ -194,9 +217,7 @@ impl Assembler {
     pub(crate) fn discard_unverified_fragments(&mut self, relay: RelayIndex) {
         self.assemblies.retain(|_, assembly| {
             if assembly.lacks_manifest() {
-                let mut relays = assembly.relays.iter();
-                assembly.compact_fragments.retain(|_| relays.next() != Some(&relay));
-                assembly.relays.retain(|other| *other != relay);
+                assembly.remove_relay(relay);
             }
             !assembly.relays.is_empty()
         });
@@ -218,16 +239,31 @@ impl Assembler {
         self.assemblies.retain(|_, assembly| !assembly.is_cover() || assembly.is_opened() || !should_discard(assembly));
     }
 
-    /// Pages ascend by token id, so the lowest unopened envelope is the least likely to be completed.
+    /// Drops only fragments of the relay that has served the most unopened envelopes, so that no relay can displace
+    /// those of another. Pages ascend by token id, so its lowest envelope is the least likely to be completed.
     fn enforce_capacity(&mut self) {
-        let verified = self.assemblies.iter().filter(|(_, assembly)| !assembly.is_unverified());
-        if self.assemblies.len() > MAX_ASSEMBLY_COUNT
-            && verified.clone().count() > MAX_ASSEMBLY_COUNT
-            && let Some((&key, _)) = verified.clone().find(|(_, assembly)| !assembly.is_opened())
+        let is_pending = |assembly: &Assembly| !assembly.is_opened() && !assembly.lacks_manifest();
+        while self.assemblies.len() > MAX_ASSEMBLY_COUNT
+            && self.iter().filter(|assembly| is_pending(assembly)).count() > MAX_ASSEMBLY_COUNT
+            && let Some(relay) = self.find_most_frequent_relay(is_pending)
+            && let Some((&key, assembly)) =
+                self.assemblies.iter_mut().find(|(_, other)| is_pending(other) && other.relays.contains(&relay))
         {
-            self.assemblies.remove(&key);
+            assembly.remove_relay(relay);
+            if assembly.relays.is_empty() {
+                self.assemblies.remove(&key);
+            }
             self.has_overflowed = true;
         }
+    }
+
+    /// Returns the relay that has served the most fragments of the envelopes that satisfy `predicate`.
+    pub(crate) fn find_most_frequent_relay(&self, predicate: impl Fn(&Assembly) -> bool) -> Option<RelayIndex> {
+        let mut fragment_counts = BTreeMap::<_, usize>::new();
+        for &relay in self.iter().filter(|assembly| predicate(assembly)).flat_map(|assembly| &assembly.relays) {
+            *fragment_counts.entry(relay).or_default() += 1;
+        }
+        fragment_counts.into_iter().max_by_key(|&(_, count)| count).map(|(relay, _)| relay)
     }
 
     /// Returns whether an unopened envelope was dropped.

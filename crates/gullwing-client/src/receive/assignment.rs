@@ -32,7 +32,7 @@ fn get_urgency(plan: &Plan) -> Urgency {
         _ if plan.is_near_expiry() && plan.is_unvisited() => Urgency::NearExpiry,
         Some(deferral) if plan.is_near_expiry() && deferral.may_hide_messages => Urgency::NearExpiry,
         Some(deferral) if deferral.needs_visit() => Urgency::VisitDue,
-        Some(_) if plan.is_past_cutoff() || plan.is_retrying_pending || !plan.acknowledgements.is_empty() => {
+        Some(_) if plan.is_past_cutoff() || plan.is_exhaustive || !plan.acknowledgements.is_empty() => {
             Urgency::RetryDue
         }
         _ => Urgency::None,

@@ -1,9 +1,8 @@
 //! Inactive relays whose fragments have not been repaired.
 //!
-//! No poll can ask an inactive relay. If it left alone, its peers have rebuilt its fragments elsewhere. Relays that
-//! left together may have taken a whole message with them, so a poll without them is not complete.
+//! If a relay left alone, its peers have rebuilt its fragments elsewhere. Relays that left together may have taken a
+//! whole message with them, so a poll asks them, since they may still run, and is not complete without them.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
@@ -22,14 +21,14 @@ pub(super) struct Departures {
     pub may_hide_messages: bool,
 }
 
-/// Examines the members of `placement` except `final_relays`, for an address that nobody used before `first_use`.
+/// Examines the members of `placement` that are not `is_listed`, for an address that nobody used before `first_use`.
 pub(super) fn find_departures(
     directory: &DirectoryView,
     placement: &Placement,
-    final_relays: &BTreeSet<RelayIndex>,
+    is_listed: impl Fn(RelayIndex) -> bool,
     first_use: Timestamp,
 ) -> Departures {
-    let members = placement.members.iter().filter(|relay| !final_relays.contains(relay));
+    let members = placement.members.iter().filter(|&&relay| !is_listed(relay));
     let inactive_members = members.filter_map(|&relay| directory.get_relay(relay)).filter(|entry| !entry.is_active());
     let times: Vec<_> = inactive_members.filter_map(|entry| entry.activity_changes.last().copied()).collect();
     let count_until =

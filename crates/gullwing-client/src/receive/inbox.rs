@@ -1,6 +1,6 @@
 //! The transaction that turns fragments into history entries and queued acknowledgements.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::compact::TokenPrefix;
@@ -16,10 +16,10 @@ use gullwing_protocol::tombstone::TombstoneTarget;
 use super::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
 use super::address::AddressId;
 use super::assembler::Assembly;
-use super::cover;
 use super::plan::Plan;
 use super::progress::PROGRESS;
 use super::superseded::{self, IncompleteSeal};
+use super::{cover, withheld_parts};
 use crate::Client;
 use crate::event::{Event, PendingMessage};
 use crate::incoming::{accept_envelope, is_message_delivered};
@@ -57,12 +57,13 @@ impl EnvelopeRecord {
 }
 
 /// Opens the envelope of `assembly` if it is new and has k fragments, and queues the acknowledgements of an
-/// opened one. Returns the events to emit after the commit.
+/// opened one. Returns the events to emit after the commit, and adds the parts that it releases to `released_ids`.
 pub(crate) fn commit_assembly(
     client: &Client,
     transaction: &mut dyn Transaction,
     plan: &Plan,
     assembly: &mut Assembly,
+    released_ids: &mut Vec<EnvelopeId>,
 ) -> Result<Vec<Event>, StoreError> {
     assembly.is_modified = false;
     let manifest_key = (plan.address, assembly.token_id.into());
@@ -81,8 +82,9 @@ pub(crate) fn commit_assembly(
         }
         None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(Vec::new()),
         None if assembly.is_cover() => (EnvelopeRecord::new(plan.address, None), Vec::new()),
-        None => open_assembly(client, transaction, plan, assembly)?,
+        None => open_assembly(client, transaction, plan, assembly, released_ids)?,
     };
+    assembly.is_withheld = withheld_parts::is_withheld(transaction, assembly.id)?;
     if is_new {
         cover::record_envelope(transaction, plan.address)?;
     }
@@ -109,6 +111,7 @@ fn open_assembly(
     transaction: &mut dyn Transaction,
     plan: &Plan,
     assembly: &mut Assembly,
+    released_ids: &mut Vec<EnvelopeId>,
 ) -> Result<(EnvelopeRecord, Vec<Event>), StoreError> {
     let content = match assembly.content.take() {
         Some(content) => Ok(*content),
@@ -119,6 +122,9 @@ fn open_assembly(
             let events =
                 accept_envelope(client, transaction, &plan.mailbox, plan.address.epoch, &envelope, assembly.id)?;
             discard_other_seals(transaction, plan, assembly.id, &envelope.part)?;
+            let has_delivered = events.iter().any(|event| matches!(event, Event::Delivered(_)));
+            let (address, part) = (plan.address, &envelope.part);
+            released_ids.extend(withheld_parts::record_part(transaction, address, assembly.id, part, has_delivered)?);
             (events, Some(envelope.receipt_signer))
         }
         Err(error) => {
@@ -177,14 +183,23 @@ pub(crate) fn list_pending_envelopes(
     transaction: &mut dyn Transaction,
     coding: Coding,
 ) -> Result<Vec<PendingMessage>, StoreError> {
-    let mut reports = Vec::new();
+    let (mut reports, mut reported_ids) = (Vec::new(), BTreeSet::new());
     for (address, progress) in PROGRESS.list(transaction)? {
         for envelope in progress.pending {
             if let Some(id) = envelope.compute_id()
                 && !is_envelope_committed(transaction, id)?
             {
+                reported_ids.insert(id);
                 reports.push(envelope.build_report(address.epoch, coding));
             }
+        }
+    }
+    // Of an envelope whose fragments are not stored, only the holders are known.
+    for IncompleteSeal { address, envelope_id, relays, .. } in superseded::list_incomplete_seals(transaction)? {
+        if !reported_ids.contains(&envelope_id) && !is_envelope_committed(transaction, envelope_id)? {
+            let required_count = usize::from(coding.required_count);
+            let available_count = relays.len().min(required_count - 1);
+            reports.push(PendingMessage { id: None, epoch: address.epoch, available_count, required_count });
         }
     }
     Ok(reports)
@@ -197,5 +212,6 @@ pub(crate) fn count_discarded_envelopes(transaction: &mut dyn Transaction) -> Re
 pub(crate) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
     ENVELOPES.delete_matching(transaction, |_, record| record.epoch < oldest_epoch)?;
     MANIFESTS.delete_matching(transaction, |(address, _), _| address.epoch < oldest_epoch)?;
+    withheld_parts::delete_expired_records(transaction, oldest_epoch)?;
     superseded::delete_expired_records(transaction, oldest_epoch)
 }

@@ -10,12 +10,14 @@ use gullwing_protocol::placement::{Placement, compute_placement_group};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use rand::RngExt as _;
 
-use super::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
+use super::acknowledgement::Acknowledgement;
 use super::address::AddressId;
 use super::deferral::{DEFERRALS, Deferral};
 use super::departures::{Departures, find_departures};
 use super::progress::{PROGRESS, Progress};
 use super::report::PollMode;
+use super::retry_schedule::RetrySchedule;
+use super::withheld_parts::{list_released_acknowledgements, release_parts};
 use crate::Client;
 use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxRecord, MailboxSecrets};
 use crate::store::{StoreError, Transaction};
@@ -43,7 +45,7 @@ pub(crate) enum Purpose {
 pub(crate) enum Scope {
     /// This many from the top of the preference list.
     Top(usize),
-    /// The active put candidates and the preference list.
+    /// Every candidate.
     All,
 }
 
@@ -72,7 +74,7 @@ pub(super) fn load_plans(
         |address: &AddressId| purpose != Purpose::Poll(PollMode::Routine) || address.epoch <= calendar.get_epoch(now);
     let mut plans = client.store().read(|transaction| {
         let mut plans = Vec::new();
-        let acknowledgements = &mut ACKNOWLEDGEMENTS.list_values(transaction)?;
+        let acknowledgements = &mut list_released_acknowledgements(transaction)?;
         for mailbox in MAILBOXES.list_values(transaction)? {
             for address in list_addresses(&mailbox, calendar, now).filter(&is_selected).filter(is_due) {
                 let entries = acknowledgements.extract_if(.., |entry| entry.address == address).collect();
@@ -105,8 +107,9 @@ pub(crate) struct Plan {
     /// The queued acknowledgements that are due.
     pub acknowledgements: Vec<Acknowledgement>,
     pub scope: Scope,
-    /// Whether the pending envelopes are searched for again, at relays with a final response too.
-    pub is_retrying_pending: bool,
+    /// Whether the relays with a final response and the inactive members may be asked too, because an envelope is
+    /// pending or may be unseen.
+    pub is_exhaustive: bool,
     /// For how long a subscription receives pushes. Absent for a poll.
     pub push_duration: Option<Duration>,
     /// Whether it is a subscription that the first choices already have.
@@ -129,13 +132,50 @@ impl Plan {
             self.push_duration = (!self.mailbox.is_published && !self.is_past_cutoff()).then_some(interval);
             self.is_renewal = is_renewal && self.is_subscription();
         }
-        self.is_retrying_pending =
-            !self.progress.pending.is_empty() && (self.is_explicit || self.progress.pending_retry.is_due(self.now));
+        let is_retry_due = self.is_explicit || self.progress.pending_retry.is_due(self.now);
+        self.is_exhaustive = (self.needs_retry() && is_retry_due) || self.has_changed_unread_members();
         self.acknowledgements.retain(|entry| self.is_explicit || entry.retry.is_due(self.now));
         self.scope = self.select_scope(full_poll_interval);
         if is_deferral_due && !self.is_idle() {
             self.end_deferral();
         }
+    }
+
+    /// Returns whether an envelope is pending, or inactive members may hide one.
+    fn needs_retry(&self) -> bool {
+        !self.progress.pending.is_empty() || self.departures.may_hide_messages
+    }
+
+    /// Returns whether k members without a final response have left or returned since the last full poll. They can
+    /// have repaired an unseen envelope at relays with one.
+    fn has_changed_unread_members(&self) -> bool {
+        let members = self.placement.members.iter().filter(|&&relay| !self.has_final_response(relay));
+        let has_changed = |entry: &&RelayEntry| {
+            entry.activity_changes.iter().skip(1).next_back() > self.progress.last_full_poll.as_ref()
+        };
+        let changed_members = members.filter_map(|&relay| self.directory.get_relay(relay)).filter(has_changed);
+        self.is_listed() && changed_members.count() >= self.coding().required_count.into()
+    }
+
+    /// Returns whether a single visit since the cutoff has had enough final responses to see every saved envelope.
+    pub(super) fn is_listed(&self) -> bool {
+        self.is_past_cutoff() && self.progress.last_full_poll >= Some(self.get_put_cutoff())
+    }
+
+    /// Returns whether an earlier final response of `relay` still shows that it has no unseen envelope.
+    pub(super) fn has_final_response(&self, relay: RelayIndex) -> bool {
+        self.is_listed() && self.progress.final_relays.contains(&relay)
+    }
+
+    /// Examines the inactive members that have no final response, and are not `is_listed`.
+    pub(super) fn find_departures(&self, is_listed: impl Fn(RelayIndex) -> bool) -> Departures {
+        if self.progress.is_closed {
+            return Departures::default();
+        }
+        let put_opening = self.directory.parameters().calendar.get_put_opening(self.address.epoch);
+        let first_use = self.mailbox.created_at.min(self.now).max(put_opening);
+        let is_listed = |relay| self.has_final_response(relay) || is_listed(relay);
+        find_departures(&self.directory, &self.placement, is_listed, first_use)
     }
 
     /// Returns whether there is nothing to send.
@@ -153,7 +193,10 @@ impl Plan {
         if deferral.needs_visit() && matches!(self.scope, Scope::Top(1..)) {
             self.scope = Scope::Top(self.coding().fragment_count.into());
         }
-        self.is_retrying_pending |= deferral.may_hide_messages && !self.progress.pending.is_empty();
+        self.is_exhaustive |= deferral.may_hide_messages && self.needs_retry();
+        if self.is_exhaustive && self.scope != Scope::Top(0) {
+            self.scope = Scope::All;
+        }
         self.ended_deferral = Some(deferral);
     }
 
@@ -180,7 +223,9 @@ impl Plan {
         now: Timestamp,
     ) -> Result<Option<Self>, StoreError> {
         let progress = PROGRESS.get(transaction, &address)?.unwrap_or_default();
-        acknowledgements.retain(|entry| is_relay_active(directory, entry.relay));
+        // An inactive relay may still run, so it gets one attempt.
+        acknowledgements
+            .retain(|entry| is_relay_active(directory, entry.relay) || entry.retry == RetrySchedule::default());
         let deferral = DEFERRALS.get(transaction, &address)?;
         if progress.is_closed && acknowledgements.is_empty() && deferral.is_none() {
             return Ok(None);
@@ -191,15 +236,10 @@ impl Plan {
         let key = client.receive_state().key_cache.get_or_derive_key(address, oldest_epoch, derive_key);
         let group = compute_placement_group(address.epoch, &key.address(), directory.parameters().group_count);
         let placement = directory.get_placement(address.epoch, group);
-        let first_use = mailbox.created_at.min(now).max(directory.parameters().calendar.get_put_opening(address.epoch));
-        let departures = match progress.is_closed {
-            true => Departures::default(),
-            false => find_departures(directory, &placement, &progress.final_relays, first_use),
-        };
-        Ok(Some(Self {
+        let mut plan = Self {
             placement,
-            departures,
-            is_retrying_pending: false,
+            departures: Departures::default(),
+            is_exhaustive: false,
             push_duration: None,
             is_renewal: false,
             is_explicit: false,
@@ -216,7 +256,9 @@ impl Plan {
             now,
             progress,
             acknowledgements,
-        }))
+        };
+        plan.departures = plan.find_departures(|_| false);
+        Ok(Some(plan))
     }
 
     fn select_scope(&self, full_poll_interval: f64) -> Scope {
@@ -227,13 +269,9 @@ impl Plan {
             let is_open = self.is_explicit
                 || self.needs_deferred_visit()
                 || !self.progress.is_exhausted(&self.placement, self.coding());
-            if is_open && self.list_relays().iter().any(|relay| self.is_candidate(*relay)) {
-                Scope::All
-            } else {
-                Scope::Top(0)
-            }
+            if is_open && !self.list_relays().is_empty() { Scope::All } else { Scope::Top(0) }
         } else if self.is_explicit
-            || self.is_retrying_pending
+            || self.is_exhaustive
             || self.is_full_poll_due(full_poll_interval)
             || self.has_unlisted_holders()
         {
@@ -257,8 +295,7 @@ impl Plan {
     /// its directory was old. They may hold a message whose hint that poll has used up.
     fn has_unlisted_holders(&self) -> bool {
         let Some(poll_time) = self.progress.last_full_poll else { return false };
-        let is_unlisted =
-            |relay: &RelayIndex| self.is_candidate(*relay) && !self.progress.listed_relays.contains(relay);
+        let is_unlisted = |relay: &RelayIndex| !self.progress.listed_relays.contains(relay);
         let entries =
             self.list_relays().into_iter().filter(is_unlisted).filter_map(|relay| self.directory.get_relay(relay));
         let existed = |entry: &&RelayEntry| entry.activity_changes.first() <= Some(&poll_time);
@@ -291,7 +328,7 @@ impl Plan {
 
     /// Returns whether no poll since the cutoff has proved that every saved message was seen.
     pub(super) fn may_have_unseen_messages(&self) -> bool {
-        let is_listed = self.progress.last_full_poll >= Some(self.get_put_cutoff()) && self.progress.pending.is_empty();
+        let is_listed = self.is_listed() && self.progress.pending.is_empty();
         !self.progress.is_closed && (!is_listed || self.departures.may_hide_messages)
     }
 
@@ -311,27 +348,25 @@ impl Plan {
         self.placement.preference_list.iter().take(self.coding().fragment_count.into()).any(|other| *other == relay)
     }
 
-    /// Returns whether `relay` belongs to [`Scope::All`].
-    pub(crate) fn is_candidate(&self, relay: RelayIndex) -> bool {
-        self.placement.preference_list.contains(&relay) || self.placement.put_candidates.contains(&relay)
-    }
-
-    /// Returns whether this plan needs the response of a relay that was not active in `old_directory`.
+    /// Returns whether this plan needs the response of a relay that was not an active member in `old_directory`.
     pub(crate) fn has_returned_candidate(&self, old_directory: &DirectoryView) -> bool {
-        let has_returned = |relay| self.is_candidate(relay) && !is_relay_active(old_directory, relay);
+        let old_members = &old_directory.get_placement(self.address.epoch, self.group).members;
+        let was_candidate = |relay| is_relay_active(old_directory, relay) && old_members.contains(&relay);
+        let has_returned = |relay| is_relay_active(&self.directory, relay) && !was_candidate(relay);
         self.scope == Scope::All && self.list_relays().into_iter().any(has_returned)
     }
 
-    /// Returns the active relays that may hold an unseen fragment, the most likely first.
+    /// Returns the members that the visit may ask, the most likely holders first.
     pub(crate) fn list_relays(&self) -> Vec<RelayIndex> {
         let Placement { preference_list, members, .. } = &*self.placement;
-        let is_finality_used = self.is_past_cutoff() && !self.is_retrying_pending;
         let relays = preference_list.iter().chain(members.iter().filter(|relay| !preference_list.contains(relay)));
+        let (mut relays, inactive_relays): (Vec<_>, Vec<_>) =
+            relays.partition(|&&relay| is_relay_active(&self.directory, relay));
+        match self.is_exhaustive {
+            true => relays.extend(inactive_relays),
+            false => relays.retain(|&relay| !self.has_final_response(relay)),
+        }
         relays
-            .copied()
-            .filter(|relay| is_relay_active(&self.directory, *relay))
-            .filter(|relay| !(is_finality_used && self.progress.final_relays.contains(relay)))
-            .collect()
     }
 
     /// Stores `progress`, and closes the epoch if nothing more can arrive. Only a directory that is newer than the
@@ -345,7 +380,12 @@ impl Plan {
             progress = Progress { is_closed: true, pending: progress.pending, ..Progress::default() };
         }
         if progress != self.progress {
-            client.store().write(|transaction| PROGRESS.put(transaction, &self.address, &progress))?;
+            client.store().write(|transaction| {
+                if progress.is_closed {
+                    release_parts(transaction, self.address)?;
+                }
+                PROGRESS.put(transaction, &self.address, &progress)
+            })?;
             self.progress = progress;
         }
         Ok(())

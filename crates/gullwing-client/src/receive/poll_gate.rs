@@ -9,7 +9,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use super::report::PollMode;
 
 /// How long a poll waits for the running one, which may be waiting for a silent relay, before it runs beside it.
-const MAX_SERIAL_WAIT: Duration = Duration::from_millis(400);
+pub(super) const MAX_SERIAL_WAIT: Duration = Duration::from_millis(400);
 
 /// Admits at most two polls at once. A waiting poll is merged only into one that started after it was requested,
 /// because an earlier one may have missed a message that was saved in between.
@@ -19,6 +19,8 @@ pub(crate) struct PollGate {
     secondary_slot: Mutex<()>,
     /// Has one more reference for each visit that is paging.
     backlogs: Arc<()>,
+    /// Has one more reference for each poll that waits because both slots are taken.
+    blocked_polls: Arc<()>,
     request_count: AtomicU64,
     /// By [`PollMode`], the `request_count` at the start of the newest complete poll of at least that mode.
     served_counts: [AtomicU64; 3],
@@ -37,6 +39,11 @@ impl PollGate {
         Arc::clone(&self.backlogs)
     }
 
+    /// Returns whether a poll cannot start before a running one ends.
+    pub(crate) fn has_blocked_poll(&self) -> bool {
+        Arc::strong_count(&self.blocked_polls) > 1
+    }
+
     /// Waits for a slot. Returns `None` if another poll has served this request meanwhile.
     pub(crate) async fn acquire_permit(&self, mode: PollMode) -> Option<PollPermit<'_>> {
         let request_index = self.request_count.fetch_add(1, Ordering::SeqCst);
@@ -45,6 +52,7 @@ impl PollGate {
             while Arc::strong_count(&self.backlogs) > 1 {
                 tokio::time::sleep(MAX_SERIAL_WAIT / 8).await;
             }
+            let _registration = Arc::clone(&self.blocked_polls);
             self.secondary_slot.lock().await
         };
         let slot = tokio::select! {

@@ -47,11 +47,15 @@ impl PendingEnvelope {
 pub(crate) struct Progress {
     /// Whether the address is never fetched again.
     pub is_closed: bool,
-    /// The relays that gave a final response, all of whose fragments are delivered or in `pending`.
+    /// The relays that gave a final response, all of whose fragments were then delivered or in `pending`.
+    ///
+    /// Such a response excludes later puts, but not repairs. So these are the relays of a single visit, and are asked
+    /// again, until one visit has had enough final responses to see every saved envelope.
     pub final_relays: BTreeSet<RelayIndex>,
     pub pending: Vec<PendingEnvelope>,
-    /// When all relays are asked again for `pending`, since a repair can follow a final response.
+    /// When all members are asked again, for `pending` or for what inactive members may hide.
     pub pending_retry: RetrySchedule,
+    /// The start of the last visit that saw every envelope saved before it.
     pub last_full_poll: Option<Timestamp>,
     pub starvation: StarvationTimer,
     /// The relays that listed their fragments in the last full poll.
@@ -71,7 +75,7 @@ impl Progress {
     /// A saved envelope has at least k honest holders. Each has either given its fragment with a final response or
     /// is counted here as outstanding, so n-k false "empty" responses cannot satisfy this condition.
     pub(crate) fn is_exhausted(&self, placement: &Placement, coding: Coding) -> bool {
-        let candidates = placement.put_candidates.iter().chain(&placement.preference_list);
+        let candidates = placement.members.iter().chain(&placement.preference_list);
         let outstanding_count = count_distinct(candidates.filter(|relay| !self.final_relays.contains(relay)));
         let held_count = self.pending.iter().map(PendingEnvelope::count_indexes).max().unwrap_or(0);
         held_count + outstanding_count < coding.required_count.into()

@@ -26,8 +26,8 @@ pub(super) struct Round<'a> {
     directory: Arc<DirectoryView>,
     planned_at: Timestamp,
     visits: Vec<Visit<'a>>,
-    /// Whether inactive relays may hide a message at one of the addresses, visited or not.
-    has_departed_holders: bool,
+    /// The addresses, visited or not, at which inactive relays may hide a message.
+    departed_addresses: Vec<AddressId>,
 }
 
 impl<'a> Round<'a> {
@@ -84,7 +84,8 @@ impl<'a> Round<'a> {
     ) -> Result<(Self, Vec<Plan>), StoreError> {
         let (directory, planned_at) = (client.router().get_directory(), client.router().now());
         let mut plans = load_plans(client, purpose, is_selected)?;
-        let has_departed_holders = plans.iter().any(|plan| plan.departures.may_hide_messages);
+        let departed_plans = plans.iter().filter(|plan| plan.departures.may_hide_messages);
+        let departed_addresses = departed_plans.map(|plan| plan.address).collect();
         for mut plan in plans.extract_if(.., |plan| plan.is_idle()) {
             if plan.deferral.take().is_some() {
                 client.store().write(|transaction| DEFERRALS.delete(transaction, &plan.address))?;
@@ -99,7 +100,7 @@ impl<'a> Round<'a> {
                 directory,
                 planned_at,
                 visits: Vec::with_capacity(plans.len()),
-                has_departed_holders,
+                departed_addresses,
             },
             plans,
         ))
@@ -108,6 +109,8 @@ impl<'a> Round<'a> {
     /// Fetches, commits and acknowledges what the relays hold now. A subscription receives pushes while other visits
     /// are still fetching.
     pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<PollReport, StoreError> {
+        let is_visited = |address| self.visits.iter().any(|visit| visit.plan.address == address);
+        let is_complete = self.departed_addresses.iter().copied().all(is_visited);
         // Each visit holds a receiver until it has fetched.
         let fetches = &watch::Sender::new(());
         let visits = self.visits.iter_mut().map(|visit| {
@@ -118,7 +121,7 @@ impl<'a> Round<'a> {
                 visit.receive_pushes(fetches.closed()).await.map(|()| report)
             }
         });
-        let report = PollReport { is_complete: !self.has_departed_holders, ..PollReport::default() };
+        let report = PollReport { is_complete, ..PollReport::default() };
         Ok(try_join_all(visits).await?.into_iter().fold(report, PollReport::merge))
     }
 
@@ -165,7 +168,7 @@ impl<'a> Round<'a> {
         let has_changed =
             |plan: &Plan| plan.has_returned_candidate(&self.directory) || plan.departures.may_hide_messages;
         Ok(self.has_old_directory()
-            && (self.has_departed_holders
+            && (!self.departed_addresses.is_empty()
                 || !self.visits.iter().all(Visit::is_complete)
                 || load_plans(self.client, self.purpose, |_| true)?.iter().any(has_changed)))
     }

@@ -3,7 +3,7 @@
 //! Either may be seen first, so both are stored until they expire, and each pair is tested once, when its second half
 //! arrives. Nothing here depends on another mailbox: a sender could otherwise test whether two have one owner.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::RelayIndex;
@@ -22,6 +22,9 @@ use crate::store::{StoreError, Table, Transaction};
 /// The most keys per mailbox, and so the most hashes for one incomplete envelope. The oldest key is overwritten, and
 /// the other seals of its message are left to expire.
 const MAX_KEY_COUNT: u16 = 4096;
+
+/// The most incomplete seals per address. A poll that sees more is incomplete.
+const MAX_SEAL_COUNT: usize = 2048;
 
 /// A ring buffer per mailbox of the keys of delivered messages, each with the newest epoch of its message.
 const TAG_KEYS: Table<(MailboxId, u16), (Epoch, SealTagKey)> = Table::new("tag_keys");
@@ -97,21 +100,48 @@ pub(super) fn record_opened_part(
     Ok(superseded)
 }
 
-/// Replaces the incomplete seals of `address` by `envelopes`, and returns those of delivered messages for deletion.
+/// The result of [`record_pending_envelopes`].
+pub(super) struct SealChanges {
+    /// The seals of delivered messages, for deletion.
+    pub superseded_seals: Vec<IncompleteSeal>,
+    /// The other envelopes that are new, or have a new holder.
+    pub changed_ids: BTreeSet<EnvelopeId>,
+    /// Whether [`MAX_SEAL_COUNT`] was exceeded.
+    pub is_truncated: bool,
+}
+
+/// Adds `envelopes` to the incomplete seals of `address`, and removes the others that `is_committed`.
 pub(super) fn record_pending_envelopes(
     transaction: &mut dyn Transaction,
     address: AddressId,
     envelopes: &[PendingEnvelope],
-) -> Result<Vec<IncompleteSeal>, StoreError> {
+    is_committed: impl Fn(&mut dyn Transaction, EnvelopeId) -> Result<bool, StoreError>,
+) -> Result<SealChanges, StoreError> {
     let tested_seals = INCOMPLETE_SEALS.get(transaction, &address)?.unwrap_or_default();
-    let is_new = |seal: &IncompleteSeal| !tested_seals.contains(seal);
-    let seals: Vec<_> = envelopes.iter().filter_map(|envelope| IncompleteSeal::new(address, envelope)).collect();
-    let mut keys = if seals.iter().any(is_new) { TAG_KEYS.list(transaction)? } else { Vec::new() };
+    let mut tested_seals: BTreeMap<_, _> = tested_seals.into_iter().map(|seal| (seal.envelope_id, seal)).collect();
+    let (mut seals, mut new_seals): (Vec<_>, Vec<_>) = envelopes
+        .iter()
+        .filter_map(|envelope| IncompleteSeal::new(address, envelope))
+        .partition(|seal| tested_seals.remove(&seal.envelope_id).as_ref() == Some(seal));
+    for (id, seal) in tested_seals {
+        if !is_committed(transaction, id)? {
+            seals.push(seal);
+        }
+    }
+    let mut keys = if new_seals.is_empty() { Vec::new() } else { TAG_KEYS.list(transaction)? };
     keys.retain(|((mailbox_id, _), _)| *mailbox_id == address.mailbox_id);
-    let (superseded, seals) =
-        seals.into_iter().partition(|seal| is_new(seal) && keys.iter().any(|(_, (_, key))| seal.matches_key(key)));
+    let superseded_seals =
+        new_seals.extract_if(.., |seal| keys.iter().any(|(_, (_, key))| seal.matches_key(key))).collect();
+    let is_truncated = seals.len() + new_seals.len() > MAX_SEAL_COUNT;
+    new_seals.truncate(MAX_SEAL_COUNT.saturating_sub(seals.len()));
+    let changed_ids = new_seals.iter().map(|seal| seal.envelope_id).collect();
+    seals.extend(new_seals);
     save_seals(transaction, address, seals)?;
-    Ok(superseded)
+    Ok(SealChanges { superseded_seals, changed_ids, is_truncated })
+}
+
+pub(super) fn list_incomplete_seals(transaction: &mut dyn Transaction) -> Result<Vec<IncompleteSeal>, StoreError> {
+    Ok(INCOMPLETE_SEALS.list_values(transaction)?.into_iter().flatten().collect())
 }
 
 /// Returns the unreported incomplete seals of the addresses that are older than `oldest_epoch`.

@@ -3,6 +3,7 @@
 mod acknowledgement_queue;
 mod commit;
 mod compact;
+mod cursor;
 mod deferred_work;
 mod paging;
 mod selection;
@@ -30,9 +31,12 @@ use self::paging::{PAGING_WINDOW, Pager};
 use self::source::{Source, SourceState, list_sources};
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
+use super::departures::Departures;
 use super::plan::{Plan, Scope};
+use super::poll_gate::MAX_SERIAL_WAIT;
 use super::report::PollReport;
 use super::time_limit::TimeLimit;
+use super::withheld_parts::LISTING_CURSORS;
 use crate::Client;
 use crate::routing::{self, CircuitKey, EventKind, Exchange, Overlap, Priority, RoutingError};
 use crate::store::StoreError;
@@ -43,15 +47,23 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time without a new envelope after which the search that a push started ends.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The time without a response after which a visit leaves its acknowledgements to a poll that it blocks.
+const ACKNOWLEDGEMENT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The most events that share one transaction.
 const MAX_BATCH_LENGTH: usize = 256;
 
 pub(crate) struct Visit<'a> {
     client: &'a Client,
     pub plan: Plan,
+    opened_at: Instant,
     exchange: Exchange,
     sources: Vec<Source>,
     pager: Pager,
+    /// The stored cursor, or the start of the mailbox.
+    cursor: TokenPrefix,
+    /// The withheld parts that the current listing has contained.
+    withheld_prefixes: BTreeSet<TokenPrefix>,
     /// Present while a backlog is being fetched or acknowledged.
     backlog_registration: Option<Arc<()>>,
     /// The relays that have served a fragment or saved an acknowledgement since the last progress. Any k count as
@@ -65,14 +77,16 @@ pub(crate) struct Visit<'a> {
     is_listing: bool,
     /// When a subscription that pushes keep busy is interrupted, so that the next round renews its lease.
     renewal_time: Option<Instant>,
-    /// Whether the directory lacked a middle or an issuer's key.
+    /// Whether the directory lacked a middle.
     needs_newer_directory: bool,
-    /// Whether a relay has responded to any request.
-    has_response: bool,
+    /// When a relay last responded to any request.
+    last_response_at: Option<Instant>,
     /// Whether any request has failed or been late.
     has_failure: bool,
     /// Whether a first choice has reported that other relays may have fragments.
     has_new_hint: bool,
+    /// Whether there were more pending envelopes than can be stored.
+    has_unreported_envelopes: bool,
 }
 
 impl<'a> Visit<'a> {
@@ -97,9 +111,12 @@ impl<'a> Visit<'a> {
             client,
             renewal_time: plan.push_duration.map(|duration| Instant::now() + duration + 5 * PUSH_TIMEOUT),
             plan,
+            opened_at: Instant::now(),
             exchange,
             sources: Vec::new(),
             pager: Pager::default(),
+            cursor: TokenPrefix::MIN,
+            withheld_prefixes: BTreeSet::new(),
             backlog_registration: None,
             active_relays: BTreeSet::new(),
             assembler: Assembler::default(),
@@ -107,9 +124,10 @@ impl<'a> Visit<'a> {
             report: PollReport::default(),
             is_listing: false,
             needs_newer_directory: false,
-            has_response: false,
+            last_response_at: None,
             has_failure: false,
             has_new_hint: false,
+            has_unreported_envelopes: false,
         }
     }
 
@@ -122,11 +140,15 @@ impl<'a> Visit<'a> {
     pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<PollReport, StoreError> {
         self.is_listing = self.client.receive_state().deliveries.start_listing(self.plan.address.mailbox_id);
         self.load_pending_fragments();
-        self.sources = list_sources(&self.exchange, &self.plan);
+        let cursor = self.client.store().read(|transaction| LISTING_CURSORS.get(transaction, &self.plan.address))?;
+        self.cursor = cursor.unwrap_or(TokenPrefix::MIN);
+        self.sources = list_sources(&self.exchange, &self.plan, self.cursor);
         self.assign_cover()?;
-        self.queue_stored_acknowledgements();
+        let entries = mem::take(&mut self.plan.acknowledgements);
+        self.queue_stored_acknowledgements(entries);
         self.run_until_idle(limit).await?;
-        let (is_complete, answer_count) = (self.is_complete(), self.count_sources(|source| source.has_responded));
+        let is_complete = self.is_complete() && !self.has_departed_holders();
+        let answer_count = self.count_sources(|source| source.has_responded);
         Ok(PollReport { is_complete, answer_count, ..mem::take(&mut self.report) })
     }
 
@@ -146,7 +168,15 @@ impl<'a> Visit<'a> {
             0
         };
         // A visit without a relay to ask has met no guard, and so has not heard of a newer directory.
-        self.sources.is_empty() || self.needs_newer_directory || unknown_count > tolerated_count.into()
+        self.sources.is_empty()
+            || self.needs_newer_directory
+            || self.has_unknown_key()
+            || unknown_count > tolerated_count.into()
+    }
+
+    /// Returns whether the directory lacks the issuer key of a served fragment.
+    pub(super) fn has_unknown_key(&self) -> bool {
+        self.sources.iter().any(|source| source.has_unknown_key)
     }
 
     /// Handles the pushes of a subscription until `end` completes. Returns earlier if the link is lost or an envelope
@@ -177,18 +207,26 @@ impl<'a> Visit<'a> {
             }
             let (now, deadline) = (Instant::now(), limit.deadline);
             self.submit_requests(now, deadline);
-            if !self.sources.iter().any(Source::is_responsive) && self.has_enough_responses() {
+            if !self.sources.iter().any(Source::is_responsive) && self.has_enough_responses() && !self.is_resuming() {
                 self.end_listing();
             }
             let next_search =
                 self.assembler.iter().filter_map(|assembly| assembly.search_start).filter(|start| *start > now).min();
             let is_renewal_due =
                 self.renewal_time.is_some_and(|time| time <= now) && !self.sources.iter().any(Source::is_responsive);
-            if now >= deadline || is_renewal_due || (next_search.is_none() && !self.is_awaiting_responses()) {
+            let is_idle = next_search.is_none() && self.acknowledgements.is_empty() && !self.is_awaiting_pages();
+            if is_idle && self.restart_resumed_listing() {
+                continue;
+            }
+            let stall_time = self.get_stall_time().filter(|_| next_search.is_none());
+            let is_blocking =
+                stall_time.is_some_and(|time| time <= now) && self.client.receive_state().poll_gate.has_blocked_poll();
+            if now >= deadline || is_renewal_due || is_idle || is_blocking {
                 break;
             }
             let batch_time = self.acknowledgements.get_batch_time(now);
-            let timers = [next_search, batch_time, self.get_fallback_time(now, deadline)];
+            let gate_check_time = stall_time.map(|time| time.max(now + MAX_SERIAL_WAIT));
+            let timers = [next_search, batch_time, gate_check_time, self.get_fallback_time(now, deadline)];
             let wake_time = timers.into_iter().flatten().fold(deadline, Instant::min);
             match timeout_at(wake_time, self.wait_for_event()).await {
                 Ok(Some(event)) => self.handle_event(event),
@@ -201,9 +239,10 @@ impl<'a> Visit<'a> {
                 self.handle_event(event);
             }
         }
-        self.abandon_unverified_envelopes();
         self.acknowledgements.abandon_requests();
         self.commit_changes()?;
+        self.abandon_unverified_envelopes();
+        self.restart_resumed_listing();
         self.end_listing();
         self.backlog_registration = None;
         self.save_deferral()?;
@@ -215,7 +254,9 @@ impl<'a> Visit<'a> {
     }
 
     fn handle_event(&mut self, routing::Event { request_id, destination, kind }: routing::Event) {
-        self.has_response |= matches!(kind, EventKind::Completed(_));
+        if matches!(kind, EventKind::Completed(_)) {
+            self.last_response_at = Some(Instant::now());
+        }
         if matches!(kind, EventKind::Fragment(_) | EventKind::Completed(Response::Saved)) {
             self.active_relays.insert(destination);
         }
@@ -247,7 +288,7 @@ impl<'a> Visit<'a> {
         let result =
             self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, Some(search_start));
         source.record_fragment(result.ok().map(Into::into));
-        self.needs_newer_directory |= result == Err(Rejection::UnknownIssuerKey);
+        source.has_unknown_key |= result == Err(Rejection::UnknownIssuerKey);
     }
 
     fn assign_cover(&mut self) -> Result<(), StoreError> {
@@ -304,10 +345,9 @@ impl<'a> Visit<'a> {
         if self.acknowledgements.is_full() {
             return;
         }
-        // An unverified envelope counts only for its holders, so invented ones pause no other relay.
+        // An unopened envelope counts only for its holders, so invented ones pause no other relay.
         let has_memory = |source: &Source| {
-            let is_counted =
-                |assembly: &&Assembly| !assembly.is_unverified() || assembly.relays.contains(&source.relay);
+            let is_counted = |assembly: &&Assembly| assembly.is_opened() || assembly.relays.contains(&source.relay);
             self.assembler.iter().filter(is_counted).count() < PAGING_WINDOW
         };
         let required_count = self.plan.coding().required_count.into();
@@ -316,9 +356,16 @@ impl<'a> Visit<'a> {
         }
     }
 
-    /// Returns whether to keep waiting. Late relays are awaited only if their responses could change the result.
-    fn is_awaiting_responses(&self) -> bool {
-        if !self.acknowledgements.is_empty() || self.sources.iter().any(Source::is_responsive) {
+    /// Returns from when a poll counts as stalled, if only acknowledgements are outstanding. Those to holders that have
+    /// just failed are repeated until the timeout.
+    fn get_stall_time(&self) -> Option<Instant> {
+        let is_acknowledging = !self.plan.is_subscription() && !self.is_awaiting_pages();
+        is_acknowledging.then(|| self.last_response_at.unwrap_or(self.opened_at) + ACKNOWLEDGEMENT_STALL_TIMEOUT)
+    }
+
+    /// Returns whether a listing is unfinished. Late relays are awaited only if their responses could change the result.
+    fn is_awaiting_pages(&self) -> bool {
+        if self.sources.iter().any(Source::is_responsive) {
             return true;
         }
         let required_count = usize::from(self.plan.coding().required_count);
@@ -345,13 +392,34 @@ impl<'a> Visit<'a> {
         }
     }
 
-    /// Returns whether every envelope that enough relays have listed is also delivered or reported as pending.
+    /// Returns whether every envelope that enough relays have listed is also delivered and erased, or reported as pending.
     pub(crate) fn is_complete(&self) -> bool {
-        self.has_enough_responses() && !self.assembler.has_overflowed()
+        self.has_enough_responses()
+            && !self.assembler.has_overflowed()
+            && !self.has_unreported_envelopes
+            && !self.acknowledgements.has_unerased_envelope(&self.plan)
+    }
+
+    /// Examines the inactive members that have not listed their fragments.
+    fn find_departures(&self) -> Departures {
+        self.find_departures_except(Source::is_finished)
+    }
+
+    fn find_departures_except(&self, predicate: impl Fn(&Source) -> bool) -> Departures {
+        let sources = self.sources.iter().filter(|source| !source.is_candidate && predicate(source));
+        match sources.clone().next() {
+            Some(_) => self.plan.find_departures(|relay| sources.clone().any(|source| source.relay == relay)),
+            None => self.plan.departures,
+        }
+    }
+
+    /// Returns whether inactive members may hide a message, whatever the deferred ones answer.
+    pub(super) fn has_departed_holders(&self) -> bool {
+        self.find_departures_except(|source| source.is_finished() || source.is_deferred()).may_hide_messages
     }
 
     fn count_unlisted_candidates(&self) -> usize {
-        self.plan.departures.recent_count
+        self.find_departures().recent_count
             + self.count_sources(|source| source.is_candidate && !source.is_finished() && !source.is_deferred())
     }
 

@@ -1,5 +1,6 @@
 //! The client against a scripted network, on simulated time.
 
+mod acknowledgements;
 mod catch_up;
 mod compact;
 mod connectivity;
@@ -11,9 +12,12 @@ mod failover;
 mod fixtures;
 mod guard_samples;
 mod identity;
+mod long_messages;
 mod network;
 mod nodes;
 mod overload;
+mod pending_floods;
+mod possible_holders;
 mod privacy;
 mod receive;
 mod slow_links;

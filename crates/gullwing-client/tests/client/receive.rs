@@ -127,10 +127,12 @@ async fn keeps_an_epoch_open_while_the_honest_holders_are_inactive() {
     let holders = alice.save_text("bob", "hello").await;
     network.set_storage_fault(&holders[3..], StorageFault::ReturnsEmptyPages);
     sleep(DAY).await;
+    network.set_silent_relays(&holders[..3]);
     network.publish_directory(&holders[..3]);
     assert!(bob.receive_texts(Full).await.is_empty());
     bob.suspend();
     sleep(DAY).await;
+    network.set_silent_relays(&[]);
     network.publish_directory(&holders[..3]);
     assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
 }
@@ -140,6 +142,7 @@ async fn reports_an_incomplete_poll_while_all_holders_are_inactive() {
     for delay in [Duration::ZERO, DAY] {
         let (network, alice, bob) = create_conversation();
         let holders = alice.save_text("bob", "hello").await;
+        network.set_silent_relays(&holders);
         network.publish_directory(&holders);
         sleep(delay + HOUR).await;
         network.publish_directory(&[]);
@@ -149,6 +152,7 @@ async fn reports_an_incomplete_poll_while_all_holders_are_inactive() {
             assert_eq!(report.retry_deadline, Some(network.genesis.parameters.calendar.get_expiry(FIRST_EPOCH)));
         }
         sleep(HOUR).await;
+        network.set_silent_relays(&[]);
         network.publish_directory(&holders);
         let report = bob.run_poll(Full).await;
         assert_eq!((report.is_complete, report.delivered.len(), report.retry_deadline), (true, 1, None));

@@ -57,6 +57,10 @@ pub struct StorageState {
     pub cover_push_forms: Vec<FragmentForm>,
     pub acknowledgement_count: usize,
     pub batch_count: usize,
+    /// The pages that a relay serves in place of its own, without advancing past any honest token id.
+    pub forged_pages: BTreeMap<RelayIndex, Vec<Vec<Fragment>>>,
+    /// The time of the newest hint, at every relay and for every mailbox.
+    pub hint_time: Option<Timestamp>,
 }
 
 fn compute_token_id(fragment: &Fragment) -> TokenId {
@@ -187,14 +191,20 @@ impl Nodes {
             )
             | None => {}
         }
+        if let Some(pages) = self.storage.forged_pages.get(&relay) {
+            let page_index = usize::from(start.0[15]);
+            page = pages.get(page_index).filter(|_| start.0[0] == 0).cloned().unwrap_or_default();
+            next_start = (!page.is_empty()).then(|| TokenPrefix((page_index as u128 + 1).to_be_bytes()));
+        }
+        let hint_age = self.storage.hint_time.map(|hint_time| time.saturating_duration_since(hint_time));
+        let hint_age_s = hint_age.and_then(|age| age.as_secs().try_into().ok()).unwrap_or(u16::MAX);
         let is_final = time >= self.directory.parameters().calendar.get_put_cutoff(mailbox.epoch);
         let coding = self.directory.parameters().coding;
         let padding = cover.list_page_padding(page.len()).filter(|_| self.storage.serves_cover);
         let page = page.iter().map(|fragment| form.convert_fragment(fragment, coding));
         let page: Vec<_> =
             page.chain(padding.map(|index| form.build_cover(index, coding))).map(Response::Fragment).collect();
-        let summary =
-            Response::FetchEnd { fragment_count: page.len() as u16, next_start, is_final, hint_age_s: u16::MAX };
+        let summary = Response::FetchEnd { fragment_count: page.len() as u16, next_start, is_final, hint_age_s };
         // The summary precedes its page, as it can after reordering.
         [summary].into_iter().chain(page).collect()
     }

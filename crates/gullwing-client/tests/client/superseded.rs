@@ -67,7 +67,7 @@ async fn keeps_every_incomplete_part_until_the_whole_message_is_delivered() {
     for (part_index, fragment_count) in [(0, 2), (1, 2), (0, 5)] {
         store_part(&network, &alice, &bob, "default", &parts[part_index], fragment_count);
     }
-    assert_eq!(poll_and_count(&network, &bob).await, (0, 3, 4));
+    assert_eq!(poll_and_count(&network, &bob).await, (0, 3, 9));
     store_part(&network, &alice, &bob, "default", &parts[1], 5);
     assert_eq!(poll_and_count(&network, &bob).await, (1, 0, 0));
 }
@@ -85,7 +85,7 @@ async fn deletions_in_one_mailbox_do_not_show_a_delivery_in_another() {
         }
         bob.run_poll(Full).await;
         store_part(&network, &alice, &bob, "pseudonym", &parts[1], 1);
-        for (part, expected_fragment_count) in std::iter::zip(&parts, [2, 0]) {
+        for (part, expected_fragment_count) in std::iter::zip(&parts, [7, 0]) {
             store_part(&network, &alice, &bob, "pseudonym", part, 5);
             // With two mailboxes a tombstone may be deferred, and only a full poll waits for it.
             bob.run_poll(Full).await;

@@ -11,7 +11,7 @@ use aes::cipher::{BlockCipherEncrypt as _, KeyInit as _};
 use aes::{Aes128Enc, Block};
 
 use super::timeline::Timeline;
-use super::{Placement, get_candidacy_start, get_history_start};
+use super::{Placement, get_candidacy_start, get_history_start, get_partition_start};
 use crate::directory::{DirectoryView, PlacementGroup, RelayEntry, RelaySalt};
 use crate::hash::compute_hash;
 use crate::time::{Epoch, Timestamp};
@@ -23,6 +23,7 @@ pub(super) struct EpochDraw {
     cipher: Aes128Enc,
     list_length: usize,
     history_start: Timestamp,
+    partition_start: Timestamp,
     put_cutoff: Timestamp,
     /// The period in which being on the list makes a relay a member.
     window: Range<Timestamp>,
@@ -56,6 +57,7 @@ impl EpochDraw {
             cipher: Aes128Enc::new(&key.into()),
             list_length: parameters.preference_list_length.into(),
             history_start: get_history_start(parameters, epoch),
+            partition_start: get_partition_start(parameters, epoch),
             put_cutoff: parameters.calendar.get_put_cutoff(epoch),
             salts: positions.iter().map(|&position| relays[position].salt).collect(),
             activity_masks: positions.iter().map(compute_mask).collect(),
@@ -97,8 +99,8 @@ impl EpochDraw {
                 listed_operators.push(relay.operator);
                 placement.preference_list.push(relay.index);
             }
-            let is_on_stale_list =
-                timeline.has_free_slot_before(self.put_cutoff) && self.is_recently_deactivated(relay);
+            let is_on_stale_list = timeline.has_free_slot_before(self.put_cutoff)
+                && self.is_deactivated_after(relay, self.partition_start);
             let first_listed_at = timeline.offer_relay(relay);
             if is_on_stale_list || first_listed_at.is_some_and(|time| time < self.put_cutoff) {
                 placement.put_candidates.push(relay.index);
@@ -106,14 +108,17 @@ impl EpochDraw {
             if is_on_stale_list || first_listed_at.is_some() {
                 placement.members.push(relay.index);
             }
+            if is_on_stale_list && first_listed_at.is_none() && !self.is_deactivated_after(relay, self.history_start) {
+                placement.unpaid_members.push(relay.index);
+            }
         }
         placement
     }
 
-    /// Returns whether `relay` is inactive at the start of the window, but was active after `history_start`.
-    fn is_recently_deactivated(&self, relay: &RelayEntry) -> bool {
+    /// Returns whether `relay` is inactive at the start of the window, but was active after `time`.
+    fn is_deactivated_after(&self, relay: &RelayEntry, time: Timestamp) -> bool {
         let last_period = relay.list_active_periods().take_while(|period| period.start <= self.window.start).last();
-        last_period.is_some_and(|period| self.history_start < period.end && period.end <= self.window.start)
+        last_period.is_some_and(|period| time < period.end && period.end <= self.window.start)
     }
 
     /// Returns `true` only if the relay with `salt` is not a member of `group`, because relays with better

@@ -1,15 +1,17 @@
 //! The transmission of stored tombstones and receipts.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use gullwing_protocol::cover::Padding;
+use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::cell::Destination;
+use itertools::Itertools as _;
 use tokio::time::Instant;
 
 use super::source::submit_authorized_request;
@@ -84,6 +86,8 @@ pub(crate) struct AcknowledgementQueue {
     retry_count: u32,
     completed: Vec<Acknowledgement>,
     failed: Vec<Acknowledgement>,
+    /// The keys of the entries that are not known to be completed, except those of cover.
+    unconfirmed_keys: BTreeSet<(EnvelopeId, RelayIndex)>,
 }
 
 /// The requests that can carry an acknowledgement. Each adds what a relay that refused the previous one lacks.
@@ -98,11 +102,18 @@ enum RequestForm {
 
 impl AcknowledgementQueue {
     pub(crate) fn extend(&mut self, entries: Vec<Acknowledgement>) {
+        self.unconfirmed_keys.extend(entries.iter().filter(|entry| !entry.is_cover()).map(Acknowledgement::key));
         self.waiting.extend(entries.into_iter().map(|entry| (entry, RequestForm::Batch)));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.waiting.is_empty() && self.in_flight.is_empty()
+    }
+
+    /// Returns whether k active holders of one envelope have not confirmed its tombstone, and can still rebuild it.
+    pub(crate) fn has_unerased_envelope(&self, plan: &Plan) -> bool {
+        let keys = self.unconfirmed_keys.iter().filter(|(_, relay)| plan.directory.is_relay_active(*relay));
+        keys.map(|(id, _)| id).dedup_with_count().any(|(count, _)| count >= plan.coding().required_count.into())
     }
 
     /// Returns whether fetching should pause until more acknowledgements are sent.
@@ -217,7 +228,8 @@ impl AcknowledgementQueue {
     /// Queues the failed acknowledgements of `envelope_id` again if their holders can still rebuild it. The next poll
     /// may be hours away, and anti-entropy needs a tombstone at some holder.
     fn retry_if_recoverable(&mut self, exchange: &mut Exchange, plan: &Plan, envelope_id: EnvelopeId) {
-        let failed_count = self.failed.iter().filter(|entry| entry.envelope_id == envelope_id).count();
+        let failed_entries = self.failed.iter().filter(|entry| entry.envelope_id == envelope_id);
+        let failed_count = failed_entries.filter(|entry| plan.directory.is_relay_active(entry.relay)).count();
         if failed_count < plan.coding().required_count.into() {
             return;
         }
@@ -241,6 +253,7 @@ impl AcknowledgementQueue {
     /// Deletes the completed acknowledgements and postpones the failed ones.
     pub(crate) fn save_results(&mut self, transaction: &mut dyn Transaction, now: Timestamp) -> Result<(), StoreError> {
         for entry in self.completed.drain(..) {
+            self.unconfirmed_keys.remove(&entry.key());
             ACKNOWLEDGEMENTS.delete(transaction, &entry.key())?;
         }
         for mut entry in self.failed.drain(..) {

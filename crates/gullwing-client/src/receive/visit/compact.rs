@@ -3,8 +3,6 @@
 //! A compact fragment either becomes a verified fragment, or is dropped together with its relay's listing. Until then
 //! it only steers the search. The fallback happens once per relay and visit, which bounds the work of any lie.
 
-use std::collections::BTreeMap;
-
 use gullwing_protocol::compact::{CompactFragment, TokenPrefix};
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::envelope::open_compact_fragments;
@@ -97,11 +95,7 @@ impl Visit<'_> {
 
     fn find_flooding_relay(&self) -> Option<RelayIndex> {
         self.assembler.iter().filter(|assembly| assembly.is_unverified()).nth(MAX_UNVERIFIED_COUNT)?;
-        let mut fragment_counts = BTreeMap::<_, usize>::new();
-        for relay in self.list_holders(Assembly::is_unverified) {
-            *fragment_counts.entry(relay).or_default() += 1;
-        }
-        fragment_counts.into_iter().max_by_key(|&(_, count)| count).map(|(relay, _)| relay)
+        self.assembler.find_most_frequent_relay(Assembly::is_unverified)
     }
 
     /// Falls back for the envelopes that will not reach k fragments, which can then be stored as pending. The cover

@@ -10,9 +10,8 @@ use crate::receive::retry_schedule::RetrySchedule;
 use crate::store::StoreError;
 
 impl Visit<'_> {
-    /// Queues the acknowledgements of earlier visits. The holders of one that was never sent are unknown.
-    pub(super) fn queue_stored_acknowledgements(&mut self) {
-        let entries = std::mem::take(&mut self.plan.acknowledgements);
+    /// Queues stored `entries`. The holders of one that was never sent are unknown.
+    pub(super) fn queue_stored_acknowledgements(&mut self, entries: Vec<Acknowledgement>) {
         let has_deferred_holder = self.sources.iter().any(|source| source.is_deferred() && source.is_first_choice);
         let mut unsent_entries = entries.iter().filter(|entry| entry.retry == RetrySchedule::default());
         if unsent_entries.any(|entry| has_deferred_holder || self.plan.is_deferred(entry.relay)) {
@@ -22,7 +21,8 @@ impl Visit<'_> {
     }
 
     /// Queues the acknowledgements of `assemblies`, unless a deferred relay may hold a fragment of one.
-    pub(super) fn acknowledge_assemblies(&mut self, assemblies: Vec<Assembly>) {
+    pub(super) fn acknowledge_assemblies(&mut self, mut assemblies: Vec<Assembly>) {
+        assemblies.retain(|assembly| !assembly.is_withheld);
         let fragment_count = usize::from(self.plan.coding().fragment_count);
         let may_have_deferred_holder = |assembly: &Assembly| {
             let lacks_holder = assembly.count_indexes() < fragment_count;
@@ -53,24 +53,29 @@ impl Visit<'_> {
 
     /// Counts the deferred sources without a final response that satisfy `predicate`.
     fn count_unread_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
-        let final_relays = &self.plan.progress.final_relays;
-        self.count_sources(|source| source.is_deferred() && !final_relays.contains(&source.relay) && predicate(source))
+        let is_unread = |source: &Source| source.is_deferred() && !self.plan.has_final_response(source.relay);
+        self.count_sources(|source| is_unread(source) && predicate(source))
     }
 
     /// Returns whether the deferred relays are needed to see every saved envelope, or could complete a pending one.
     pub(super) fn may_have_hidden_messages(&self) -> bool {
-        let unread_count = self.count_unread_sources(|source| source.is_candidate);
+        let unread_count = self.count_unread_sources(|_| true);
         let required_count = usize::from(self.plan.coding().required_count);
         let unlisted_count = match self.plan.scope {
             Scope::Top(0) => 0,
             Scope::Top(_) => self.count_unread_sources(|source| source.is_first_choice),
-            Scope::All => unread_count + self.count_unlisted_candidates(),
+            Scope::All => self.count_unread_sources(|source| source.is_candidate) + self.count_unlisted_candidates(),
         };
         let can_be_completed = |assembly: &Assembly| {
             let is_searched = assembly.search_start.is_some() && !assembly.is_opened() && !assembly.is_cover();
             is_searched && assembly.count_indexes() + unread_count >= required_count
         };
-        unread_count > 0 && (unlisted_count >= required_count || self.assembler.iter().any(can_be_completed))
+        let needs_inactive_members =
+            || self.count_unread_sources(|source| !source.is_candidate) > 0 && self.find_departures().may_hide_messages;
+        unread_count > 0
+            && (unlisted_count >= required_count
+                || self.assembler.iter().any(can_be_completed)
+                || needs_inactive_members())
     }
 
     /// Stores what is left for the deferred visit, or deletes the deferral that this visit has completed.
@@ -81,7 +86,7 @@ impl Visit<'_> {
             return if deferral.needs_visit() { deferral.save(self.client, address) } else { Ok(()) };
         }
         // Withheld acknowledgements have holders that answered before, so silence means that the device is offline.
-        let is_offline = self.has_failure && !self.has_response;
+        let is_offline = self.has_failure && self.last_response_at.is_none();
         match self.plan.ended_deferral.take_if(|deferral| !(is_offline && deferral.withholds_acknowledgements)) {
             Some(_) => self.client.store().write(|transaction| DEFERRALS.delete(transaction, &address).map(drop)),
             None => Ok(()),

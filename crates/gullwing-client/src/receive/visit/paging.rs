@@ -72,8 +72,9 @@ impl Pager {
                 .map(|source| source.ranges.first().map_or(TokenPrefix([u8::MAX; _]), |range| range.start));
             let first_byte = starts.max().map_or(0, |start| usize::from(start.0[0]));
             let byte_count = 256 - first_byte;
-            let envelope_count = usize::from(FIRST_PAGE_LENGTH) * byte_count / (first_byte + 1);
-            let range_count = (envelope_count / MIN_RANGE_LENGTH).clamp(1, MAX_RANGE_COUNT);
+            let listed_byte_count = first_byte.saturating_sub(sources[0].origin.0[0].into()) + 1;
+            let envelope_count = usize::from(FIRST_PAGE_LENGTH) * byte_count / listed_byte_count;
+            let range_count = (envelope_count / MIN_RANGE_LENGTH).clamp(1, MAX_RANGE_COUNT.min(byte_count));
             self.last_bytes =
                 (1..=range_count).map(|index| (first_byte + index * byte_count / range_count - 1) as u8).collect();
         }

@@ -61,6 +61,9 @@ impl Visit<'_> {
             let excess_count = (unlisted_count + 1).saturating_sub(self.plan.coding().required_count.into());
             self.query_sources(excess_count, |source| source.is_candidate && source.overlap == Some(overlap));
         }
+        if self.plan.departures.may_hide_messages {
+            self.query_sources(usize::MAX, |source| !source.is_candidate);
+        }
     }
 
     fn search_for_holders(&mut self, now: Instant) {
@@ -75,9 +78,14 @@ impl Visit<'_> {
             self.query_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());
         }
         self.query_sources(self.count_missing_holders(now, coding.fragment_count, is_unopened), |source| {
-            source.is_first_choice || source.overlap.is_none()
+            source.is_first_choice || (source.is_candidate && source.overlap.is_none())
         });
-        self.query_sources(self.count_missing_holders(now, coding.required_count, is_unopened), |_| true);
+        let missing_count = self.count_missing_holders(now, coding.required_count, is_unopened);
+        self.query_sources(missing_count, |source| source.is_candidate);
+        // Most inactive members do not answer, so they are asked last, and together.
+        if self.count_missing_holders(now, coding.required_count, is_unopened) > 0 {
+            self.query_sources(usize::MAX, |_| true);
+        }
         self.query_sources(self.count_missing_holders(now, coding.fragment_count, Assembly::is_opened), |source| {
             if is_explicit { source.is_candidate } else { source.is_likely_holder }
         });

@@ -75,7 +75,7 @@ impl TokenRange {
 pub(crate) struct Source {
     pub relay: RelayIndex,
     pub state: SourceState,
-    /// Whether a full poll asks it.
+    /// Whether it is active, so that every full poll asks it.
     pub is_candidate: bool,
     /// The role in which its operator has just met the client for another address.
     pub overlap: Option<Overlap>,
@@ -95,6 +95,8 @@ pub(crate) struct Source {
     pub form: FragmentForm,
     /// Whether the relay is expected to have the authorization of this channel from an earlier subscription.
     is_renewal: bool,
+    /// Where its listing begins.
+    pub origin: TokenPrefix,
     /// Ascending and disjoint. Empty unless it is [`SourceState::Asked`].
     pub ranges: Vec<TokenRange>,
     /// Whether it has announced a second page.
@@ -104,29 +106,35 @@ pub(crate) struct Source {
     /// Whether every page was final and every fragment valid. A put can land behind the cursor until a page is
     /// final, and a fragment that was corrupted in one response may be intact in the next.
     is_final: bool,
+    /// Whether it has served a fragment whose issuer key the directory lacks. That may be a saved envelope, so its
+    /// listing does not count as finished.
+    pub has_unknown_key: bool,
 }
 
-/// Returns the sources of `plan`, the most likely holders first.
-pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan) -> Vec<Source> {
+/// Returns the sources of `plan`, the most likely holders first. Their listings begin at `origin`.
+pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix) -> Vec<Source> {
     let fragment_count = usize::from(plan.coding().fragment_count);
+    let is_active = |relay| plan.directory.is_relay_active(relay);
     let build_source = |(rank, relay)| Source {
         relay,
         state: if plan.is_deferred(relay) { SourceState::Deferred } else { SourceState::Unqueried },
-        is_candidate: plan.is_candidate(relay),
+        is_candidate: is_active(relay),
         overlap: None,
-        is_first_choice: rank < fragment_count,
+        is_first_choice: rank < fragment_count && is_active(relay),
         is_silent: exchange.is_silent(relay),
-        is_likely_holder: rank < fragment_count + HEDGE_DEPTH && !exchange.is_silent(relay),
+        is_likely_holder: rank < fragment_count + HEDGE_DEPTH && is_active(relay) && !exchange.is_silent(relay),
         has_responded: false,
         hint_age: None,
         cover: CoverRequest::default(),
         form: FragmentForm::Compact,
-        is_renewal: plan.is_renewal && rank < fragment_count,
+        is_renewal: plan.is_renewal && rank < fragment_count && origin == TokenPrefix::MIN,
+        origin,
         ranges: Vec::new(),
         has_backlog: false,
         page_count: 0,
         invalid_page_count: 0,
         is_final: true,
+        has_unknown_key: false,
     };
     plan.list_relays().into_iter().enumerate().map(build_source).collect()
 }
@@ -135,7 +143,7 @@ impl Source {
     /// Starts or restarts the listing with its first page.
     pub(crate) fn start_listing(&mut self, exchange: &mut Exchange) {
         self.cancel_requests(exchange, SourceState::Asked);
-        (self.ranges, self.page_count) = (vec![TokenRange::new(TokenPrefix::MIN, u8::MAX)], 0);
+        (self.ranges, self.page_count) = (vec![TokenRange::new(self.origin, u8::MAX)], 0);
     }
 
     fn cancel_requests(&mut self, exchange: &mut Exchange, state: SourceState) {
@@ -258,7 +266,7 @@ impl Source {
     }
 
     pub(crate) fn is_finished(&self) -> bool {
-        self.state == SourceState::Asked && self.ranges.is_empty()
+        self.state == SourceState::Asked && self.ranges.is_empty() && !self.has_unknown_key
     }
 
     pub(crate) fn has_final_response(&self) -> bool {

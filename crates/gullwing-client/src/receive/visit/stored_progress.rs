@@ -1,26 +1,28 @@
 //! What one visit stores for the next: pending envelopes, final responses and poll times.
 
+use std::collections::BTreeSet;
+
 use gullwing_protocol::cover::CoverRequest;
 use tokio::time::Instant;
 
 use super::Visit;
 use crate::event::Event;
 use crate::receive::cover;
-use crate::receive::inbox::discard_seals;
+use crate::receive::inbox::{discard_seals, is_envelope_committed};
 use crate::receive::plan::{Plan, Scope};
-use crate::receive::progress::PendingEnvelope;
+use crate::receive::progress::{PendingEnvelope, Progress};
 use crate::receive::retry_schedule::RetrySchedule;
 use crate::receive::superseded::record_pending_envelopes;
 use crate::store::StoreError;
 
-/// The most pending envelopes that are stored per address, at up to k-1 fragments each. With more, no response counts
-/// as final, so the epoch stays open and later polls fetch them again.
+/// The most pending envelopes whose fragments are stored per address. With more, no response counts as final, so the
+/// epoch stays open and later polls fetch them again.
 const MAX_STORED_PENDING_COUNT: usize = 256;
 
 impl Visit<'_> {
     pub(super) fn load_pending_fragments(&mut self) {
-        let Plan { progress, key, directory, is_retrying_pending, .. } = &mut self.plan;
-        let search_start = is_retrying_pending.then(Instant::now);
+        let Plan { progress, key, directory, is_exhaustive, .. } = &mut self.plan;
+        let search_start = is_exhaustive.then(Instant::now);
         for (relay, fragment) in
             progress.pending.iter().filter(|_| !progress.is_closed).flat_map(|envelope| envelope.0.clone())
         {
@@ -41,43 +43,72 @@ impl Visit<'_> {
         }
         let mut progress = plan.progress.clone();
         progress.pending = self.assembler.list_pending_envelopes();
-        if self.assembler.has_overflowed() || progress.pending.len() > MAX_STORED_PENDING_COUNT {
-            progress.pending.truncate(MAX_STORED_PENDING_COUNT);
-            progress.final_relays.clear();
-        } else if plan.is_past_cutoff() {
-            progress
-                .final_relays
-                .extend(self.sources.iter().filter(|source| source.has_final_response()).map(|source| source.relay));
-        }
-        if progress.pending.is_empty() {
+        let is_truncated = self.assembler.has_overflowed() || progress.pending.len() > MAX_STORED_PENDING_COUNT;
+        let is_listing_final = self.record_final_responses(&mut progress, is_truncated);
+        if progress.pending.is_empty() && !plan.departures.may_hide_messages {
             progress.pending_retry = RetrySchedule::default();
-        } else if plan.is_retrying_pending {
+        } else if plan.is_exhaustive {
             progress.pending_retry.record_attempt(plan.now);
         }
         progress.starvation.record_poll(self.has_enough_responses(), plan.now);
-        if plan.scope == Scope::All && self.has_enough_responses() && !self.may_have_hidden_messages() {
+        if plan.scope == Scope::All
+            && self.has_enough_responses()
+            && !self.may_have_hidden_messages()
+            && (is_listing_final || !plan.is_past_cutoff())
+        {
             progress.last_full_poll = Some(plan.now);
             progress.listed_relays =
                 self.sources.iter().filter(|source| source.is_finished()).map(|source| source.relay).collect();
         }
-        if progress.pending != plan.progress.pending {
-            self.discard_superseded_envelopes(&mut progress.pending)?;
+        if progress.pending != plan.progress.pending || progress.pending.len() == MAX_STORED_PENDING_COUNT {
+            self.record_pending_envelopes(&mut progress.pending)?;
         }
-        let plan = &mut self.plan;
-        for envelope in progress.pending.iter().filter(|envelope| !plan.progress.pending.contains(envelope)) {
-            self.client.emit_event(|| Event::Pending(envelope.build_report(plan.address.epoch, plan.coding())));
-        }
-        plan.is_retrying_pending = false;
-        plan.save_progress(self.client, progress)
+        progress.pending.truncate(MAX_STORED_PENDING_COUNT);
+        self.plan.is_exhaustive = false;
+        self.plan.save_progress(self.client, progress)
     }
 
-    /// Removes the `pending` envelopes whose messages are delivered. The next visit sends their tombstones.
-    fn discard_superseded_envelopes(&mut self, pending: &mut Vec<PendingEnvelope>) -> Result<(), StoreError> {
-        let seals = self.client.store().write(|transaction| {
-            let seals = record_pending_envelopes(transaction, self.plan.address, pending)?;
-            discard_seals(transaction, &self.plan, &seals).map(|()| seals)
+    /// Updates the `final_relays` of `progress`. Returns whether every saved envelope has an honest holder among them.
+    fn record_final_responses(&self, progress: &mut Progress, is_truncated: bool) -> bool {
+        let plan = &self.plan;
+        if is_truncated {
+            progress.final_relays.clear();
+            progress.last_full_poll.take_if(|_| plan.is_listed());
+        }
+        if is_truncated || !plan.is_past_cutoff() {
+            return false;
+        }
+        let sources = self.sources.iter().filter(|source| source.has_final_response());
+        let relays: BTreeSet<_> = sources.map(|source| source.relay).collect();
+        if plan.is_listed() {
+            // A relay that was not asked again may have rebuilt a fragment of a pending envelope.
+            if plan.is_exhaustive || progress.pending.is_empty() {
+                progress.final_relays.extend(relays);
+            }
+            return true;
+        }
+        let unlisted_count = self.count_sources(|source| source.is_candidate && !source.has_final_response());
+        if !relays.is_empty() {
+            progress.final_relays = relays;
+        }
+        unlisted_count + self.find_departures().recent_count < plan.coding().required_count.into()
+    }
+
+    /// Reports the `pending` envelopes that have changed, and removes those whose messages are delivered. The next visit
+    /// sends their tombstones.
+    fn record_pending_envelopes(&mut self, pending: &mut Vec<PendingEnvelope>) -> Result<(), StoreError> {
+        let plan = &self.plan;
+        let changes = self.client.store().write(|transaction| {
+            let changes = record_pending_envelopes(transaction, plan.address, pending, is_envelope_committed)?;
+            discard_seals(transaction, plan, &changes.superseded_seals).map(|()| changes)
         })?;
-        for seal in seals {
+        self.has_unreported_envelopes |= changes.is_truncated;
+        for envelope in pending.iter() {
+            if envelope.compute_id().is_some_and(|id| changes.changed_ids.contains(&id)) {
+                self.client.emit_event(|| Event::Pending(envelope.build_report(plan.address.epoch, plan.coding())));
+            }
+        }
+        for seal in changes.superseded_seals {
             self.assembler.remove_assembly(seal.envelope_id, seal.token_id);
             pending.retain(|envelope| envelope.compute_id() != Some(seal.envelope_id));
         }

@@ -1,0 +1,62 @@
+//! The parts of a long message stay at the relays until the device has all of them.
+
+use std::time::Duration;
+
+use gullwing_client::PollMode::{Full, Routine};
+use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
+use tokio::time::sleep;
+
+use crate::identity::store_part;
+use crate::network::{DAY, TestNetwork};
+use crate::receive::assert_acknowledged;
+use crate::user::{User, create_conversation};
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_copy_receives_a_message_that_the_lost_device_had_partly_fetched() {
+    let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
+    let (alice, bob) = (User::new(&network, 2), User::create_on_disk(&network, directory.path()));
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    let (restored_bob, _copy) = bob.copy_from_disk(directory.path());
+    let text = "x".repeat(50 * network.genesis.parameters.coding.body_capacity());
+    alice.save_text("bob", &text).await;
+    network.lock().faults.byte_duration = Duration::from_micros(30);
+    let report = bob.poll(Routine, Duration::from_secs(4)).await.unwrap();
+    assert!(report.delivered.is_empty() && report.pending.iter().any(|pending| pending.id.is_some()), "{report:?}");
+    drop(bob);
+    assert!(restored_bob.receive_texts(Full).await == [text], "the restored copy did not receive the message");
+    assert_acknowledged(&network, 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_that_are_shorter_than_a_listing_resume_after_the_withheld_parts() {
+    let (network, alice, bob) = create_conversation();
+    let texts = ["x", "y"].map(|text| text.repeat(50 * network.genesis.parameters.coding.body_capacity()));
+    for text in &texts {
+        alice.save_text("bob", text).await;
+    }
+    network.lock().faults.byte_duration = Duration::from_micros(60);
+    for _ in 0..16 {
+        bob.poll(Routine, Duration::from_secs(5)).await.unwrap();
+        bob.suspend();
+        sleep(Duration::from_mins(1)).await;
+    }
+    assert!(bob.list_received_texts() == texts, "message_count={}", bob.list_received_texts().len());
+    assert_eq!(network.lock().nodes.storage.receipts.len() / 300, 1, "each part pays at least k holders");
+}
+
+#[tokio::test(start_paused = true)]
+async fn acknowledges_the_parts_of_an_abandoned_seal_once_its_epoch_is_closed() {
+    let (network, alice, bob) = create_conversation();
+    let coding = network.genesis.parameters.coding;
+    let body = vec![b'x'; 2 * coding.body_capacity()];
+    let parts = split_message(MessageSeed([1; 16]), MessageKind::Content, network.get_time(), &body, coding).unwrap();
+    store_part(&network, &alice, &bob, "default", &parts[0], 5);
+    assert!(bob.run_poll(Full).await.is_complete);
+    assert_eq!(network.lock().nodes.count_fragments(), 5);
+    sleep(DAY).await;
+    network.publish_directory(&[]);
+    for _ in 0..2 {
+        bob.run_poll(Full).await;
+    }
+    assert_acknowledged(&network, 1);
+}
