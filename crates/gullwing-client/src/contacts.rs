@@ -125,7 +125,7 @@ impl Client {
         self.store().erase(|transaction| {
             let contact = find_contact(transaction, name)?;
             withdraw_contact_messages(transaction, contact.id)?;
-            delete_contact_history(transaction, contact.id)?;
+            delete_contact_history(self, transaction, contact.id)?;
             reassign_partial_messages(transaction, contact.id, None)?;
             Ok(delete_contact(transaction, &contact)?)
         })

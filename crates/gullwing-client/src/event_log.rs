@@ -1,5 +1,7 @@
 //! A durable, numbered copy of the recent events, from which a consumer resumes after a disconnection.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::signature::NodeId;
@@ -115,6 +117,13 @@ pub(crate) fn delete_contact_events(
 ) -> Result<(), StoreError> {
     let concerns_contact = |_: &u64, entry: &Entry| matches!(entry, Entry::Missing(Some(id), ..) | Entry::ContactChanged(Some(id), _) if *id == contact_id);
     ENTRIES.delete_matching(transaction, concerns_contact).map(drop)
+}
+
+pub(crate) fn delete_save_events(
+    transaction: &mut dyn Transaction,
+    ids: &BTreeSet<MessageId>,
+) -> Result<(), StoreError> {
+    ENTRIES.delete_matching(transaction, |_, entry| matches!(entry, Entry::Saved(id, _) if ids.contains(id))).map(drop)
 }
 
 impl Client {

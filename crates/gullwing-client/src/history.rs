@@ -3,7 +3,7 @@
 mod order;
 mod record;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,7 +17,8 @@ pub(crate) use self::record::{
     BODIES, HISTORY, HistoryKey, HistoryRecord, OUTGOING_STATES, OutgoingState, find_message,
 };
 use crate::contacts::{CONTACTS, ContactId, find_contact};
-use crate::outbox::withdraw_message;
+use crate::event_log::delete_save_events;
+use crate::outbox::{erase_request_hashes, withdraw_message};
 use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError};
 
@@ -125,6 +126,9 @@ impl Client {
         self.store().erase(|transaction| {
             let was_received = delete_entry(transaction, (MessageDirection::Incoming, id))?;
             let was_sent = delete_entry(transaction, (MessageDirection::Outgoing, id))?;
+            if was_sent {
+                erase_send_records(self, transaction, [id].into())?;
+            }
             if was_received || was_sent { Ok(()) } else { Err(ClientError::UnknownMessage(id)) }
         })
     }
@@ -133,7 +137,7 @@ impl Client {
     pub fn delete_conversation(&self, contact: &str) -> Result<usize, ClientError> {
         self.store().erase(|transaction| {
             let contact_id = find_contact(transaction, contact)?.id;
-            Ok(delete_contact_history(transaction, contact_id)?)
+            Ok(delete_contact_history(self, transaction, contact_id)?)
         })
     }
 }
@@ -149,6 +153,16 @@ fn delete_entry(transaction: &mut dyn Transaction, key @ (direction, id): Histor
     Ok(HISTORY.delete(transaction, &key)? || was_queued)
 }
 
+/// Erases the relays and the hashes of the texts of the deleted messages `ids`.
+fn erase_send_records(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    ids: BTreeSet<MessageId>,
+) -> Result<(), StoreError> {
+    delete_save_events(transaction, &ids)?;
+    erase_request_hashes(transaction, client.router().get_current_epoch())
+}
+
 fn list_contact_records(
     transaction: &mut dyn Transaction,
     contact_id: ContactId,
@@ -157,6 +171,7 @@ fn list_contact_records(
 }
 
 pub(crate) fn delete_contact_history(
+    client: &Client,
     transaction: &mut dyn Transaction,
     contact_id: ContactId,
 ) -> Result<usize, StoreError> {
@@ -164,6 +179,7 @@ pub(crate) fn delete_contact_history(
     for (key, _) in records.iter().rev() {
         delete_entry(transaction, *key)?;
     }
+    erase_send_records(client, transaction, records.iter().map(|((_, id), _)| *id).collect())?;
     Ok(records.len())
 }
 

@@ -16,7 +16,7 @@ use crate::event::{Delivery, Event, MissingMessage, PendingMessage};
 use crate::event_log::append_events;
 use crate::history::{HistoryRecord, MessageDirection, SenderOrder};
 use crate::mailboxes::{MAILBOXES, MailboxId, MailboxRecord};
-use crate::outbox::{IDEMPOTENCY_KEYS, queue_confirmation, queue_resend};
+use crate::outbox::{delete_expired_submissions, queue_confirmation, queue_resend};
 use crate::store::{StoreError, Table, Transaction};
 
 /// Never deleted, because a sender may seal a pending message again in any later epoch. Only the two parties know
@@ -193,7 +193,7 @@ pub(crate) fn delete_expired_records(
     oldest_epoch: Epoch,
 ) -> Result<Vec<MissingMessage>, StoreError> {
     EARLY_MOVES.delete_matching(transaction, |_, early_move| early_move.departure.epoch < oldest_epoch)?;
-    IDEMPOTENCY_KEYS.delete_matching(transaction, |_, submission| submission.epoch < oldest_epoch)?;
+    delete_expired_submissions(transaction, oldest_epoch)?;
     let mut messages = Vec::new();
     for (key @ (contact_id, _, id, _), partial) in PARTIAL_MESSAGES.list(transaction)? {
         if partial.newest_epoch < oldest_epoch

@@ -18,7 +18,9 @@ pub(crate) use self::automatic::{queue_confirmation, queue_move_notice, queue_re
 pub use self::report::{EnvelopeReport, RecipientReport, SendReport, SendStatus};
 pub(crate) use self::retry::ActiveSends;
 pub use self::submission::SendOptions;
-pub(crate) use self::submission::{IDEMPOTENCY_KEYS, MAX_IDEMPOTENCY_KEY_LENGTH};
+pub(crate) use self::submission::{
+    IDEMPOTENCY_KEYS, MAX_IDEMPOTENCY_KEY_LENGTH, delete_expired_submissions, erase_request_hashes,
+};
 use crate::contacts::{CONTACTS, ContactId, ContactRecord};
 use crate::conversation::{Conversation, Position};
 use crate::history::OUTGOING_STATES;
@@ -28,6 +30,8 @@ use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError};
 
 pub(crate) const OUTBOX: Table<MessageId, OutboxRecord> = Table::new("outbox_v2");
+/// Why the last attempt of a message failed, if the message cannot be saved without the user's action.
+const PENDING_REASONS: Table<MessageId, String> = Table::new("pending_reasons");
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutboxRecord {
@@ -82,11 +86,28 @@ pub struct OutboxEntry {
     pub contact: String,
     /// The relays that have acknowledged a fragment so far.
     pub relays: Vec<NodeId>,
+    /// Why its last attempt failed, if it cannot be saved without the user's action, such as a new voucher.
+    pub pending_reason: Option<String>,
+}
+
+/// Returns the report of the message `id` if it is saved and has left the outbox.
+fn read_saved_report(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<SendReport>, StoreError> {
+    if OUTBOX.contains(transaction, &id)? {
+        return Ok(None);
+    }
+    let last_save = OUTGOING_STATES.get(transaction, &id)?.and_then(|state| state.last_save);
+    Ok(last_save.map(|(_, relays)| SendReport::from_relays(id, relays)))
+}
+
+/// Deletes the records of the queued message `id`, and returns whether it was queued.
+fn dequeue_message(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
+    delete_progress(transaction, id)?;
+    PENDING_REASONS.delete(transaction, &id)?;
+    OUTBOX.delete(transaction, &id)
 }
 
 /// Stops sending the message `id`, and returns whether it was in the outbox. If it was never saved, it has failed.
 pub(crate) fn withdraw_message(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
-    delete_progress(transaction, id)?;
     if let Some(mut state) = OUTGOING_STATES.get(transaction, &id)?.filter(|state| state.last_save.is_none())
         && let Some(position) = state.position.take()
     {
@@ -102,7 +123,7 @@ pub(crate) fn withdraw_message(transaction: &mut dyn Transaction, id: MessageId)
         }
         conversation.save(transaction)?;
     }
-    OUTBOX.delete(transaction, &id)
+    dequeue_message(transaction, id)
 }
 
 pub(crate) fn withdraw_contact_messages(
@@ -123,7 +144,8 @@ impl Client {
             let build_entry = |(id, record): (_, OutboxRecord)| {
                 let contact = CONTACTS.get(transaction, &record.contact_id())?.map(|contact| contact.name);
                 let relays = read_progress(transaction, id)?.map(|progress| progress.relays).unwrap_or_default();
-                Ok(OutboxEntry { id, contact: contact.unwrap_or_default(), relays })
+                let pending_reason = PENDING_REASONS.get(transaction, &id)?;
+                Ok(OutboxEntry { id, contact: contact.unwrap_or_default(), relays, pending_reason })
             };
             records.into_iter().map(build_entry).collect()
         })

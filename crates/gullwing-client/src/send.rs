@@ -3,16 +3,21 @@
 //! Tokens are taken in the transaction that stores the sealed fragments, and every later attempt of the epoch repeats
 //! those fragments. A token therefore signs one manifest, whatever crashes. A store that was restored from a copy has
 //! tokens that are already spent, so a message whose token the relays have seen is sealed again.
+//!
+//! Any process can save, withdraw or redirect a message during an attempt. Each transaction that creates or reuses a
+//! seal therefore checks that the message is still queued for its recipient.
 
 mod candidates;
 mod progress;
 mod upload;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, GuardHalf};
 use gullwing_protocol::envelope::SealError;
 use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::time::Epoch;
@@ -22,12 +27,15 @@ use self::progress::{PROGRESS, Progress};
 pub use self::progress::{Saved, SavedEnvelope, delete_progress, read_progress};
 use self::upload::{Upload, UploadOutcome};
 use crate::routing::{Router, RoutingError};
-use crate::store::{Store, StoreError};
+use crate::store::{Store, StoreError, Transaction};
 use crate::tokens::{MAX_PREFETCH_COUNT, TokenError, TokenWallet};
 
-/// The most times that one attempt seals a message again for a reused token. A restored store has at most one refill of
-/// spent tokens. The last seal goes to whichever relays accept it, so false refusals cannot block a message.
+/// The most times that one attempt seals a message again for a reused token, unless untried tokens are left. The last
+/// seal goes to whichever relays accept it, so false refusals cannot block a message.
 const MAX_RESEAL_COUNT: u64 = MAX_PREFETCH_COUNT;
+
+/// How often an attempt that waits for the network checks that its message is still queued.
+const QUEUE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The reason that the last put of an attempt failed.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -65,6 +73,9 @@ pub enum SendError {
     /// The message cannot be sealed. No token was spent.
     #[error(transparent)]
     Seal(#[from] SealError),
+    /// The message was saved, withdrawn or given another recipient during the attempt.
+    #[error("the message is no longer queued for this recipient")]
+    NotQueued,
     /// The local store failed.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -74,7 +85,7 @@ impl SendError {
     /// Returns whether a later attempt may succeed without the user's action.
     pub fn is_retriable(&self) -> bool {
         match self {
-            Self::Unacknowledged { .. } | Self::Routing(_) => true,
+            Self::Unacknowledged { .. } | Self::Routing(_) | Self::NotQueued => true,
             Self::Token(error) => error.is_retriable(),
             Self::Seal(_) | Self::Store(_) => false,
         }
@@ -84,18 +95,31 @@ impl SendError {
 /// Seals a message for an epoch with one token per envelope, and returns each envelope's n fragments.
 pub type SealFunction<'a> = dyn Fn(Epoch, &[SpendableToken]) -> Result<Vec<Vec<Fragment>>, SealError> + Sync + 'a;
 
+/// Returns whether a message is still in the outbox, for the same recipient.
+pub type QueuePredicate<'a> = dyn Fn(&mut dyn Transaction) -> Result<bool, StoreError> + Sync + 'a;
+
 /// A message of the outbox.
 pub struct OutgoingMessage<'a> {
     /// The key of its stored progress.
     pub id: MessageId,
     /// The number of its envelopes.
     pub envelope_count: usize,
+    /// The mailbox for which `seal` seals it.
+    pub recipient: &'a MailboxKeys,
+    /// Ends the attempt when it returns false.
+    pub is_queued: &'a QueuePredicate<'a>,
     /// The guards through which it is sent.
     pub guard_half: GuardHalf,
     /// Called once for each epoch in which it is sent, and again if the relays refuse a token.
     pub seal: &'a SealFunction<'a>,
     /// Called when one of its envelopes is saved.
     pub record_progress: &'a (dyn Fn() + Sync),
+}
+
+impl OutgoingMessage<'_> {
+    fn check_queued(&self, transaction: &mut dyn Transaction) -> Result<(), SendError> {
+        if (self.is_queued)(transaction)? { Ok(()) } else { Err(SendError::NotQueued) }
+    }
 }
 
 /// Returns whether relays accept puts for `epoch`, with half of the grace as a margin for their clocks.
@@ -121,6 +145,20 @@ impl Sender {
     /// Makes one attempt, which continues the earlier ones. It succeeds once n distinct relays have acknowledged the n
     /// fragments of every envelope. The caller then calls [`delete_progress`]. Cancel-safe.
     pub async fn send(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
+        let watch_queue = async {
+            loop {
+                tokio::time::sleep(QUEUE_CHECK_INTERVAL).await;
+                self.store.read(|transaction| message.check_queued(transaction))?;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.upload_with_current_directory(message) => result,
+            result = watch_queue => result,
+        }
+    }
+
+    async fn upload_with_current_directory(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
         self.router.set_default_guard_half(message.guard_half);
         let directory_version = self.router.get_directory().version();
         let result = self.upload_message(message).await;
@@ -136,25 +174,50 @@ impl Sender {
     }
 
     async fn upload_message(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
-        let mut reseal_count = 0;
+        let (mut reseal_count, mut allows_reseal) = (0, true);
         loop {
-            let stored_progress = self.store.read(|transaction| PROGRESS.get(transaction, &message.id))?;
-            let progress = match stored_progress.filter(|progress| is_accepting_puts(&self.router, progress.epoch)) {
-                Some(progress) => progress,
-                None => self.seal_message(message).await?,
-            };
-            match Upload::new(&self.router, &*self.store, message, progress)
-                .run(reseal_count < MAX_RESEAL_COUNT)
-                .await?
-            {
+            let progress = self.seal_message(message).await?;
+            match Upload::new(&self.router, &*self.store, message, progress).run(allows_reseal).await? {
                 UploadOutcome::Saved(saved) => return Ok(saved),
-                UploadOutcome::TokenReused => reseal_count += 1,
+                UploadOutcome::HolderDeparted => {}
+                UploadOutcome::TokenReused => {
+                    reseal_count += 1;
+                    let has_new_tokens =
+                        reseal_count == 1 && Box::pin(self.wallet.replace_stock(message.envelope_count)).await.is_ok();
+                    allows_reseal = !has_new_tokens
+                        && (reseal_count < MAX_RESEAL_COUNT
+                            || self.wallet.get_token_count()? >= 2 * message.envelope_count);
+                }
             }
         }
     }
 
+    /// Returns the stored seal of `message`, unless it is for another recipient or the relays would refuse it.
+    fn load_seal(
+        &self,
+        transaction: &mut dyn Transaction,
+        message: &OutgoingMessage,
+    ) -> Result<Option<Progress>, SendError> {
+        message.check_queued(transaction)?;
+        let (network_id, directory) = (self.router.network_id(), self.router.get_directory());
+        Ok(PROGRESS.get(transaction, &message.id)?.filter(|progress| {
+            is_accepting_puts(&self.router, progress.epoch)
+                && progress.get_first_manifest().private.address
+                    == message.recipient.derive_address(&network_id, progress.epoch)
+                && !progress.has_suspended_token(&directory)
+        }))
+    }
+
+    /// Returns whether an attempt can continue without tokens. Fails if `message` is no longer queued.
+    pub(crate) fn has_seal(&self, message: &OutgoingMessage) -> Result<bool, SendError> {
+        Ok(self.store.read(|transaction| self.load_seal(transaction, message))?.is_some())
+    }
+
     async fn seal_message(&self, message: &OutgoingMessage<'_>) -> Result<Progress, SendError> {
         loop {
+            if let Some(progress) = self.store.read(|transaction| self.load_seal(transaction, message))? {
+                return Ok(progress);
+            }
             self.wallet.prefetch(message.envelope_count).await?;
             // Without a guard link nothing is sealed: an offline client would otherwise spend tokens in every epoch.
             let epoch = self.router.get_current_epoch();
@@ -172,7 +235,7 @@ impl Sender {
         let Some(reservation) = self.wallet.reserve_tokens(epoch, message.envelope_count)? else { return Ok(None) };
         let progress = Progress::new(epoch, (message.seal)(epoch, &reservation.tokens)?);
         self.store.write(|transaction| {
-            if let Some(progress) = PROGRESS.get(transaction, &message.id)?.filter(|progress| progress.epoch == epoch) {
+            if let Some(progress) = self.load_seal(transaction, message)? {
                 return Ok(Some(progress));
             }
             if !reservation.spend_tokens(transaction)? {

@@ -6,6 +6,7 @@ mod reservation;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use gullwing_protocol::directory::{Direction, DirectoryView};
 use gullwing_protocol::request::Refusal;
@@ -13,10 +14,10 @@ use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{self, SpendableToken, TokenId, is_token_valid};
 use gullwing_protocol::voucher::{IssuerFingerprint, Voucher};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 
 pub(crate) use self::refill::MAX_PREFETCH_COUNT;
-use self::refill::Refill;
+use self::refill::{MAX_BURST_PREFETCH_COUNT, Refill};
 use crate::routing::{Router, RoutingError};
 use crate::store::{Store, StoreError, Table, Transaction};
 
@@ -93,7 +94,7 @@ impl TokenError {
 pub struct VoucherStatus {
     /// The issuer that honours it.
     pub issuer: IssuerFingerprint,
-    /// Its quota at the issuer's last response, if there was one.
+    /// Its quota at the issuer's last response, if there was one. It is 0 while the issuer is suspended.
     pub remaining_count: Option<u64>,
 }
 
@@ -113,6 +114,29 @@ struct SharedState {
     reserved_ids: Mutex<BTreeSet<TokenId>>,
     reservation_ends: Condvar,
     last_refill: Mutex<Option<Refill>>,
+    /// The sum of all [`Demand`]s.
+    demanded_count: AtomicUsize,
+    /// Set once the stock has no token from before the start of this process.
+    stock_replacement: OnceCell<()>,
+}
+
+/// The tokens for which one call waits. One redemption serves all the calls that wait.
+struct Demand<'a> {
+    total_count: &'a AtomicUsize,
+    token_count: usize,
+}
+
+impl<'a> Demand<'a> {
+    fn new(total_count: &'a AtomicUsize, token_count: usize) -> Self {
+        total_count.fetch_add(token_count, Ordering::Relaxed);
+        Self { total_count, token_count }
+    }
+}
+
+impl Drop for Demand<'_> {
+    fn drop(&mut self) {
+        self.total_count.fetch_sub(self.token_count, Ordering::Relaxed);
+    }
 }
 
 impl TokenWallet {
@@ -128,9 +152,12 @@ impl TokenWallet {
 
     pub(crate) fn list_vouchers(&self) -> Result<Vec<VoucherStatus>, StoreError> {
         let vouchers = self.store.read(|transaction| VOUCHERS.list(transaction))?.into_iter();
-        Ok(vouchers
-            .map(|(voucher, remaining_count)| VoucherStatus { issuer: voucher.issuer, remaining_count })
-            .collect())
+        let directory = self.router.get_directory();
+        let build_status = |(voucher, quota): (Voucher, _)| {
+            let is_suspended = matches!(self.select_key(&directory, voucher), Err(TokenError::IssuerSuspended));
+            VoucherStatus { issuer: voucher.issuer, remaining_count: if is_suspended { Some(0) } else { quota } }
+        };
+        Ok(vouchers.map(build_status).collect())
     }
 
     /// Stores tokens that were obtained elsewhere.
@@ -146,7 +173,25 @@ impl TokenWallet {
     /// Redeems the stored vouchers until `token_count` tokens are held.
     pub async fn prefetch(&self, token_count: usize) -> Result<(), TokenError> {
         let vouchers = self.store.read(|transaction| VOUCHERS.list(transaction))?;
-        self.redeem_vouchers(&vouchers, token_count, |_| token_count).await
+        let demand = Demand::new(&self.shared.demanded_count, token_count);
+        let get_target_count = |quota: u64| {
+            let max_count = quota.min(MAX_BURST_PREFETCH_COUNT) as usize;
+            demand.total_count.load(Ordering::Relaxed).min(max_count).max(token_count)
+        };
+        self.redeem_vouchers(&vouchers, token_count, get_target_count).await
+    }
+
+    /// Redeems `token_count` new tokens and then deletes the others, unless this process has done so before. One spent
+    /// token shows that the store is a restored copy, and relays of other groups would not refuse the rest.
+    pub(crate) async fn replace_stock(&self, token_count: usize) -> Result<(), TokenError> {
+        let replace_tokens = async || {
+            let old_tokens = self.store.read(|transaction| TOKENS.list(transaction))?;
+            self.prefetch(self.get_token_count()? + token_count).await?;
+            Ok(self.store.write(|transaction| {
+                old_tokens.iter().try_for_each(|(id, _)| TOKENS.delete(transaction, id).map(drop))
+            })?)
+        };
+        self.shared.stock_replacement.get_or_try_init(replace_tokens).await.copied()
     }
 
     /// Redeems the `voucher` of a contact's link, without storing it, until `token_count` tokens are held.
@@ -221,7 +266,7 @@ impl TokenWallet {
     }
 
     /// Updates the clock and the directory, on which the choice of the issuer's key depends.
-    async fn synchronize_router(&self) -> Result<(), RoutingError> {
+    pub(crate) async fn synchronize_router(&self) -> Result<(), RoutingError> {
         match self.router.synchronize_through(Direction::Send).await {
             Err(error) if error.is_guard_failure() => Err(error),
             _ => Ok(()),
@@ -235,20 +280,30 @@ impl TokenWallet {
     ) -> Result<(), TokenError> {
         self.synchronize_router().await?;
         let (mut quotas, mut first_error) = (Vec::new(), None);
-        for &(voucher, _) in vouchers {
+        for &(voucher, _) in vouchers.iter().filter(|(_, quota)| *quota != Some(0)) {
             match self.fetch_quota(voucher).await {
                 Ok(quota) => quotas.push((voucher, quota)),
                 Err(error) => first_error = first_error.filter(TokenError::is_retriable).or(Some(error)),
             }
         }
-        let remaining_count = quotas.iter().map(|&(_, quota)| quota).fold(0, u64::saturating_add);
+        let sum_quotas = |quotas: &[(_, u64)]| quotas.iter().map(|&(_, quota)| quota).fold(0, u64::saturating_add);
+        // An issuer that restores its accounts honours a voucher again. Asking without need would link the vouchers.
+        for &(voucher, _) in vouchers.iter().filter(|(_, quota)| *quota == Some(0)) {
+            let target_count = get_target_count(sum_quotas(&quotas));
+            let is_needed = sum_quotas(&quotas) < (target_count - self.count_tokens(target_count)?) as u64;
+            quotas.push((voucher, if is_needed { self.fetch_quota(voucher).await.unwrap_or(0) } else { 0 }));
+        }
+        let remaining_count = sum_quotas(&quotas);
+        // Read before the stock, into which another process moves a batch's tokens.
+        let has_open_batch = self.has_open_batch(vouchers)?;
         let target_count = get_target_count(remaining_count);
         let mut missing_count = target_count - self.count_tokens(target_count)?;
         if vouchers.is_empty() {
             return if missing_count == 0 { Ok(()) } else { Err(TokenError::NoVoucher { missing_count }) };
         }
         if quotas.is_empty() || remaining_count < missing_count as u64 {
-            return Err(first_error.unwrap_or(TokenError::VoucherExhausted { missing_count, remaining_count }));
+            let error = first_error.or(has_open_batch.then_some(TokenError::Refused(Refusal::VoucherExhausted)));
+            return Err(error.unwrap_or(TokenError::VoucherExhausted { missing_count, remaining_count }));
         }
         for (voucher, quota) in quotas {
             let token_count = quota.min(missing_count as u64) as usize;

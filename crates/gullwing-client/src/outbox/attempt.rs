@@ -9,15 +9,20 @@ use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::SpendableToken;
 
-use super::{ClockReadings, OUTBOX, OutboxRecord, Payload, SendReport, SendStatus};
+use super::submission::find_sent_message;
+use super::{
+    ClockReadings, OUTBOX, OutboxRecord, Payload, SendReport, SendStatus, dequeue_message, read_saved_report,
+    withdraw_message,
+};
 use crate::contacts::{CONTACTS, ContactRecord};
 use crate::conversation::Conversation;
 use crate::delivery_reports::AWAITED_CONFIRMATIONS;
 use crate::event_log::append_events;
 use crate::history::{BODIES, HISTORY, MessageDirection, OUTGOING_STATES};
 use crate::mailboxes::{MAILBOX_SECRETS, MailboxId, MailboxSecrets, complete_retirements};
-use crate::send::{OutgoingMessage, Saved, SendError, delete_progress};
+use crate::send::{OutgoingMessage, Saved, SendError};
 use crate::store::{StoreError, Transaction};
+use crate::tokens::TokenError;
 use crate::{Client, ClientError, Event};
 
 /// A smaller correction of a timestamp is the time between two readings of one clock.
@@ -31,6 +36,45 @@ struct PreparedMessage {
     contact: ContactRecord,
     sender: MailboxSecrets,
     previous_sender: Option<MailboxSecrets>,
+}
+
+impl PreparedMessage {
+    fn is_queued(&self, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+        let message = find_queued_message(transaction, self.id)?;
+        Ok(message.is_some_and(|(_, contact)| contact.link.keys == self.contact.link.keys))
+    }
+}
+
+/// Returns the message `id` and its recipient, if it is still to be sent. An automatic repeat is not, once it is
+/// confirmed or its contact has other keys, which may be a thief's.
+fn find_queued_message(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<Option<(OutboxRecord, ContactRecord)>, StoreError> {
+    let Some(record) = OUTBOX.get(transaction, &id)? else { return Ok(None) };
+    if matches!(record.payload, Payload::Content { .. }) && record.due_at.is_some() {
+        let conversation = Conversation::load(transaction, record.position.conversation_id)?;
+        if conversation.sent.precedes_key_change(record.position.sequence)
+            || OUTGOING_STATES.get(transaction, &id)?.is_some_and(|state| state.is_confirmed)
+        {
+            return Ok(None);
+        }
+    }
+    Ok(CONTACTS.get(transaction, &record.contact_id())?.map(|contact| (record, contact)))
+}
+
+/// Returns the result of the message `id`, which another call has saved or withdrawn, and removes an obsolete repeat.
+fn conclude_message(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<Result<SendReport, ClientError>, StoreError> {
+    if OUTBOX.contains(transaction, &id)? && find_queued_message(transaction, id)?.is_none() {
+        withdraw_message(transaction, id)?;
+    }
+    Ok(match find_sent_message(transaction, id)? {
+        Some((contact, _)) if contact.is_blocked => Err(ClientError::BlockedContact(contact.name)),
+        _ => read_saved_report(transaction, id)?.ok_or(ClientError::UnknownMessage(id)),
+    })
 }
 
 impl OutboxRecord {
@@ -58,20 +102,30 @@ impl Client {
         id: MessageId,
         record_progress: &(dyn Fn() + Sync),
     ) -> Result<SendReport, ClientError> {
-        let Some(message) = self.store().read(|transaction| self.prepare_message(transaction, id))? else {
-            let state = self.store().read(|transaction| OUTGOING_STATES.get(transaction, &id))?;
-            let (_, relays) = state.and_then(|state| state.last_save).ok_or(ClientError::UnknownMessage(id))?;
-            return Ok(SendReport::from_relays(id, relays));
-        };
-        let saved = Box::pin(self.put_message(&message, record_progress)).await?;
-        let epoch = saved.epoch;
-        let report = SendReport::new(id, SendStatus::Saved, Some(saved));
-        self.emit_events(self.store().write(|transaction| {
-            self.record_save(transaction, &report, epoch)?;
-            append_events(transaction, vec![Event::Saved(report.clone())])
-        })?);
-        self.start_token_refill();
-        Ok(report)
+        loop {
+            let Some(message) = self.store().read(|transaction| self.prepare_message(transaction, id))? else {
+                return self.store().write(|transaction| conclude_message(transaction, id))?;
+            };
+            let saved = match Box::pin(self.put_message(&message, record_progress)).await {
+                Err(SendError::NotQueued) => continue,
+                result => result?,
+            };
+            let epoch = saved.epoch;
+            let report = SendReport::new(id, SendStatus::Saved, Some(saved));
+            let events = self.store().write(|transaction| {
+                if !message.is_queued(transaction)? {
+                    return Ok(None);
+                }
+                self.record_save(transaction, &report, epoch)?;
+                append_events(transaction, vec![Event::Saved(report.clone())]).map(Some)
+            })?;
+            if let Some(events) = events {
+                // An event handler that suspends the client must end the refill too.
+                self.start_token_refill();
+                self.emit_events(events);
+                return Ok(report);
+            }
+        }
     }
 
     /// Returns `None` if the message has left the outbox.
@@ -80,8 +134,7 @@ impl Client {
         transaction: &mut dyn Transaction,
         id: MessageId,
     ) -> Result<Option<PreparedMessage>, ClientError> {
-        let Some(record) = OUTBOX.get(transaction, &id)? else { return Ok(None) };
-        let Some(contact) = CONTACTS.get(transaction, &record.contact_id())? else { return Ok(None) };
+        let Some((record, contact)) = find_queued_message(transaction, id)? else { return Ok(None) };
         let (sender, previous_sender, move_count) = record.select_senders(&contact);
         let Some(sender) = MAILBOX_SECRETS.get(transaction, &sender)? else {
             return Err(ClientError::ContactWithoutMailbox(contact.name));
@@ -116,14 +169,33 @@ impl Client {
     ) -> Result<Saved, SendError> {
         let seal = |epoch, tokens: &[SpendableToken]| self.seal_envelopes(message, epoch, tokens);
         let guard_half = message.sender.secret.derive_guard_half(&message.contact.link.keys);
-        let envelope_count = message.parts.len();
-        let outgoing = OutgoingMessage { id: message.id, envelope_count, guard_half, seal: &seal, record_progress };
+        let outgoing = OutgoingMessage {
+            id: message.id,
+            envelope_count: message.parts.len(),
+            recipient: &message.contact.link.keys,
+            is_queued: &|transaction| message.is_queued(transaction),
+            guard_half,
+            seal: &seal,
+            record_progress,
+        };
         loop {
-            match (self.sender().send(&outgoing).await, &message.contact.link.voucher) {
-                (Err(SendError::Token(error)), Some(voucher)) if !error.is_retriable() => {
-                    self.wallet().redeem_link_voucher(voucher, outgoing.envelope_count).await?;
+            let mut error = match self.sender().send(&outgoing).await {
+                Err(SendError::Token(error)) => error,
+                result => return result,
+            };
+            if let Some(voucher) = &message.contact.link.voucher
+                && !matches!(&error, TokenError::Routing(error) if error.is_guard_failure())
+                && !self.sender().has_seal(&outgoing)?
+            {
+                match self.wallet().redeem_link_voucher(voucher, outgoing.envelope_count).await {
+                    Ok(()) => continue,
+                    Err(link_error) if !error.is_retriable() => error = link_error,
+                    Err(_) => {}
                 }
-                (result, _) => return result,
+            }
+            // Another process may have spent the last tokens on this message.
+            if !self.sender().has_seal(&outgoing)? {
+                return Err(error.into());
             }
         }
     }
@@ -178,9 +250,8 @@ impl Client {
         &SendReport { id, ref relays, .. }: &SendReport,
         epoch: Epoch,
     ) -> Result<(), StoreError> {
-        delete_progress(transaction, id)?;
         let Some(record) = OUTBOX.get(transaction, &id)? else { return Ok(()) };
-        OUTBOX.delete(transaction, &id)?;
+        dequeue_message(transaction, id)?;
         let Some(mut state) = OUTGOING_STATES.get(transaction, &id)? else {
             return complete_retirements(transaction, &self.parameters().calendar, self.router().now());
         };

@@ -16,17 +16,20 @@ use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::automatic::draw_reaction_delay;
-use super::{OUTBOX, OutboxRecord, SendReport, SendStatus};
+use super::{OUTBOX, OutboxRecord, PENDING_REASONS, SendReport, SendStatus, read_saved_report};
 use crate::client::compute_deadline;
 use crate::send::read_progress;
 use crate::store::StoreError;
-use crate::{Client, ClientError, receive};
+use crate::{Client, ClientError, ErrorKind, PollMode, receive};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// How often [`Client::follow`] lists the outbox, and how long it leaves a new message to the process that queued it.
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The longest time for which a follower's outbox waits for a poll after an outage.
+const NOTICE_POLL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The most attempts at once that no send is waiting for.
 const MAX_BACKGROUND_ATTEMPT_COUNT: usize = 16;
@@ -46,6 +49,8 @@ pub(super) enum RetryPolicy {
 pub(crate) struct ActiveSends {
     sends: Mutex<BTreeMap<MessageId, Weak<ActiveSend>>>,
     background_permits: Semaphore,
+    /// When the outbox of a disconnected follower last polled.
+    notice_poll_time: tokio::sync::Mutex<Option<Instant>>,
     pub(super) interruption: Notify,
 }
 
@@ -71,6 +76,7 @@ impl Default for ActiveSends {
         Self {
             sends: Mutex::default(),
             interruption: Notify::new(),
+            notice_poll_time: Default::default(),
             background_permits: Semaphore::new(MAX_BACKGROUND_ATTEMPT_COUNT),
         }
     }
@@ -88,6 +94,11 @@ impl ActiveSends {
     fn contains(&self, id: MessageId) -> bool {
         self.sends.lock().get(&id).is_some_and(|send| send.strong_count() > 0)
     }
+}
+
+/// Returns whether an attempt failed because its message has left the outbox.
+fn is_withdrawal(error: &ClientError) -> bool {
+    matches!(error, ClientError::UnknownMessage(_) | ClientError::BlockedContact(_))
 }
 
 impl Client {
@@ -133,12 +144,14 @@ impl Client {
         for (id, record) in self.store().read(|transaction| OUTBOX.list(transaction))? {
             if let Some(delay) = select_delay(&record) {
                 attempts.push(async move {
-                    let result = self.run_attempts(id, RetryPolicy::Poll, delay, deadline).await;
-                    result.or_else(|error| self.build_pending_report(id, Some(error)))
+                    match self.run_attempts(id, RetryPolicy::Poll, delay, deadline).await {
+                        Err(error) if is_withdrawal(&error) => Ok(None),
+                        result => result.or_else(|error| self.build_pending_report(id, Some(error))).map(Some),
+                    }
                 });
             }
         }
-        try_join_all(attempts).await
+        Ok(try_join_all(attempts).await?.into_iter().flatten().collect())
     }
 
     /// Retries each pending message on its own backoff, so that one that keeps failing does not delay the others.
@@ -187,7 +200,7 @@ impl Client {
                     (Err(ClientError::Send(error)), RetryPolicy::Send) if error.is_retriable() => {
                         last_error = Some(error.into());
                     }
-                    (Err(error), RetryPolicy::Follow) if !matches!(error, ClientError::UnknownMessage(_)) => {}
+                    (Err(error), RetryPolicy::Follow) if !is_withdrawal(&error) => {}
                     (result, _) => return result,
                 }
                 delay = backoff.next_delay(&mut self.router().fork_rng());
@@ -209,6 +222,9 @@ impl Client {
         send: &ActiveSend,
         policy: RetryPolicy,
     ) -> Result<SendReport, ClientError> {
+        if policy == RetryPolicy::Follow {
+            Box::pin(self.receive_waiting_notices()).await?;
+        }
         let _permit = match policy {
             RetryPolicy::Send => None,
             _ => self.active_sends().background_permits.acquire().await.ok(),
@@ -218,12 +234,54 @@ impl Client {
             Err(_) if policy == RetryPolicy::Poll => return Ok(self.build_pending_report(id, None)?),
             Err(_) => send.attempt_lock.lock().await,
         };
-        let report = Box::pin(self.attempt_message(id, &|| send.progress.notify_waiters())).await?;
+        let result = Box::pin(self.attempt_message(id, &|| send.progress.notify_waiters())).await;
+        if let Err(error) = &result
+            && policy != RetryPolicy::Send
+        {
+            self.record_failure(id, error, policy)?;
+        }
+        let report = result?;
         send.saved_report.set(report.clone()).ok();
         Ok(report)
     }
 
-    fn build_pending_report(&self, id: MessageId, error: Option<ClientError>) -> Result<SendReport, StoreError> {
+    /// Polls once a guard answers, unless the follower is connected: a contact may have moved during the outage.
+    async fn receive_waiting_notices(&self) -> Result<(), ClientError> {
+        let mut poll_time = self.active_sends().notice_poll_time.lock().await;
+        if self.is_connected() != Some(true) && poll_time.is_none_or(|time| time.elapsed() > MAX_RETRY_DELAY) {
+            self.wallet().synchronize_router().await?;
+            self.receive_messages(PollMode::Routine, NOTICE_POLL_TIMEOUT).await?;
+            *poll_time = Some(Instant::now());
+        }
+        Ok(())
+    }
+
+    /// Tells the user of an `error` that no retry ends, because no send is waiting to return it.
+    fn record_failure(&self, id: MessageId, error: &ClientError, policy: RetryPolicy) -> Result<(), StoreError> {
+        let needs_user = !is_withdrawal(error) && !matches!(error.kind(), ErrorKind::Network | ErrorKind::Storage);
+        let reason = needs_user.then(|| error.to_string());
+        let is_new = self.store().read(|transaction| PENDING_REASONS.get(transaction, &id))? != reason;
+        if needs_user && (is_new || policy == RetryPolicy::Poll) {
+            tracing::warn!("message {id} stays pending: {error}");
+        }
+        if !is_new {
+            return Ok(());
+        }
+        self.store().write(|transaction| match &reason {
+            Some(reason) if OUTBOX.contains(transaction, &id)? => PENDING_REASONS.put(transaction, &id, reason),
+            _ => PENDING_REASONS.delete(transaction, &id).map(drop),
+        })
+    }
+
+    /// Returns the report of a message that this call has not saved. Another process may have.
+    pub(super) fn build_pending_report(
+        &self,
+        id: MessageId,
+        error: Option<ClientError>,
+    ) -> Result<SendReport, StoreError> {
+        if let Some(report) = self.store().read(|transaction| read_saved_report(transaction, id))? {
+            return Ok(report);
+        }
         let progress = self.store().read(|transaction| read_progress(transaction, id))?;
         let pending_reason = error.map(|error| error.to_string());
         Ok(SendReport { pending_reason, ..SendReport::new(id, SendStatus::Pending, progress) })

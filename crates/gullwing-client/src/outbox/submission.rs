@@ -10,7 +10,7 @@ use rand::RngExt as _;
 use tokio::time::{Instant, timeout_at};
 
 use super::retry::RetryPolicy;
-use super::{OUTBOX, OutboxRecord, Payload, RecipientReport, SendReport, withdraw_message};
+use super::{OUTBOX, OutboxRecord, Payload, RecipientReport, SendReport, read_saved_report, withdraw_message};
 use crate::client::compute_deadline;
 use crate::contacts::{CONTACTS, ContactRecord, find_contact};
 use crate::conversation::Conversation;
@@ -21,11 +21,14 @@ use crate::names::normalize_name;
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError};
 
-/// The sends that had an idempotency key. Each is kept for the retention period.
+/// The sends that had an idempotency key. Each is kept for the retention period of its last message.
 pub(crate) const IDEMPOTENCY_KEYS: Table<String, Submission> = Table::new("idempotency_keys");
 
 /// The longest idempotency key, in bytes.
 pub(crate) const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 256;
+
+/// Replaces the hash of a deleted text, against which a guess could be tested.
+const ERASED_REQUEST_HASH: [u8; 32] = [0; 32];
 
 /// The options of [`Client::send_message`].
 #[derive(Debug, Clone, Default)]
@@ -39,7 +42,8 @@ pub struct SendOptions {
 /// The messages of one send.
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub(crate) struct Submission {
-    pub epoch: Epoch,
+    epoch: Epoch,
+    /// [`ERASED_REQUEST_HASH`] once all the messages are deleted.
     request_hash: [u8; 32],
     list: Option<String>,
     ids: Vec<MessageId>,
@@ -84,7 +88,7 @@ impl Client {
         options: &SendOptions,
         timeout: Duration,
     ) -> Result<Vec<RecipientReport>, ClientError> {
-        let mut deadline = compute_deadline(timeout);
+        let (deadline, mut is_interrupted) = (compute_deadline(timeout), false);
         let (list, messages) =
             self.store().write(|transaction| self.submit_message(transaction, name, body, options))?;
         if messages.len() > 1 {
@@ -93,12 +97,16 @@ impl Client {
             let redemption = self.wallet().prefetch(messages.len() * envelope_count);
             tokio::select! {
                 biased;
-                () = self.active_sends().interruption.notified() => deadline = Instant::now(),
+                () = self.active_sends().interruption.notified() => is_interrupted = true,
                 _ = timeout_at(compute_deadline(timeout / 2), redemption) => {}
             }
         }
         let transmit_message = async |(contact, id, result): QueuedMessage| {
-            let result = async { result.map(|()| self.transmit_or_withdraw(id, deadline))?.await }.await;
+            let result = match result {
+                Ok(()) if is_interrupted => self.build_pending_report(id, None).map_err(Into::into),
+                Ok(()) => self.transmit_or_withdraw(id, deadline).await,
+                Err(error) => Err(error),
+            };
             RecipientReport { contact, list: list.clone(), id, result }
         };
         Ok(join_all(messages.into_iter().map(transmit_message)).await)
@@ -117,10 +125,12 @@ impl Client {
 
     async fn transmit_or_withdraw(&self, id: MessageId, deadline: Instant) -> Result<SendReport, ClientError> {
         let result = self.run_attempts(id, RetryPolicy::Send, Duration::ZERO, deadline).await;
-        if result.is_err() {
-            self.store().write(|transaction| withdraw_message(transaction, id))?;
-        }
-        result
+        let Err(error) = result else { return result };
+        let saved_report = self.store().write(|transaction| match read_saved_report(transaction, id)? {
+            None => withdraw_message(transaction, id).map(|_| None),
+            report => Ok(report),
+        })?;
+        saved_report.filter(|_| !matches!(error, ClientError::BlockedContact(_))).ok_or(error)
     }
 
     /// Returns the list that `name` is, and its members' messages.
@@ -137,7 +147,7 @@ impl Client {
                 return Err(ClientError::InvalidIdempotencyKey(key.len()));
             }
             if let Some(submission) = IDEMPOTENCY_KEYS.get(transaction, key)? {
-                if submission.request_hash != request_hash {
+                if ![request_hash, ERASED_REQUEST_HASH].contains(&submission.request_hash) {
                     return Err(ClientError::IdempotencyKeyConflict(key.clone()));
                 }
                 return Ok((submission.list, self.resume_messages(transaction, submission.ids)?));
@@ -246,7 +256,43 @@ impl Client {
     }
 }
 
-fn find_sent_message(
+/// Deletes the idempotency keys whose messages were all submitted and saved before `oldest_epoch`. The epoch of a
+/// submission alone may be from a clock that was not corrected yet.
+pub(crate) fn delete_expired_submissions(
+    transaction: &mut dyn Transaction,
+    oldest_epoch: Epoch,
+) -> Result<(), StoreError> {
+    for (key, submission) in IDEMPOTENCY_KEYS.list(transaction)? {
+        let mut epoch = submission.epoch;
+        for id in submission.ids.iter().filter(|_| submission.epoch < oldest_epoch) {
+            let last_save = OUTGOING_STATES.get(transaction, id)?.and_then(|state| state.last_save);
+            let pending_epoch = OUTBOX.contains(transaction, id)?.then_some(oldest_epoch);
+            epoch = last_save.map(|(epoch, _)| epoch).into_iter().chain(pending_epoch).fold(epoch, Epoch::max);
+        }
+        if epoch < oldest_epoch {
+            IDEMPOTENCY_KEYS.delete(transaction, &key)?;
+        }
+    }
+    Ok(())
+}
+
+/// Erases the hash of each submission whose messages are all deleted. Its key lasts as if it were from `epoch`,
+/// because the epochs of its saves are deleted too.
+pub(crate) fn erase_request_hashes(transaction: &mut dyn Transaction, epoch: Epoch) -> Result<(), StoreError> {
+    for (key, submission) in IDEMPOTENCY_KEYS.list(transaction)? {
+        let mut needs_erasure = submission.request_hash != ERASED_REQUEST_HASH;
+        for id in &submission.ids {
+            needs_erasure = needs_erasure && !OUTGOING_STATES.contains(transaction, id)?;
+        }
+        if needs_erasure {
+            let (epoch, request_hash) = (epoch.max(submission.epoch), ERASED_REQUEST_HASH);
+            IDEMPOTENCY_KEYS.put(transaction, &key, &Submission { epoch, request_hash, list: None, ..submission })?;
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn find_sent_message(
     transaction: &mut dyn Transaction,
     id: MessageId,
 ) -> Result<Option<(ContactRecord, OutgoingState)>, StoreError> {

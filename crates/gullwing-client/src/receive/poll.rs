@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::maybe_done;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use tokio::time::{Instant, timeout_at};
 
@@ -30,9 +31,12 @@ impl Client {
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
         let deadline = compute_deadline(timeout);
-        let (report, mut outbox_result) =
-            tokio::join!(self.receive_messages(mode, timeout), self.retry_outbox(timeout));
-        let mut report = report?;
+        let mut reception = std::pin::pin!(maybe_done(self.receive_messages(mode, timeout)));
+        // A waiting notice of a move must redirect the pending messages before they go to the former mailbox.
+        timeout_at(compute_deadline(timeout / 2), &mut reception).await.ok();
+        let outbox_timeout = deadline.saturating_duration_since(Instant::now());
+        let ((), mut outbox_result) = tokio::join!(&mut reception, self.retry_outbox(outbox_timeout));
+        let mut report = reception.take_output().expect("the reception has ended")?;
         if report.answer_count > 0 {
             let deadline = if mode == PollMode::Full { compute_deadline(timeout) } else { deadline };
             outbox_result = self.send_delayed_messages(deadline).await.map_err(Into::into).and(outbox_result);

@@ -1,7 +1,7 @@
 //! The durable record of a sealed message and its acknowledgements.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{DirectoryView, RelayEntry, RelayIndex};
 use gullwing_protocol::fragment::{EnvelopeId, Fragment, Manifest};
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::signature::NodeId;
@@ -85,6 +85,32 @@ impl Progress {
     /// Returns the first envelope's manifest. The others have the same address and placement group.
     pub(crate) fn get_first_manifest(&self) -> &Manifest {
         &self.envelopes[0].fragments[0].manifest
+    }
+
+    pub(crate) fn has_suspended_token(&self, directory: &DirectoryView) -> bool {
+        let mut tokens = self.envelopes.iter().map(|envelope| &envelope.fragments[0].manifest.public.token);
+        tokens.any(|token| directory.get_issuer_key(&token.issuer_key_id).is_some_and(|key| key.is_suspended))
+    }
+
+    /// Discards the acknowledgements of the relays that are not active in `directory`.
+    pub(crate) fn remove_departed_holders(&mut self, directory: &DirectoryView) {
+        for holder in self.envelopes.iter_mut().flat_map(|envelope| &mut envelope.holders) {
+            holder.take_if(|id| !directory.find_relay(id).is_some_and(RelayEntry::is_active));
+        }
+    }
+
+    /// Adds the assignments and acknowledgements that another process has stored for the same seal.
+    pub(crate) fn merge_progress(&mut self, stored: Self) {
+        for (envelope, stored) in self.envelopes.iter_mut().zip(stored.envelopes) {
+            for (relay, fragment_index) in stored.assignments {
+                if envelope.get_assignment(relay).is_none() {
+                    envelope.assign_fragment(fragment_index, relay);
+                }
+            }
+            for (fragment_index, holder) in (0..).zip(stored.holders) {
+                holder.into_iter().for_each(|holder| envelope.record_acknowledgement(fragment_index, holder));
+            }
+        }
     }
 
     /// Returns the lowest number of acknowledged fragments of an envelope.

@@ -2,25 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_transport::cell::Destination;
-use tokio::time::{Instant, timeout_at};
 
 use super::candidates::{Candidate, rank_candidates};
 use super::progress::{PROGRESS, Progress, delete_progress};
 use super::{OutgoingMessage, PutError, Saved, SendError, is_accepting_puts};
 use crate::routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router};
 use crate::store::{Store, StoreError};
-
-/// For how long after an attempt's last acknowledgement the last spare relay is kept from hedges. A late put is often
-/// stored nonetheless, and only a relay without a fragment of the envelope can repair it. Puts that are this much slower
-/// than the others have probably failed.
-const RESERVE_DURATION: Duration = Duration::from_millis(1500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct FragmentPosition {
@@ -39,6 +32,8 @@ pub(super) enum UploadOutcome {
     Saved(Saved),
     /// The seal is discarded, because a token had paid for another envelope.
     TokenReused,
+    /// A relay that had acknowledged a fragment became inactive during the upload.
+    HolderDeparted,
 }
 
 /// One attempt's puts. Dropping it before the message is saved stores the acknowledgements so far.
@@ -56,8 +51,6 @@ pub(super) struct Upload<'a> {
     failures: BTreeSet<(usize, RelayIndex)>,
     relays_refusing_token: BTreeSet<RelayIndex>,
     last_error: PutError,
-    has_reserve: bool,
-    reserve_deadline: Option<Instant>,
 }
 
 impl<'a> Upload<'a> {
@@ -65,12 +58,13 @@ impl<'a> Upload<'a> {
         router: &'a Router,
         store: &'a dyn Store,
         message: &'a OutgoingMessage<'a>,
-        progress: Progress,
+        mut progress: Progress,
     ) -> Self {
         let (epoch, manifest, directory) = (progress.epoch, progress.get_first_manifest(), router.get_directory());
         let key = CircuitKey::Mailbox { epoch, direction: Direction::Send, address: manifest.private.address };
         let exchange = router.open_exchange_in_half(key, message.guard_half);
         let placement = directory.get_placement(epoch, manifest.public.group);
+        progress.remove_departed_holders(&directory);
         Self {
             router,
             store,
@@ -78,8 +72,6 @@ impl<'a> Upload<'a> {
             progress,
             coding: directory.parameters().coding,
             exchange,
-            has_reserve: true,
-            reserve_deadline: None,
             directory,
             placement,
             puts: BTreeMap::new(),
@@ -94,7 +86,7 @@ impl<'a> Upload<'a> {
         self.submit_envelopes();
         while !self.is_saved()
             && !self.is_epoch_closed()
-            && let Some(event) = self.wait_for_event().await
+            && let Some(event) = self.exchange.next_event().await
         {
             self.handle_event(event);
             if allows_reseal
@@ -106,24 +98,15 @@ impl<'a> Upload<'a> {
             }
         }
         if self.is_saved() {
-            return Ok(UploadOutcome::Saved(self.progress.build_summary()));
+            self.progress.remove_departed_holders(&self.router.get_directory());
+            let summary = self.progress.build_summary();
+            return Ok(if self.is_saved() { UploadOutcome::Saved(summary) } else { UploadOutcome::HolderDeparted });
         }
         Err(SendError::Unacknowledged {
             acknowledged_count: self.progress.get_acknowledged_count(),
             fragment_count: self.coding.fragment_count,
             cause: self.last_error.clone(),
         })
-    }
-
-    async fn wait_for_event(&mut self) -> Option<Event> {
-        if let Some(deadline) = self.reserve_deadline.filter(|_| self.has_reserve) {
-            if let Ok(event) = timeout_at(deadline, self.exchange.next_event()).await {
-                return event;
-            }
-            self.has_reserve = false;
-            self.submit_envelopes();
-        }
-        self.exchange.next_event().await
     }
 
     fn submit_envelopes(&mut self) {
@@ -168,7 +151,6 @@ impl<'a> Upload<'a> {
 
     fn handle_acknowledgement(&mut self, request_id: RequestId, position: FragmentPosition, relay: Candidate) {
         self.puts.remove(&request_id);
-        self.reserve_deadline = Some(Instant::now() + RESERVE_DURATION);
         let envelope = &mut self.progress.envelopes[position.envelope_index];
         envelope.record_acknowledgement(position.fragment_index, relay.id);
         if envelope.is_acknowledged(position.fragment_index) {
@@ -216,6 +198,9 @@ impl<'a> Upload<'a> {
 
     /// Returns the best candidate that has not been sent another fragment of the envelope. As the last resort, a
     /// relay whose other fragment does not count gets this one too.
+    ///
+    /// Hedges leave n-k relays unused. A late put is often stored nonetheless, and only a relay without a fragment of
+    /// the envelope can repair it.
     fn select_relay(&self, position: FragmentPosition, candidates: &[Candidate]) -> Option<Candidate> {
         let FragmentPosition { envelope_index, fragment_index } = position;
         let envelope = &self.progress.envelopes[envelope_index];
@@ -227,7 +212,8 @@ impl<'a> Upload<'a> {
         });
         let is_hedge = envelope_puts().any(|put| put.position == position);
         let unused_count = candidates.iter().filter(|relay| envelope.get_assignment(relay.index).is_none()).count();
-        let allows_unused = unused_count > usize::from(is_hedge && self.has_reserve);
+        let allows_unused =
+            !is_hedge || unused_count > usize::from(self.coding.fragment_count - self.coding.required_count);
         let last_resort = idle_relays.clone().next().filter(|_| !is_hedge);
         idle_relays
             .find(|relay| envelope.get_assignment(relay.index).map_or(allows_unused, |index| index == fragment_index))
@@ -236,11 +222,14 @@ impl<'a> Upload<'a> {
 
     /// Stores the acknowledgements, unless the message was cancelled or sealed again. If more relays refused a token
     /// than may be dishonest, the seal is discarded instead, so that the next attempt uses new tokens.
-    fn save_progress(&self) -> Result<(), StoreError> {
+    fn save_progress(&mut self) -> Result<(), StoreError> {
         self.store.write(|transaction| match PROGRESS.get(transaction, &self.message.id)? {
             Some(stored) if stored.get_first_manifest() != self.progress.get_first_manifest() => Ok(()),
             Some(_) if self.is_token_refused() => delete_progress(transaction, self.message.id),
-            Some(_) => PROGRESS.put(transaction, &self.message.id, &self.progress),
+            Some(stored) => {
+                self.progress.merge_progress(stored);
+                PROGRESS.put(transaction, &self.message.id, &self.progress)
+            }
             None => Ok(()),
         })
     }

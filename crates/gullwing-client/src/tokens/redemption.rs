@@ -63,11 +63,14 @@ impl TokenWallet {
         let mut batches = self.store.read(|transaction| BATCHES.list(transaction))?;
         batches.retain(|(_, batch)| batch.voucher == voucher);
         self.submit_batches(voucher, batches).await?;
-        if self.store.read(|transaction| VOUCHERS.get(transaction, &voucher))? == Some(Some(0)) {
-            return Ok(0);
-        }
         let issuer_key_id = self.select_key(&self.router.get_directory(), voucher)?.id();
         self.submit_batches(voucher, vec![(QUOTA_BATCH_ID, Batch { voucher, issuer_key_id, tokens: Vec::new() })]).await
+    }
+
+    /// Returns whether a batch of one of `vouchers` awaits its issuer's response.
+    pub(super) fn has_open_batch(&self, vouchers: &[(Voucher, Option<u64>)]) -> Result<bool, StoreError> {
+        let batches = self.store.read(|transaction| BATCHES.list_values(transaction))?;
+        Ok(batches.iter().any(|batch| vouchers.iter().any(|(voucher, _)| *voucher == batch.voucher)))
     }
 
     /// Redeems `voucher` for `token_count` more tokens.
@@ -106,7 +109,11 @@ impl TokenWallet {
     }
 
     /// Returns the issuer's newest key that is valid now. Every client chooses the same one.
-    fn select_key(&self, directory: &DirectoryView, voucher: Voucher) -> Result<Arc<TokenVerifier>, TokenError> {
+    pub(super) fn select_key(
+        &self,
+        directory: &DirectoryView,
+        voucher: Voucher,
+    ) -> Result<Arc<TokenVerifier>, TokenError> {
         let issuer = voucher.find_issuer(directory.directory()).ok_or(TokenError::UnknownIssuer)?;
         let epoch = self.router.get_current_epoch();
         let key = issuer.keys.iter().rfind(|key| is_token_valid(key.epoch, epoch, directory.parameters()));
@@ -169,7 +176,8 @@ impl TokenWallet {
             Response::Refused(refusal) => {
                 // Only an overloaded issuer can have debited a batch that it may still sign.
                 if refusal != Refusal::Overloaded {
-                    outcomes.push(BatchOutcome { batch_id, tokens: Vec::new(), remaining_count: None });
+                    let remaining_count = (refusal == Refusal::UnknownVoucher).then_some(0);
+                    outcomes.push(BatchOutcome { batch_id, tokens: Vec::new(), remaining_count });
                 }
                 Err(TokenError::Refused(refusal))
             }
@@ -197,7 +205,10 @@ impl TokenWallet {
                 }
             }
             let Some(quota) = VOUCHERS.get(transaction, &voucher)? else { return Ok(()) };
-            let lowest_quota = outcomes.iter().filter_map(|outcome| outcome.remaining_count).chain(quota).min();
+            // Responses to concurrent batches arrive in any order, so only a query can raise the quota.
+            let limit = quota.filter(|_| outcomes[0].batch_id != QUOTA_BATCH_ID);
+            let lowest_quota =
+                outcomes.iter().filter_map(|outcome| outcome.remaining_count).chain(limit).min().or(quota);
             if lowest_quota == quota { Ok(()) } else { VOUCHERS.put(transaction, &voucher, &lowest_quota) }
         })?;
         self.shared.token_arrivals.notify_waiters();

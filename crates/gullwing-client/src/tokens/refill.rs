@@ -9,7 +9,7 @@ use super::{TOKENS, TokenError, TokenWallet, VOUCHERS};
 /// The number of tokens that a refill provides: about half a day of typical use.
 pub(crate) const MAX_PREFETCH_COUNT: u64 = 32;
 /// The number of tokens that a refill provides to a program that sends continuously.
-const MAX_BURST_PREFETCH_COUNT: u64 = 512;
+pub(super) const MAX_BURST_PREFETCH_COUNT: u64 = 512;
 /// A refill that is needed this soon after the last one provides twice as many tokens.
 const BURST_INTERVAL: Duration = Duration::from_secs(1);
 /// A refill takes at most the remaining quota divided by this, because tokens expire and a quota does not.

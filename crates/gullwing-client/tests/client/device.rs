@@ -121,6 +121,8 @@ impl Device {
             .send(&OutgoingMessage {
                 id,
                 envelope_count: parts.len(),
+                recipient: self.recipient.keys(),
+                is_queued: &|_| Ok(true),
                 guard_half: GuardHalf(false),
                 seal: &seal,
                 record_progress: &|| {},

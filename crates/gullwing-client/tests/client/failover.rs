@@ -93,7 +93,7 @@ async fn a_report_that_follows_the_puts_redirects_them_at_once() {
 #[tokio::test(start_paused = true)]
 async fn each_silent_substitute_costs_one_hedge_timeout() {
     let route = find_route().await;
-    for (silent_ranks, expected_ms) in [(&[0][..], 880), (&[0, 5], 1210), (&[0, 1, 5, 6], 1210), (&[1, 5, 6], 1540)] {
+    for (silent_ranks, expected_ms) in [(&[0][..], 880), (&[0, 5], 1210), (&[0, 1, 5], 1210), (&[1, 5, 6], 1540)] {
         let network = TestNetwork::new();
         network.lock().faults.silent_relays.extend(silent_ranks.iter().map(|&rank| route.preference_list[rank]));
         assert_eq!(Device::new(&network, 1).save_message(0).await.as_millis(), expected_ms, "{silent_ranks:?}");
@@ -101,12 +101,33 @@ async fn each_silent_substitute_costs_one_hedge_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_last_spare_relay_is_reserved_only_briefly() {
+async fn hedges_leave_two_spare_relays_for_repairs() {
     let (route, network) = (find_route().await, TestNetwork::new());
-    let (_, other_spares) = route.preference_list[5..].split_last().unwrap();
-    network.lock().faults.silent_relays.extend(other_spares.iter().chain(&route.preference_list[..1]));
-    let duration_ms = Device::new(&network, 1).save_message(0).await.as_millis();
-    assert!((2_000..2_600).contains(&duration_ms), "duration_ms={duration_ms}");
+    network.lock().faults.silent_relays.extend(&route.preference_list[4..]);
+    let end_delay = async {
+        sleep(Duration::from_secs(8)).await;
+        network.lock().faults.silent_relays.clear();
+    };
+    let device = Device::new(&network, 1);
+    tokio::join!(device.save_message(0), end_delay);
+    let observations = &network.lock().nodes.observations;
+    let is_unused = |relay| observations.iter().all(|cell| !cell.destinations.contains(&Destination::Relay(relay)));
+    assert_eq!(route.preference_list.into_iter().filter(|&relay| is_unused(relay)).count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_reserved_relays_replace_those_that_have_failed() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.lock().faults.silent_relays.extend([0, 1, 5, 6].map(|rank| route.preference_list[rank]));
+    assert_eq!(Device::new(&network, 1).save_message(0).await.as_millis(), 21_210);
+    for (is_silence_detected, max_duration_ms) in [(true, 7_500), (false, 42_500)] {
+        let (route, network) = (find_route().await, TestNetwork::new());
+        let (_, other_spares) = route.preference_list[5..].split_last().unwrap();
+        network.lock().faults.silent_relays.extend(other_spares.iter().chain(&route.preference_list[..1]));
+        network.lock().faults.is_silence_detected = is_silence_detected;
+        let duration_ms = Device::new(&network, 1).save_message(0).await.as_millis();
+        assert!(duration_ms < max_duration_ms, "duration_ms={duration_ms}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,6 +15,7 @@ mod identity;
 mod long_messages;
 mod network;
 mod nodes;
+mod outbox;
 mod overload;
 mod pending_floods;
 mod possible_holders;

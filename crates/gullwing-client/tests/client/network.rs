@@ -11,7 +11,9 @@ use futures::stream::BoxStream;
 use futures::{FutureExt as _, SinkExt as _, StreamExt as _};
 use gullwing_ledger::api::{Frame, Request, Response};
 use gullwing_protocol::certificate::SIGNATURE_DOMAIN;
-use gullwing_protocol::directory::{CertifiedDirectory, DirectoryView, NodeDescriptor, RelayEntry, RelayIndex};
+use gullwing_protocol::directory::{
+    CertifiedDirectory, Directory, DirectoryView, NodeDescriptor, RelayEntry, RelayIndex,
+};
 use gullwing_protocol::genesis::{
     FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, GroupSignature, Parameters, ValidatorEntry,
     build_genesis,
@@ -194,11 +196,18 @@ impl TestNetwork {
 
     /// Certifies the next directory version, after `change_relay` got each entry and the version's timestamp.
     pub fn publish_changes(&self, change_relay: impl Fn(&mut RelayEntry, Timestamp)) -> Arc<DirectoryView> {
+        self.publish_version(|directory| {
+            directory.relays.iter_mut().for_each(|relay| change_relay(relay, directory.timestamp));
+        })
+    }
+
+    /// Certifies the next directory version, after `change_directory` got it.
+    pub fn publish_version(&self, change_directory: impl FnOnce(&mut Directory)) -> Arc<DirectoryView> {
         let current = &mut self.lock().nodes.directory;
         let mut directory = current.directory().clone();
         directory.version += 1;
         directory.timestamp = self.get_time();
-        directory.relays.iter_mut().for_each(|relay| change_relay(relay, directory.timestamp));
+        change_directory(&mut directory);
         let message = directory.compute_statement().compute_message(current.network_id());
         let signature = GroupSignature(get_group_secret().sign(&message, SIGNATURE_DOMAIN, &[]).to_bytes());
         *current = current.verify_successor(CertifiedDirectory { directory, signature }).unwrap();

@@ -10,6 +10,7 @@ use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::BlindedToken;
+use gullwing_protocol::voucher::Voucher;
 use gullwing_transport::cell::{Cell, Destination, Forward, ForwardFailure, ResponseEntry};
 use gullwing_transport::onion::{
     ChannelId, DestinationLayer, Layer, MiddleLayer, OnionSecret, PrefixTable, ServerChannel,
@@ -43,6 +44,7 @@ pub struct Nodes {
     /// How many request cells reach their middle before one is lost.
     pub cells_until_loss: Option<usize>,
     pub voucher_quota: u64,
+    pub voucher_refusals: Vec<(Voucher, Refusal)>,
     prefixes: PrefixTable<ChannelId>,
     debited_tokens: BTreeSet<BlindedToken>,
     relay_secrets: Vec<OnionSecret>,
@@ -69,6 +71,7 @@ impl Nodes {
             last_directory_request: None,
             cells_until_loss: None,
             voucher_quota: 1000,
+            voucher_refusals: Vec::new(),
             prefixes: PrefixTable::default(),
             debited_tokens,
             relay_secrets,
@@ -180,8 +183,11 @@ impl Nodes {
         match (destination, request) {
             (Destination::Relay(relay), Request::Put(fragment)) => vec![self.store_fragment(relay, *fragment, time)],
             (Destination::Relay(relay), request) => self.handle_recipient_request(relay, request, time),
-            (Destination::Issuer(_), Request::IssueTokens { blinded_tokens, .. }) => {
-                vec![self.issue_tokens(&blinded_tokens)]
+            (Destination::Issuer(_), Request::IssueTokens { voucher, blinded_tokens, .. }) => {
+                match self.voucher_refusals.iter().find(|(refused, _)| refused.secret == voucher) {
+                    Some(&(_, refusal)) => vec![Response::Refused(refusal)],
+                    None => vec![self.issue_tokens(&blinded_tokens)],
+                }
             }
             other => panic!("a client sent {other:?}"),
         }
@@ -193,6 +199,9 @@ impl Nodes {
             return Response::Refused(Refusal::EpochClosed);
         }
         let manifest = &fragment.manifest.public;
+        if self.directory.get_issuer_key(&manifest.token.issuer_key_id).is_some_and(|key| key.is_suspended) {
+            return Response::Refused(Refusal::IssuerSuspended);
+        }
         if *self.storage.spent_tokens.entry((relay, manifest.token.compute_id())).or_insert(manifest.into())
             != manifest.into()
         {

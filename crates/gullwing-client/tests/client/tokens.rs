@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use gullwing_client::send::SendError;
 use gullwing_client::tokens::TokenError;
+use gullwing_client::{ContactLink, SendOptions, SendStatus};
+use gullwing_protocol::request::Refusal;
+use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_protocol::voucher::Voucher;
 use tokio::time::timeout;
 
 use crate::device::Device;
-use crate::network::TestNetwork;
+use crate::network::{FIRST_EPOCH, TOKEN_SIGNER, TestNetwork};
+use crate::user::{TIMEOUT, User, create_conversation};
 
 fn create_device_with_voucher(quota: u64) -> (TestNetwork, Device) {
     let network = TestNetwork::new();
@@ -71,4 +75,96 @@ async fn refills_grow_only_while_they_follow_each_other_closely() {
             device.store.write(|transaction| transaction.delete_record("tokens", &key)).unwrap();
         }
     }
+}
+
+fn generate_voucher(network: &TestNetwork) -> Voucher {
+    Voucher::generate(&network.genesis.directory.issuers[0].node.id, &mut rand::rng())
+}
+
+async fn assert_saved(sender: &User, contact: &str) {
+    let report = sender.send(contact, b"text", TIMEOUT).await.unwrap();
+    assert_eq!(report.status, SendStatus::Saved, "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voucher_counts_only_while_its_issuer_honours_it() {
+    let (network, alice, _bob) = create_conversation();
+    let voucher = generate_voucher(&network);
+    alice.redeem_voucher(&voucher).await.unwrap();
+    network.lock().nodes.voucher_refusals.push((voucher, Refusal::UnknownVoucher));
+    alice.prefetch_tokens(40).await.unwrap_err();
+    assert_eq!(alice.get_status().unwrap().count_available_tokens(), 32);
+    network.lock().nodes.voucher_refusals.clear();
+    alice.prefetch_tokens(40).await.unwrap();
+    assert_eq!(alice.get_status().unwrap().count_available_tokens(), 1000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_voucher_of_a_link_pays_while_the_own_issuer_refuses() {
+    let (network, alice, _bob) = create_conversation();
+    let (own_voucher, link) = (generate_voucher(&network), User::new(&network, 3).get_link(None).unwrap());
+    alice.add_voucher(&own_voucher).unwrap();
+    network.lock().nodes.voucher_refusals.push((own_voucher, Refusal::IssuerSuspended));
+    alice.add_contact("tips", &ContactLink { voucher: Some(generate_voucher(&network)), ..link }).unwrap();
+    assert_saved(&alice, "tips").await;
+    assert_eq!(network.lock().nodes.voucher_quota, 999);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_is_sealed_again_after_the_suspension_of_its_issuer() {
+    let (network, alice, _bob) = create_conversation();
+    alice.save_text("bob", "first").await;
+    alice.mint_tokens(1);
+    let other_signer = TokenSigner::generate(FIRST_EPOCH);
+    alice.import_tokens(vec![other_signer.mint_token(&mut rand::rng())]).unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    network.publish_version(|directory| {
+        directory.settings.suspended_issuers.insert(directory.issuers[0].index);
+        directory.settings.updated_at = directory.timestamp;
+    });
+    assert_saved(&alice, "bob").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_sender_replaces_its_whole_stock_of_spent_tokens() {
+    let (network, alice, _bob) = create_conversation();
+    let tokens = Vec::from_iter((0..50).map(|_| TOKEN_SIGNER.mint_token(&mut rand::rng())));
+    alice.import_tokens(tokens.clone()).unwrap();
+    for _ in &tokens {
+        assert_saved(&alice, "bob").await;
+    }
+    alice.import_tokens(tokens.clone()).unwrap();
+    alice.add_voucher(&generate_voucher(&network)).unwrap();
+    network.lock().nodes.fragments.clear();
+    assert_saved(&alice, "bob").await;
+    let nodes = &network.lock().nodes;
+    for fragment in nodes.fragments.values().flatten() {
+        let id = fragment.manifest.public.token.compute_id();
+        assert!(tokens.iter().all(|token| token.token().compute_id() != id), "a token paid for two envelopes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_sends_share_their_redemptions() {
+    let (network, alice, _bob) = create_conversation();
+    alice.add_voucher(&generate_voucher(&network)).unwrap();
+    let sends = futures::future::join_all((0..100).map(|_| assert_saved(&alice, "bob")));
+    timeout(Duration::from_secs(15), sends).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_to_a_list_that_is_interrupted_during_its_redemption_opens_no_connection() {
+    let (network, alice, _bob) = create_conversation();
+    alice.add_voucher(&generate_voucher(&network)).unwrap();
+    alice.add_contact("carol", &User::new(&network, 3).get_link(None).unwrap()).unwrap();
+    alice.create_broadcast_list("staff", &["bob".to_owned(), "carol".to_owned()]).unwrap();
+    let suspend = async {
+        tokio::time::sleep(Duration::from_millis(400)).await;
+        alice.interrupt_sends();
+        alice.suspend();
+    };
+    let options = SendOptions::default();
+    tokio::join!(alice.send_message("staff", b"text", &options, TIMEOUT), suspend).0.unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(network.lock().open_link_count, 0);
 }
