@@ -23,7 +23,7 @@ use crate::{
 };
 
 const MAGIC: &[u8] = b"gullwing-backup\n";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 const IDENTITY_TABLES: &[&str] = &[
     GENESIS.name(),

@@ -1,4 +1,4 @@
-//! The conversion of the records of a version 1 store or backup.
+//! The conversion of the records of an earlier release's store or backup.
 
 use std::collections::BTreeSet;
 
@@ -19,8 +19,14 @@ use crate::names::normalize_name;
 use crate::outbox::{OutboxRecord, Payload};
 use crate::store::{StoreError, Table, Transaction};
 
+const CURRENT_RECORD_VERSION: u32 = 3;
 /// Absent in version 1.
 const RECORD_VERSION: Table<(), u32> = Table::new("record_version");
+
+type MigrationStep = fn(&mut dyn Transaction, &Calendar) -> Result<(), StoreError>;
+
+/// The conversions from version 2, in order. They share one transaction, and also run on a new, empty store.
+const VERSION_3_STEPS: &[MigrationStep] = &[];
 
 const CONTACTS_V1: Table<ContactId, ContactV1> = Table::new("contacts");
 const HISTORY_V1: Table<HistoryKey, HistoryV1> = Table::new("history");
@@ -65,14 +71,25 @@ struct OutboxV1 {
 }
 
 pub(crate) fn is_migrated(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
-    RECORD_VERSION.contains(transaction, &())
+    Ok(RECORD_VERSION.get(transaction, &())? == Some(CURRENT_RECORD_VERSION))
 }
 
-/// Converts the records of version 1, unless another process has.
+/// Converts the records of every earlier version, unless another process has.
 pub(crate) fn migrate_records(transaction: &mut dyn Transaction, calendar: &Calendar) -> Result<(), StoreError> {
-    if is_migrated(transaction)? {
-        return Ok(());
+    let version = RECORD_VERSION.get(transaction, &())?.unwrap_or(1);
+    if version > CURRENT_RECORD_VERSION {
+        return Err(StoreError::UnsupportedVersion { version, supported_version: CURRENT_RECORD_VERSION });
     }
+    if version < 2 {
+        migrate_to_version_2(transaction, calendar)?;
+    }
+    if version < 3 {
+        VERSION_3_STEPS.iter().try_for_each(|step| step(transaction, calendar))?;
+    }
+    RECORD_VERSION.put(transaction, &(), &CURRENT_RECORD_VERSION)
+}
+
+fn migrate_to_version_2(transaction: &mut dyn Transaction, calendar: &Calendar) -> Result<(), StoreError> {
     migrate_mailboxes(transaction)?;
     migrate_contacts(transaction)?;
     migrate_history(transaction, calendar)?;
@@ -82,7 +99,7 @@ pub(crate) fn migrate_records(transaction: &mut dyn Transaction, calendar: &Cale
             transaction.delete_record(table, &key)?;
         }
     }
-    RECORD_VERSION.put(transaction, &(), &2)
+    Ok(())
 }
 
 /// Returns the NFC form of `name`, with a number if that is another of the `used_names`.

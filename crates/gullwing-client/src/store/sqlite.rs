@@ -21,7 +21,7 @@ use super::{AccessMode, Store, StoreError, Transaction, Value, WriteOperation};
 use crate::cipher::{Cipher, KeyRecord, StoreKey};
 
 const FILE_NAME: &str = "client.db";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// How long a transaction waits for one in another process.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(20);

@@ -118,9 +118,9 @@ async fn refuses_to_overwrite_an_identity_or_to_modify_a_newer_format() {
     assert!(matches!(open_store("another passphrase"), Err(StoreError::IncorrectPassphrase)));
     assert!(read_all_files(directory.path()) == content);
 
-    open_database(directory.path()).pragma_update(None, "user_version", 3).unwrap();
+    open_database(directory.path()).pragma_update(None, "user_version", 4).unwrap();
     let content = read_all_files(directory.path());
-    assert!(matches!(open_store(PASSPHRASE), Err(StoreError::UnsupportedVersion { version: 3, .. })));
+    assert!(matches!(open_store(PASSPHRASE), Err(StoreError::UnsupportedVersion { version: 4, .. })));
     assert!(read_all_files(directory.path()) == content);
 }
 
