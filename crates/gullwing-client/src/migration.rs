@@ -26,7 +26,7 @@ const RECORD_VERSION: Table<(), u32> = Table::new("record_version");
 type MigrationStep = fn(&mut dyn Transaction, &Calendar) -> Result<(), StoreError>;
 
 /// The conversions from version 2, in order. They share one transaction, and also run on a new, empty store.
-const VERSION_3_STEPS: &[MigrationStep] = &[];
+const VERSION_3_STEPS: &[MigrationStep] = &[crate::receive::clear_final_responses];
 
 const CONTACTS_V1: Table<ContactId, ContactV1> = Table::new("contacts");
 const HISTORY_V1: Table<HistoryKey, HistoryV1> = Table::new("history");

@@ -48,4 +48,5 @@ mod round;
 
 pub(crate) use self::deferral::get_max_delay;
 pub(crate) use self::inbox::BACKUP_TABLES;
+pub(crate) use self::progress::clear_final_responses;
 pub use self::report::{PollMode, PollReport};

@@ -27,19 +27,24 @@ impl Context {
         OperatorClass { phase: phase.unwrap_or_else(|| self.select_default_phase(epoch, direction)), direction }
     }
 
-    /// Returns the forwarding phase. If its send class has too few active operators for a guard and a middle, sends use
-    /// the other phase that does not store `epoch`. That depends only on the directory, so it distinguishes no client.
+    /// Returns the forwarding phase, or its substitute.
     fn select_default_phase(&self, epoch: Epoch, direction: Direction) -> Phase {
-        let has_path = |phase| {
-            let relays = self.directory.get_active_relays(OperatorClass { phase, direction });
-            !relays.iter().filter_map(|&relay| self.directory.get_operator(relay)).all_equal()
-        };
         let phase =
             self.calendar().select_forwarding_phase(self.get_time(), &[epoch]).expect("one epoch excludes one phase");
-        if direction == Direction::Receive || has_path(phase) {
-            return phase;
+        self.find_substitute_phase(OperatorClass { phase, direction }, epoch).unwrap_or(phase)
+    }
+
+    /// If `class` has too few active operators for a guard and a middle, returns the other phase that does not store
+    /// `epoch`, unless it has too few as well. That depends only on the directory, so it distinguishes no client.
+    pub fn find_substitute_phase(&self, class: OperatorClass, epoch: Epoch) -> Option<Phase> {
+        let has_path = |phase| {
+            let relays = self.directory.get_active_relays(OperatorClass { phase, ..class });
+            !relays.iter().filter_map(|&relay| self.directory.get_operator(relay)).all_equal()
+        };
+        if has_path(class.phase) {
+            return None;
         }
-        Phase::ALL.into_iter().find(|&other| other != epoch.phase() && has_path(other)).unwrap_or(phase)
+        Phase::ALL.into_iter().find(|&other| other != epoch.phase() && has_path(other))
     }
 
     /// Records that a message of `epoch` was delivered, and returns [`Self::late_delivery`] if that has changed.

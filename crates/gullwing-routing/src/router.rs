@@ -255,6 +255,27 @@ impl Router {
         self.0.synchronize_in_class(OperatorClass { phase, direction: Direction::Receive }).await
     }
 
+    /// Asks guards other than the receive guard for a newer directory, which that guard may lack or withhold.
+    pub async fn compare_directories(&self) -> Result<(), RoutingError> {
+        self.0.compare_directories().await
+    }
+
+    /// Returns whether the directory is so old that the validators are down, or the guards lack newer versions.
+    pub fn is_directory_stale(&self) -> bool {
+        self.0.update_context(|context| context.is_directory_stale())
+    }
+
+    /// Returns whether a guard has contradicted the clock, and its correction has not ended.
+    pub fn is_correcting_clock(&self) -> bool {
+        self.0.read_context(|context| context.clock_task.is_some())
+    }
+
+    /// Returns the phase that replaces `phase` for the polls of `epoch`, if its receive class has no path.
+    pub fn find_substitute_phase(&self, phase: Phase, epoch: Epoch) -> Option<Phase> {
+        let class = OperatorClass { phase, direction: Direction::Receive };
+        self.0.read_context(|context| context.find_substitute_phase(class, epoch))
+    }
+
     /// Waits for the end of a background synchronization or directory recovery, which [`Self::suspend`] would abort.
     pub async fn wait_for_synchronization(&self) {
         self.0

@@ -73,18 +73,13 @@ impl<'a> Qualifier<'a> {
 
     /// Returns whether `message` was saved before `window`, and can be rebuilt throughout it if its holders answer.
     pub(super) fn is_recoverable(&self, message: &SentMessage, window: &Range<Time>) -> bool {
-        let Conditions { rules, timeline, .. } = self.conditions;
+        let Conditions { rules, .. } = self.conditions;
         let Some(save) = message.save.as_ref().filter(|save| save.time < window.start) else { return false };
         let send_interval = message.time..save.time.to_interval().end;
-        // A recipient erases the parts of a long message one by one, and has their only copy until the last arrives.
-        let may_have_lost_part = save.envelopes.len() > 1
-            && timeline.is_rolled_back(Endpoint::Device(message.recipient), &(message.time..window.end), window.end);
         let has_enough_fragments = |envelope| {
             self.list_intact_holders(envelope, &send_interval, window).count() >= rules.coding.required_count.into()
         };
-        window.end <= save.time + rules.retention
-            && !may_have_lost_part
-            && save.envelopes.iter().all(has_enough_fragments)
+        window.end <= save.time + rules.retention && save.envelopes.iter().all(has_enough_fragments)
     }
 
     fn has_restart(&self, endpoint: Endpoint, window: &Range<Time>) -> bool {

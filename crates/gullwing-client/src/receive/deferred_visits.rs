@@ -145,7 +145,7 @@ impl Client {
         if !deferral.as_ref().is_some_and(Deferral::needs_visit) && (is_routine || !visit.may_hide_messages) {
             return Ok(PollReport::new_complete());
         }
-        let limit = TimeLimit::new(timeout, mode == PollMode::Full);
+        let limit = TimeLimit::new(timeout, mode != PollMode::Routine);
         let mut report = Round::open_deferred(self, mode, address)?.fetch_messages(limit).await?;
         report.is_complete |= is_routine && !visit.may_hide_messages;
         timeout_at(limit.deadline, self.router().wait_for_synchronization()).await.ok();

@@ -305,7 +305,8 @@ impl Plan {
     /// Returns whether a fragment that a relay outside the first n had at `time` may be unseen.
     pub(crate) fn is_hint_new(&self, time: Timestamp) -> bool {
         let put_opening = self.directory.parameters().calendar.get_put_opening(self.address.epoch);
-        let listed_until = self.progress.last_full_poll.unwrap_or(self.mailbox.created_at.max(put_opening));
+        // The creation time of the mailbox is from an uncorrected clock, and so excludes no hint.
+        let listed_until = self.progress.last_full_poll.unwrap_or(put_opening);
         listed_until < time || listed_until > self.now
     }
 

@@ -25,7 +25,8 @@ impl Client {
     ///
     /// After a gap of more than an epoch, or with several mailboxes, a relay that would meet the client in two roles is
     /// *deferred*: it is asked after a random delay, if it is needed at all. `timeout` bounds the whole call, except
-    /// that [`PollMode::Full`] does not count that delay, and ends a visit only after `timeout` without a new envelope.
+    /// that [`PollMode::Full`] does not count that delay, and that only [`PollMode::Routine`] ends a visit before
+    /// `timeout` has passed without progress.
     ///
     /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
@@ -70,7 +71,7 @@ impl Client {
     }
 
     pub(crate) async fn receive_messages(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, StoreError> {
-        let (start_time, limit) = (Instant::now(), TimeLimit::new(timeout, mode == PollMode::Full));
+        let (start_time, limit) = (Instant::now(), TimeLimit::new(timeout, mode != PollMode::Routine));
         let mut report = self.poll_through_gate(mode, limit).await?;
         let (max_delay, visit_timeout) = match mode {
             _ if report.answer_count == 0 && !report.is_complete => (Duration::ZERO, timeout),

@@ -8,13 +8,13 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::{EnvelopeId, Fragment};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::placement::Placement;
-use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 
 use super::address::AddressId;
 use super::retry_schedule::RetrySchedule;
 use super::starvation::StarvationTimer;
 use crate::event::PendingMessage;
-use crate::store::Table;
+use crate::store::{StoreError, Table, Transaction};
 
 /// A record is always replaced whole. Merging two concurrent polls' records could keep a relay's final response
 /// without the fragments that it served.
@@ -82,6 +82,16 @@ impl Progress {
     }
 }
 
+/// Makes the next poll ask every member of each open address. Version 2 accumulated final responses over several polls.
+pub(crate) fn clear_final_responses(transaction: &mut dyn Transaction, calendar: &Calendar) -> Result<(), StoreError> {
+    for (address, mut progress) in PROGRESS.list(transaction)? {
+        progress.final_relays.clear();
+        progress.last_full_poll.take_if(|time| *time >= calendar.get_put_cutoff(address.epoch));
+        PROGRESS.put(transaction, &address, &progress)?;
+    }
+    Ok(())
+}
+
 pub(crate) fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> usize {
     items.collect::<BTreeSet<_>>().len()
 }
@@ -89,6 +99,20 @@ pub(crate) fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::mailboxes::MailboxId;
+    use crate::store::{AccessMode, MemoryStore, Store as _};
+
+    #[test]
+    fn the_migration_clears_final_responses_that_several_polls_accumulated() {
+        let (store, calendar) = (MemoryStore::default(), Calendar::new(Timestamp(0), 1_000));
+        let mut transaction = store.begin_transaction(AccessMode::Write).unwrap();
+        let address = AddressId { mailbox_id: MailboxId([0; _]), epoch: Epoch(0) };
+        let (final_relays, last_full_poll) = ([RelayIndex(1)].into(), Some(calendar.get_put_cutoff(address.epoch)));
+        let progress = Progress { final_relays, last_full_poll, ..Progress::default() };
+        PROGRESS.put(transaction.as_mut(), &address, &progress).unwrap();
+        clear_final_responses(transaction.as_mut(), &calendar).unwrap();
+        assert!(PROGRESS.get(transaction.as_mut(), &address).unwrap() == Some(Progress::default()));
+    }
 
     #[test]
     fn reads_records_with_and_without_listed_relays() {

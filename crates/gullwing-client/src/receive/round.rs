@@ -19,6 +19,9 @@ use super::visit::Visit;
 use crate::Client;
 use crate::store::StoreError;
 
+/// The directory intervals between two comparisons of a stale directory, as during an outage of the validators.
+const STALE_COMPARISON_INTERVAL_COUNT: u32 = 60;
+
 pub(super) struct Round<'a> {
     client: &'a Client,
     purpose: Purpose,
@@ -40,12 +43,15 @@ impl<'a> Round<'a> {
         let (mut round, plans) = Self::load(client, purpose, is_selected)?;
         let avoids_overlaps = client.router().options().avoids_overlaps;
         let is_immediate = !avoids_overlaps || purpose == Purpose::Poll(PollMode::Immediate);
-        let Schedule { plans, due_epoch, needs_assignment } =
+        let Schedule { plans, due_epoch, mut needs_assignment } =
             schedule_plans(plans, purpose, is_immediate, client.parameters().calendar, round.planned_at);
         // Opening a visit records its guard and its middle as contacts.
         for (plan, phase) in plans {
             let phase = if avoids_overlaps { phase } else { Some((plan.address.epoch + 1).phase()) };
-            round.visits.push(Visit::open(client, plan, phase));
+            let substitute = phase.and_then(|phase| client.router().find_substitute_phase(phase, plan.address.epoch));
+            // The substitute may store another address of the round.
+            needs_assignment |= substitute.is_some() && !is_immediate;
+            round.visits.push(Visit::open(client, plan, substitute.or(phase)));
         }
         if needs_assignment {
             let list_overlaps = |visit: &Visit<'_>| {
@@ -150,11 +156,32 @@ impl<'a> Round<'a> {
         self.client.router().get_directory().version() != self.directory.version()
     }
 
+    /// Returns whether the receive guard may lack a newer directory, and other guards are due to be asked for it.
+    fn start_directory_comparison(&self) -> bool {
+        let interval_count = if self.visits.iter().any(Visit::has_unknown_key) {
+            1
+        } else if self.client.router().is_directory_stale() && self.visits.iter().any(Visit::has_response) {
+            STALE_COMPARISON_INTERVAL_COUNT
+        } else {
+            return false;
+        };
+        let (now, interval) = (self.client.router().now(), self.client.parameters().directory_interval());
+        let mut compared_at = self.client.receive_state().directories_compared_at.lock();
+        let is_due = compared_at.is_none_or(|time| !(time..time + interval * interval_count).contains(&now));
+        if is_due {
+            *compared_at = Some(now);
+        }
+        is_due
+    }
+
     /// Waits until `deadline` for a running update of the clock and the directory, which a phone would otherwise abort
     /// by suspending. Returns whether another round may then find more than this one did.
     pub(super) async fn check_staleness(&self, deadline: Instant) -> Result<bool, StoreError> {
         let (router, calendar) = (self.client.router(), self.client.parameters().calendar);
         timeout_at(deadline, router.wait_for_synchronization()).await.ok();
+        if Instant::now() < deadline && self.start_directory_comparison() {
+            timeout_at(deadline, router.compare_directories()).await.ok();
+        }
         let is_routine = self.purpose == Purpose::Poll(PollMode::Routine);
         let get_newest_epoch =
             |time| if is_routine { calendar.get_epoch(time) } else { calendar.get_newest_open_epoch(time) };

@@ -1,5 +1,8 @@
 //! What the polls and subscriptions of one client share in memory.
 
+use gullwing_protocol::time::Timestamp;
+use parking_lot::Mutex;
+
 use super::delivery_queue::DeliveryQueue;
 use super::key_cache::KeyCache;
 use super::poll_gate::PollGate;
@@ -8,5 +11,7 @@ use super::poll_gate::PollGate;
 pub(crate) struct ReceiveState {
     pub(super) poll_gate: PollGate,
     pub(super) key_cache: KeyCache,
+    /// When a round last asked other guards for a newer directory.
+    pub(super) directories_compared_at: Mutex<Option<Timestamp>>,
     pub(super) deliveries: DeliveryQueue,
 }

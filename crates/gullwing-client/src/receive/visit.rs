@@ -174,6 +174,10 @@ impl<'a> Visit<'a> {
             || unknown_count > tolerated_count.into()
     }
 
+    pub(super) fn has_response(&self) -> bool {
+        self.last_response_at.is_some()
+    }
+
     /// Returns whether the directory lacks the issuer key of a served fragment.
     pub(super) fn has_unknown_key(&self) -> bool {
         self.sources.iter().any(|source| source.has_unknown_key)

@@ -86,6 +86,8 @@ pub struct Faults {
     /// The time that the device's link needs for one byte, in each direction.
     pub byte_duration: Duration,
     pub is_validator_running: bool,
+    /// The guards that serve an older directory than the current one.
+    pub stale_directories: BTreeMap<RelayIndex, Arc<DirectoryView>>,
     /// A guard whose directory updates do not verify.
     pub forging_guard: Option<RelayIndex>,
     /// Added to every response that a guard forwards.

@@ -83,7 +83,7 @@ impl Nodes {
         let time = time + faults.clock_advances.get(&guard).copied().unwrap_or_default();
         Cell::Status {
             time,
-            directory_version: self.directory.version(),
+            directory_version: faults.stale_directories.get(&guard).unwrap_or(&self.directory).version(),
             queueing_delay_ms: faults.reported_queueing_delay_ms,
             silent_relays: faults.reported_relays.iter().copied().collect(),
         }

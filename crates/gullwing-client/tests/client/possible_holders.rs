@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use gullwing_client::PollMode::{Full, Immediate, Routine};
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{Direction, OperatorClass, RelayIndex};
 use gullwing_protocol::placement::{Placement, compute_placement_group};
+use gullwing_protocol::token_signer::TokenSigner;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
@@ -12,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::receive::assert_acknowledged;
-use crate::user::{User, create_conversation};
+use crate::user::{TIMEOUT, User, create_conversation};
 
 pub fn get_placement(network: &TestNetwork, user: &User) -> Placement {
     let address = user.get_link(None).unwrap().keys.derive_address(&user.network_id(), FIRST_EPOCH);
@@ -126,4 +127,159 @@ async fn no_sequence_of_partial_polls_and_repairs_hides_a_message() {
         bob.run_poll(Full).await;
         assert_eq!(bob.list_received_texts(), ["hello"], "seed={seed}");
     }
+}
+
+/// Returns the relays from which the polls of [`FIRST_EPOCH`] take their guards and middles.
+fn list_receive_forwarders(network: &TestNetwork) -> Vec<RelayIndex> {
+    let class = OperatorClass { phase: (FIRST_EPOCH + 1).phase(), direction: Direction::Receive };
+    network.lock().nodes.directory.get_active_relays(class).to_vec()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_is_incomplete_if_its_directory_lacks_the_issuer_key_of_a_message() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "hello").await;
+    let key = include_bytes!("../../../gullwing-protocol/tests/message_path/test-issuer-key.der");
+    let token = TokenSigner::from_pkcs8(FIRST_EPOCH - 1, key).unwrap().mint_token(&mut rand::rng());
+    for fragment in network.lock().nodes.fragments.values_mut().flatten() {
+        fragment.manifest.public.token.issuer_key_id = token.token().issuer_key_id;
+    }
+    for mode in [Routine, Full] {
+        assert!(!bob.run_poll(mode).await.is_complete, "{mode:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takes_the_directory_from_other_guards_if_that_of_the_receive_guard_is_stale() {
+    for is_following in [false, true] {
+        let (network, alice, bob) = create_conversation();
+        let relays = get_placement(&network, &bob).preference_list;
+        // In this version the best relays have not joined yet.
+        let stale_directory =
+            network.publish_changes(|relay, _| relay.activity_changes.retain(|_| !relays.contains(&relay.index)));
+        bob.import_directory(&stale_directory.encode_file()).unwrap();
+        let guards = list_receive_forwarders(&network).into_iter().map(|guard| (guard, stale_directory.clone()));
+        network.lock().faults.stale_directories.extend(guards);
+        sleep(2 * HOUR).await;
+        network.publish_changes(|relay, time| {
+            if relays.contains(&relay.index) {
+                (relay.activity_changes, relay.updated_at) = (vec![time], time);
+            }
+        });
+        alice.save_text("bob", "hello").await;
+        match is_following {
+            true => drop(tokio::time::timeout(TIMEOUT, bob.follow()).await),
+            false => drop(bob.run_poll(Routine).await),
+        }
+        assert_eq!(bob.list_received_texts(), ["hello"], "is_following={is_following}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_through_another_phase_if_the_receive_class_has_one_relay() {
+    for mode in [Routine, Full, Immediate] {
+        let (network, alice, bob) = create_conversation();
+        alice.save_text("bob", "hello").await;
+        let stopped_relays = &list_receive_forwarders(&network)[1..];
+        network.set_silent_relays(stopped_relays);
+        bob.import_directory(&network.publish_directory(stopped_relays).encode_file()).unwrap();
+        assert_eq!(bob.receive_texts(mode).await, ["hello"], "{mode:?}");
+    }
+}
+
+/// Saves a text outside the first five relays of the list.
+async fn save_displaced_text(network: &TestNetwork, alice: &User, bob: &User) {
+    let holders = alice.save_text("bob", "hello").await;
+    move_fragments(network, &holders, &get_placement(network, bob).preference_list[5..]);
+}
+
+fn add_hint(network: &TestNetwork) {
+    let time = network.get_time();
+    network.lock().nodes.storage.hint_time = Some(time);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_poll_with_a_fast_clock_does_not_hide_later_hints() {
+    let (network, alice, bob) = create_conversation();
+    sleep(TIMEOUT).await;
+    add_hint(&network);
+    let bob = bob.restart_with_clock_advance(HOUR / 4);
+    bob.run_poll(Routine).await;
+    sleep(TIMEOUT).await;
+    save_displaced_text(&network, &alice, &bob).await;
+    add_hint(&network);
+    sleep(HOUR / 4).await;
+    assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a complete routine poll missed a saved message")]
+async fn a_routine_poll_before_the_hint_of_a_displaced_message_is_incomplete() {
+    let (network, alice, bob) = create_conversation();
+    save_displaced_text(&network, &alice, &bob).await;
+    let report = bob.run_poll(Routine).await;
+    assert!(!report.is_complete || report.delivered.len() == 1, "a complete routine poll missed a saved message");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "false hints widened every routine poll")]
+async fn false_hints_do_not_widen_every_routine_poll() {
+    let (network, _, bob) = create_conversation();
+    for _ in 0..20 {
+        sleep(TIMEOUT).await;
+        add_hint(&network);
+        bob.run_poll(Routine).await;
+    }
+    assert!(network.lock().nodes.storage.fetch_count < 20 * 10, "false hints widened every routine poll");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a complete poll missed a message whose repair was blocked")]
+async fn a_poll_is_incomplete_after_staggered_departures_without_repair() {
+    let (network, alice, bob) = create_conversation();
+    for holder in alice.save_text("bob", "hello").await {
+        sleep(HOUR).await;
+        network.lock().faults.silent_relays.insert(holder);
+        network.publish_directory(&[holder]);
+    }
+    assert!(!bob.run_poll(Full).await.is_complete, "a complete poll missed a message whose repair was blocked");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a complete poll missed a message that was saved under a future epoch")]
+async fn a_wrong_clock_of_all_relays_saves_no_message_under_a_future_epoch() {
+    let (network, alice, bob) = create_conversation();
+    let set_clock_advance = |advance| {
+        let faults = &mut network.lock().faults;
+        faults.clock_advances = network.genesis.directory.relays.iter().map(|relay| (relay.index, advance)).collect();
+        faults.storage_clock_advance = advance;
+    };
+    set_clock_advance(5 * DAY);
+    alice.mint_tokens(2);
+    let status = alice.send("bob", b"hello", TIMEOUT).await.unwrap().status;
+    set_clock_advance(Duration::ZERO);
+    let report = bob.run_poll(Full).await;
+    assert!(
+        status != gullwing_client::SendStatus::Saved || !report.is_complete || report.delivered.len() == 1,
+        "a complete poll missed a message that was saved under a future epoch"
+    );
+}
+
+/// The network has eight relays per phase.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "messages are left behind deferred relays")]
+async fn a_catch_up_that_is_interrupted_at_its_wait_delivers_every_message() {
+    let (network, alice, bob) = create_conversation();
+    let genesis_directory = network.lock().nodes.directory.clone();
+    let directory = network.publish_changes(|relay, _| {
+        relay.activity_changes.retain(|_| genesis_directory.get_active_relays(relay.class)[..4].contains(&relay.index))
+    });
+    [&alice, &bob].iter().for_each(|user| user.import_directory(&directory.encode_file()).unwrap());
+    crate::receive::save_daily_texts(&alice, 7).await;
+    let events = bob.record_events();
+    tokio::time::timeout(Duration::from_secs(5), bob.run_poll(Full)).await.ok();
+    let has_waited = events.try_iter().any(|event| matches!(event, gullwing_client::Event::Waiting(_)));
+    let delivered_count = bob.list_received_texts().len();
+    assert!(has_waited || delivered_count == 7, "the poll was interrupted before its wait");
+    assert_eq!(delivered_count, 7, "messages are left behind deferred relays");
 }

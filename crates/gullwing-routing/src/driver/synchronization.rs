@@ -1,7 +1,7 @@
 //! Directory updates and clock correction through guards. No request waits for either.
 
 use futures::future::join_all;
-use gullwing_protocol::directory::OperatorClass;
+use gullwing_protocol::directory::{Direction, GuardHalf, OperatorClass};
 
 use super::shared::Shared;
 use crate::context::{Task, UpdateSources};
@@ -53,6 +53,15 @@ impl Shared {
     async fn query_status(&self, class: OperatorClass) -> Result<GuardStatus, RoutingError> {
         self.wait_for_status(GuardSet::new(class, self.read_context(|context| context.guard_half)), 1, |_, _| true)
             .await
+    }
+
+    /// Takes the newest directory of the two send guards of the forwarding phase, which stores no recent epoch.
+    pub async fn compare_directories(&self) -> Result<(), RoutingError> {
+        let class = self.update_context(|context| context.select_class(context.get_epoch(), Direction::Send));
+        let queries =
+            [false, true].map(|half| self.wait_for_status(GuardSet::new(class, GuardHalf(half)), 1, |_, _| true));
+        let statuses: Vec<GuardStatus> = join_all(queries).await.into_iter().flatten().collect();
+        self.update_from_guards(&statuses).await
     }
 
     /// Takes the time and the directory from several guards.

@@ -86,7 +86,7 @@ impl Visit<'_> {
             return if deferral.needs_visit() { deferral.save(self.client, address) } else { Ok(()) };
         }
         // Withheld acknowledgements have holders that answered before, so silence means that the device is offline.
-        let is_offline = self.has_failure && self.last_response_at.is_none();
+        let is_offline = self.has_failure && !self.has_response();
         match self.plan.ended_deferral.take_if(|deferral| !(is_offline && deferral.withholds_acknowledgements)) {
             Some(_) => self.client.store().write(|transaction| DEFERRALS.delete(transaction, &address).map(drop)),
             None => Ok(()),

@@ -54,9 +54,11 @@ impl Visit<'_> {
         if plan.scope == Scope::All
             && self.has_enough_responses()
             && !self.may_have_hidden_messages()
-            && (is_listing_final || !plan.is_past_cutoff())
+            && (is_listing_final || !(plan.is_past_cutoff() || self.client.router().is_correcting_clock()))
         {
-            progress.last_full_poll = Some(plan.now);
+            // The clock may have been set back since the plan, and a time in the future would hide newer hints.
+            let start_time = plan.now.min(self.client.router().now() - self.opened_at.elapsed());
+            progress.last_full_poll = Some(if is_listing_final { plan.now } else { start_time });
             progress.listed_relays =
                 self.sources.iter().filter(|source| source.is_finished()).map(|source| source.relay).collect();
         }
