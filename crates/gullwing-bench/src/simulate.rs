@@ -11,6 +11,8 @@ mod fault;
 pub mod keys;
 mod logging;
 mod recorder;
+#[cfg(test)]
+mod retirement_tests;
 mod scenario;
 mod scenario_extensions;
 pub(crate) mod server;

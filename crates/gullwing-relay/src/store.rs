@@ -40,16 +40,25 @@ use serde::{Deserialize, Serialize};
 
 pub use self::decorator::StoreDecorator;
 pub use self::inspection::{list_stored_manifests, list_stored_receipts, list_stored_tokens};
-pub use self::inventory::{Digest, GroupId, Inventory, KeyRange, TokenPrefix};
+pub use self::inventory::{Digest, EnvelopeTag, GroupId, Inventory, KeyRange, TokenPrefix};
 pub use self::replica::{Grant, HeldFragment, InventoryEntry, MAX_GRANT_COUNT, Replica};
 pub use self::slot_store::SlotStore;
 
 /// The reason that a store operation failed.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    /// The capacity, or the issuer's, mailbox's or peer's share of it, is used.
+    /// The capacity, or a quota of unverified tombstones, is used.
     #[error("the store is full")]
     Full,
+    /// The issuer or the mailbox has used its share of a busy store. Others may still have capacity.
+    #[error("the issuer's or the mailbox's share of the store is used")]
+    ShareUsed,
+    /// The relay has asked helpers for another index of the token.
+    #[error("the relay is repairing index {index} of the token")]
+    IndexReserved {
+        /// The index under repair.
+        index: u8,
+    },
     /// The store has promised to accept no more puts for the epoch.
     #[error("epoch {0} is past its put cutoff")]
     EpochClosed(Epoch),
@@ -105,7 +114,8 @@ impl StoreError {
     /// Returns the response to the request that failed with this error.
     pub fn to_refusal(&self) -> Refusal {
         match self {
-            Self::Full => Refusal::StorageFull,
+            Self::Full | Self::ShareUsed => Refusal::StorageFull,
+            Self::IndexReserved { .. } => Refusal::Overloaded,
             Self::EpochClosed(_) => Refusal::EpochClosed,
             Self::TokenReused => Refusal::TokenReused,
             Self::ForeignTombstone => Refusal::Unauthorized,

@@ -120,10 +120,12 @@ impl Survey {
         let mut held_indexes: BTreeMap<_, Vec<u8>> = BTreeMap::new();
         for response in self.responses.values() {
             let Response::Fragments(entries) = response else { continue };
-            entries.iter().for_each(|entry| held_indexes.entry(entry.prefix).or_default().push(entry.index));
+            entries
+                .iter()
+                .for_each(|entry| held_indexes.entry((entry.prefix, entry.envelope)).or_default().push(entry.index));
         }
-        let build_entry = |(prefix, indexes): (_, Vec<u8>)| {
-            Some(InventoryEntry { prefix, index: self.find_missing_index(&indexes)?, age_s: u8::MAX })
+        let build_entry = |((prefix, envelope), indexes): (_, Vec<u8>)| {
+            Some(InventoryEntry { prefix, envelope, index: self.find_missing_index(&indexes)?, age_s: u8::MAX })
         };
         held_indexes.into_iter().filter_map(build_entry).take(MAX_LISTED_FRAGMENTS).collect()
     }

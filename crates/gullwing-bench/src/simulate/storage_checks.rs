@@ -71,17 +71,22 @@ pub(super) fn check_repairs(
         |holders: &[(Machine, u8)]| count_indexes(holders.iter().filter(|(machine, _)| !is_byzantine(machine)));
     let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
         let stored = envelopes.get(&envelope.id)?;
-        // Repair counts the indexes of a reused token's envelopes together.
-        let token_envelopes = envelopes.values().filter(|other| other.token_id == stored.token_id);
-        let holders: Vec<_> = token_envelopes.flat_map(|other| other.holders.clone()).collect();
-        let members = phases.iter().filter(|(_, phase)| **phase == envelope.epoch.phase()).map(|(machine, _)| *machine);
+        let holders = &stored.holders;
+        // A relay stores one envelope of a reused token.
+        let other_envelopes =
+            envelopes.iter().filter(|(id, other)| other.token_id == stored.token_id && **id != envelope.id);
+        let other_holders: BTreeSet<_> =
+            other_envelopes.flat_map(|(_, other)| &other.holders).map(|(machine, _)| machine).collect();
+        let members = phases
+            .iter()
+            .filter(|(machine, phase)| **phase == envelope.epoch.phase() && !other_holders.contains(machine))
+            .map(|(machine, _)| *machine);
         let (byzantine_members, honest_members): (Vec<_>, Vec<_>) = members.partition(is_byzantine);
         let byzantine_holder_count = holders.iter().filter(|(machine, _)| is_byzantine(machine)).count();
         let withheld_count = byzantine_holder_count.max(byzantine_members.len().min(1));
         let expected_count =
             honest_members.len().min(usize::from(coding.fragment_count).saturating_sub(withheld_count));
-        let is_unrepaired = count_honest_indexes(&stored.holders) >= coding.required_count.into()
-            && count_honest_indexes(&holders) < expected_count;
+        let is_unrepaired = (coding.required_count.into()..expected_count).contains(&count_honest_indexes(holders));
         is_unrepaired.then(|| format!("unrepaired: {envelope:?}: holders={holders:?}, honest_members={honest_members:?}, byzantine_members={byzantine_members:?}"))
     };
     Ok(list_unread_envelopes(history).filter_map(describe_envelope).collect())

@@ -4,7 +4,7 @@ use gullwing_protocol::fragment::VerifiedPut;
 use gullwing_protocol::mailbox::VerifiedAuthorization;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord};
 use gullwing_protocol::request::{Refusal, Response};
-use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::tombstone::{Tombstone, verify_tombstone};
 use gullwing_protocol::verification::SignatureBatch;
 
 use super::commit::WriteKind;
@@ -43,7 +43,8 @@ impl MailboxService {
         Ok(())
     }
 
-    /// Erases `envelopes`, whether or not their receipts are valid.
+    /// Erases `envelopes`, whether or not their receipts are valid. Erases none if a tombstone is invalid: the other
+    /// holders would reject it, and repair the fragment.
     pub(super) fn delete_envelopes(
         &mut self,
         context: &RelayContext,
@@ -52,6 +53,9 @@ impl MailboxService {
         envelopes: Vec<(Tombstone, Option<Receipt>)>,
     ) -> Result<(), Refusal> {
         let (group, source) = (compute_group(context, mailbox), TombstoneSource::Owner(mailbox.address));
+        for (tombstone, _) in &envelopes {
+            verify_tombstone(tombstone.clone(), &mailbox.address).map_err(|_| Refusal::Unauthorized)?;
+        }
         let mut result = Ok(());
         for (ref tombstone, receipt) in envelopes {
             let manifest = self

@@ -34,8 +34,6 @@ pub(super) struct GroupView<'a> {
     pub absent_count: usize,
     /// Those of them that have been silent for less than the departure timeout, and may only be restarting.
     pub undecided_members: Vec<RelayIndex>,
-    /// The number of inactive members that were asked and gave no summary.
-    pub inactive_absent_count: usize,
     /// Whether an active member refused, as it does until its directory lists this relay as a member.
     pub has_refusal: bool,
     /// Whether a member has stopped counting in this round, because it failed audits.
@@ -58,7 +56,6 @@ impl<'a> GroupView<'a> {
             placement: directory.get_placement(group.epoch, group.group),
             members: Vec::new(),
             absent_count: 0,
-            inactive_absent_count: 0,
             undecided_members: Vec::new(),
             has_refusal: false,
             has_new_exclusion: false,
@@ -73,8 +70,6 @@ impl<'a> GroupView<'a> {
                 if response.is_none() && !has_departed(node, relay.index) {
                     group_view.undecided_members.push(relay.index);
                 }
-            } else {
-                group_view.inactive_absent_count += 1;
             }
         }
         let reports = summaries.iter().map(|(relay, summary)| (relay.operator, summary.suspects.as_slice()));
@@ -107,6 +102,11 @@ impl<'a> GroupView<'a> {
     /// are the relays to which recipients send tombstones anyway.
     pub(crate) fn list_tombstone_replicas(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.is_candidate).take(self.node.fragment_count().into())
+    }
+
+    /// Returns the number of members, active or not, that gave no summary.
+    pub(crate) fn count_missing_members(&self) -> usize {
+        self.placement.members.iter().filter(|&&index| self.members.iter().all(|member| member.index != index)).count()
     }
 
     pub(crate) fn has_majority(&self) -> bool {

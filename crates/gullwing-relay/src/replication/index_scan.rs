@@ -1,6 +1,6 @@
 //! The search for the tokens of a group that lack an index.
 //!
-//! The members' fragment digests of a range sum to zero if each of its tokens has each index exactly once. So only
+//! The members' fragment digests of a range sum to zero if each envelope in it has each index exactly once. So only
 //! ranges with a nonzero sum are split and listed. A duplicate or unrecoverable fragment would keep its range nonzero,
 //! so its holder marks it as spare, which removes it from the digest.
 
@@ -26,8 +26,10 @@ const MIN_SPLIT_COUNT: u32 = 4;
 /// A token that lacks an index and can be repaired.
 pub(super) struct Defect {
     pub prefix: TokenPrefix,
+    /// The sum over the token's repairable envelopes.
     pub missing_count: usize,
-    pub first_missing_index: u8,
+    /// The first index that none of the token's envelopes has.
+    pub first_missing_index: Option<u8>,
     /// The number of better-ranked candidates without a fragment, if this relay is a candidate without one.
     pub candidate_position: Option<u8>,
 }
@@ -38,6 +40,8 @@ pub(super) struct IndexScan {
     pub defects: Vec<Defect>,
     /// This relay's tokens that lack an index, perhaps because they were deleted elsewhere.
     pub incomplete_prefixes: Vec<TokenPrefix>,
+    /// Those of them that would lack k indexes even if each member that gave no listing had one.
+    pub unrecoverable_prefixes: Vec<TokenPrefix>,
     /// The member indexes of the candidates that could repair a defect.
     pub candidate_positions: BTreeSet<usize>,
     /// Whether a token that may be recoverable would lose an index with this relay, or the scan could not tell.
@@ -49,8 +53,11 @@ pub(super) struct IndexScan {
 /// A range with each member's digest of it, by member index.
 type RangeDigests = (KeyRange, Vec<Digest>);
 
-/// For each token, the member index and the entry of each holder, in rank order.
-type Holders = BTreeMap<TokenPrefix, Vec<(usize, InventoryEntry)>>;
+/// A member index, and that member's entry.
+type Holder = (usize, InventoryEntry);
+
+/// The holders of each token, in rank order.
+type Holders = BTreeMap<TokenPrefix, Vec<Holder>>;
 
 struct Search<'a> {
     group_view: &'a GroupView<'a>,
@@ -94,7 +101,7 @@ impl IndexScan {
     }
 }
 
-fn count_indexes<'a>(holders: impl Iterator<Item = &'a (usize, InventoryEntry)>) -> usize {
+fn count_indexes<'a>(holders: impl Iterator<Item = &'a Holder>) -> usize {
     holders.fold(0_u64, |mask, (_, entry)| mask | 1 << entry.index).count_ones() as usize
 }
 
@@ -182,7 +189,7 @@ impl Search<'_> {
         tokens
     }
 
-    fn classify_token(&self, prefix: TokenPrefix, holders: &[(usize, InventoryEntry)]) {
+    fn classify_token(&self, prefix: TokenPrefix, holders: &[Holder]) {
         let GroupView { node, group, ref members, .. } = *self.group_view;
         // An operator counts for one index of a token, however many of its relays are members.
         let counted_holders: Vec<_> = holders
@@ -194,26 +201,17 @@ impl Search<'_> {
         for (position, entry) in counted_holders().filter(|(position, _)| !members[*position].is_local) {
             node.gaps.lock().record_claim(group, members[*position].index, prefix, entry.index);
         }
-        let has_repair_age = |entry: &InventoryEntry| entry.age_s >= node.timers.min_repair_age_s;
-        let missing_count = usize::from(node.fragment_count()) - count_indexes(counted_holders());
-        let is_recoverable = count_indexes(holders.iter()) >= node.required_count();
-        let mut scan = self.scan.lock();
-        if let Some((local_position, local_entry)) = holders.iter().find(|(position, _)| members[*position].is_local) {
-            let primary = counted_holders().find(|(_, entry)| entry.index == local_entry.index);
-            let is_duplicate = primary.is_some_and(|(position, _)| position < local_position);
-            node.replica().set_spare(group, prefix, is_duplicate || (!is_recoverable && has_repair_age(local_entry)));
-            // Each member that gave no summary may return with an index, even if the directory has unlisted it.
-            let absent_count = self.group_view.absent_count + self.group_view.inactive_absent_count;
-            scan.has_sole_copy |=
-                primary.is_none() && count_indexes(holders.iter()) + absent_count >= node.required_count();
-            if missing_count > 0 && has_repair_age(local_entry) {
-                scan.incomplete_prefixes.push(prefix);
-            }
-        }
-        let is_missing = |index: &u8| counted_holders().all(|(_, entry)| entry.index != *index);
-        if let Some(first_missing_index) = (0..node.fragment_count()).find(is_missing)
-            && count_indexes(holders.iter().filter(|(_, entry)| has_repair_age(entry))) >= node.required_count()
-        {
+        let envelopes: BTreeSet<_> = holders.iter().map(|(_, entry)| entry.envelope).collect();
+        let classify_envelope = |envelope| {
+            let is_of_envelope = |holder: &&Holder| holder.1.envelope == envelope;
+            let envelope_holders: Vec<_> = holders.iter().filter(is_of_envelope).copied().collect();
+            let counted_holders: Vec<_> = counted_holders().filter(is_of_envelope).copied().collect();
+            self.classify_envelope(prefix, &envelope_holders, &counted_holders)
+        };
+        let missing_count = envelopes.into_iter().map(classify_envelope).sum();
+        if missing_count > 0 {
+            let is_missing = |index: &u8| counted_holders().all(|(_, entry)| entry.index != *index);
+            let first_missing_index = (0..node.fragment_count()).find(is_missing);
             let is_free = |position: &usize| {
                 let member = &members[*position];
                 // A relay may succeed its operator's uncounted relay, at the same index.
@@ -224,8 +222,39 @@ impl Search<'_> {
             let candidates = (0..members.len()).filter(is_free);
             let candidate_position =
                 candidates.clone().position(|position| members[position].is_local).map(|position| position as u8);
+            let mut scan = self.scan.lock();
             scan.candidate_positions.extend(candidates);
             scan.defects.push(Defect { prefix, missing_count, first_missing_index, candidate_position });
         }
+    }
+
+    /// Records the state of this relay's fragment of one envelope, and returns the number of indexes to repair.
+    fn classify_envelope(&self, prefix: TokenPrefix, holders: &[Holder], counted_holders: &[Holder]) -> usize {
+        let GroupView { node, group, ref members, .. } = *self.group_view;
+        let has_repair_age = |entry: &InventoryEntry| entry.age_s >= node.timers.min_repair_age_s;
+        let missing_count = usize::from(node.fragment_count()) - count_indexes(counted_holders.iter());
+        let is_recoverable_with = |added_count| count_indexes(holders.iter()) + added_count >= node.required_count();
+        if let Some((local_position, local_entry)) = holders.iter().find(|(position, _)| members[*position].is_local) {
+            let primary = counted_holders.iter().find(|(_, entry)| entry.index == local_entry.index);
+            let is_duplicate = primary.is_some_and(|(position, _)| position < local_position);
+            node.replica().set_spare(
+                group,
+                prefix,
+                is_duplicate || (!is_recoverable_with(0) && has_repair_age(local_entry)),
+            );
+            let mut scan = self.scan.lock();
+            // Each member that gave no summary may return with an index, even if the directory has unlisted it.
+            let absent_count = self.group_view.count_missing_members();
+            scan.has_sole_copy |= primary.is_none() && is_recoverable_with(absent_count);
+            if missing_count > 0 && has_repair_age(local_entry) {
+                scan.incomplete_prefixes.push(prefix);
+                if !is_recoverable_with(absent_count + self.failed_positions.lock().len()) {
+                    scan.unrecoverable_prefixes.push(prefix);
+                }
+            }
+        }
+        let is_repairable =
+            count_indexes(holders.iter().filter(|(_, entry)| has_repair_age(entry))) >= node.required_count();
+        if is_repairable { missing_count } else { 0 }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use gullwing_protocol::directory::{RelayEntry, RelayIndex};
 use gullwing_protocol::signature::AccountId;
+use itertools::Itertools as _;
 use rand::seq::IndexedRandom as _;
 use tokio::time::Instant;
 
@@ -83,7 +84,7 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     // indexes.
     let selected_envelope = match &local_fragment {
         Some(fragment) => Some((&fragment.manifest).into()),
-        None => draw_envelope(node, &peers, &responses),
+        None => draw_envelope(node, group, &peers, &responses),
     };
     let (mut holders, mut reports, mut reserved_mask, mut other_holders) = (Vec::new(), Vec::new(), 0, Vec::new());
     let mut counted_operators = BTreeSet::new();
@@ -131,21 +132,27 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     }
 }
 
-/// Returns a random one of the envelopes that k operators hold. A fixed choice could stay with one that cannot be
-/// repaired.
-fn draw_envelope(node: &Node, peers: &[&RelayEntry], responses: &[Option<Response>]) -> Option<EnvelopeTag> {
-    let claims = std::iter::zip(peers, responses).filter_map(|(peer, response)| match response {
-        Some(Response::Holding { envelope, .. }) => Some((*envelope, peer.operator)),
-        _ => None,
-    });
-    let mut envelopes = Vec::new();
-    for (envelope, _) in claims.clone() {
-        let operators = claims.clone().filter(|(other, _)| *other == envelope).map(|(_, operator)| operator);
-        if !envelopes.contains(&envelope) && BTreeSet::from_iter(operators).len() >= node.required_count() {
-            envelopes.push(envelope);
+/// Returns a random one of the envelopes that k operators hold, preferring those that lack an index. A fixed choice
+/// could stay with one that cannot be repaired.
+fn draw_envelope(
+    node: &Node,
+    group: GroupId,
+    peers: &[&RelayEntry],
+    responses: &[Option<Response>],
+) -> Option<EnvelopeTag> {
+    let mut claims: BTreeMap<_, (BTreeSet<_>, BTreeSet<_>)> = BTreeMap::new();
+    for (peer, response) in std::iter::zip(peers, responses) {
+        if let Some(Response::Holding { envelope, index, .. }) = *response {
+            let (operators, counted_indexes) = claims.entry(envelope).or_default();
+            operators.insert(peer.operator);
+            counted_indexes.extend(node.is_counted(group, peer).then_some(index));
         }
     }
-    envelopes.choose(&mut *node.rng.lock()).copied()
+    let envelopes = claims
+        .into_iter()
+        .filter(|(_, (operators, _))| operators.len() >= node.required_count())
+        .min_set_by_key(|(_, (_, counted_indexes))| counted_indexes.len() >= node.fragment_count().into());
+    envelopes.choose(&mut *node.rng.lock()).map(|(envelope, _)| *envelope)
 }
 
 /// Returns whether at least k peers fell silent together, and are as many as the members that remain besides a
@@ -193,7 +200,7 @@ impl Probe {
             .filter(move |&index| Some(index) != self.local_index && !self.is_index_held(index, requester))
     }
 
-    /// Returns the missing indexes that no honest member lists. A listing does not name a token's envelope.
+    /// Returns the missing indexes that no honest member lists. A gap does not name a token's envelope.
     pub(crate) fn list_gaps(&self) -> impl Iterator<Item = Gap> {
         let indexes =
             self.list_missing_indexes(None).filter(|index| self.other_holders.iter().all(|(_, other)| other != index));

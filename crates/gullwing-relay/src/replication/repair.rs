@@ -122,7 +122,8 @@ pub(super) async fn repair_defects(group_view: &GroupView<'_>, defects: &[Defect
         .for_each_concurrent(MAX_CONCURRENT_REPAIRS, |(prefix, delay)| async move {
             let _permit = group_view.node.repair_limiter.acquire_permit().await;
             // Boxed, so that a repair that waits for a permit takes little memory.
-            if Box::pin(batch.repair_token(prefix, delay)).await.is_err() {
+            let result = Box::pin(batch.repair_token(prefix, delay)).await;
+            if result.is_err_and(|error| !matches!(error, StoreError::ShareUsed)) {
                 *batch.deadline.lock() = Instant::now();
             }
         })
@@ -156,6 +157,8 @@ impl RepairBatch<'_> {
         probe.holders.retain(|holder| local_member.is_none_or(|member| member.operator != holder.operator));
         let successful_helpers = self.successful_helpers.lock().clone();
         probe.holders.sort_by_key(|holder| (!successful_helpers.contains(&holder.relay), !holder.is_counted));
+        // With a grant of one index and a fragment of another, this relay could never be a helper.
+        node.replica().reserve_index(group, prefix, index);
         if let Some(fragment) = self.rebuild_fragment(&probe, index, overrides_claims).await
             && node.replica().put_repaired_fragment(&fragment)? == PutOutcome::Stored
         {

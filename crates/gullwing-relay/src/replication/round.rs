@@ -104,7 +104,7 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
     if is_retiring && !is_postponed && history.unfinished_round_count % WAIT_LOG_PERIOD == 2 * MAX_WAIT_ROUND_COUNT {
         tracing::info!(
             epoch = %group.epoch,
-            silent_member_count = group_view.absent_count + group_view.inactive_absent_count,
+            silent_member_count = group_view.count_missing_members(),
             "retiring: a hand-over is waiting for other relays, at most until its epoch expires"
         );
     }
@@ -230,6 +230,9 @@ async fn restore_redundancy(
     undecided_holder_count += history.record_scan_failures(node, &scan);
     let is_overdue = history.unfinished_round_count >= MAX_WAIT_ROUND_COUNT;
     look_up_tombstones(group_view, &list_possibly_deleted(&scan, is_overdue)).await;
+    for &prefix in &scan.unrecoverable_prefixes {
+        node.metrics.erased_stale_fragments.inc_by(node.replica().apply_version_1_tombstone(group, prefix).into());
+    }
     let erased_prefixes: BTreeSet<_> =
         scan.incomplete_prefixes.extract_if(.., |prefix| !node.has_fragment(group, *prefix)).collect();
     scan.defects
@@ -262,8 +265,11 @@ async fn restore_redundancy(
 
 /// Returns a missing index of the first defect of which this relay has a fragment.
 fn find_first_gap(group_view: &GroupView<'_>, scan: &IndexScan) -> Option<Gap> {
-    let defect = scan.defects.iter().find(|defect| group_view.node.has_fragment(group_view.group, defect.prefix))?;
-    Some(Gap { prefix: defect.prefix, index: defect.first_missing_index })
+    let mut gaps = scan
+        .defects
+        .iter()
+        .filter_map(|defect| Some(Gap { prefix: defect.prefix, index: defect.first_missing_index? }));
+    gaps.find(|gap| group_view.node.has_fragment(group_view.group, gap.prefix))
 }
 
 /// Returns the audited token if it lacks an index.

@@ -23,12 +23,14 @@ const PEER_BUDGET: u32 = 100_000;
 const BUDGET_PERIOD: Duration = Duration::from_secs(1);
 /// The most term requests that wait for probes or a commit, at about 6 KB each. Further ones are dropped.
 const MAX_PENDING_TERMS: usize = 1024;
+const VERSION_WARNING_INTERVAL: Duration = Duration::from_secs(600);
 
 struct Server<'a> {
     node: &'a Node,
     pending_terms: FuturesUnordered<BoxFuture<'a, ()>>,
     spent_budgets: HashMap<RelayIndex, u32>,
     budget_period_start: Instant,
+    next_version_warning_time: Instant,
 }
 
 /// Dispatches the packets of `inbound`. Never returns.
@@ -38,6 +40,7 @@ pub(super) async fn serve_peers(node: &Node, mut inbound: mpsc::Receiver<(NodeId
         pending_terms: FuturesUnordered::new(),
         spent_budgets: HashMap::new(),
         budget_period_start: Instant::now(),
+        next_version_warning_time: Instant::now(),
     };
     loop {
         tokio::select! {
@@ -52,7 +55,13 @@ pub(super) async fn serve_peers(node: &Node, mut inbound: mpsc::Receiver<(NodeId
 impl Server<'_> {
     fn handle_packet(&mut self, sender: &NodeId, packet: &[u8]) {
         let directory = self.node.get_directory();
-        let (Some(peer), Ok((header, messages))) = (directory.find_relay(sender), decode_packet(packet)) else {
+        let Some(peer) = directory.find_relay(sender) else { return };
+        let Ok((header, messages)) = decode_packet(packet).inspect_err(|error| {
+            if error.kind() == std::io::ErrorKind::Unsupported && self.next_version_warning_time <= Instant::now() {
+                self.next_version_warning_time = Instant::now() + VERSION_WARNING_INTERVAL;
+                tracing::warn!(%error, relay = %sender, "cannot replicate with a relay");
+            }
+        }) else {
             return;
         };
         self.node.rpc.handle_header(peer.index, header);

@@ -5,17 +5,18 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::fragment::{EnvelopeId, Manifest};
+use gullwing_protocol::fragment::Manifest;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_transport::cell::MAX_CHUNK_LENGTH;
 
 use super::hint_table::AddressTag;
+pub use crate::store::EnvelopeTag;
 use crate::store::{Digest, Grant, GroupId, Inventory, InventoryEntry, KeyRange, TokenPrefix};
 
-const WIRE_VERSION: u8 = 2;
+const WIRE_VERSION: u8 = 3;
 /// The most entries in a [`Response::Fragments`].
-pub const MAX_LISTED_FRAGMENTS: usize = 128;
+pub const MAX_LISTED_FRAGMENTS: usize = 94;
 /// The most entries in a [`Response::Tombstones`].
 pub const MAX_LISTED_TOMBSTONES: usize = 13;
 
@@ -95,17 +96,6 @@ pub struct TermRequest {
     pub overrides_claims: bool,
 }
 
-/// The start of an [`EnvelopeId`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct EnvelopeTag([u8; 4]);
-
-impl From<&Manifest> for EnvelopeTag {
-    fn from(manifest: &Manifest) -> Self {
-        let id = EnvelopeId::from(&manifest.public);
-        Self(std::array::from_fn(|index| id.0[index]))
-    }
-}
-
 /// An index that a token has lacked for several rounds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Gap {
@@ -181,8 +171,8 @@ pub fn decode_packet(mut packet: &[u8]) -> io::Result<(Header, Vec<Message>)> {
     let version = u8::deserialize(&mut packet)?;
     if version != WIRE_VERSION {
         return Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            format!("peer packet has version {version}, expected {WIRE_VERSION}"),
+            io::ErrorKind::Unsupported,
+            format!("peer packet has version {version}, expected {WIRE_VERSION}; all relays must run the same release"),
         ));
     }
     let header = Header::deserialize(&mut packet)?;

@@ -107,7 +107,7 @@ impl State {
         let is_busy = self.check_total_capacity()?;
         let has_used_share = |share: &IssuerShare| self.count_issuer_bytes(share) >= share.capacity_bytes;
         if is_busy && self.admission.find_share(&manifest.token.issuer_key_id).is_some_and(has_used_share) {
-            return Err(StoreError::Full);
+            return Err(StoreError::ShareUsed);
         }
         Ok(is_busy)
     }
@@ -118,7 +118,7 @@ impl State {
             let fragment_count =
                 self.fragments.find_mailbox_slots(public.into(), &private.address, TokenPrefix(0)).len();
             if (fragment_count * SLOT_LENGTH) as u64 >= self.admission.capacity_bytes / MAILBOX_SHARE_DIVISOR {
-                return Err(StoreError::Full);
+                return Err(StoreError::ShareUsed);
             }
         }
         Ok(())

@@ -135,6 +135,23 @@ impl State {
         Ok(Some(public))
     }
 
+    /// Erases the fragments of the token in `slot_number` if their mailbox has signed a tombstone of version 1 for it.
+    pub(crate) fn apply_version_1_tombstone(&mut self, slot_number: u32) -> Option<()> {
+        let prefix = self.fragments.get_prefix(slot_number);
+        let records: Vec<_> = self.tombstones.values().flat_map(|table| table.find_records(prefix)).collect();
+        let StoredFragment { token_id, fragment, .. } =
+            records.first().and_then(|_| self.read_fragment(slot_number))?;
+        records
+            .iter()
+            .filter(|record| record.target == TombstoneTarget(token_id.0))
+            .find_map(|record| verify_tombstone(record.to_tombstone()?, &fragment.manifest.private.address).ok())?;
+        for stored in self.find_fragments(token_id.into()) {
+            self.unindex_fragment(stored.slot_number, &stored.fragment.manifest.public);
+            self.slots.erase_slot(stored.slot_number);
+        }
+        Some(())
+    }
+
     /// Checks that the recipient of the stored envelope with `manifest` has ordered its deletion.
     fn authenticate_deletion(
         &self,

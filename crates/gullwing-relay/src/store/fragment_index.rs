@@ -1,4 +1,4 @@
-//! The in-memory index of the slot file's fragments, at about 32 bytes per fragment.
+//! The in-memory index of the slot file's fragments, at about 40 bytes per fragment.
 //!
 //! It holds truncated keys, so a lookup returns candidates that the caller compares with the slots' contents.
 
@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::InventoryEntry;
 use super::fragment_keys::{FragmentKeys, MailboxHasher};
-use super::inventory::{Digest, Element, GroupId, KeyRange, OrderedSet, TokenPrefix, prefetch_buckets};
+use super::inventory::{Digest, Element, EnvelopeTag, GroupId, KeyRange, OrderedSet, TokenPrefix, prefetch_buckets};
 
 /// The fragment has no weight in its group's digest.
 const SPARE: u8 = 1 << 7;
@@ -26,6 +26,7 @@ const LOAD_BATCH_LENGTH: usize = 256;
 #[derive(Clone, Copy, Default)]
 struct Entry {
     prefix: TokenPrefix,
+    envelope: EnvelopeTag,
     mailbox_tag: u32,
     /// Seconds from the opening of the store, modulo 2^16. A wrap-around only postpones a repair by one round.
     stored_at_s: u16,
@@ -44,9 +45,11 @@ impl Element for Entry {
         self.prefix.0
     }
 
-    /// The weights of a token's n indexes are a telescoping sum.
+    /// The weights of an envelope's n indexes are a telescoping sum.
     fn weight(&self) -> u64 {
-        let hash_index = |index: u8| SipHasher13::new_with_keys(self.prefix.0, 0).hash(&[index]);
+        let hash_index = |index: u8| {
+            SipHasher13::new_with_keys(self.prefix.0, u32::from_be_bytes(self.envelope.0).into()).hash(&[index])
+        };
         if self.flags & SPARE == 0 {
             hash_index(self.index).wrapping_sub(hash_index(self.flags & NEXT_INDEX_MASK))
         } else {
@@ -118,10 +121,10 @@ impl FragmentIndex {
     }
 
     fn write_entry(&mut self, slot: u32, keys: &FragmentKeys, flags: u8, stored_at_s: u16) {
-        let FragmentKeys { prefix, mailbox_tag, index, .. } = *keys;
+        let FragmentKeys { prefix, envelope, mailbox_tag, index, .. } = *keys;
         let flags = flags | (index.wrapping_add(1) % self.fragment_count);
         self.entries.resize(self.entries.len().max(slot as usize + 1), Entry::default());
-        self.entries[slot as usize] = Entry { prefix, mailbox_tag, stored_at_s, index, flags };
+        self.entries[slot as usize] = Entry { prefix, envelope, mailbox_tag, stored_at_s, index, flags };
     }
 
     /// Makes `slot` findable by its token's prefix, which has `hash`.
@@ -268,9 +271,9 @@ impl FragmentIndex {
         let slots = self.groups.get(&id).map_or(&[][..], |group| group.by_token.get_range(&self.entries, range));
         let uptime_s = self.get_uptime_s();
         slots.chunk_by(|&left, &right| self.get_prefix(left) == self.get_prefix(right)).map(move |token_slots| {
-            let Entry { prefix, index, flags, stored_at_s, .. } = self.entries[token_slots[0] as usize];
+            let Entry { prefix, envelope, index, flags, stored_at_s, .. } = self.entries[token_slots[0] as usize];
             let age_s = u8::try_from(uptime_s.wrapping_sub(stored_at_s)).ok().filter(|_| flags & RECOVERED == 0);
-            (token_slots[0], InventoryEntry { prefix, index, age_s: age_s.unwrap_or(u8::MAX) })
+            (token_slots[0], InventoryEntry { prefix, envelope, index, age_s: age_s.unwrap_or(u8::MAX) })
         })
     }
 

@@ -12,7 +12,8 @@ use gullwing_protocol::signature::Signature;
 use gullwing_protocol::token::{IssuerKeyId, MODULUS_LENGTH, TokenId, compute_token_id};
 use siphasher::sip::SipHasher13;
 
-use super::{GroupId, TokenPrefix};
+use super::inventory::truncate_hash;
+use super::{EnvelopeTag, GroupId, TokenPrefix};
 
 /// The secret key of a store's mailbox tags. Senders choose the addresses, and must not be able to make tags collide.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -31,6 +32,7 @@ impl MailboxHasher {
 #[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct FragmentKeys {
     pub prefix: TokenPrefix,
+    pub envelope: EnvelopeTag,
     pub issuer_key_id: IssuerKeyId,
     pub group: GroupId,
     pub mailbox_tag: u32,
@@ -38,12 +40,19 @@ pub(super) struct FragmentKeys {
 }
 
 impl FragmentKeys {
-    pub(crate) const ENCODED_LENGTH: usize = 37;
+    pub(crate) const ENCODED_LENGTH: usize = 41;
 
     pub(crate) fn new(token_id: &TokenId, fragment: &Fragment, hasher: MailboxHasher) -> Self {
         let Manifest { public, private } = &fragment.manifest;
         let (issuer_key_id, mailbox_tag) = (public.token.issuer_key_id, hasher.compute_tag(&private.address));
-        Self { prefix: token_id.into(), issuer_key_id, group: public.into(), mailbox_tag, index: fragment.index }
+        Self {
+            prefix: token_id.into(),
+            envelope: (&fragment.manifest).into(),
+            issuer_key_id,
+            group: public.into(),
+            mailbox_tag,
+            index: fragment.index,
+        }
     }
 
     /// Reads the keys of an encoded [`Fragment`], without copying or allocating its other fields.
@@ -53,12 +62,13 @@ impl FragmentKeys {
         skip_values::<[u8; MODULUS_LENGTH]>(1, bytes)?;
         let group = GroupId::deserialize(bytes)?;
         skip_values::<ReceiptHash>(u32::deserialize(bytes)?, bytes)?;
-        skip_values::<([u8; 32], Signature)>(1, bytes)?;
+        let envelope = EnvelopeTag(truncate_hash(BorshDeserialize::deserialize(bytes)?));
+        skip_values::<Signature>(1, bytes)?;
         let mailbox_tag = hasher.compute_tag(&MailboxAddress::deserialize(bytes)?);
         skip_values::<FragmentHash>(u32::deserialize(bytes)?, bytes)?;
         skip_values::<SealTag>(1, bytes)?;
         let prefix = (&compute_token_id(&issuer_key_id, &one_time_key)).into();
-        Ok(Self { prefix, issuer_key_id, group, mailbox_tag, index: u8::deserialize(bytes)? })
+        Ok(Self { prefix, envelope, issuer_key_id, group, mailbox_tag, index: u8::deserialize(bytes)? })
     }
 }
 

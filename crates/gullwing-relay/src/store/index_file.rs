@@ -17,7 +17,7 @@ use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record, encode_record};
 use super::fragment_keys::{FragmentKeys, MailboxHasher};
 use super::slot_scan::{REGION_LENGTH, SlotSummary};
 
-const FILE_NAME: &str = "fragments-v2.index";
+const FILE_NAME: &str = "fragments-v3.index";
 const RECORD_LENGTH: usize =
     CHECKSUM_LENGTH + size_of::<u32>() + REGION_LENGTH as usize * (1 + FragmentKeys::ENCODED_LENGTH);
 const HEADER_LENGTH: usize = 448;

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::PlacementGroup;
-use gullwing_protocol::fragment::PublicManifest;
+use gullwing_protocol::fragment::{Manifest, PublicManifest};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::TombstoneTarget;
@@ -46,6 +46,16 @@ impl std::fmt::Debug for TokenPrefix {
     }
 }
 
+/// The start of an envelope's `private_hash`. It distinguishes the envelopes of a reused token.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct EnvelopeTag(pub(super) [u8; 4]);
+
+impl From<&Manifest> for EnvelopeTag {
+    fn from(manifest: &Manifest) -> Self {
+        Self(truncate_hash(manifest.public.private_hash))
+    }
+}
+
 pub(super) fn truncate_hash<const LENGTH: usize>(hash: [u8; 32]) -> [u8; LENGTH] {
     std::array::from_fn(|index| hash[index])
 }
@@ -60,8 +70,8 @@ pub(super) fn prefetch_buckets(table: &HashTable<u32>, hashes: impl Iterator<Ite
 /// One of the two ordered sets that a relay keeps for a group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Inventory {
-    /// Fragments, by [`TokenPrefix`]. The weights of the n indexes of a token sum to zero, so the digests of a
-    /// group's relays sum to zero when each index of each token is counted exactly once.
+    /// Fragments, by [`TokenPrefix`]. The weights of the n indexes of an envelope sum to zero, so the digests of
+    /// a group's relays sum to zero when each index of each envelope is counted exactly once.
     Fragments,
     /// Verified and corroborated tombstones, by fingerprint. Relays with the same set have the same digest.
     Tombstones,

@@ -92,6 +92,7 @@ pub(super) async fn recover_state(
         erased_manifests: Default::default(),
         open_journal_slots: HashMap::new(),
         admission: Admission::new(limits.capacity_bytes),
+        reserved_indexes: BTreeMap::new(),
         metadata: Metadata::default(),
         durable_metadata: Metadata::default(),
         damaged_record_count: 0,

@@ -15,7 +15,9 @@ use super::slot_file::SLOT_FILE_NAME;
 use super::slot_store::{ACTIVE_REGION_COUNT, MAINTENANCE_REGION_COUNT};
 use super::state::State;
 use super::tombstone_table::{TombstoneRecord, TombstoneTable};
-use super::{Digest, GroupId, Inventory, KeyRange, PutOutcome, SlotStore, Store as _, StoreError, TokenPrefix};
+use super::{
+    Digest, EnvelopeTag, GroupId, Inventory, KeyRange, PutOutcome, SlotStore, Store as _, StoreError, TokenPrefix,
+};
 
 /// The most grants that a fragment's slot holds.
 pub const MAX_GRANT_COUNT: usize = 25;
@@ -46,6 +48,8 @@ impl Grant {
 pub struct InventoryEntry {
     /// The token.
     pub prefix: TokenPrefix,
+    /// The fragment's envelope.
+    pub envelope: EnvelopeTag,
     /// The fragment index.
     pub index: u8,
     /// The seconds since the relay stored it, saturating.
@@ -94,6 +98,13 @@ pub trait Replica: Send + Sync {
 
     /// Replaces the grants of a held fragment by the first [`MAX_GRANT_COUNT`] of `grants`.
     fn set_grants(&self, group: GroupId, prefix: TokenPrefix, grants: &[Grant]) -> Result<(), StoreError>;
+
+    /// Refuses senders' puts of the token's other indexes, until a repair of the token succeeds or the relay restarts.
+    fn reserve_index(&self, group: GroupId, prefix: TokenPrefix, index: u8);
+
+    /// Erases a token's fragments if the store has a valid tombstone of version 1 for it, and returns whether it did.
+    /// Such a tombstone names no envelope, so the caller must know that the stored one is unrecoverable.
+    fn apply_version_1_tombstone(&self, group: GroupId, prefix: TokenPrefix) -> bool;
 
     /// Stores a verified fragment, also after the put cutoff, unless the store has any fragment of its token.
     fn put_repaired_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError>;
@@ -207,12 +218,29 @@ impl Replica for SlotStore {
         Ok(())
     }
 
-    fn put_repaired_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
+    fn reserve_index(&self, group: GroupId, prefix: TokenPrefix, index: u8) {
         let mut state = self.state.lock();
-        if !state.find_fragments(fragment.manifest.public.token.compute_id().into()).is_empty() {
+        if !state.metadata.is_closed(group.epoch) {
+            state.reserved_indexes.insert((group.epoch, prefix), index);
+        }
+    }
+
+    fn apply_version_1_tombstone(&self, group: GroupId, prefix: TokenPrefix) -> bool {
+        let mut state = self.state.lock();
+        state
+            .find_counted_slot(group, prefix)
+            .and_then(|slot_number| state.apply_version_1_tombstone(slot_number))
+            .is_some()
+    }
+
+    fn put_repaired_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
+        let (mut state, token_id) = (self.state.lock(), fragment.manifest.public.token.compute_id());
+        if !state.find_fragments(token_id.into()).is_empty() {
             return Ok(PutOutcome::Duplicate);
         }
-        state.put_fragment(fragment, State::check_capacity)
+        let outcome = state.put_fragment(fragment, |state, fragment| state.check_capacity(&fragment.manifest))?;
+        state.reserved_indexes.remove(&(fragment.manifest.public.epoch, (&token_id).into()));
+        Ok(outcome)
     }
 
     fn list_tombstones(&self, group: GroupId, range: KeyRange, limit: usize) -> Result<Vec<Tombstone>, StoreError> {

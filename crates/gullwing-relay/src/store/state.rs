@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use gullwing_protocol::compact;
-use gullwing_protocol::fragment::{Fragment, Manifest};
+use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::placement::compute_placement_group;
@@ -58,6 +58,8 @@ pub(super) struct State {
     pub open_journal_slots: HashMap<TombstoneTarget, u32>,
     pub erased_manifests: ErasedManifests,
     pub admission: Admission,
+    /// The index for which the relay has asked helpers, of each token of an open epoch whose repair has not succeeded.
+    pub reserved_indexes: BTreeMap<(Epoch, TokenPrefix), u8>,
     /// Decides which puts are refused.
     pub metadata: Metadata,
     /// Decides which answers are final.
@@ -120,7 +122,7 @@ impl State {
     pub(crate) fn put_fragment(
         &mut self,
         fragment: &Fragment,
-        check_admission: fn(&Self, &Manifest) -> Result<(), StoreError>,
+        check_admission: fn(&Self, &Fragment) -> Result<(), StoreError>,
     ) -> Result<PutOutcome, StoreError> {
         let token_id = fragment.manifest.public.token.compute_id();
         let stored_fragments = self.find_fragments(token_id.into());
@@ -140,7 +142,7 @@ impl State {
         if stored_fragments.len() >= MAX_TOKEN_FRAGMENT_COUNT {
             return Err(StoreError::TooManyFragments { max_count: MAX_TOKEN_FRAGMENT_COUNT });
         }
-        check_admission(self, &fragment.manifest)?;
+        check_admission(self, fragment)?;
         let slot = Slot::encode(&SlotRecord::Fragment(fragment))?;
         let slot_number = self.slots.allocate_slot()?;
         self.slots.write_slot(slot_number, slot);
@@ -151,10 +153,17 @@ impl State {
     }
 
     /// The admission check of a sender's put. A repair only needs capacity: other relays have accepted its envelope.
-    pub(crate) fn check_new_put(&self, manifest: &Manifest) -> Result<(), StoreError> {
+    pub(crate) fn check_new_put(&self, Fragment { manifest, index, .. }: &Fragment) -> Result<(), StoreError> {
         self.check_token_reuse(&manifest.public)?;
         if self.metadata.is_closed(manifest.public.epoch) {
             return Err(StoreError::EpochClosed(manifest.public.epoch));
+        }
+        if !self.reserved_indexes.is_empty()
+            && let Some(reserved_index) =
+                self.reserved_indexes.get(&(manifest.public.epoch, (&manifest.public.token.compute_id()).into()))
+            && reserved_index != index
+        {
+            return Err(StoreError::IndexReserved { index: *reserved_index });
         }
         self.check_capacity(manifest)
     }
@@ -222,6 +231,7 @@ impl State {
             erased_count += self.erase_group(group);
         }
         self.erase_expired_unreadable_slots(oldest_epoch);
+        self.reserved_indexes = self.reserved_indexes.split_off(&(oldest_epoch, TokenPrefix(0)));
         self.admission.remove_epochs_before(oldest_epoch);
         erased_count
     }

@@ -182,6 +182,19 @@ async fn accepts_a_compact_acknowledgement_only_on_the_owner_channel() {
 }
 
 #[tokio::test]
+async fn refuses_an_invalid_tombstone_on_the_owner_channel() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let envelope = target.store_envelope(&mailbox).await;
+    let receipt = Box::new(envelope.receipt_signer.sign_receipt(0, &mailbox.storage.node.id));
+    let request = Request::AcknowledgeCompact(target.create_mailbox().key.sign_tombstone(envelope.target), receipt);
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    circuit.fetch_fragments(&mailbox.key).await;
+    assert_refused(&mut circuit, request, Refusal::Unauthorized).await;
+    assert_eq!(circuit.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
+}
+
+#[tokio::test]
 async fn erases_a_whole_batch_on_the_owner_channel_although_one_receipt_is_invalid() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     for (first_preimage_mask, expected) in [(0, Response::Saved), (1, Response::Refused(Refusal::Invalid))] {

@@ -154,7 +154,11 @@ impl Cluster {
     }
 
     pub async fn start_relay(&mut self, rank: usize, disk: MemoryDisk) {
-        let store: Arc<dyn Store> = Arc::new(open_store(&disk).await);
+        self.start_limited_relay(rank, disk, 1 << 40).await;
+    }
+
+    pub async fn start_limited_relay(&mut self, rank: usize, disk: MemoryDisk, capacity_bytes: u64) {
+        let store: Arc<dyn Store> = Arc::new(open_limited_store(&disk, capacity_bytes).await.unwrap());
         let ((inbox, inbound), (outbound, outbox)) = (mpsc::channel(1024), mpsc::channel(1024));
         self.links.lock().inboxes.insert(rank, inbox);
         tokio::spawn(forward_packets(Arc::clone(&self.links), rank, outbox));

@@ -38,7 +38,10 @@ fn list_sample_messages(envelope: &Envelope) -> Vec<Message> {
     ];
     let responses = [
         Response::Digests(Box::default()),
-        Response::Fragments(vec![InventoryEntry { prefix, index: 0, age_s: 0 }; MAX_LISTED_FRAGMENTS]),
+        Response::Fragments(vec![
+            InventoryEntry { prefix, envelope: Default::default(), index: 0, age_s: 0 };
+            MAX_LISTED_FRAGMENTS
+        ]),
         Response::Tombstones(vec![envelope.tombstone.clone(); MAX_LISTED_TOMBSTONES]),
         Response::Manifest(envelope.fragments[0].manifest.clone().into()),
         Response::Term(envelope.fragments[0].data.clone()),

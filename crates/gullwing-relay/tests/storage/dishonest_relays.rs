@@ -6,7 +6,7 @@ use gullwing_protocol::repair::combine_terms;
 use gullwing_protocol::signature::Signature;
 use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_relay::replication::wire::{Header, Message, Request, Response, Summary, TermRequest};
-use gullwing_relay::store::{Digest, Inventory, KeyRange, TokenPrefix};
+use gullwing_relay::store::{Digest, Grant, Inventory, KeyRange, TokenPrefix};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -295,4 +295,41 @@ async fn a_helper_that_finds_a_tombstone_erases_the_fragment_from_its_files() {
     for rank in 2..5 {
         assert!(!contains_part_of(&cluster.relays[&rank].disk, &envelopes[0].address.0), "rank {rank}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a relay obtained a second index")]
+async fn a_relay_that_conceals_its_fragment_obtains_no_second_index() {
+    // The sender's put of index 4 went to rank 4, which does not admit to it.
+    let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+    for index in 0..4 {
+        cluster.put_fragments(&envelopes, index, index).await;
+    }
+    cluster.stop_relay(0);
+    assert!(
+        !obtain_shard(&cluster, 4, &envelopes[0], 0, [(1, 1), (2, 2), (3, 3)]).await,
+        "a relay obtained a second index"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "false grants blocked the repair")]
+async fn two_colluding_operators_cannot_block_a_repair() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let build_grant = |rank| {
+        let operator = GENESIS.directory.relays[get_ranked_relay(rank).0 as usize].operator;
+        Grant::new((&envelopes[0].id).into(), &operator, 4)
+    };
+    let false_grants: Vec<_> = (5..12).map(build_grant).collect();
+    cluster.set_filter(move |sender, _, message| {
+        if let Message::Response { response: Response::Holding { grants, .. }, .. } = message
+            && [1, 2].contains(&sender)
+        {
+            grants.clone_from(&false_grants);
+        }
+        true
+    });
+    cluster.remove_relay(0).await;
+    sleep_seconds(600).await;
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5, "false grants blocked the repair");
 }

@@ -305,7 +305,7 @@ async fn a_put_into_a_hole_of_a_full_disk_is_refused_and_fails_no_commit() {
 
 #[tokio::test(start_paused = true)]
 async fn an_erasure_survives_a_failed_sync_a_restart_and_a_power_loss() {
-    let envelopes = seal_envelopes(2, 20);
+    let envelopes = seal_envelopes(2, 3);
     let (disk, store) = create_store(&envelopes).await;
     envelopes.iter().for_each(|envelope| _ = store.put_fragment(&envelope.fragments[1]).unwrap());
     fill_store(&store, 10_000).await;

@@ -93,8 +93,14 @@ fn install_byzantine_member(
                 }
             }
             (_, Response::Fragments(entries)) => {
-                let build_entry =
-                    |&prefix| Some(InventoryEntry { prefix, index: select_claim(prefix, true)?, age_s: 255 });
+                let build_entry = |&prefix| {
+                    Some(InventoryEntry {
+                        prefix,
+                        envelope: tags[&prefix],
+                        index: select_claim(prefix, true)?,
+                        age_s: 255,
+                    })
+                };
                 *entries = holders.keys().filter_map(build_entry).collect();
             }
             (_, Response::Summary(summary)) => {

@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use crate::fixture::*;
 
 const SAMPLE_GRANT: Grant = Grant { operator_tag: [1, 2, 3], index: 4 };
-const INDEX_FILE_NAME: &str = "fragments-v2.index";
+const INDEX_FILE_NAME: &str = "fragments-v3.index";
 
 fn get_sample_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/storage/store-v1")
@@ -165,7 +165,7 @@ async fn an_index_file_gives_the_same_store_without_reading_its_fragments() {
     damaged_disk.remove_file(INDEX_FILE_NAME).unwrap();
     assert_eq!(open_store(&damaged_disk).await.get_statistics().damaged_record_count, 1);
 
-    disk.open_file("fragments-v1.index").unwrap();
+    disk.open_file("fragments-v2.index").unwrap();
     let reopened = open_store(&disk).await;
     assert_eq!(disk.list_files().unwrap(), [INDEX_FILE_NAME, "fragments.slots"]);
     let describe_store = |store: &SlotStore| {

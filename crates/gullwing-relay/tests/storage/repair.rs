@@ -445,3 +445,68 @@ async fn slow_relays_send_no_more_packets_than_fast_ones() {
     }
     assert!(packet_counts[1] < packet_counts[0] * 5 / 4, "packet_counts={packet_counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_mailbox_over_its_share_does_not_stop_the_repair_of_another() {
+    let (mut cluster, large_mailbox) = Cluster::start_with_envelopes(1500).await;
+    let envelopes = seal_envelopes(2, 12);
+    cluster.put_envelopes(&envelopes).await;
+    drop_term_requests_above_rank(&cluster, 5);
+    cluster.start_limited_relay(5, MemoryDisk::default(), 1000 * 1344).await;
+    cluster.put_fragments(&large_mailbox[..750], 0, 5).await;
+    cluster.remove_relay(0).await;
+    cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_complete_envelope_does_not_hide_the_missing_indexes_of_another_of_its_token() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let second = [envelopes[0].reuse_token(1)];
+    for index in 0..5 {
+        cluster.put_fragments(&second, index, 5 + index).await;
+    }
+    sleep_seconds(120).await;
+    for rank in [5, 6] {
+        cluster.stop_relay(rank);
+        cluster.toggle_activity(rank).await;
+    }
+    sleep_seconds(90).await;
+    let stored = cluster.relays.values().flat_map(|relay| relay.store.read_fragments(&second[0].id).unwrap());
+    let stored = Vec::from_iter(stored);
+    assert!(envelopes[0].fragments.iter().chain(&second[0].fragments).all(|fragment| stored.contains(fragment)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_put_during_a_repair_does_not_bar_the_new_holder_from_helping() {
+    let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+    for index in 0..3 {
+        cluster.put_fragments(&envelopes, index, index).await;
+    }
+    let (store, fragments) = (cluster.relays[&3].store.clone(), envelopes[0].fragments.clone());
+    let mut is_put_pending = true;
+    cluster.set_filter(move |sender, _, message| {
+        if let Message::Request { request: Request::GetTerm(term), .. } = message
+            && sender == 3
+            && std::mem::take(&mut is_put_pending)
+        {
+            store.put_fragment(&fragments[if term.missing_index == 3 { 4 } else { 3 }]).ok();
+        }
+        true
+    });
+    sleep_seconds(300).await;
+    for rank in cluster.find_holders(&envelopes[0]).into_keys().filter(|rank| ![0, 1, 3].contains(rank)) {
+        cluster.stop_relay(rank);
+        cluster.toggle_activity(rank).await;
+    }
+    sleep_seconds(90).await;
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no repair without validators")]
+async fn repairs_without_validators_after_half_of_the_members_leave_together() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    [0, 3, 7, 8, 9].into_iter().for_each(|rank| drop(cluster.stop_relay(rank)));
+    sleep_seconds(600).await;
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5, "no repair without validators");
+}

@@ -155,3 +155,26 @@ async fn only_the_recipient_gets_the_manifest_that_a_peers_tombstone_erased() {
     assert_eq!(add_tombstone(TombstoneSource::Owner(envelope.address)).as_ref(), Some(&receipt.manifest));
     assert!(store.add_receipt(&receipt).unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_version_1_tombstone_erases_only_an_unrecoverable_envelope_of_its_mailbox() {
+    for (holder_count, signer_number, silent_count, is_erased) in
+        [(2, 1, 0, true), (3, 1, 0, false), (2, 2, 0, false), (2, 1, 1, false)]
+    {
+        let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+        for index in 0..holder_count {
+            cluster.put_fragments(&envelopes, index, index).await;
+        }
+        for rank in (9..).take(silent_count) {
+            cluster.remove_relay(rank).await;
+        }
+        let tombstone = envelopes[0].sign_version_1_tombstone(signer_number);
+        for (rank, peer) in itertools::iproduct!(3..6, [1, 2]) {
+            let source = TombstoneSource::Peer(RelayIndex(peer));
+            cluster.relays[&rank].store.add_tombstone(EPOCH, GROUP.group, &tombstone, source).unwrap();
+        }
+        sleep_seconds(120).await;
+        let case = format!("holder_count={holder_count} signer_number={signer_number} silent_count={silent_count}");
+        assert_eq!(!contains_part_of(&cluster.relays[&0].disk, &envelopes[0].address.0), is_erased, "{case}");
+    }
+}
