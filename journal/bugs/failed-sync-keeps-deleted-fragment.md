@@ -9,5 +9,5 @@ empty.
 
 **Cost.** After a crash, a start writes up to about 176 MB. Without an index file it writes every free slot.
 
-**Test.** `an_erasure_survives_a_failed_sync_a_restart_and_a_power_loss`. Its first version passed without the fix,
-because it did not make the name of the index file durable.
+**Test.** `an_erasure_survives_a_failed_sync_a_restart_and_a_power_loss`.
+Three earlier versions of it passed without the fix.

@@ -120,3 +120,15 @@ async fn erases_the_tag_keys_with_the_retention() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an abandoned seal outlasts the delivery")]
+async fn deletes_an_abandoned_seal_whose_message_was_delivered_to_another_mailbox() {
+    let (network, alice, bob) = create_conversation();
+    bob.create_mailbox("replacement").unwrap();
+    let part = &build_parts(&network, 1, 1)[0];
+    store_part(&network, &alice, &bob, "default", part, 2);
+    store_part(&network, &alice, &bob, "replacement", part, 5);
+    assert_eq!(poll_and_count(&network, &bob).await.0, 1);
+    assert_eq!(poll_and_count(&network, &bob).await.2, 0, "an abandoned seal outlasts the delivery");
+}

@@ -179,6 +179,14 @@ impl Cluster {
         self.relays.insert(rank, Relay { disk, store, catch_up, retirement, task });
     }
 
+    /// Starts a relay that has the genesis directory and gets no other.
+    pub async fn start_outdated_relay(&mut self, rank: usize, disk: MemoryDisk) {
+        let directory =
+            std::mem::replace(&mut self.directory, watch::Sender::new(DirectoryView::from_genesis(&GENESIS)));
+        self.start_relay(rank, disk).await;
+        self.directory = directory;
+    }
+
     /// Cuts a relay's power, and returns its disk. The directory still lists it as active.
     pub fn stop_relay(&mut self, rank: usize) -> MemoryDisk {
         self.relays.remove(&rank).unwrap().disk.copy_after_power_loss(&mut self.rng)

@@ -99,3 +99,20 @@ async fn repairs_when_holders_return_that_the_directory_still_lists_as_inactive(
     sleep_seconds(90).await;
     assert_eq!(cluster.count_indexes(&envelopes[0], &[0, 1, 2]), 5);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "helpers with an old directory refused the repair")]
+async fn repairs_when_unlisted_holders_return_with_an_old_directory() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let disks = [0, 1, 2].map(|rank| (rank, cluster.stop_relay(rank)));
+    for rank in 0..3 {
+        cluster.toggle_activity(rank).await;
+    }
+    sleep_seconds(300).await;
+    for (rank, disk) in disks {
+        cluster.start_outdated_relay(rank, disk).await;
+    }
+    sleep_seconds(150).await;
+    let index_count = cluster.count_indexes(&envelopes[0], &[0, 1, 2]);
+    assert_eq!(index_count, 5, "helpers with an old directory refused the repair");
+}
