@@ -9,3 +9,4 @@
 **Fix.** A relay may have two envelopes per token in memory, and only the relay with the most unopened envelopes loses fragments. A liar with over 1,024 tokens can still make polls incomplete.
 
 **Test.** `pending_floods::delivers_although_one_holder_serves_thousands_of_valid_envelopes`.
+It also passes without the fix, so it does not show the bug, and the tester's script was not rerun. The fix is unverified.
