@@ -46,6 +46,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Config {
     /// Separates this chain's connections, votes and blocks from any other's.
     pub chain_id: [u8; 32],
+    /// Whether the chain is old enough for a stored snapshot whose certificate does not cover `chain_id`.
+    pub accepts_version_1_snapshots: bool,
     /// The seed of this validator's Ed25519 identity key.
     pub identity_seed: Zeroizing<[u8; 32]>,
     /// This validator's share of the group key.
@@ -203,6 +205,7 @@ impl Engine {
         let stored_view = load_archive_progress(&archive, &recorder, progress).await;
 
         let executor = Arc::new(Executor {
+            chain_id: self.config.chain_id,
             application: Arc::clone(&application),
             store: self.config.snapshot_store,
             archive: archive.clone(),
@@ -213,10 +216,26 @@ impl Engine {
         let simplex_channels = [channels.votes, channels.certificates, channels.certificate_backfill];
         actors.start_simplex(proposer, archive.clone(), recorder.clone(), simplex_channels);
 
-        let peers = Peers::new(scheme.clone(), recorder, archive.clone(), executor.latest_snapshot.subscribe());
+        let peers = Peers::new(
+            scheme.clone(),
+            recorder,
+            archive.clone(),
+            executor.latest_snapshot.subscribe(),
+            progress.clone(),
+        );
         let (downloads, download_receiver) = mpsc::channel(1);
-        let key_share = self.config.key_share;
-        let recovery = Recovery { peers, key_share, scheme, gate, archive, progress: progress.clone(), downloads };
+        let Config { key_share, chain_id, accepts_version_1_snapshots, .. } = self.config;
+        let recovery = Recovery {
+            chain_id,
+            accepts_version_1_snapshots,
+            peers,
+            key_share,
+            scheme,
+            gate,
+            archive,
+            progress: progress.clone(),
+            downloads,
+        };
         tokio::select! {
             result = executor.run(download_receiver, signer) => result?,
             () = resolve_host_names(&peer_addresses, &recovery.peers, &oracle) => {}

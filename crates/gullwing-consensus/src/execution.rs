@@ -52,6 +52,7 @@ impl Reporter for ArchiveReporter {
 }
 
 pub(crate) struct Executor {
+    pub(crate) chain_id: [u8; 32],
     pub(crate) application: Arc<dyn Application>,
     pub(crate) store: Arc<dyn SnapshotStore>,
     pub(crate) archive: Archive,
@@ -82,7 +83,7 @@ impl Executor {
         loop {
             let executor = Arc::clone(&self);
             let signing = OptionFuture::from(
-                uncertified.as_ref().map(|snapshot| signer.sign_message(snapshot.id.compute_message())),
+                uncertified.as_ref().map(|snapshot| signer.sign_message(snapshot.id.compute_message(&self.chain_id))),
             );
             tokio::select! {
                 block = self.read_next_block() => {
@@ -102,11 +103,13 @@ impl Executor {
 
     async fn read_next_block(&self) -> Digested<Block> {
         let height = self.progress.get().applied.height + 1;
-        self.progress.wait_until(|progress| progress.stored_height >= height).await;
+        self.progress.update(|progress| progress.has_replayed |= progress.get_provable_height() < height);
+        self.progress.wait_until(|progress| progress.get_provable_height() >= height).await;
         loop {
             if let Some(block) = self.archive.get_block(Height::new(height)).await {
                 return block;
             }
+            self.progress.update(|progress| progress.has_replayed = true);
             tracing::debug!(height, "the next block is pruned, waiting for a snapshot");
             tokio::time::sleep(MISSING_BLOCK_RETRY_DELAY).await;
         }

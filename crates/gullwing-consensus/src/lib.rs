@@ -90,6 +90,8 @@ pub trait SnapshotStore: Send + Sync + 'static {
 pub struct Status {
     /// Whether it has caught up and signs votes.
     pub is_voting: bool,
+    /// Whether it has applied the snapshot and the blocks on its own disk.
+    pub has_replayed: bool,
     /// The height of the last applied block.
     pub applied_height: u64,
     /// The digest of the last applied block, which covers all earlier blocks.

@@ -29,6 +29,8 @@ impl From<&Digested<Block>> for Position {
 pub(crate) struct Progress {
     /// The last applied block.
     pub(crate) applied: Position,
+    /// Whether the stored snapshot and blocks are applied.
+    pub(crate) has_replayed: bool,
     /// The height up to which the archive has no gap.
     pub(crate) stored_height: u64,
     pub(crate) finalized_height: u64,
@@ -46,9 +48,16 @@ impl Progress {
         self.first_voting_view.is_some() && self.finalized_height <= self.applied.height + MAX_UNAPPLIED_BLOCKS
     }
 
+    /// Returns the height up to which the archive has the blocks and a finalization. A copy of a running validator's
+    /// archive may have further blocks, which no other validator would accept.
+    pub(crate) fn get_provable_height(&self) -> u64 {
+        self.stored_height.min(self.finalized_height)
+    }
+
     pub(crate) fn to_status(self) -> Status {
         Status {
             is_voting: self.is_voting(),
+            has_replayed: self.has_replayed,
             applied_height: self.applied.height,
             applied_digest: self.applied.digest,
             finalized_height: self.finalized_height.max(self.applied.height),

@@ -16,6 +16,7 @@ use futures::StreamExt as _;
 use tokio::sync::mpsc;
 
 pub(crate) use self::evidence::EvidenceRecorder;
+use self::evidence::verify_certificate;
 use self::message::Report;
 pub(crate) use self::peers::Peers;
 use crate::Application;
@@ -35,6 +36,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const LOST_BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Recovery {
+    pub(crate) chain_id: [u8; 32],
+    pub(crate) accepts_version_1_snapshots: bool,
     pub(crate) peers: Peers,
     pub(crate) key_share: KeyShare,
     pub(crate) scheme: GatedScheme,
@@ -88,7 +91,8 @@ impl Recovery {
 
     fn record_report(&self, report: &Report, views: &mut CommitteeViews) {
         self.gate.add_earlier_ballots(report.evidence.verify_own_votes(&self.scheme));
-        for certificate in report.evidence.verify_certificates(&self.scheme) {
+        let applied = report.applied_finalization.as_ref().and_then(|bytes| verify_certificate(bytes, &self.scheme));
+        for certificate in applied.into_iter().chain(report.evidence.verify_certificates(&self.scheme)) {
             views.certified = views.certified.max(certificate.view().get());
             if let Certificate::Finalization(finalization) = certificate {
                 views.finalized = views.finalized.max(finalization.view().get());

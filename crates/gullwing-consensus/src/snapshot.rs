@@ -23,8 +23,13 @@ pub(crate) struct SnapshotId {
 }
 
 impl SnapshotId {
-    /// Returns the message whose threshold signature certifies the snapshot.
-    pub(crate) fn compute_message(&self) -> [u8; 32] {
+    /// Returns the message whose threshold signature certifies the snapshot. All chains share the group key.
+    pub(crate) fn compute_message(&self, chain_id: &[u8; 32]) -> [u8; 32] {
+        Sha256::hash(&[b"gullwing/v2/snapshot-id", chain_id, &self.compute_version_1_message()]).0
+    }
+
+    /// Returns the message that release 0.2.0 signed, which names no chain.
+    pub(crate) fn compute_version_1_message(&self) -> [u8; 32] {
         Sha256::hash(&[b"gullwing/v1/snapshot-id", &borsh::to_vec(self).expect("a vector accepts every write")]).0
     }
 }
@@ -89,6 +94,12 @@ impl Snapshot {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn certifies_a_snapshot_for_one_chain_only() {
+        let id = Snapshot::new(Position::default(), b"state").id;
+        assert_ne!(id.compute_message(&[1; 32]), id.compute_message(&[2; 32]));
+    }
 
     #[test]
     fn decodes_an_intact_snapshot_only() {

@@ -123,12 +123,17 @@ impl EscrowWorker {
             .find(|issuer| issuer.node.id == self.node.id)
             .cloned()
             .ok_or(EscrowError::NotAdmitted)?;
-        for key in summary.settlements.iter().filter(|key| key.issuer == report.index) {
+        let list_keys = || summary.settlements.iter().filter(|key| key.issuer == report.index);
+        for key in list_keys() {
             self.service.record_escrow(key.key_id, key.epoch, key.escrow)?;
         }
         // Only this run's checkpoint proves that the response is recent, and that it replaced the one read before.
         match report.checkpoint {
-            Some(checkpoint) if self.cipher.is_from_this_run(&checkpoint) => drop(self.service.caught_up.set(())),
+            Some(checkpoint) if self.cipher.is_from_this_run(&checkpoint) => {
+                self.service
+                    .limit_escrows(|epoch| list_keys().find(|key| key.epoch == epoch).map_or(0, |key| key.escrow));
+                let _ = self.service.caught_up.set(());
+            }
             Some(checkpoint) => self.service.record_earlier_debits(self.cipher.open_count(checkpoint).unwrap_or(0)),
             None => {}
         }
@@ -140,7 +145,8 @@ impl EscrowWorker {
     }
 
     /// Returns the keys to fund, each with its new total in tokens. The current key has the first claim on the
-    /// balance. The previous one is still requested by clients with an older directory.
+    /// balance. The previous one is still requested by clients with an older directory. After a restart of the ledger, any
+    /// key may have signed more tokens than it has escrow for.
     fn plan_top_ups(&self, mut affordable_count: u64) -> Vec<(Epoch, u64)> {
         let (calendar, now) = (&self.service.genesis.parameters.calendar, self.service.clock.now());
         let (current_epoch, last_epoch) = (calendar.get_epoch(now), calendar.get_epoch(now + PUBLICATION_MARGIN) + 1);
@@ -148,14 +154,20 @@ impl EscrowWorker {
         let get_usage = |epoch| state.accounts().get_usage(epoch);
         let previous_epoch =
             current_epoch.0.checked_sub(1).filter(|&epoch| get_usage(Epoch(epoch)).signed_token_count > 0);
+        let requested_epochs: Vec<_> = (current_epoch.0..=last_epoch.0).chain(previous_epoch).map(Epoch).collect();
+        let other_epochs = state.accounts().list_usage().into_keys().filter(|epoch| !requested_epochs.contains(epoch));
         let plan_top_up = |epoch: Epoch| {
             let demand_count = get_usage(epoch.min(current_epoch)).signed_token_count;
             let reserve_count = self.reserve_token_count.max(demand_count / USAGE_DIVISOR);
-            let added_count = compute_top_up(get_usage(epoch), reserve_count, affordable_count)?;
+            let usage = get_usage(epoch);
+            let deficit_count = usage.signed_token_count.saturating_sub(usage.escrowed_token_count);
+            let top_up_count =
+                compute_top_up(usage, reserve_count, affordable_count).filter(|_| requested_epochs.contains(&epoch));
+            let added_count = (deficit_count + top_up_count.unwrap_or(0)).min(affordable_count);
             affordable_count -= added_count;
-            Some((epoch, get_usage(epoch).escrowed_token_count + added_count))
+            (added_count > 0).then_some((epoch, usage.escrowed_token_count + added_count))
         };
-        (current_epoch.0..=last_epoch.0).chain(previous_epoch).map(Epoch).filter_map(plan_top_up).collect()
+        requested_epochs.iter().copied().chain(other_epochs).filter_map(plan_top_up).collect()
     }
 }
 

@@ -98,6 +98,17 @@ impl Service {
         Ok(has_signer)
     }
 
+    /// Lowers each key's recorded escrow to the result of `get_escrow`, which is less after a restart of the ledger.
+    pub(crate) fn limit_escrows(&self, get_escrow: impl Fn(Epoch) -> u64) {
+        let mut state = self.journal.lock_state();
+        for (epoch, usage) in state.accounts().list_usage() {
+            let token_count = get_escrow(epoch) / self.get_token_cost();
+            if token_count < usage.escrowed_token_count {
+                state.record_change(Change::Escrow { epoch, token_count });
+            }
+        }
+    }
+
     /// Records the debits that the journal lacks, given that earlier runs made at least `debited_count`.
     pub(crate) fn record_earlier_debits(&self, debited_count: u64) {
         let mut state = self.journal.lock_state();

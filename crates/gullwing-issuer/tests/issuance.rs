@@ -9,7 +9,10 @@ use gullwing_issuer::{
     Credentials, IssuerError, IssuerInputs, VoucherId, create_token_key, create_voucher, init_issuer, revoke_voucher,
     run_issuer, run_node,
 };
+use gullwing_ledger::executor::SerialExecutor;
+use gullwing_ledger::report::Query;
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
+use gullwing_protocol::genesis::GenesisBalance;
 use gullwing_protocol::genesis::{
     FoundingIssuer, FoundingRelay, GenesisPlan, GroupKey, Parameters, ValidatorEntry, build_genesis,
 };
@@ -25,9 +28,11 @@ use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_testnet::network::{Machine, SimulatedNetwork};
 use gullwing_transport::cell::{Cell, CircuitTag};
 use gullwing_transport::host::Host;
+use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::{Link, LinkProtocol, Network};
 use gullwing_transport::onion::{ClientChannel, DestinationLayer};
 use gullwing_transport::tls::TlsNetwork;
+use gullwing_validator::{ProbeInputs, Sequencer, ServiceInputs, SoloKey};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -202,6 +207,57 @@ async fn refuses_invalid_requests_without_a_debit() {
     assert!(matches!(revoke_voucher(issuer.directory.path(), &voucher), Err(IssuerError::UnknownVoucher)));
     assert_eq!(issuer.redeem_voucher(voucher, &[]).await, Err(Refusal::UnknownVoucher));
     assert!(matches!(create_voucher(issuer.directory.path(), 0), Err(IssuerError::EmptyVoucher)));
+}
+
+#[tokio::test]
+async fn funds_its_signed_tokens_again_after_the_ledger_loses_their_escrow() {
+    let (issuer, key, identity) = (TestIssuer::new(), SoloKey::generate(&mut rand::make_rng()), derive_identity(99));
+    let network_path = issuer.directory.path().join(NETWORK_FILE_NAME);
+    let mut genesis = gullwing_runtime::files::read_genesis(&network_path).unwrap();
+    let address = gullwing_runtime::ports::allocate_address([127, 0, 0, 1].into()).unwrap().to_string();
+    (genesis.validators[0].id, genesis.validators[0].address) = (NodeId(identity.public_key()), address.clone());
+    genesis.group_key = key.get_group_key();
+    genesis.balances = vec![GenesisBalance { account: AccountId(issuer.node.id.0), balance: 5_000 }];
+    std::fs::write(network_path, genesis.to_toml()).unwrap();
+    let genesis = Arc::new(genesis);
+
+    // Each run has a new ledger, which starts from the genesis.
+    for token_count in [100, 0] {
+        let Host { clock, sockets } = Host::default();
+        let inputs = ServiceInputs {
+            genesis: Arc::clone(&genesis),
+            identity: identity.clone(),
+            listen_address: address.clone(),
+            clock,
+            network: Arc::new(TlsNetwork::for_node(Arc::clone(&sockets), &identity)),
+            probes: ProbeInputs::new(sockets),
+            executor: Arc::new(SerialExecutor),
+        };
+        let (sequencer, node) = (Sequencer::new(key.clone()), issuer.start_node());
+        let wait_for_escrow = async {
+            let voucher = issuer.create_voucher(100);
+            for tokens in issuer.blind_tokens(token_count).chunks(4) {
+                while issuer.redeem_voucher(voucher, tokens).await.is_err() {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            }
+            let ledger = LedgerClient::without_identity(Arc::clone(&genesis), Host::default());
+            while !ledger.query_state(Query::Summary).await.is_ok_and(|answer| {
+                answer.summary.settlements.iter().any(|key| key.epoch == CURRENT_EPOCH && key.escrow >= 5 * 100)
+            }) {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::select! {
+            result = sequencer.run(inputs) => panic!("the sequencer stopped: {result:?}"),
+            result = timeout(TIMEOUT, wait_for_escrow) => result.expect("the escrow covers every signed token"),
+        }
+        node.abort();
+        assert!(node.await.unwrap_err().is_cancelled());
+        while std::net::TcpListener::bind(&address).is_err() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
 }
 
 struct EmptyCredentials;

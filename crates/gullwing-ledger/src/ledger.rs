@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize as _;
 use gullwing_protocol::certificate::Statement;
-use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::directory::{Directory, DirectoryView, NodeDescriptor};
 use gullwing_protocol::genesis::{Genesis, NetworkId};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
@@ -132,6 +132,29 @@ impl Ledger {
             self.view = self.view.trust_successor(directory, None);
         }
         outcomes
+    }
+
+    /// Applies the first block after a restart from this state. `newest` is the newest certified directory that the
+    /// validators found, which a lost block may have published.
+    pub fn apply_restart_block(&mut self, timestamp: Timestamp, newest: Option<&Directory>) {
+        let (state, parameters) = (&mut self.state, self.view.parameters());
+        let supply = state.compute_supply(parameters);
+        state.upgrade_rules(Rules::V3);
+        let mut base = self.view.directory().clone();
+        if let Some(newest) = newest.filter(|newest| newest.version > base.version) {
+            base = newest.clone();
+            state.import_directory(&mut base, parameters);
+        }
+        state.start_block(timestamp.max(Timestamp(base.timestamp.0 + 1)));
+        state.apply_restart();
+        let directory = state.build_directory(&base, parameters);
+        assert_eq!(state.compute_supply(parameters), supply, "the restart changed the supply");
+        self.view = self.view.trust_successor(directory, None);
+    }
+
+    /// Returns the newest rules that an applied block has named.
+    pub fn get_rules(&self) -> Rules {
+        self.state.rules
     }
 
     /// Returns the current committee.

@@ -12,6 +12,7 @@ mod payout;
 mod publication;
 mod registry;
 mod reporting;
+mod restart;
 pub(crate) mod settlement;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,7 +53,7 @@ pub(crate) struct State {
     next_sequences: BTreeMap<NodeId, u64>,
     pub beacon: BeaconRounds,
     settlements: BTreeMap<IssuerKeyId, Settlement>,
-    rules: Rules,
+    pub rules: Rules,
     /// The keys whose audit opened under [`Rules::V1`], which recorded only the nullifier of each leaf.
     version_1_audits: BTreeSet<IssuerKeyId>,
     limits: Limits,

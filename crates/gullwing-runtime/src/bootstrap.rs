@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use crate::files::{FileError, WithPath as _, replace_file};
 
 const EXTENSION: &str = "directory";
-/// How often the file is rewritten while the committee is unchanged.
+/// How often the file is rewritten while the settings, relays and issuer keys are unchanged.
 const MAX_FILE_AGE: Duration = Duration::from_secs(3600);
 
 /// Reads and verifies the directory beside the network file at `network_path`, or returns that of `genesis`.
@@ -29,7 +29,10 @@ pub async fn maintain_bootstrap_directory(network_path: PathBuf, mut versions: w
     let mut saved = Arc::clone(&versions.borrow());
     while versions.changed().await.is_ok() {
         let current = Arc::clone(&versions.borrow_and_update());
-        if current.validators() != saved.validators() || current.timestamp() >= saved.timestamp() + MAX_FILE_AGE {
+        let has_changed = current.directory().settings != saved.directory().settings
+            || current.directory().relays != saved.directory().relays
+            || current.directory().issuers.iter().any(|issuer| issuer.updated_at > saved.timestamp());
+        if has_changed || current.timestamp() >= saved.timestamp() + MAX_FILE_AGE {
             let path = network_path.with_extension(EXTENSION);
             saved = Arc::clone(&current);
             if let Ok(Err(error)) =

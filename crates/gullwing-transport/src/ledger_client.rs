@@ -119,6 +119,12 @@ impl LedgerClient {
         self.0.committee.adopt_directory(directory);
     }
 
+    /// Asks relays for their directory, unless that was done recently, and returns the newest known version.
+    pub async fn search_directory(&self) -> Arc<DirectoryView> {
+        self.0.committee.search_relays().await;
+        Arc::clone(&self.0.committee.directory.lock())
+    }
+
     fn get_stale_age(&self) -> Duration {
         Duration::from_millis(self.0.genesis.parameters.directory_interval_ms * STALE_INTERVAL_COUNT)
     }

@@ -11,13 +11,12 @@ use gullwing_protocol::genesis::GroupSignature;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_runtime::bootstrap::read_bootstrap_directory;
 use gullwing_runtime::clock::Clock;
-use gullwing_runtime::files::{self, WithPath as _};
+use gullwing_runtime::files;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
 
 use crate::ValidatorError;
 use crate::data_directory::read_key_share;
-use crate::node::Watermark;
 
 /// The state of a proposal after a vote, according to certified state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -120,17 +119,6 @@ impl Administrator {
 /// Votes for `proposal` as the validator in `data_directory`.
 pub async fn cast_vote(data_directory: &Path, host: Host, proposal: Proposal) -> Result<VoteOutcome, ValidatorError> {
     Administrator::open(data_directory, host)?.cast_vote(proposal).await
-}
-
-/// Lets the stopped validator in `data_directory` continue the ledger from `height`, although it may have applied
-/// later blocks. Returns the number of those blocks.
-pub fn prepare_restart(data_directory: &Path, height: u64) -> Result<u64, ValidatorError> {
-    let _lock = files::lock_directory(data_directory)?;
-    read_key_share(data_directory)?;
-    let mut watermark = Watermark::open(data_directory)?;
-    let lost_block_count = watermark.height.saturating_sub(height);
-    watermark.save_heights(height, Some(height)).with_path(data_directory)?;
-    Ok(lost_block_count)
 }
 
 /// Signs `message` offline with the key shares in `data_directories`, which must be a quorum.

@@ -25,7 +25,7 @@ const MIN_BLOCKS_PER_EPOCH: u32 = 8;
 /// How often per `max_block_delay` a wait reads the calendar, which can jump.
 const CLOCK_READ_COUNT: u32 = 20;
 /// The furthest that a block's timestamp may lead a voter's clock, unless the calendar's grace is shorter.
-const MAX_CLOCK_LEAD: Duration = Duration::from_secs(5);
+pub(crate) const MAX_CLOCK_LEAD: Duration = Duration::from_secs(5);
 /// Bounds the signature checks that a faulty leader can cause with one block.
 const MAX_TRANSACTION_COUNT: usize = 2048;
 /// Leaves room for the timestamp, the rules and the length prefixes.
@@ -65,6 +65,21 @@ fn is_timestamp_valid(timestamp: Timestamp, parent: Timestamp, now: Timestamp, g
 }
 
 impl Service {
+    /// Returns whether a block may have `timestamp`, after a short wait for the local clock.
+    pub(crate) async fn verify_timestamp(&self, timestamp: Timestamp, min_timestamp: Timestamp) -> bool {
+        let grace = self.inputs.genesis.parameters.calendar.grace();
+        let wait_for_clock = async {
+            while !is_timestamp_valid(timestamp, min_timestamp, self.inputs.clock.now(), grace) {
+                sleep(self.max_block_delay / CLOCK_READ_COUNT).await;
+            }
+        };
+        let is_timestamp_reached = timeout(self.max_block_delay, wait_for_clock).await.is_ok();
+        if !is_timestamp_reached {
+            tracing::warn!(?timestamp, now = ?self.inputs.clock.now(), "refusing a block's timestamp: check the clocks");
+        }
+        is_timestamp_reached
+    }
+
     /// Waits until there is a transaction to order here or at a later leader, or the calendar needs a block.
     async fn wait_for_work(&self, parent_timestamp: Timestamp, excluded: &BTreeSet<EntryId>) {
         let due_at = parent_timestamp + self.inputs.genesis.parameters.calendar.epoch_duration() / MIN_BLOCKS_PER_EPOCH;
@@ -101,17 +116,8 @@ impl Application for Service {
 
     async fn verify_payload(&self, parent: &Bytes, payload: &Bytes) -> bool {
         let Ok(Payload { timestamp, transactions, .. }) = borsh::from_slice(payload) else { return false };
-        let grace = self.inputs.genesis.parameters.calendar.grace();
-        let wait_for_clock = async {
-            while !is_timestamp_valid(timestamp, Payload::read_timestamp(parent), self.inputs.clock.now(), grace) {
-                sleep(self.max_block_delay / CLOCK_READ_COUNT).await;
-            }
-        };
-        let is_timestamp_reached = timeout(self.max_block_delay, wait_for_clock).await.is_ok();
-        if !is_timestamp_reached {
-            tracing::warn!(?timestamp, now = ?self.inputs.clock.now(), "refusing a block's timestamp: check the clocks");
-        }
-        is_timestamp_reached && transactions.len() <= MAX_TRANSACTION_COUNT
+        self.verify_timestamp(timestamp, Payload::read_timestamp(parent)).await
+            && transactions.len() <= MAX_TRANSACTION_COUNT
     }
 
     async fn apply_block(&self, height: u64, payload: &Bytes) {

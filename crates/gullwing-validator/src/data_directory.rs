@@ -10,12 +10,14 @@ use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, WithPath as _};
 use serde::{Deserialize, Serialize};
 
 use crate::config::ValidatorConfig;
+use crate::node::ChainNumber;
 use crate::shares::KEY_SHARE_FILE_NAME;
 use crate::{ValidatorAddresses, ValidatorError};
 
 const CONSENSUS_DIRECTORY_NAME: &str = "consensus";
 const SNAPSHOT_FILE_NAME: &str = "snapshot";
 const TERM_PREFIX: &str = "term-";
+const RESTART_INFIX: &str = "-restart-";
 /// The version of everything in `state/`, and of the block payloads.
 const STATE_FORMAT_VERSION: u32 = 1;
 
@@ -80,7 +82,7 @@ fn check_state_header(path: &Path, network_id: NetworkId) -> Result<(), FileErro
 /// The `state/` directory.
 pub(crate) struct StateDirectory(PathBuf);
 
-/// The votes, blocks and snapshot of one term. Those of term 0 are directly in `state/`.
+/// The votes, blocks and snapshot of one chain. Those of the first are directly in `state/`.
 pub(crate) struct TermDirectory {
     pub(crate) consensus_directory: PathBuf,
     snapshot_path: PathBuf,
@@ -95,18 +97,26 @@ impl StateDirectory {
         Ok(Self(directory))
     }
 
-    pub(crate) fn open_term(&self, term: u64) -> Result<TermDirectory, FileError> {
-        let directory = if term == 0 { self.0.clone() } else { self.0.join(format!("{TERM_PREFIX}{term}")) };
+    pub(crate) fn open_term(&self, number: ChainNumber) -> Result<TermDirectory, FileError> {
+        let directory = match (number.term, number.restart_count) {
+            (0, 0) => self.0.clone(),
+            (term, 0) => self.0.join(format!("{TERM_PREFIX}{term}")),
+            (term, restart_count) => self.0.join(format!("{TERM_PREFIX}{term}{RESTART_INFIX}{restart_count}")),
+        };
         files::create_private_directory(&directory)?;
         let consensus_directory = directory.join(CONSENSUS_DIRECTORY_NAME);
         files::create_private_directory(&consensus_directory)?;
         Ok(TermDirectory { consensus_directory, snapshot_path: directory.join(SNAPSHOT_FILE_NAME) })
     }
 
-    pub(crate) fn remove_earlier_terms(&self, current_term: u64) -> Result<(), FileError> {
+    pub(crate) fn remove_earlier_terms(&self, current_term: ChainNumber) -> Result<(), FileError> {
         let parse_term = |name: &str| match name {
-            CONSENSUS_DIRECTORY_NAME | SNAPSHOT_FILE_NAME => Some(0),
-            _ => name.strip_prefix(TERM_PREFIX)?.parse::<u64>().ok(),
+            CONSENSUS_DIRECTORY_NAME | SNAPSHOT_FILE_NAME => Some(ChainNumber::default()),
+            _ => {
+                let numbers = name.strip_prefix(TERM_PREFIX)?;
+                let (term, restart_count) = numbers.split_once(RESTART_INFIX).unwrap_or((numbers, "0"));
+                Some(ChainNumber { restart_count: restart_count.parse().ok()?, term: term.parse().ok()? })
+            }
         };
         for entry in self.0.read_dir().with_path(&self.0)? {
             let entry = entry.with_path(&self.0)?;

@@ -30,6 +30,10 @@ pub enum ValidatorError {
     AlreadyFounded(PathBuf),
     #[error("key generation timed out after {timeout:?}; no link in both directions with: {}", addresses.join(", "))]
     FoundersUnreachable { timeout: Duration, addresses: Vec<String> },
+    #[error(
+        "height={height} is not on this validator's chain: expected {min_height} to {max_height}, as its /status shows"
+    )]
+    RestartHeightOutOfRange { height: u64, min_height: u64, max_height: u64 },
     #[error("share_count={share_count} is not a quorum of one committee")]
     InsufficientShares { share_count: usize },
     #[error(transparent)]

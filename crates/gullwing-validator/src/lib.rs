@@ -20,12 +20,12 @@ mod server;
 mod service;
 mod shares;
 
-pub use self::administration::{Administrator, VoteOutcome, cast_vote, prepare_restart, sign_with_shares};
+pub use self::administration::{Administrator, VoteOutcome, cast_vote, sign_with_shares};
 pub use self::config::ValidatorAddresses;
 pub use self::data_directory::{describe_validator, init_validator, read_group_key};
 pub use self::error::ValidatorError;
 pub use self::key_generation::run_key_generation;
-pub use self::node::run_validator;
+pub use self::node::{prepare_restart, run_validator};
 pub use self::reachability::ProbeInputs;
 pub use self::sequencer::{Sequencer, SoloKey};
 pub use self::service::ServiceInputs;

@@ -4,6 +4,8 @@ mod handover;
 mod monitor;
 mod peers;
 mod resharing;
+mod restart;
+mod restart_block;
 mod term;
 mod watermark;
 
@@ -21,7 +23,7 @@ use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::bootstrap::{maintain_bootstrap_directory, read_bootstrap_directory};
 use gullwing_runtime::config::check_address;
-use gullwing_runtime::files::{self, WithPath as _};
+use gullwing_runtime::files::{self, FileError, WithPath as _};
 use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
@@ -31,10 +33,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use self::handover::Handover;
+pub(crate) use self::handover::ChainNumber;
+use self::handover::{Handover, HandoverHeader};
 use self::resharing::ResharingStatus;
+use self::restart::RestartCommitment;
+pub use self::restart::prepare_restart;
 use self::term::{CurrentTerm, Term};
-pub(crate) use self::watermark::Watermark;
+use self::watermark::{Watermark, WatermarkRecord};
 use crate::config::ValidatorConfig;
 use crate::data_directory::{StateDirectory, read_config};
 use crate::service::{PeerHandler, Service};
@@ -59,6 +64,8 @@ struct Node {
     /// The other members and players.
     peers: watch::Sender<BTreeMap<NodeId, ValidatorEntry>>,
     resharing_status: Mutex<Option<ResharingStatus>>,
+    /// The state from which this validator would restart the ledger.
+    restart_offer: Mutex<Option<HandoverHeader>>,
 }
 
 /// Runs the validator in `data_directory` until `shutdown` is cancelled. Consensus traffic uses the operating
@@ -121,6 +128,7 @@ pub async fn run_validator(
         handover,
         peers: watch::Sender::default(),
         resharing_status: Mutex::default(),
+        restart_offer: Mutex::default(),
     });
     node.service.peer_handler.get_or_init(|| Arc::downgrade(&node) as Weak<dyn PeerHandler>);
     tasks.spawn(serve_monitoring(listener, node.clone()));
@@ -137,19 +145,20 @@ impl Node {
     /// Runs the newest known term, until the handover of a later one is durable, its engine must start again, or
     /// `stop` is cancelled.
     async fn run_term(&self, state: &StateDirectory, stop: CancellationToken) -> Result<(), ValidatorError> {
-        let term = self.enter_term().await.with_path(&self.data_directory)?;
+        let term = self.enter_term().await?;
         let membership = term.membership.clone();
         let key_share =
             self.use_shares(move |shares| shares.enter_term(&membership)).await.with_path(&self.data_directory)?;
         let (number, height, has_key_share) = (term.membership.term, term.first_height, key_share.is_some());
         tracing::info!(
             term = number,
+            restart_count = term.number.restart_count,
             height,
             validator_count = term.membership.members.len(),
             has_key_share,
             "entering a term"
         );
-        state.remove_earlier_terms(number)?;
+        state.remove_earlier_terms(term.number)?;
         let engine = key_share.map(|key_share| self.create_engine(state, &term, key_share)).transpose()?;
         self.current_term.set_term(&term);
         let run_engine = async {
@@ -167,16 +176,25 @@ impl Node {
     }
 
     /// Puts the service into the state with which the newest known term starts.
-    async fn enter_term(&self) -> io::Result<Arc<Term>> {
+    async fn enter_term(&self) -> Result<Arc<Term>, FileError> {
         let handover = self.handover.borrow().clone();
         if let Some(handover) = &handover {
-            self.service.restore_state(0, &handover.state).await?;
+            self.service.restore_state(0, &handover.state).await.with_path(&self.data_directory)?;
             self.ledger.adopt_directory(self.service.ledger.read().await.directory());
         } else {
             *self.service.ledger.write().await = Ledger::new(&self.service.inputs.genesis);
         }
-        let chain_id = handover.map_or(self.service.network_id.0, |handover| handover.certificate.header.hash);
-        let term = Term::new(Arc::clone(&self.service), chain_id, Arc::clone(&self.watermark)).await;
+        let header = handover.map(|handover| handover.certificate.header);
+        let (restart_count, height) =
+            (header.map_or(0, |header| header.restart_count), self.service.ledger.read().await.height());
+        let forget_lost_blocks = |record: &mut WatermarkRecord| {
+            if restart_count > record.restart_count {
+                *record = WatermarkRecord { height, restart_height: None, restart_count };
+            }
+        };
+        self.watermark.lock().update_record(forget_lost_blocks).with_path(&self.data_directory)?;
+        let commitment = RestartCommitment::load_file(&self.data_directory, restart_count)?;
+        let term = Term::new(Arc::clone(&self.service), header, Arc::clone(&self.watermark), commitment).await;
         if !term.membership.is_member(&self.service.get_id()) {
             self.service.certified_state.send_replace(None);
         }
@@ -184,23 +202,39 @@ impl Node {
         Ok(Arc::new(term))
     }
 
-    /// Takes part in the resharing that ends `term`, and saves the next handover.
+    /// Takes part in the resharing or restart that ends `term`, and saves the next handover.
     async fn finish_term(&self, term: &Term) -> Result<(), ValidatorError> {
         self.publish_peers(term, &term.membership);
-        let participate = async {
-            term.vote_for_restart().await;
-            self.run_resharings(term).await
+        let handover = tokio::select! {
+            result = self.obtain_handover(term) => result?,
+            () = self.wait_for_clock_step() => None,
+        };
+        if let Some(handover) = handover {
+            handover.save_file(&self.data_directory)?;
+            self.handover.send_replace(Some(handover));
+        }
+        Ok(())
+    }
+
+    /// Returns the handover that follows `term`, or `None` once [`Term::commitment`] is outdated.
+    async fn obtain_handover(&self, term: &Term) -> Result<Option<Handover>, FileError> {
+        if let Some(commitment) = &term.commitment {
+            return self.certify_restart(term, commitment).await;
+        }
+        let find_directory = async {
+            if term.is_restart {
+                let _ = term.restart_directory.set(self.find_newest_directory().await);
+            }
+            std::future::pending().await
         };
         let handover = tokio::select! {
             result = term.certify_handover() => result,
-            handover = self.fetch_handover(term.membership.term) => Ok(handover),
-            Err(error) = participate => Err(error),
-            () = self.wait_for_clock_step() => return Ok(()),
+            handover = self.fetch_handover(term.number) => Ok(handover),
+            Err(error) = self.run_resharings(term) => Err(error),
+            result = self.commit_to_restart(term) => return result.map(|()| None),
+            never = find_directory => never,
         };
-        let handover = handover.with_path(&self.data_directory)?;
-        handover.save_file(&self.data_directory)?;
-        self.handover.send_replace(Some(handover));
-        Ok(())
+        handover.map(Some).with_path(&self.data_directory)
     }
 
     /// Returns once the clock has stepped back. The engine's deadlines and rate limits are in calendar time, so it
@@ -226,9 +260,10 @@ impl Node {
         let addresses = term.membership.members.iter().map(|member| {
             (member.id.0, self.config.peer_addresses.get(&member.id).unwrap_or(&member.consensus_address).clone())
         });
-        let directory = state.open_term(term.membership.term)?;
+        let directory = state.open_term(term.number)?;
         let engine = Engine::new(Config {
             chain_id: term.chain_id,
+            accepts_version_1_snapshots: term.predates_version_3,
             identity_seed: self.service.inputs.identity.to_seed(),
             key_share,
             listen_address: self.config.consensus_listen_address.clone(),

@@ -115,8 +115,10 @@ impl ShareManager {
         Ok(Self { identity, group_key, resharing_interval, store, rng, share, secrets, active_round: None })
     }
 
-    fn get_share(&self, term: u64) -> Option<&KeyShare> {
-        self.share.as_ref().filter(|share| share.get_term() == term)
+    /// After a restart of the ledger, a term of the lost history may have the same number.
+    fn get_share(&self, membership: &Membership) -> Option<&KeyShare> {
+        let share = self.share.as_ref().filter(|share| share.get_term() == membership.term);
+        share.filter(|share| membership.sharing_id.is_none_or(|id| id == compute_sharing_id(share)))
     }
 
     fn update_secrets(&mut self, update: impl FnOnce(&mut RoundSecrets)) -> io::Result<()> {
@@ -141,7 +143,7 @@ impl ShareManager {
             self.store.write_secret(ROUND_FILE_NAME, None)?;
             self.secrets = RoundSecrets::default();
         }
-        Ok(self.get_share(membership.term).cloned())
+        Ok(self.get_share(membership).cloned())
     }
 
     /// Returns the messages that are due. `membership` and `now` are from a state that the committee of the entered
@@ -159,7 +161,7 @@ impl ShareManager {
         }
         let mut steps = Vec::new();
         match &membership.resharing {
-            None if self.share.is_none() || now >= membership.started_at + self.resharing_interval => {
+            None if self.get_share(membership).is_none() || now >= membership.started_at + self.resharing_interval => {
                 steps.push(ResharingStep::Start);
             }
             None => {}
@@ -203,7 +205,7 @@ impl ShareManager {
             players: list_keys(membership.get_players()),
         };
         let start_dealer = |share| parameters.start_dealer(&self.identity.to_seed(), share, &self.secrets.dealer_seed);
-        let dealer = self.get_share(membership.term).map(start_dealer).transpose()?;
+        let dealer = self.get_share(membership).map(start_dealer).transpose()?;
         Ok(ActiveRound { parameters, dealer, log: None, insufficient_log_count: 0 })
     }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use gullwing_consensus::{KeyShare, sign_with_shares};
 use gullwing_protocol::genesis::{GroupKey, GroupSignature, NetworkId};
 
-use self::file::{Handover, HandoverCertificate, HandoverHeader};
+use self::file::{ChainNumber, Handover, HandoverCertificate, HandoverHeader};
 
 const FILE_NAME: &str = "handover";
 const NETWORK_ID: NetworkId = NetworkId([2; 32]);
@@ -26,7 +26,8 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
 }
 
 pub(super) fn list_samples() -> Vec<Vec<u8>> {
-    let (header, directory) = (HandoverHeader::new(1, STATE), tempfile::tempdir().unwrap());
+    let (header, directory) =
+        (HandoverHeader::new(ChainNumber { restart_count: 1, term: 1 }, true, STATE), tempfile::tempdir().unwrap());
     let message = header.to_statement().compute_message(&NETWORK_ID);
     let signature = GroupSignature(sign_with_shares(std::slice::from_ref(&KEY_SHARE), message).unwrap());
     let handover = Handover::new(HandoverCertificate { header, signature }, Bytes::from_static(STATE)).unwrap();

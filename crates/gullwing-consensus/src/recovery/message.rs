@@ -42,6 +42,8 @@ pub(super) struct Report {
     pub(super) snapshot_certificate: Option<ThresholdSignature>,
     /// The last finalization at or below `snapshot`, from which an archive can continue.
     pub(super) floor: Option<Bytes>,
+    /// The last finalization of an applied block. In a restored backup, the blocks for `evidence` may be missing.
+    pub(super) applied_finalization: Option<Bytes>,
 }
 
 #[cfg(test)]

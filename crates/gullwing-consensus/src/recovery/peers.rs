@@ -20,6 +20,7 @@ use super::message::{Message, Report, Request, Response};
 use crate::engine::Archive;
 use crate::execution::RETAINED_BLOCK_COUNT;
 use crate::network::{Channel, SharedSender};
+use crate::progress::SharedProgress;
 use crate::scheme::GatedScheme;
 use crate::snapshot::{Snapshot, SnapshotId};
 
@@ -32,6 +33,7 @@ pub(crate) struct Peers {
     recorder: EvidenceRecorder,
     archive: Archive,
     latest_snapshot: watch::Receiver<Option<Snapshot>>,
+    progress: SharedProgress,
     sender: SharedSender,
     pending_requests: Mutex<HashMap<(PublicKey, u128), oneshot::Sender<Response>>>,
 }
@@ -42,12 +44,14 @@ impl Peers {
         recorder: EvidenceRecorder,
         archive: Archive,
         latest_snapshot: watch::Receiver<Option<Snapshot>>,
+        progress: SharedProgress,
     ) -> Self {
         Self {
             scheme,
             recorder,
             archive,
             latest_snapshot,
+            progress,
             sender: SharedSender::default(),
             pending_requests: Mutex::default(),
         }
@@ -136,11 +140,13 @@ impl Peers {
         let (snapshot, certificate) =
             self.latest_snapshot.borrow().as_ref().map(|snapshot| (snapshot.id, snapshot.certificate)).unzip();
         let floor = self.find_floor(snapshot.map_or(0, |snapshot| snapshot.position.height)).await;
+        let applied_finalization = self.find_floor(self.progress.get().applied.height).await;
         Report {
             evidence: self.recorder.get_evidence(peer_index),
             snapshot,
             snapshot_certificate: certificate.flatten(),
             floor,
+            applied_finalization,
         }
     }
 

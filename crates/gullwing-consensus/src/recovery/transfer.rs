@@ -42,8 +42,11 @@ impl Recovery {
     }
 
     fn verify_snapshot_certificate(&self, report: &Report) -> Option<SnapshotId> {
-        let id = report.snapshot?;
-        verify_signature(&self.key_share, &id.compute_message(), &report.snapshot_certificate?).then_some(id)
+        let (id, certificate) = report.snapshot.zip(report.snapshot_certificate)?;
+        let is_signed = |message| verify_signature(&self.key_share, &message, &certificate);
+        let is_certified = is_signed(id.compute_message(&self.chain_id))
+            || (self.accepts_version_1_snapshots && is_signed(id.compute_version_1_message()));
+        is_certified.then_some(id)
     }
 
     async fn transfer_snapshot(&self) -> io::Result<()> {

@@ -115,6 +115,7 @@ impl TestCommittee {
         fs::create_dir_all(self.get_storage_directory(index)).unwrap();
         let engine = Engine::new(Config {
             chain_id: [9; 32],
+            accepts_version_1_snapshots: false,
             identity_seed: get_identity_seed(index).into(),
             key_share: self.key_shares[index].clone(),
             listen_address: self.listen_addresses[index].clone(),

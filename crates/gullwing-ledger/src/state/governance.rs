@@ -96,14 +96,6 @@ impl State {
         }
     }
 
-    /// No counter increases as fast as the time in milliseconds, so that exceeds every number in a lost block.
-    pub(super) fn apply_restart(&mut self) {
-        self.restarted_at = self.timestamp;
-        self.height = self.height.max(self.timestamp.0);
-        self.beacon.skip_rounds(self.timestamp.0);
-        self.membership.skip_rounds(self.timestamp);
-    }
-
     pub(super) fn report_committee(&self) -> CommitteeReport {
         let report_proposal =
             |(id, voters)| OpenProposal { id, proposal: self.proposals.open.get(&id).cloned(), voters };

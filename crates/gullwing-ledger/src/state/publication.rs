@@ -30,9 +30,11 @@ impl State {
             || settings.updated_at == self.timestamp
             || issuers.iter().any(|issuer| issuer.updated_at == self.timestamp)
             || self.registry.has_unpublished_change(current, self.timestamp, parameters);
-        if !is_due {
-            return None;
-        }
+        is_due.then(|| self.build_directory(current, parameters))
+    }
+
+    /// Returns the version that follows `current`.
+    pub(crate) fn build_directory(&mut self, current: &Directory, parameters: &Parameters) -> Directory {
         let key_epochs = self.settlements.values().map(|settlement| settlement.key.epoch);
         let oldest_epoch = key_epochs.fold(parameters.calendar.get_oldest_retained_epoch(self.timestamp), Ord::min);
         let mut directory = Directory {
@@ -40,15 +42,15 @@ impl State {
             timestamp: self.timestamp,
             history_start: get_history_start(parameters, oldest_epoch).min(self.timestamp),
             relays: current.relays.clone(),
-            issuers,
-            settings,
+            issuers: self.list_issuer_entries(current, parameters),
+            settings: self.build_settings(&current.settings),
         };
         self.registry.update_directory(&mut directory, parameters);
         directory.prune_history();
         for operator in self.registry.remove_retired_relays(&directory) {
             self.accounts.add_units(operator, parameters.relay_bond);
         }
-        Some(directory)
+        directory
     }
 
     fn build_settings(&self, current: &NetworkSettings) -> NetworkSettings {

@@ -120,6 +120,22 @@ impl Registry {
         }
     }
 
+    /// Adopts the `entries` of a later directory. The caller has withdrawn the bond of each unregistered relay.
+    pub(crate) fn import_entries(&mut self, entries: &[RelayEntry], validator_count: usize) {
+        self.relays.values_mut().for_each(|relay| relay.reachable_votes.clear());
+        for entry in entries {
+            let unlisted = Registration::new(entry.node.clone(), entry.operator);
+            let relay = self.relays.entry(entry.node.id).or_insert(unlisted);
+            (relay.node, relay.index, relay.salt) =
+                (entry.node.clone(), Some(entry.index), SaltState::Drawn(entry.salt));
+            if entry.is_active() {
+                relay.reachable_votes = (0..).take(validator_count).collect();
+            }
+            self.assignments.insert(entry.operator, (entry.class, entry.guard_half));
+            self.next_index = self.next_index.max(entry.index.0 + 1);
+        }
+    }
+
     pub(crate) fn is_id_used(&self, id: &NodeId) -> bool {
         self.relays.contains_key(id) || self.removed_ids.contains(id)
     }

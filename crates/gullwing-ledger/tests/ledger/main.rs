@@ -11,5 +11,6 @@ mod network;
 mod placement;
 mod receipts;
 mod registry;
+mod restart;
 mod settlement;
 mod trie;

@@ -31,7 +31,7 @@ pub(super) type Connections = Arc<[Arc<ValidatorConnection>]>;
 
 pub(super) struct KnownCommittee {
     network: Arc<dyn Network>,
-    directory: parking_lot::Mutex<Arc<DirectoryView>>,
+    pub(super) directory: parking_lot::Mutex<Arc<DirectoryView>>,
     pub(super) connections: watch::Sender<Connections>,
     /// The earliest time of the next search. Locked during a search.
     next_search: tokio::sync::Mutex<Instant>,
@@ -112,6 +112,7 @@ impl KnownCommittee {
     }
 
     async fn query_relay(&self, network: &dyn Network, base: &DirectoryView, relay: &NodeDescriptor) -> io::Result<()> {
+        network.prefetch_address(&relay.address).await?;
         let link = timeout(CONNECT_TIMEOUT, network.connect(relay.id, &relay.address, LinkProtocol::Cells)).await??;
         if let Some((_, update)) = download_from_relay(link, base.version(), base.timestamp()).await? {
             self.adopt_directory(&base.apply_update(&update).map_err(io::Error::other)?);

@@ -1,4 +1,4 @@
-//! The state with which a term starts, certified by the committee of the term before.
+//! The state with which a chain starts, certified by the committee of the chain before.
 //!
 //! The group key never changes, so one honest holder can bring any other validator up to date, however old it is.
 
@@ -14,7 +14,16 @@ use gullwing_runtime::files::{self, FileError, WithPath as _};
 
 /// Outside `state/`, so that a key share always comes with a state of its term.
 const FILE_NAME: &str = "handover";
-const FILE_PREFIX: [u8; 21] = *b"gullwing-handover-v1:";
+const FILE_PREFIX: [u8; 21] = *b"gullwing-handover-v2:";
+/// Version 1 has a header without `restart_count` and `is_restart`.
+const VERSION_1_PREFIX: [u8; 21] = *b"gullwing-handover-v1:";
+
+/// The position of a chain among those of one network. A restart supersedes every term of the lost history.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ChainNumber {
+    pub(crate) restart_count: u64,
+    pub(crate) term: u64,
+}
 
 /// Identifies a state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,15 +31,42 @@ pub(super) struct HandoverHeader {
     pub(super) term: u64,
     pub(super) length: u64,
     pub(super) hash: [u8; 32],
+    /// The number of restarts up to and including this handover.
+    pub(super) restart_count: u64,
+    /// Whether the chain continues a term from an older state, and so starts with a restart block.
+    pub(super) is_restart: bool,
 }
 
 impl HandoverHeader {
-    pub(super) fn new(term: u64, state: &[u8]) -> Self {
-        Self { term, length: state.len() as u64, hash: compute_hash("gullwing/v1/handover", state) }
+    pub(super) fn new(ChainNumber { restart_count, term }: ChainNumber, is_restart: bool, state: &[u8]) -> Self {
+        Self {
+            term,
+            length: state.len() as u64,
+            hash: compute_hash("gullwing/v1/handover", state),
+            restart_count,
+            is_restart,
+        }
+    }
+
+    pub(super) fn get_chain_number(self) -> ChainNumber {
+        ChainNumber { restart_count: self.restart_count, term: self.term }
+    }
+
+    pub(super) fn matches_state(self, state: &[u8]) -> bool {
+        Self::new(self.get_chain_number(), self.is_restart, state) == self
+    }
+
+    /// Before the first restart, it is the id that version 1 used.
+    pub(super) fn compute_chain_id(self) -> [u8; 32] {
+        if self.restart_count == 0 && !self.is_restart {
+            self.hash
+        } else {
+            compute_hash("gullwing/v2/handover", &self)
+        }
     }
 
     pub(super) fn to_statement(self) -> Statement {
-        Statement::Handover { term: self.term, length: self.length, hash: self.hash }
+        Statement::Handover { term: self.term, length: self.length, hash: self.compute_chain_id() }
     }
 }
 
@@ -56,7 +92,7 @@ pub(super) struct Handover {
 impl Handover {
     /// Checks that `state` is the one that the verified `certificate` names.
     pub(super) fn new(certificate: HandoverCertificate, state: Bytes) -> io::Result<Self> {
-        match HandoverHeader::new(certificate.header.term, &state) == certificate.header {
+        match certificate.header.matches_state(&state) {
             true => Ok(Self { certificate, state }),
             false => Err(io::Error::other("the handover state does not match its certificate")),
         }
@@ -70,9 +106,15 @@ impl Handover {
         let path = data_directory.join(FILE_NAME);
         let decode_file = || {
             let bytes = std::fs::read(&path)?;
-            let content =
-                bytes.strip_prefix(&FILE_PREFIX).ok_or_else(|| io::Error::other("unsupported handover format"))?;
-            let (certificate, state): (HandoverCertificate, Bytes) = borsh::from_slice(content)?;
+            let (certificate, state) = match bytes.split_first_chunk() {
+                Some((&FILE_PREFIX, content)) => borsh::from_slice(content)?,
+                Some((&VERSION_1_PREFIX, content)) => {
+                    let (term, length, hash, signature, state) = borsh::from_slice(content)?;
+                    let header = HandoverHeader { term, length, hash, restart_count: 0, is_restart: false };
+                    (HandoverCertificate { header, signature }, state)
+                }
+                _ => return Err(io::Error::other("unsupported handover format")),
+            };
             certificate.verify(network_id, group_key)?;
             Self::new(certificate, state)
         };

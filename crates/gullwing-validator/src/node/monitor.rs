@@ -12,16 +12,19 @@ impl Node {
     fn find_failure_cause(&self) -> Option<String> {
         let term = self.current_term.get_term()?;
         let (number, status) = (term.membership.term, term.get_status());
-        let watermark = self.watermark.lock();
+        let watermark = self.watermark.lock().get_record();
         if !term.membership.is_member(&self.service.get_id()) {
             Some(format!("not a member of the committee in term {number}"))
         } else if term.committee.get().is_none() {
             Some(format!("no key share of term {number}: waiting for a resharing"))
+        } else if term.commitment.is_some() || watermark.restart_height == Some(status.applied_height) {
+            let height = term.commitment.as_ref().map_or(status.applied_height, |commitment| commitment.height);
+            Some(format!("waiting for a quorum to restart the ledger from height {height}"))
         } else if status.finalized_height < watermark.height {
             let (height, watermark) = (status.applied_height, watermark.height);
             Some(format!("waiting for blocks that this validator has lost: height={height}, watermark={watermark}"))
         } else {
-            Some(format!("waiting for a quorum to restart the ledger from height {}", watermark.restart_height?))
+            None
         }
     }
 
@@ -45,7 +48,7 @@ impl Monitor for Node {
     fn get_status_json(&self) -> String {
         let mut status = self.service.build_status();
         status["term"] = json!(self.get_term_number());
-        status["watermark"] = json!(self.watermark.lock().height);
+        status["watermark"] = json!(self.watermark.lock().get_record().height);
         status["resharing"] = json!(*self.resharing_status.lock());
         status.to_string()
     }

@@ -1,4 +1,5 @@
-//! The requests between validators that do not depend on a term's consensus network: handovers and dealings.
+//! The requests between validators that do not depend on a term's consensus network: handovers, dealings and
+//! restarts.
 //!
 //! They use the ledger API. A dealer connects to the player's registered address, so a stolen identity key without
 //! that address obtains no share.
@@ -19,7 +20,8 @@ use gullwing_transport::ledger_client::ValidatorConnection;
 use zeroize::Zeroizing;
 
 use super::Node;
-use super::handover::{Handover, HandoverCertificate};
+use super::handover::{ChainNumber, Handover, HandoverCertificate, HandoverHeader};
+
 use crate::service::PeerHandler;
 
 const HANDOVER_POLL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,12 +31,12 @@ const CHUNK_LENGTH: u64 = 256 << 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum PeerRequest {
-    /// Answered by the certificate of a later term's handover, or by `None` after `HANDOVER_POLL_TIMEOUT`.
+    /// Answered by the certificate of a later chain's handover, or by `None` after `HANDOVER_POLL_TIMEOUT`.
     WaitForHandover {
-        current_term: u64,
+        current_chain: ChainNumber,
     },
     HandoverChunk {
-        term: u64,
+        chain: ChainNumber,
         offset: u64,
     },
     /// Answered by its acknowledgement.
@@ -42,6 +44,8 @@ enum PeerRequest {
         round: u64,
         dealing: Vec<u8>,
     },
+    /// Answered by the header of the state from which the validator would restart the ledger, or by `None`.
+    RestartOffer,
 }
 
 async fn send_request(connection: &ValidatorConnection, request: &PeerRequest) -> io::Result<Vec<u8>> {
@@ -59,23 +63,25 @@ impl PeerHandler for Node {
 
     async fn handle_request(&self, peer: NodeId, request: Vec<u8>) -> io::Result<Bytes> {
         match borsh::from_slice(&Zeroizing::new(request))? {
-            PeerRequest::WaitForHandover { current_term } => {
+            PeerRequest::WaitForHandover { current_chain } => {
                 let get_certificate = |handover: &Option<Handover>| {
-                    Some(handover.as_ref()?.certificate).filter(|certificate| certificate.header.term > current_term)
+                    Some(handover.as_ref()?.certificate)
+                        .filter(|certificate| certificate.header.get_chain_number() > current_chain)
                 };
                 let mut handover = self.handover.subscribe();
                 let wait = handover.wait_for(|handover| get_certificate(handover).is_some());
                 let _ = tokio::time::timeout(HANDOVER_POLL_TIMEOUT, wait).await;
                 Ok(encode_value(&get_certificate(&self.handover.borrow())).into())
             }
-            PeerRequest::HandoverChunk { term, offset } => match &*self.handover.borrow() {
+            PeerRequest::HandoverChunk { chain, offset } => match &*self.handover.borrow() {
                 Some(Handover { certificate: HandoverCertificate { header, .. }, state })
-                    if header.term == term && offset < header.length =>
+                    if header.get_chain_number() == chain && offset < header.length =>
                 {
                     Ok(state.slice(offset as usize..header.length.min(offset + CHUNK_LENGTH) as usize))
                 }
-                _ => Err(io::Error::other(format!("no handover has term={term} and offset={offset}"))),
+                _ => Err(io::Error::other(format!("no handover has chain={chain:?} and offset={offset}"))),
             },
+            PeerRequest::RestartOffer => Ok(encode_value(&*self.restart_offer.lock()).into()),
             PeerRequest::Dealing { .. } if !self.is_peer(&peer) => Err(io::Error::other("the dealer is unknown")),
             PeerRequest::Dealing { round, dealing } => self
                 .use_shares(move |shares| shares.handle_dealing(&peer, round, &Zeroizing::new(dealing)))
@@ -100,12 +106,17 @@ impl Node {
         self.use_shares(move |shares| shares.handle_acknowledgement(&id, round, &acknowledgement)).await
     }
 
-    /// Returns the first verified handover after `current_term` that any peer delivers.
-    pub(super) async fn fetch_handover(&self, current_term: u64) -> Handover {
+    pub(super) async fn fetch_restart_offer(&self, peer: ValidatorEntry) -> Option<HandoverHeader> {
+        let response = send_request(&self.create_connection(peer), &PeerRequest::RestartOffer).await.ok()?;
+        borsh::from_slice(&response).ok()?
+    }
+
+    /// Returns the first verified handover after `current_chain` that any peer delivers.
+    pub(super) async fn fetch_handover(&self, current_chain: ChainNumber) -> Handover {
         let poll_peer = async |peer: ValidatorEntry| {
             let connection = self.create_connection(peer);
             loop {
-                match self.download_handover(&connection, current_term).await {
+                match self.download_handover(&connection, current_chain).await {
                     Ok(Some(handover)) => return handover,
                     Ok(None) => {}
                     Err(error) => {
@@ -128,17 +139,20 @@ impl Node {
     async fn download_handover(
         &self,
         connection: &ValidatorConnection,
-        current_term: u64,
+        current_chain: ChainNumber,
     ) -> io::Result<Option<Handover>> {
-        let response = send_request(connection, &PeerRequest::WaitForHandover { current_term }).await?;
+        let response = send_request(connection, &PeerRequest::WaitForHandover { current_chain }).await?;
         let certificate: Option<HandoverCertificate> = borsh::from_slice(&response)?;
-        let Some(certificate) = certificate.filter(|certificate| certificate.header.term > current_term) else {
+        let Some(certificate) = certificate.filter(|certificate| certificate.header.get_chain_number() > current_chain)
+        else {
             return Ok(None);
         };
         certificate.verify(&self.service.network_id, &self.service.inputs.genesis.group_key)?;
         let (header, mut state) = (certificate.header, Vec::new());
         for offset in (0..header.length).step_by(CHUNK_LENGTH as usize) {
-            let chunk = send_request(connection, &PeerRequest::HandoverChunk { term: header.term, offset }).await?;
+            let chunk =
+                send_request(connection, &PeerRequest::HandoverChunk { chain: header.get_chain_number(), offset })
+                    .await?;
             state.extend(chunk.into_iter().take(CHUNK_LENGTH as usize));
         }
         Handover::new(certificate, state.into()).map(Some)

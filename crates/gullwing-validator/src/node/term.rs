@@ -1,28 +1,27 @@
 //! One committee's chain.
 //!
-//! Each term has a chain of its own, which starts from the term's handover. The block that completes a resharing is
+//! Each term and each restart has a chain of its own, which starts from a handover. The block that ends a resharing is
 //! the last that the ledger applies. The chain goes on without effect until the next handover is certified, so that
 //! slower members reach that block too.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use gullwing_consensus::{Application, Committee, Status, ThresholdSignature};
-use gullwing_ledger::Ledger;
+use gullwing_ledger::Rules;
 use gullwing_ledger::membership::Membership;
-use gullwing_ledger::transaction::{Action, Decision, Proposal};
+use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::GroupSignature;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
-use super::handover::{Handover, HandoverCertificate, HandoverHeader};
+use super::handover::{ChainNumber, Handover, HandoverCertificate, HandoverHeader};
+use super::restart::RestartCommitment;
 use super::watermark::Watermark;
-use crate::service::Service;
 
-const RESTART_VOTE_INTERVAL: Duration = Duration::from_millis(500);
+use crate::service::Service;
 
 /// The state after the last block of a term.
 struct FinalState {
@@ -37,39 +36,50 @@ pub(super) struct Term {
     /// The ledger's height at the start of the term.
     pub(super) first_height: u64,
     pub(super) chain_id: [u8; 32],
+    pub(super) number: ChainNumber,
+    /// Whether an earlier release may have run this chain.
+    pub(super) predates_version_3: bool,
+    /// Whether the first block is a restart block.
+    pub(super) is_restart: bool,
+    /// The result of this validator's search for the directory of the restart block.
+    pub(super) restart_directory: SetOnce<Option<Arc<DirectoryView>>>,
+    /// Set if this validator has abandoned the chain.
+    pub(super) commitment: Option<RestartCommitment>,
     /// Set if this validator has a share of the term, and so runs its engine.
     pub(super) committee: OnceLock<Arc<dyn Committee>>,
     service: Arc<Service>,
     watermark: Arc<Mutex<Watermark>>,
-    /// The ledger's height minus the chain's, and whether a restart is undecided.
-    position: Mutex<(u64, bool)>,
+    /// The ledger's height minus the chain's.
+    height_offset: Mutex<u64>,
     final_state: SetOnce<FinalState>,
     watermark_error: SetOnce<String>,
 }
 
-/// Equal restart heights give equal proposals, so the operators' commands count as votes.
-fn build_restart_proposal(restart_height: u64) -> Proposal {
-    Proposal { nonce: restart_height, decision: Decision::Restart }
-}
-
 impl Term {
-    /// Returns the term that starts with the current state of `service`.
-    pub(super) async fn new(service: Arc<Service>, chain_id: [u8; 32], watermark: Arc<Mutex<Watermark>>) -> Self {
+    /// Returns the term that starts with the current state of `service`, which is that of `header` or the genesis.
+    pub(super) async fn new(
+        service: Arc<Service>,
+        header: Option<HandoverHeader>,
+        watermark: Arc<Mutex<Watermark>>,
+        commitment: Option<RestartCommitment>,
+    ) -> Self {
         let ledger = service.ledger.read().await;
-        let (membership, first_height) = (ledger.membership().clone(), ledger.height());
-        drop(ledger);
-        let position = Mutex::new((first_height, watermark.lock().restart_height.is_some()));
-        let (committee, final_state, watermark_error) = Default::default();
+        let number = header.map(HandoverHeader::get_chain_number).unwrap_or_default();
         Self {
-            membership,
-            first_height,
-            chain_id,
-            committee,
-            service,
+            membership: ledger.membership().clone(),
+            first_height: ledger.height(),
+            chain_id: header.map_or(service.network_id.0, HandoverHeader::compute_chain_id),
+            number,
+            predates_version_3: number.restart_count == 0 && ledger.get_rules() < Rules::V3,
+            is_restart: header.is_some_and(|header| header.is_restart),
+            restart_directory: SetOnce::new(),
+            commitment,
+            committee: OnceLock::new(),
+            service: Arc::clone(&service),
             watermark,
-            position,
-            final_state,
-            watermark_error,
+            height_offset: Mutex::new(ledger.height()),
+            final_state: SetOnce::new(),
+            watermark_error: SetOnce::new(),
         }
     }
 
@@ -79,44 +89,46 @@ impl Term {
             final_state = self.final_state.wait() => final_state,
             error = self.watermark_error.wait() => return Err(io::Error::other(format!("cannot save the watermark: {error}"))),
         };
+        Ok(self.sign_handover(*header, state.clone()).await)
+    }
+
+    pub(super) async fn sign_handover(&self, header: HandoverHeader, state: Bytes) -> Handover {
         let message = header.to_statement().compute_message(&self.service.network_id);
         let signature = GroupSignature(self.sign_message(message).await);
-        Ok(Handover { certificate: HandoverCertificate { header: *header, signature }, state: state.clone() })
+        Handover { certificate: HandoverCertificate { header, signature }, state }
     }
 
-    /// Casts the vote that `validator restart-ledger` has recorded, until it is decided.
-    pub(super) async fn vote_for_restart(&self) {
-        let get_restart_height = || self.watermark.lock().restart_height;
-        while let Some(height) = get_restart_height() {
-            let vote = self.service.sign_action(Action::Vote(build_restart_proposal(height)));
-            self.service.admit_transaction(vote, true).await;
-            tokio::time::sleep(RESTART_VOTE_INTERVAL).await;
-        }
-    }
-
-    fn update_position(&self, chain_height: u64, ledger: &Ledger) {
-        let restart_height = self.watermark.lock().restart_height;
-        let is_restarting = restart_height.is_some_and(|height| !ledger.is_decided(&build_restart_proposal(height)));
-        *self.position.lock() = (ledger.height() - chain_height, is_restarting);
-    }
-
-    /// Makes `height` durable before anything at that height is signed.
+    /// Makes `height` durable before anything at that height is signed. A chain that continues needs no restart.
     fn raise_watermark(&self, height: u64) -> io::Result<()> {
-        let (_, is_restarting) = *self.position.lock();
-        let mut watermark = self.watermark.lock();
-        let (height, restart_height) =
-            (watermark.height.max(height), watermark.restart_height.filter(|_| is_restarting));
-        watermark.save_heights(height, restart_height)
+        let is_voting = self.get_status().is_voting;
+        self.watermark.lock().update_record(|record| {
+            record.height = record.height.max(height);
+            if let Some(restart_height) =
+                record.restart_height.take_if(|restart_height| is_voting || *restart_height < height)
+            {
+                tracing::warn!(
+                    restart_height,
+                    height,
+                    "the ledger has further blocks, so the request for a restart lapses"
+                );
+            }
+        })
     }
 }
 
 #[async_trait]
 impl Application for Term {
     async fn build_payload(&self, ancestors: &[Bytes]) -> Bytes {
+        if self.is_restart && ancestors[0].is_empty() {
+            return self.service.build_restart_payload(self.restart_directory.wait().await.as_deref());
+        }
         self.service.build_payload(ancestors).await
     }
 
     async fn verify_payload(&self, parent: &Bytes, payload: &Bytes) -> bool {
+        if self.is_restart && parent.is_empty() {
+            return self.service.verify_restart_payload(payload, self.restart_directory.wait().await.as_deref()).await;
+        }
         self.service.verify_payload(parent, payload).await
     }
 
@@ -129,12 +141,16 @@ impl Application for Term {
             let _ = self.watermark_error.set(error.to_string());
             return;
         }
-        self.service.apply_block(height, payload).await;
+        match self.is_restart && chain_height == 1 {
+            true => self.service.apply_restart_block(payload).await,
+            false => self.service.apply_block(height, payload).await,
+        }
         let ledger = self.service.ledger.read().await;
-        self.update_position(chain_height, &ledger);
+        *self.height_offset.lock() = ledger.height() - chain_height;
         if ledger.membership().term > self.membership.term {
             let state = Bytes::from(ledger.encode_snapshot());
-            let header = HandoverHeader::new(ledger.membership().term, &state);
+            let header =
+                HandoverHeader::new(ChainNumber { term: ledger.membership().term, ..self.number }, false, &state);
             let _ = self.final_state.set(FinalState { height: ledger.height(), header, state });
         }
     }
@@ -149,13 +165,18 @@ impl Application for Term {
 
     async fn restore_state(&self, chain_height: u64, state: &[u8]) -> io::Result<()> {
         self.service.restore_state(chain_height, state).await?;
-        self.update_position(chain_height, &*self.service.ledger.read().await);
-        Ok(())
+        let height = self.service.ledger.read().await.height();
+        *self.height_offset.lock() = height - chain_height;
+        self.raise_watermark(height)
     }
 
     async fn has_lost_blocks(&self) -> bool {
         let height = self.service.ledger.read().await.height();
-        height < self.watermark.lock().height
+        let record = self.watermark.lock().get_record();
+        (self.number.restart_count, height) < (record.restart_count, record.height)
+            || record.restart_height == Some(height)
+            || self.commitment.is_some()
+            || (self.is_restart && height == self.first_height && !self.restart_directory.initialized())
     }
 
     fn handle_message(&self, message: Bytes) {
@@ -176,22 +197,20 @@ impl Committee for Term {
         self.committee.get().inspect(|committee| committee.broadcast_message(message));
     }
 
-    /// Reports the ledger's heights. The digest at the height that two terms share is the hash of the handover.
+    /// Reports the ledger's heights. The digest at the height that two terms share is the id of the later chain.
     fn get_status(&self) -> Status {
         let status = self.committee.get().map(|committee| committee.get_status()).unwrap_or_default();
-        let (height_offset, is_restarting) = *self.position.lock();
+        let height_offset = *self.height_offset.lock();
         let (applied_height, finalized_height, applied_digest) = match self.final_state.get() {
-            Some(FinalState { height, header, .. }) => (*height, *height, header.hash),
+            Some(FinalState { height, header, .. }) => (*height, *height, header.compute_chain_id()),
             None => (
                 status.applied_height + height_offset,
                 status.finalized_height + height_offset,
                 if status.applied_height == 0 { self.chain_id } else { status.applied_digest },
             ),
         };
-        // Until a restart has skipped the numbers of the lost blocks, nothing is certified.
-        let is_voting = status.is_voting && !is_restarting;
         let first_vote_height = status.first_vote_height.map(|height| height + height_offset);
-        Status { is_voting, applied_height, applied_digest, finalized_height, first_vote_height, ..status }
+        Status { applied_height, applied_digest, finalized_height, first_vote_height, ..status }
     }
 }
 

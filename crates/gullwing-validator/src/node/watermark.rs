@@ -3,57 +3,91 @@
 //! Validators that lost their state would otherwise form a quorum, and certify a second history.
 
 use std::fs::File;
-use std::io::{self, Read as _};
+use std::io;
 use std::os::unix::fs::FileExt as _;
 use std::path::Path;
 
 use gullwing_runtime::files::{self, FileError, WithPath as _};
 
 const FILE_NAME: &str = "watermark";
-const PREFIX: &str = "gullwing-watermark-v1";
+const PREFIX: &str = "gullwing-watermark-v2";
+/// Version 1 has no `restart_count`, which is then 0.
+const VERSION_1_PREFIX: &str = "gullwing-watermark-v1";
 
-pub(crate) struct Watermark {
-    file: File,
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct WatermarkRecord {
     /// The validator neither votes nor certifies below this height.
-    pub(crate) height: u64,
-    /// The height from which the operator restarts the ledger, until that restart is decided.
-    pub(crate) restart_height: Option<u64>,
+    pub(super) height: u64,
+    /// The height from which the operator restarts the ledger, until the ledger has restarted or continued.
+    pub(super) restart_height: Option<u64>,
+    /// The validator votes on no chain with fewer restarts.
+    pub(super) restart_count: u64,
+}
+
+pub(super) struct Watermark {
+    file: File,
+    record: WatermarkRecord,
 }
 
 /// The record has a fixed length below one sector, so it is overwritten atomically.
-fn format_record(height: u64, restart_height: Option<u64>) -> String {
-    format!("{PREFIX} {height:20} {:>20}\n", restart_height.map_or("-".to_owned(), |height| height.to_string()))
+fn format_record(WatermarkRecord { height, restart_height, restart_count }: WatermarkRecord) -> String {
+    let restart_height = restart_height.map_or("-".to_owned(), |height| height.to_string());
+    format!("{PREFIX} {height:20} {restart_height:>20} {restart_count:20}\n")
 }
 
-fn parse_record(record: &str) -> Option<(u64, Option<u64>)> {
-    match record.split_whitespace().collect::<Vec<_>>()[..] {
-        [PREFIX, height, "-"] => Some((height.parse().ok()?, None)),
-        [PREFIX, height, restart_height] => Some((height.parse().ok()?, Some(restart_height.parse().ok()?))),
-        _ => None,
-    }
+fn parse_record(text: &str) -> Option<WatermarkRecord> {
+    let (height, restart_height, restart_count) = match text.split_whitespace().collect::<Vec<_>>()[..] {
+        [PREFIX, height, restart_height, restart_count] => (height, restart_height, restart_count),
+        [VERSION_1_PREFIX, height, restart_height] => (height, restart_height, "0"),
+        _ => return None,
+    };
+    let restart_height = if restart_height == "-" { None } else { Some(restart_height.parse().ok()?) };
+    Some(WatermarkRecord { height: height.parse().ok()?, restart_height, restart_count: restart_count.parse().ok()? })
 }
 
 impl Watermark {
-    /// Opens or creates the file in `data_directory`, which the caller has locked.
-    pub(crate) fn open(data_directory: &Path) -> Result<Self, FileError> {
+    /// Opens, migrates or creates the file in `data_directory`, which the caller has locked.
+    pub(super) fn open(data_directory: &Path) -> Result<Self, FileError> {
         let path = data_directory.join(FILE_NAME);
-        if !path.try_exists().with_path(&path)? {
-            files::create_file(&path, format_record(0, None).as_bytes())?;
+        let text = path
+            .try_exists()
+            .and_then(|exists| exists.then(|| std::fs::read_to_string(&path)).transpose())
+            .with_path(&path)?;
+        let record = text.as_deref().map_or(Some(WatermarkRecord::default()), parse_record);
+        let record =
+            record.ok_or_else(|| FileError::invalid(&path, format!("expected {PREFIX}, two heights and a count")))?;
+        if text != Some(format_record(record)) {
+            files::replace_file(&path, format_record(record).as_bytes())?;
         }
-        let mut file = File::options().read(true).write(true).open(&path).with_path(&path)?;
-        let mut record = String::new();
-        file.read_to_string(&mut record).with_path(&path)?;
-        let (height, restart_height) = parse_record(&record)
-            .ok_or_else(|| FileError::invalid(&path, format!("expected {PREFIX} and two heights")))?;
-        Ok(Self { file, height, restart_height })
+        Ok(Self { file: File::options().write(true).open(&path).with_path(&path)?, record })
     }
 
-    pub(crate) fn save_heights(&mut self, height: u64, restart_height: Option<u64>) -> io::Result<()> {
-        if (height, restart_height) != (self.height, self.restart_height) {
-            self.file.write_all_at(format_record(height, restart_height).as_bytes(), 0)?;
+    pub(super) fn get_record(&self) -> WatermarkRecord {
+        self.record
+    }
+
+    pub(super) fn update_record(&mut self, update: impl FnOnce(&mut WatermarkRecord)) -> io::Result<()> {
+        let mut record = self.record;
+        update(&mut record);
+        if record != self.record {
+            self.file.write_all_at(format_record(record).as_bytes(), 0)?;
             self.file.sync_data()?;
-            (self.height, self.restart_height) = (height, restart_height);
+            self.record = record;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn migrates_a_version_1_file() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join(FILE_NAME), format!("gullwing-watermark-v1 {:20} {:20}\n", 9, 7)).unwrap();
+        Watermark::open(directory.path()).unwrap().update_record(|record| record.restart_count += 1).unwrap();
+        let expected = WatermarkRecord { height: 9, restart_height: Some(7), restart_count: 1 };
+        assert_eq!(Watermark::open(directory.path()).unwrap().get_record(), expected);
     }
 }

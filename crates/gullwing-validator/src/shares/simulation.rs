@@ -271,9 +271,7 @@ impl Simulation {
         let membership = self.ledger.membership();
         let processes =
             self.list_survivors().filter(|validator| validator.is_reachable).flat_map(|validator| &validator.process);
-        if processes.filter(|(shares, _)| shares.get_share(membership.term).is_some()).count()
-            >= membership.count_quorum()
-        {
+        if processes.filter(|(shares, _)| shares.get_share(membership).is_some()).count() >= membership.count_quorum() {
             let now = self.ledger.timestamp() + STEP_DURATION;
             self.ledger.apply_block(now, &std::mem::take(&mut self.mempool), &SerialExecutor);
             self.states.push((self.ledger.membership().clone(), now));

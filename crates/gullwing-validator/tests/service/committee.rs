@@ -12,7 +12,9 @@ use gullwing_runtime::clock::{Clock, SystemClock};
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::{NETWORK_FILE_NAME, write_toml};
 use gullwing_transport::host::Host;
-use gullwing_validator::{ValidatorAddresses, ValidatorError, init_validator, run_key_generation, run_validator};
+use gullwing_validator::{
+    Administrator, ValidatorAddresses, ValidatorError, init_validator, run_key_generation, run_validator,
+};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
@@ -89,6 +91,16 @@ impl TestCommittee {
             let (host, stop) = (Host { clock: validator.clock.clone(), ..Host::default() }, shutdown.clone());
             validator.task = Some((shutdown, tokio::spawn(async move { run_validator(&path, host, stop).await })));
         }
+    }
+
+    /// Starts all validators, and returns once they have certified a block of term 1.
+    pub async fn start_and_reshare(&mut self) {
+        self.start_validators(ALL);
+        self.wait_for_block(ALL).await;
+        Administrator::open(self.validators[0].path(), Host::default()).unwrap().start_resharing().await.unwrap();
+        self.wait_for_field(ALL, "term", 1).await;
+        self.wait_for_block(ALL).await;
+        self.wait_for_block(ALL).await;
     }
 
     pub async fn stop_validators(&mut self, indexes: &[usize]) {

@@ -4,6 +4,7 @@ mod api;
 mod committee;
 mod data_directory;
 mod recovery;
+mod restart;
 
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::genesis::{

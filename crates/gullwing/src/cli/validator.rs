@@ -61,7 +61,7 @@ pub(super) enum ValidatorCommand {
     Reshare,
     /// Agree to continue the ledger from an older state, because no validator has the later blocks. Stop the validator first
     RestartLedger {
-        /// The greatest `height` in any validator's /status. A quorum must give the same value
+        /// The greatest `height` that a quorum shows in /status. That quorum must give the same value
         #[arg(long, value_name = "N")]
         height: u64,
     },

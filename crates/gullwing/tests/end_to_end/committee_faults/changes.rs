@@ -259,3 +259,29 @@ fn the_ledger_restarts_from_a_backup_when_every_validator_has_lost_later_blocks(
     alice.send_text("bob", "after the restart");
     assert_eq!(bob.receive_texts(), ["after the restart"]);
 }
+
+#[test]
+fn a_saved_message_arrives_after_a_restart_from_before_its_issuer_key() {
+    let mut committee = TestCommittee::start("20");
+    let founding_keys = &committee.network.genesis.directory.issuers[0].keys;
+    committee.network.wait_for_epoch(founding_keys.last().unwrap().epoch + 1);
+    let (alice, bob) = committee.network.create_contacts();
+    alice.send_text("bob", "before the restart");
+
+    committee.network.kill_nodes(&committee.ids);
+    for &index in HEALTHY {
+        committee.erase_state(index);
+        parse_records(&committee.run_command(index, &["restart-ledger", "--height", "0"]), 0);
+        // The keys must come from the relays' directory.
+        fs::remove_file(committee.get_data_directory(index).join("network.directory")).unwrap();
+    }
+    committee.network.restart_nodes(&committee.ids[1..]);
+    committee.network.restart_nodes(&committee.ids[..1]);
+    let version = committee.read_ledger("status")[0]["directory_version"].as_u64().unwrap();
+    committee.wait_for_directory(&committee.network.list_ids(Role::Relay), version);
+
+    assert_eq!(bob.receive_texts(), ["before the restart"]);
+    alice.send_text("bob", "after the restart");
+    assert_eq!(bob.receive_texts(), ["after the restart"]);
+    committee.assert_supply_is_conserved();
+}

@@ -1,0 +1,87 @@
+//! What a restart from an older state keeps of the lost blocks.
+
+use std::sync::LazyLock;
+
+use gullwing_ledger::report::Query;
+use gullwing_ledger::transaction::Decision;
+use gullwing_protocol::directory::PlacementGroup;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token_signer::TokenSigner;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+
+use crate::network::{HOUR, MINUTE, Network, Party, build_plan};
+
+/// One key per issuer. The genesis has neither.
+static LATER_SIGNERS: LazyLock<[TokenSigner; 2]> = LazyLock::new(|| [Epoch(2); 2].map(TokenSigner::generate));
+
+impl Network {
+    /// Returns the beacon round of the relay's salt.
+    fn activate_new_relay(&mut self, index: u32, operator_index: u32) -> u64 {
+        self.register_relay(Party::Relay(index), Party::Operator(operator_index));
+        self.attest_relays(0..4, &[(Party::Relay(index).derive_id(), true)]);
+        let round = self.ledger.list_pending_beacons()[0];
+        self.publish_beacons();
+        round
+    }
+}
+
+#[test]
+fn a_restart_from_any_backup_keeps_placements_keys_and_supply_and_repeats_no_number() {
+    for seed in 0..32 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (mut network, mut rounds) = (Network::new(build_plan(24)), Vec::new());
+        let mut relay_count = 24;
+        for _ in 0..2 {
+            let mut backups = Vec::new();
+            for _ in 0..12 {
+                backups.push(network.clone());
+                match rng.random_range(0..4) {
+                    0 | 1 => {
+                        rounds.push(network.activate_new_relay(relay_count, rng.random_range(20..40)));
+                        relay_count += 1;
+                    }
+                    2 => network.attest_relays(
+                        0..4,
+                        &[(Party::Relay(rng.random_range(0..relay_count)).derive_id(), rng.random())],
+                    ),
+                    _ => {
+                        let index = rng.random_range(0..2);
+                        let issuer = Party::Issuer(index);
+                        if network.ledger.directory().find_issuer(&issuer.derive_id()).is_none() {
+                            network.approve_decision(Decision::AdmitIssuer(issuer.describe_node()));
+                        }
+                        network.approve_decision(Decision::Grant { account: issuer.derive_account(), amount: 100_000 });
+                        let escrow =
+                            network.query_state(Query::Summary).summary.settlements.iter().map(|key| key.escrow).max();
+                        network.fund_key(issuer, &LATER_SIGNERS[index as usize], escrow.unwrap() + 500).unwrap();
+                    }
+                }
+                network.advance_time(HOUR * rng.random_range(1..4));
+            }
+
+            let lost = std::mem::replace(&mut network, backups.swap_remove(rng.random_range(0..backups.len())));
+            let base = lost.certify_directory();
+            network.ledger.apply_restart_block(lost.ledger.timestamp() + MINUTE, Some(base.directory()));
+            assert!(
+                network.ledger.height() > lost.ledger.height() && network.ledger.directory().version() > base.version()
+            );
+            network.advance_time(MINUTE);
+            network.sum_balances([]);
+
+            let view =
+                base.apply_update(&network.certify_directory().encode_update(base.timestamp()).unwrap()).unwrap();
+            assert_eq!(view.directory().relays, base.directory().relays, "seed={seed}");
+            for (epoch, group) in
+                (0..3).flat_map(|epoch| (0..8).map(move |group| (Epoch(epoch), PlacementGroup(group))))
+            {
+                assert_eq!(view.get_placement(epoch, group).members, base.get_placement(epoch, group).members);
+            }
+            for issuer in &base.directory().issuers {
+                assert_eq!(view.get_issuer(issuer.index).map(|entry| &entry.keys), Some(&issuer.keys), "seed={seed}");
+            }
+        }
+        assert!(rounds.is_sorted_by(|first, second| first < second), "seed={seed}: {rounds:?}");
+        assert_eq!(network.ledger.directory().directory().relays.len(), relay_count as usize, "seed={seed}");
+    }
+}

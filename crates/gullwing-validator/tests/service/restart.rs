@@ -1,0 +1,203 @@
+//! The restart of the ledger after the loss of a quorum's `state/`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use futures::future::join_all;
+use gullwing_ledger::report::{Query, StateSummary};
+use gullwing_ledger::transaction::{Decision, Proposal};
+use gullwing_protocol::hash::{compute_hash, encode_value};
+use gullwing_protocol::signature::AccountId;
+use gullwing_transport::host::Host;
+use gullwing_transport::ledger_client::LedgerClient;
+use gullwing_validator::{cast_vote, prepare_restart};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom as _;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::time::sleep;
+
+use crate::committee::{ALL, TestCommittee, wait_until};
+
+const LOST_BLOCKS: &str = "waiting for blocks that this validator has lost";
+
+fn copy_directory(source: &Path, target: &Path) {
+    assert!(Command::new("cp").arg("-pR").args([source, target]).status().unwrap().success());
+}
+
+impl TestCommittee {
+    async fn grant_unit(&self, voter_indexes: &[usize], nonce: u64) {
+        let proposal = Proposal { nonce, decision: Decision::Grant { account: AccountId([7; 32]), amount: 1 } };
+        for &index in voter_indexes {
+            cast_vote(self.validators[index].path(), Host::default(), proposal.clone()).await.unwrap();
+        }
+    }
+
+    async fn fetch_summary(&self) -> StateSummary {
+        let ledger = LedgerClient::without_identity(self.genesis.clone(), Host::default());
+        let mut summaries = Vec::new();
+        // Each call starts with another validator, and accepts no older state than the one before.
+        for _ in ALL {
+            summaries.push(ledger.query_state(Query::Summary).await.unwrap().summary);
+        }
+        assert!(summaries.iter().all(|summary| Some(summary.supply) == self.genesis.compute_supply()));
+        summaries.pop().unwrap()
+    }
+
+    fn erase_states(&self, indexes: &[usize]) {
+        indexes.iter().for_each(|&index| fs::remove_dir_all(self.get_path(index, "state")).unwrap());
+    }
+
+    async fn wait_for_health(&self, indexes: &[usize], expected_text: &str) {
+        for &index in indexes {
+            wait_until(expected_text, async || self.fetch_page(index, "/health").await.contains(expected_text)).await;
+        }
+    }
+
+    /// Returns the height of `indexes` once it is equal, constant and at least `min_height`.
+    async fn wait_for_common_height(&self, indexes: &[usize], min_height: u64) -> u64 {
+        let fetch_heights = async || join_all(indexes.iter().map(|&index| self.fetch_field(index, "height"))).await;
+        wait_until("the heights are equal", async || {
+            let height = fetch_heights().await[0];
+            sleep(Duration::from_secs(3)).await;
+            height >= Some(min_height) && fetch_heights().await.iter().all(|other| *other == height)
+        })
+        .await;
+        fetch_heights().await[0].unwrap()
+    }
+
+    async fn request_restart(&mut self, indexes: &[usize], height: u64) {
+        self.stop_validators(indexes).await;
+        for &index in indexes {
+            prepare_restart(self.validators[index].path(), height).unwrap();
+        }
+        self.start_validators(indexes);
+    }
+
+    /// Returns a committee in which validator 0 is stopped and has every block, and the others run and have none.
+    async fn start_with_lost_states() -> Self {
+        let mut committee = Self::new().await;
+        committee.start_validators(ALL);
+        committee.wait_for_block(ALL).await;
+        committee.grant_unit(&ALL[1..], 0).await;
+        committee.stop_validators(&ALL[3..]).await;
+        committee.wait_for_block(&ALL[..3]).await;
+        committee.stop_validators(&ALL[2..]).await;
+        committee.wait_for_common_height(&ALL[..2], 1).await;
+        committee.stop_validators(ALL).await;
+        committee.erase_states(&ALL[1..]);
+        committee.start_validators(&ALL[1..]);
+        committee.wait_for_health(&ALL[1..], LOST_BLOCKS).await;
+        committee
+    }
+}
+
+/// The bits of `seed` select the backup and the fourth validator's state, so that every combination occurs.
+async fn check_restarts(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let (mut committee, backups) = (TestCommittee::new().await, tempfile::tempdir().unwrap());
+    committee.start_validators(ALL);
+    committee.wait_for_block(ALL).await;
+    for restart_index in 0..2 {
+        let (has_backup, keeps_lost_blocks) = ((seed + restart_index) & 1 == 1, seed & 2 == 2);
+        let mut indexes = ALL.to_vec();
+        indexes.shuffle(rng);
+        let ((quorum, absent), backup) = (indexes.split_at(3), backups.path().join(restart_index.to_string()));
+        // Without lost blocks of its own, the validator outside the quorum holds the backup.
+        let (holder, running) = if keeps_lost_blocks { (quorum[0], quorum) } else { (absent[0], ALL) };
+        let backup_height = committee.fetch_field(holder, "certified_height").await.unwrap();
+        committee.stop_validators(&[holder]).await;
+        copy_directory(&committee.get_path(holder, "state"), &backup);
+        committee.start_validators(&[holder]);
+        committee.grant_unit(quorum, 2 * restart_index).await;
+        committee.wait_for_field(ALL, "certified_height", committee.fetch_summary().await.height).await;
+        let lost = committee.fetch_summary().await;
+
+        committee.stop_validators(ALL).await;
+        committee.erase_states(if keeps_lost_blocks { quorum } else { ALL });
+        if has_backup {
+            copy_directory(&backup, &committee.get_path(holder, "state"));
+        }
+        committee.start_validators(running);
+        committee.wait_for_health(running, LOST_BLOCKS).await;
+        let height = committee.wait_for_common_height(running, if has_backup { backup_height } else { 0 }).await;
+        committee.request_restart(quorum, height).await;
+        sleep(Duration::from_millis(rng.random_range(2_000..5_000))).await;
+        let interrupted = &quorum[rng.random_range(0..3)..];
+        committee.stop_validators(interrupted).await;
+        committee.start_validators(interrupted);
+
+        committee.wait_for_block(quorum).await;
+        committee.grant_unit(quorum, 2 * restart_index + 1).await;
+        let restarted = committee.fetch_summary().await;
+        assert!(restarted.height > lost.timestamp.0 && restarted.directory_version > lost.timestamp.0, "seed={seed}");
+        assert!(!has_backup || restarted.treasury == lost.treasury, "seed={seed}: the backup's grants are lost");
+        if keeps_lost_blocks {
+            committee.start_validators(absent);
+        }
+        committee.wait_for_block(&indexes).await;
+        let current = committee.fetch_summary().await;
+        assert!(
+            current.height > restarted.height && current.treasury == restarted.treasury,
+            "seed={seed}: blocks were undone"
+        );
+    }
+    committee.stop_validators(ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_quorum_restarts_from_any_backup_and_a_returning_validator_follows() {
+    join_all((0..4).map(check_restarts)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_requests_of_a_minority_lapse_when_a_complete_copy_returns() {
+    let mut committee = TestCommittee::start_with_lost_states().await;
+    committee.request_restart(&ALL[2..], 0).await;
+    committee.wait_for_health(&ALL[2..], "waiting for a quorum to restart the ledger from height 0").await;
+    committee.start_validators(&ALL[..1]);
+    committee.wait_for_block(ALL).await;
+    assert_eq!(committee.fetch_summary().await.treasury, committee.genesis.treasury - 1);
+
+    // A height that the stored blocks exceed restarts nothing, and one that they never reached is refused.
+    committee.request_restart(ALL, 0).await;
+    committee.wait_for_block(ALL).await;
+    assert_eq!(committee.fetch_summary().await.treasury, committee.genesis.treasury - 1);
+    committee.stop_validators(ALL).await;
+    let error = prepare_restart(committee.validators[0].path(), 1 << 40).unwrap_err().to_string();
+    assert!(error.contains("is not on this validator's chain"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_that_alone_committed_to_a_restart_votes_again_once_the_others_continue() {
+    let mut committee = TestCommittee::new().await;
+    let state = gullwing_ledger::Ledger::new(&committee.genesis).encode_snapshot();
+    let header = (0_u64, state.len() as u64, compute_hash("gullwing/v1/handover", &state[..]), 1_u64, true);
+    let (path, committed_at) = (committee.get_path(0, "restart"), Host::default().clock.now());
+    fs::write(&path, encode_value(&(*b"gullwing-restart-v1:", header, 0_u64, committed_at, state))).unwrap();
+    committee.start_validators(&ALL[..3]);
+    committee.wait_for_health(&ALL[..1], "waiting for a quorum to restart the ledger").await;
+    assert_eq!(committee.wait_for_common_height(&ALL[..3], 0).await, 0, "a committed validator voted");
+
+    committee.start_validators(&ALL[3..]);
+    committee.wait_for_block(ALL).await;
+    assert!(!path.exists());
+    committee.stop_validators(ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_with_an_old_share_requests_a_restart_and_obtains_a_new_share() {
+    let mut committee = TestCommittee::new().await;
+    let old_share = fs::read(committee.get_path(3, "key-share.key")).unwrap();
+    committee.start_and_reshare().await;
+    committee.stop_validators(ALL).await;
+    committee.erase_states(ALL);
+    fs::write(committee.get_path(3, "key-share.key"), old_share).unwrap();
+    committee.start_validators(ALL);
+    let height = committee.wait_for_common_height(ALL, 1).await;
+    committee.request_restart(ALL, height).await;
+    committee.wait_for_field(ALL, "term", 2).await;
+    committee.wait_for_block(ALL).await;
+    committee.stop_validators(ALL).await;
+}
