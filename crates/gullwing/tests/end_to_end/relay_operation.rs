@@ -59,6 +59,19 @@ fn keeps_a_message_whose_holders_all_retire() {
 }
 
 #[test]
+#[should_panic(expected = "the poll is incomplete after orderly retirements")]
+fn a_poll_is_complete_after_three_holders_have_retired() {
+    let mut network = TestNetwork::start(&["--relays", "36", "--epoch-seconds", "1200"]);
+    let (alice, bob) = network.create_contacts();
+    let holders = &alice.send_text("bob", "text")[..3];
+    for &id in holders {
+        parse_records(&run_relay_command(&network, id, "retire"), 0);
+    }
+    holders.iter().for_each(|&id| network.wait_for_exit(id));
+    assert!(bob.get_output(&["receive"]).status.success(), "the poll is incomplete after orderly retirements");
+}
+
+#[test]
 fn loses_nothing_in_a_rolling_restart_under_load() {
     let mut network = TestNetwork::start(&[]);
     let (alice, bob) = network.create_contacts();
