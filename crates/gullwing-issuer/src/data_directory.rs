@@ -71,6 +71,7 @@ pub fn load_token_signer(data_directory: &Path, epoch: Epoch) -> Result<TokenSig
 fn create_token_signer(data_directory: &Path, epoch: Epoch) -> Result<TokenSigner, FileError> {
     let path = get_key_path(data_directory, epoch);
     if !path.exists() {
+        files::create_private_directory(&data_directory.join(KEY_DIRECTORY_NAME))?;
         ignore_error(files::create_file(&path, &TokenSigner::generate(epoch).to_pkcs8()), ErrorKind::AlreadyExists)?;
     }
     load_token_signer(data_directory, epoch)

@@ -95,10 +95,17 @@ pub fn read_config(data_directory: &Path) -> Result<RelayConfig, FileError> {
 
 /// Locks `data_directory` and returns the inputs of its relay.
 pub async fn open_relay(data_directory: &Path, host: Host) -> Result<RelayInputs, RelayError> {
+    let mut inputs = open_relay_without_monitoring(data_directory, host).await?;
+    inputs.monitoring_listener = Some(bind_listener(&inputs.config.metrics_address).await?);
+    Ok(inputs)
+}
+
+/// Like [`open_relay`], but does not bind `metrics_address`, which another relay may be using.
+pub async fn open_relay_without_monitoring(data_directory: &Path, host: Host) -> Result<RelayInputs, RelayError> {
     let config = read_config(data_directory)?;
     let lock = lock_directory(data_directory)?;
     let identity = read_identity(data_directory)?;
-    Ok(RelayInputs {
+    let inputs = RelayInputs {
         genesis: Arc::new(read_genesis(&data_directory.join(NETWORK_FILE_NAME))?),
         operator_key: read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?,
         clock: host.clock,
@@ -112,17 +119,18 @@ pub async fn open_relay(data_directory: &Path, host: Host) -> Result<RelayInputs
         rng: rand::make_rng(),
         sleep_thread: Some(std::thread::sleep),
         retirement: CancellationToken::new(),
-        monitoring_listener: Some(bind_listener(&config.metrics_address).await?),
+        monitoring_listener: None,
         lock: Some(lock),
         identity,
         config,
-    })
+    };
+    import_bootstrap_directory(data_directory, &inputs).await?;
+    Ok(inputs)
 }
 
 /// Runs the relay of `data_directory` until `shutdown`, or until it has retired.
 pub async fn run_relay(data_directory: &Path, host: Host, shutdown: CancellationToken) -> Result<(), RelayError> {
     let inputs = open_relay(data_directory, host).await?;
-    import_bootstrap_directory(data_directory, &inputs).await?;
     let watcher = watch_retirement_file(data_directory.join(RETIREMENT_FILE_NAME), inputs.retirement.clone());
     let _watcher = AbortOnDropHandle::new(tokio::spawn(watcher));
     run_node(inputs, shutdown).await

@@ -36,7 +36,8 @@ pub mod store;
 mod test_fixture;
 
 pub use self::data_directory::{
-    RelayIdentity, describe_relay, init_relay, open_relay, read_config, request_retirement, run_relay,
+    RelayIdentity, describe_relay, init_relay, open_relay, open_relay_without_monitoring, read_config,
+    request_retirement, run_relay,
 };
 pub use self::error::RelayError;
 pub use self::node::{RelayInputs, StoreWrapper, claim_receipts, run_node};

@@ -6,7 +6,8 @@ use anyhow::Context as _;
 use gullwing_relay::claims::ClaimsStatus;
 use gullwing_relay::status::RelayStatus;
 use gullwing_relay::{
-    claim_receipts, describe_relay, init_relay, open_relay, read_config, request_retirement, run_relay,
+    claim_receipts, describe_relay, init_relay, open_relay_without_monitoring, read_config, request_retirement,
+    run_relay,
 };
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::NETWORK_FILE_NAME;
@@ -93,7 +94,7 @@ fn fetch_status(data_directory: &Path) -> anyhow::Result<RelayStatus> {
 }
 
 async fn wait_for_settlement(data_directory: &Path) -> anyhow::Result<ClaimsStatus> {
-    let inputs = open_relay(data_directory, Host::default()).await?;
+    let inputs = open_relay_without_monitoring(data_directory, Host::default()).await?;
     let (sender, mut status) = watch::channel(ClaimsStatus::default());
     let progress = show_progress("Reading the ledger");
     let report_progress = async {

@@ -114,3 +114,46 @@ fn a_quorum_sets_and_removes_mirrors() {
     vote_with_quorum(&network, &["set-mirrors", "--nonce", "1"]);
     wait_until("the directory omits the mirror", || !is_mirror_listed());
 }
+
+#[test]
+fn publishes_new_keys_after_losing_the_token_key_directory() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "5"]);
+    let issuer = network.list_ids(Role::Issuer);
+    let key_directory = network.get_node(issuer[0]).node.data_directory.join("token-keys");
+    network.kill_nodes(&issuer);
+    fs::remove_dir_all(&key_directory).unwrap();
+    network.spawn_nodes(&issuer);
+    wait_until("the issuer creates a key", || key_directory.is_dir());
+    let (client, voucher) = (network.create_client_with_options("alice", &[]), network.create_voucher(1_000));
+    wait_until("the issuer signs tokens", || redeem_voucher(&client, &voucher) > 0);
+}
+
+#[test]
+#[should_panic(expected = "the revoked voucher drew tokens")]
+fn keeps_a_voucher_revoked_after_a_restore() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let (issuer, voucher) = (network.list_ids(Role::Issuer), network.create_voucher(1_000));
+    let (directory, copy) = (network.get_node(issuer[0]).node.data_directory.clone(), network.path().join("copy"));
+    network.kill_nodes(&issuer);
+    assert!(Command::new("cp").arg("-a").args([&directory, &copy]).status().unwrap().success());
+    let output = build_command().arg("--data-dir").arg(&directory).args(["issuer", "revoke", &voucher]).output();
+    assert!(output.unwrap().status.success());
+    fs::remove_dir_all(&directory).and_then(|()| fs::rename(&copy, &directory)).unwrap();
+    network.restart_nodes(&issuer);
+    let client = network.create_client_with_options("alice", &[]);
+    assert_eq!(redeem_voucher(&client, &voucher), 0, "the revoked voucher drew tokens");
+}
+
+#[test]
+#[should_panic(expected = "a vote without effect is reported as decided")]
+fn reports_no_decision_for_a_suspension_with_a_used_nonce() {
+    let network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let issuer = network.list_ids(Role::Issuer)[0].to_string();
+    let arguments = ["suspend-issuer", &issuer, "--nonce", "1"];
+    vote_with_quorum(&network, &arguments);
+    vote_with_quorum(&network, &["resume-issuer", &issuer, "--nonce", "1"]);
+    let directory = &network.get_node(network.list_ids(Role::Validator)[2]).node.data_directory;
+    let output = build_command().arg("--data-dir").arg(directory).arg("validator").args(arguments).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(!text.contains("The proposal is decided."), "a vote without effect is reported as decided");
+}

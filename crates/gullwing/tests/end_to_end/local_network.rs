@@ -1,6 +1,9 @@
 //! The `demo` and `localnet` commands.
 
-use crate::harness::{TestNetwork, assert_error, build_command, parse_records};
+use gullwing::provision::Role;
+use gullwing_protocol::directory::DirectoryView;
+
+use crate::harness::{TestNetwork, assert_error, build_command, parse_records, read_ledger, wait_until};
 
 #[test]
 fn demo_carries_a_message_to_settled_credit_and_cleans_up() {
@@ -42,4 +45,24 @@ fn no_node_can_write_a_core_dump() {
         let values = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
         assert_eq!(Vec::from_iter(values.split_whitespace()), ["0", "0", "bytes"]);
     }
+}
+
+#[test]
+fn relay_claim_imports_the_network_directory_while_the_metrics_port_is_in_use() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "5"]);
+    let id = network.list_ids(Role::Relay)[0];
+    let data_directory = network.get_node(id).node.data_directory.clone();
+    network.kill_nodes(&[id]);
+    let (path, cache_path) = (data_directory.join("network.directory"), data_directory.join("state/directory"));
+    wait_until("the directory is newer than the genesis", || {
+        std::fs::remove_file(&path).ok();
+        read_ledger(&network.get_network_file(), &["directory", "--output", path.to_str().unwrap()]);
+        DirectoryView::decode_file(&network.genesis, &std::fs::read(&path).unwrap()).unwrap().version() > 0
+    });
+    std::fs::remove_file(&cache_path).ok();
+    let metrics_address = gullwing_relay::read_config(&data_directory).unwrap().metrics_address;
+    let _listener = std::net::TcpListener::bind(metrics_address).unwrap();
+    let output = build_command().arg("--data-dir").arg(&data_directory).args(["--json", "relay", "claim"]).output();
+    assert_eq!(parse_records(&output.unwrap(), 0)[0]["pending_credit"], 0);
+    assert!(cache_path.exists(), "network.directory was not imported");
 }

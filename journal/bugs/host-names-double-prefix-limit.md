@@ -1,0 +1,11 @@
+# host-names-double-prefix-limit
+
+Found by a model tester. Line numbers are those of 5404910.
+
+- Promise: O3. Medium severity, plain use.
+- Trigger: 8 relays in one public /24 advertise host names, and then 8 more advertise literal addresses.
+- Expected: 8 are active, as in the opposite order. Actual: 16.
+- Cause: the ledger counts only literal addresses (ledger/src/state/limits.rs, `check_prefix`), and validators exempt those
+  (validator/src/reachability/table.rs, `check_prefix`).
+
+Open: no fix was attempted. It has no test yet.

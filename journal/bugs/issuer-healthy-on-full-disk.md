@@ -1,0 +1,9 @@
+# issuer-healthy-on-full-disk
+
+Found by a model tester. Line numbers are those of 5404910.
+
+- Promise: the purpose of O11, whose literal condition holds. Medium severity, an ordinary fault.
+- Actual: with a full disk the issuer refuses every debit as "overloaded", and `/health` is 200 `ok`. It recovers once space is free.
+- Cause: `report_storage_failure` (issuer/src/service.rs) only logs, and `check_health` has no disk condition.
+
+Open: no fix was attempted. It has no test yet.

@@ -1,0 +1,10 @@
+# relay-claim-reports-zero-settled
+
+Found by a model tester. Line numbers are those of 5404910.
+
+- Promises: L2, O10. Low severity, plain use.
+- Actual: for a relay that was paid, `relay claim` prints `settled_credit` 0 and exits with 0 once its bond has returned. With `--outage` it
+  does so while no validator answers, beside a `last_error`.
+- Cause: the default `ClaimsStatus` is printed if there is no report (relay/src/claims/worker.rs:152, claims.rs `finish_claims`).
+
+Open: no fix was attempted. It has no test yet.

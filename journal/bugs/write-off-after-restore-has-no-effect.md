@@ -1,0 +1,9 @@
+# write-off-after-restore-has-no-effect
+
+Found by a model tester. Line numbers are those of 5404910.
+
+- Promise: L13. Low severity, plain use.
+- Actual: directly after a restore, `write-off` prints "No voucher has tokens withheld". The next start withholds 32.
+- Cause: it reads only the local accounts (issuer/src/data_directory.rs:120).
+
+Open: no fix was attempted. It has no test yet.
