@@ -157,3 +157,30 @@ fn reports_no_decision_for_a_suspension_with_a_used_nonce() {
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(!text.contains("The proposal is decided."), "a vote without effect is reported as decided");
 }
+
+/// Returns a network whose stopped issuer has accounts that lack one client's checkpointed debits, and their count.
+fn restore_accounts_after_debits() -> (TestNetwork, u64) {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let issuer = network.list_ids(Role::Issuer);
+    let path = network.get_node(issuer[0]).node.data_directory.join("vouchers/accounts");
+    let accounts = fs::read(&path).unwrap();
+    let debit_count = redeem_voucher(&network.create_client_with_options("alice", &[]), &network.create_voucher(1_000));
+    assert!(debit_count > 0);
+    // Each start submits a checkpoint.
+    network.kill_nodes(&issuer);
+    network.restart_nodes(&issuer);
+    let status_url = network.get_node(issuer[0]).metrics_url.replace("/metrics", "/status");
+    wait_until("the issuer has read the ledger", || !fetch_text(&status_url).unwrap().contains(r#""balance":0,"#));
+    network.kill_nodes(&issuer);
+    fs::write(path, accounts).unwrap();
+    (network, debit_count)
+}
+
+#[test]
+#[should_panic(expected = "write-off missed the lost debits")]
+fn writes_off_lost_debits_directly_after_a_restore() {
+    let (network, debit_count) = restore_accounts_after_debits();
+    let directory = &network.get_node(network.list_ids(Role::Issuer)[0]).node.data_directory;
+    let output = build_command().arg("--data-dir").arg(directory).args(["--json", "issuer", "write-off"]).output();
+    assert_eq!(parse_records(&output.unwrap(), 0)[0]["token_count"], debit_count, "write-off missed the lost debits");
+}
