@@ -14,7 +14,7 @@ use crate::cipher::{Cipher, KeyHeader, run_key_derivation};
 use crate::data_directory::GENESIS;
 use crate::delivery_reports::AWAITED_CONFIRMATIONS;
 use crate::lists::LISTS;
-use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, PENDING_RETIREMENTS};
+use crate::mailboxes::{DEFAULT_MAILBOX, MAILBOX_SECRETS, MAILBOXES, PENDING_RETIREMENTS};
 use crate::options::OPTIONS;
 use crate::outbox::{IDEMPOTENCY_KEYS, OUTBOX};
 use crate::store::{SqliteStore, StoreError, Transaction};
@@ -28,6 +28,7 @@ const FORMAT_VERSION: u32 = 3;
 const IDENTITY_TABLES: &[&str] = &[
     GENESIS.name(),
     MAILBOXES.name(),
+    DEFAULT_MAILBOX.name(),
     MAILBOX_SECRETS.name(),
     PENDING_RETIREMENTS.name(),
     OPTIONS.name(),
@@ -47,6 +48,7 @@ fn list_tables() -> impl Iterator<Item = &'static str> {
         conversation::BACKUP_TABLES,
         history::BACKUP_TABLES,
         migration::BACKUP_TABLES,
+        migration::CONTACT_TABLES_V2,
         incoming::BACKUP_TABLES,
         receive::BACKUP_TABLES,
         routing::BACKUP_TABLES,

@@ -1,29 +1,36 @@
 //! The people that an identity exchanges messages with.
 
 mod attribution;
+mod endpoint;
 mod key_change;
+mod moves;
 mod record;
 
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::hash::compute_truncated_hash;
 use itertools::Itertools as _;
 
-pub(crate) use self::attribution::{Arrival, EARLY_MOVES};
-pub(crate) use self::key_change::{FORMER_MAILBOXES, FormerMailbox};
-use self::record::find_contact_by_keys;
-pub(crate) use self::record::{
-    CONTACTS, CONTACTS_BY_MAILBOX, CONTACTS_BY_NAME, ContactId, ContactRecord, deserialize_stored_link, find_contact,
+pub(crate) use self::attribution::{Arrival, Sender};
+pub(crate) use self::endpoint::Endpoint;
+pub(crate) use self::moves::{
+    Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, UNREVIEWED_MAILBOXES, delete_proofs,
+    report_unfollowed_moves, store_proof,
 };
-use crate::conversation::delete_conversations;
+use self::moves::{PENDING_PROOFS, PROOF_SOURCES, apply_proofs, apply_related_proofs};
+pub(crate) use self::record::{
+    CONTACTS, CONTACTS_BY_NAME, ContactId, ContactRecord, deserialize_stored_link, find_contact, find_owner,
+};
+use self::record::{CONTACTS_BY_MAILBOX, list_contacts_at};
+use crate::conversation::{Conversation, delete_conversations};
 use crate::event_log::{append_events, delete_contact_events};
 use crate::history::delete_contact_history;
-use crate::incoming::reassign_partial_messages;
-use crate::lists::remove_list_member;
+use crate::incoming::delete_partial_messages;
+use crate::lists::replace_list_member;
 use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxId, find_mailbox_in_use};
 use crate::names::parse_name;
 use crate::outbox::withdraw_contact_messages;
 use crate::store::{StoreError, Table, Transaction};
-use crate::{Client, ClientError, Event};
+use crate::{Client, ClientError, ContactChangeReason};
 
 /// The mailboxes of contacts that were removed while they were blocked.
 const BLOCKED_MAILBOXES: Table<MailboxId, ()> = Table::new("blocked_mailboxes");
@@ -33,7 +40,9 @@ pub(crate) const BACKUP_TABLES: &[&str] = &[
     CONTACTS_BY_NAME.name(),
     CONTACTS_BY_MAILBOX.name(),
     FORMER_MAILBOXES.name(),
-    EARLY_MOVES.name(),
+    PENDING_PROOFS.name(),
+    PROOF_SOURCES.name(),
+    UNREVIEWED_MAILBOXES.name(),
     BLOCKED_MAILBOXES.name(),
 ];
 
@@ -57,14 +66,14 @@ pub struct Contact {
 
 /// Erases `contact` with its indexes and conversation state.
 fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<(), StoreError> {
-    let current_ids = CONTACTS_BY_MAILBOX.delete_matching(transaction, |_, id| *id == contact.id)?;
+    contact.unindex_mailbox(transaction)?;
     let former_ids = FORMER_MAILBOXES.delete_matching(transaction, |_, former| former.contact_id == contact.id)?;
-    for mailbox_id in current_ids.iter().chain(&former_ids).filter(|_| contact.is_blocked) {
+    for mailbox_id in former_ids.iter().chain([&contact.get_mailbox_id()]).filter(|_| contact.is_blocked) {
         BLOCKED_MAILBOXES.put(transaction, mailbox_id, &())?;
     }
     delete_conversations(transaction, contact.id)?;
     delete_contact_events(transaction, contact.id)?;
-    remove_list_member(transaction, contact.id)?;
+    replace_list_member(transaction, contact.id, None)?;
     CONTACTS_BY_NAME.delete(transaction, &contact.name)?;
     CONTACTS.delete(transaction, &contact.id).map(drop)
 }
@@ -73,12 +82,13 @@ impl Client {
     /// Gives `name` to the owner of `link`, also if it has already written as a stranger. Repeating the call has
     /// no effect. Messages to the contact come from the default mailbox until the contact writes to another.
     ///
-    /// If `name` has another link, `link` replaces it, the history stays, and [`Event::ContactChanged`] is emitted.
+    /// If `name` has another link, `link` replaces it, the history stays, and [`crate::Event::ContactChanged`] is emitted.
     pub fn add_contact(&self, name: &str, link: &ContactLink) -> Result<(), ClientError> {
         self.add_contact_to_mailbox(name, link, None)
     }
 
-    /// Like [`Client::add_contact`], but if `mailbox` is given, messages to the contact always come from it.
+    /// Like [`Client::add_contact`], but if `mailbox` is given, messages to the contact come from it until the
+    /// contact writes to another.
     pub fn add_contact_to_mailbox(
         &self,
         name: &str,
@@ -89,25 +99,38 @@ impl Client {
         let events = self.store().write(|transaction| {
             let local_mailbox = find_mailbox_in_use(transaction, mailbox)?.id;
             let named_contact = CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, &name)?;
-            let mut contact = match (named_contact, find_contact_by_keys(transaction, &link.keys)?) {
+            let mailbox_id = MailboxId::from(&link.keys);
+            let owner =
+                find_owner(transaction, mailbox_id)?.filter(|owner| owner.is_stranger || owner.link.keys == link.keys);
+            let mut events = Vec::new();
+            let mut contact = match (named_contact, owner) {
                 (Some(contact), _) if contact.link.keys == link.keys => contact,
                 (_, Some(owner)) if !owner.is_stranger => return Err(ClientError::DuplicateLink(owner.name)),
-                (Some(contact), _) | (None, Some(contact)) => contact,
+                (Some(mut contact), _) => {
+                    contact.replace_keys(transaction, link.keys, None, &mut events).map(|()| contact)?
+                }
+                (None, Some(stranger)) => stranger,
                 (None, None) => ContactRecord::create(transaction, *link, local_mailbox)?,
             };
-            if mailbox.is_some() && contact.local_mailbox != local_mailbox {
-                contact.local_mailbox = local_mailbox;
-                contact.former_local_mailboxes.clear();
-            }
-            contact.is_local_mailbox_fixed |= mailbox.is_some();
-            let mut events = Vec::new();
-            if contact.link.keys != link.keys {
-                events.push(Event::ContactChanged(contact.replace_keys(transaction, link.keys, None)?.into()));
+            if mailbox.is_some() {
+                // A mailbox that the contact got only by default must not notify it of its retirement.
+                if let [endpoint] = contact.endpoints.as_mut_slice()
+                    && endpoint.count_moves() == 0
+                    && !Conversation::exists(transaction, endpoint.conversation_id)?
+                {
+                    *endpoint = Endpoint::new(contact.id, local_mailbox);
+                }
+                contact.select_mailbox(local_mailbox);
             }
             contact.link.voucher = link.voucher.or(contact.link.voucher);
-            contact.has_conflict = false;
-            BLOCKED_MAILBOXES.delete(transaction, &MailboxId::from(&link.keys))?;
+            contact.claimant_ids.clear();
+            BLOCKED_MAILBOXES.delete(transaction, &mailbox_id)?;
             contact.save_with_name(transaction, &name)?;
+            if events.is_empty() && contact.link.keys != link.keys {
+                contact.report_change(ContactChangeReason::Moved, *link, &mut events);
+                contact.save(transaction)?;
+            }
+            apply_related_proofs(transaction, &contact, &mut events)?;
             Ok(append_events(transaction, events)?)
         })?;
         self.emit_events(events);
@@ -126,7 +149,8 @@ impl Client {
             let contact = find_contact(transaction, name)?;
             withdraw_contact_messages(transaction, contact.id)?;
             delete_contact_history(self, transaction, contact.id)?;
-            reassign_partial_messages(transaction, contact.id, None)?;
+            delete_partial_messages(transaction, &contact)?;
+            delete_proofs(transaction, |id, proof| contact.has_had_mailbox(id) || contact.link.keys == proof.keys)?;
             Ok(delete_contact(transaction, &contact)?)
         })
     }
@@ -140,18 +164,30 @@ impl Client {
         })
     }
 
-    /// Receives the later messages of a blocked contact again.
+    /// Receives the later messages of a blocked contact again. Emits [`crate::Event::ContactChanged`] if its keys changed during
+    /// the block.
     pub fn unblock_contact(&self, name: &str) -> Result<(), ClientError> {
-        self.store().write(|transaction| {
-            Ok(ContactRecord { is_blocked: false, ..find_contact(transaction, name)? }.save(transaction)?)
-        })
+        let events = self.store().write(|transaction| {
+            let mut contact = ContactRecord { is_blocked: false, ..find_contact(transaction, name)? };
+            let mut events = Vec::new();
+            if let Some(link) = contact.last_reported_link.take().filter(|link| link.keys != contact.link.keys) {
+                contact.report_change(ContactChangeReason::Moved, link, &mut events);
+            }
+            contact.save(transaction)?;
+            for mailbox_id in contact.former_mailboxes {
+                apply_proofs(transaction, mailbox_id, &mut events)?;
+            }
+            append_events(transaction, events).map_err(ClientError::from)
+        })?;
+        self.emit_events(events);
+        Ok(())
     }
 
     /// Returns 60 digits that are equal at both ends if each has the other's mailbox, and not an intermediary's.
     pub fn get_safety_number(&self, name: &str) -> Result<String, ClientError> {
         let mut keys = self.store().read(|transaction| {
             let contact = find_contact(transaction, name)?;
-            match MAILBOX_SECRETS.get(transaction, &contact.local_mailbox)? {
+            match MAILBOX_SECRETS.get(transaction, &contact.get_reply_mailbox())? {
                 Some(secrets) => Ok([*secrets.secret.keys(), contact.link.keys]),
                 None => Err(ClientError::ContactWithoutMailbox(contact.name)),
             }
@@ -177,8 +213,10 @@ pub(crate) fn build_contacts(
     transaction: &mut dyn Transaction,
     records: Vec<ContactRecord>,
 ) -> Result<Vec<Contact>, StoreError> {
-    let build_contact = |ContactRecord { name, link, local_mailbox, is_blocked, has_conflict, .. }| {
-        let mailbox = MAILBOXES.get(transaction, &local_mailbox)?.map(|mailbox| mailbox.name);
+    let build_contact = |record: ContactRecord| {
+        let mailbox = MAILBOXES.get(transaction, &record.get_reply_mailbox())?.map(|mailbox| mailbox.name);
+        let ContactRecord { name, link, is_blocked, claimant_ids, .. } = record;
+        let has_conflict = !claimant_ids.is_empty();
         Ok(Contact { name, link, mailbox: mailbox.unwrap_or_default(), is_blocked, has_conflict })
     };
     records.into_iter().map(build_contact).collect()

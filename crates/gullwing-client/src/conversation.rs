@@ -30,7 +30,7 @@ pub(crate) const BACKUP_TABLES: &[&str] =
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ConversationId {
     pub contact_id: ContactId,
-    /// The local mailbox before any move.
+    /// The local mailbox before any move, or a unique hash if the conversation was a merged stranger's.
     pub first_mailbox: MailboxId,
 }
 
@@ -45,6 +45,10 @@ impl Conversation {
     pub(crate) fn load(transaction: &mut dyn Transaction, id: ConversationId) -> Result<Self, StoreError> {
         let stored = CONVERSATIONS.get(transaction, &id)?;
         Ok(stored.unwrap_or_else(|| Self { id, sent: SentLog::default(), received: ReceivedLog::default() }))
+    }
+
+    pub(crate) fn exists(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {
+        CONVERSATIONS.contains(transaction, &id)
     }
 
     pub(crate) fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
@@ -86,6 +90,21 @@ fn get_untracked_sequence(transaction: &mut dyn Transaction) -> Result<u32, Stor
 pub(crate) fn record_untracked_sequence(transaction: &mut dyn Transaction, sequence: u32) -> Result<(), StoreError> {
     if sequence > get_untracked_sequence(transaction)? {
         UNTRACKED_SEQUENCE.put(transaction, &(), &sequence)?;
+    }
+    Ok(())
+}
+
+/// Gives the conversation `source_id` the unused `id`.
+pub(crate) fn reassign_conversation(
+    transaction: &mut dyn Transaction,
+    source_id: ConversationId,
+    id: ConversationId,
+) -> Result<(), StoreError> {
+    Conversation { id, ..Conversation::load(transaction, source_id)? }.save(transaction)?;
+    CONVERSATIONS.delete(transaction, &source_id)?;
+    for ((_, sequence), message) in sent::SENT_MESSAGES.list(transaction)?.iter().filter(|(key, _)| key.0 == source_id)
+    {
+        sent::SENT_MESSAGES.put(transaction, &(id, *sequence), message)?;
     }
     Ok(())
 }

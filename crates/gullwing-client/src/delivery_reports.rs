@@ -8,12 +8,13 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
-use crate::contacts::CONTACTS;
+use crate::contacts::{CONTACTS, UNREVIEWED_MAILBOXES, report_unfollowed_moves};
 use crate::conversation::{Conversation, GAP_DEADLINES};
 use crate::event_log::append_events;
 use crate::history::{MessageDirection, OUTGOING_STATES, OutgoingState, find_message};
-use crate::incoming::{is_message_delivered, record_missing_id};
+use crate::incoming::{RECOVERED_IDS, is_message_delivered, record_missing_id, take_recovered_messages};
 use crate::mailboxes::{PENDING_RETIREMENTS, complete_retirements};
+use crate::migration::AWAITS_VERSION_1_MESSAGES;
 use crate::status::LAST_COMPLETE_POLL;
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, Event, MissingMessage, PollMode, PollReport};
@@ -74,6 +75,17 @@ fn take_missing_messages(
     Ok(messages)
 }
 
+/// Returns the number of records that wait for the next complete poll.
+fn count_waiting_records(transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
+    let tables = [
+        PENDING_RETIREMENTS.name(),
+        UNREVIEWED_MAILBOXES.name(),
+        RECOVERED_IDS.name(),
+        AWAITS_VERSION_1_MESSAGES.name(),
+    ];
+    tables.into_iter().map(|table| transaction.count_records(table)).sum()
+}
+
 impl Client {
     /// Draws the conclusions from a complete poll that started at `start_time`, and adds them to `report`.
     pub(crate) fn record_complete_poll(
@@ -82,9 +94,7 @@ impl Client {
         start_time: Instant,
         report: &mut PollReport,
     ) -> Result<(), StoreError> {
-        if mode == PollMode::Routine
-            && self.count_due_reports()? == 0
-            && self.store().read(|transaction| PENDING_RETIREMENTS.count(transaction))? == 0
+        if mode == PollMode::Routine && self.count_due_reports()? == 0 && self.store().read(count_waiting_records)? == 0
         {
             return self.record_complete_visit();
         }
@@ -96,6 +106,12 @@ impl Client {
             let messages = take_missing_messages(transaction, now - start_time.elapsed(), !report.pending.is_empty())?;
             report.missing.extend(messages.iter().cloned());
             let mut events: Vec<_> = messages.into_iter().map(Event::Missing).collect();
+            events.extend(report_unfollowed_moves(transaction)?);
+            AWAITS_VERSION_1_MESSAGES.delete(transaction, &())?;
+            for delivery in take_recovered_messages(transaction)? {
+                report.delivered.push(delivery.clone());
+                events.push(Event::Delivered(delivery));
+            }
             for (id, _) in
                 AWAITED_CONFIRMATIONS.list(transaction)?.into_iter().filter(|(_, epoch)| *epoch < oldest_epoch)
             {

@@ -18,6 +18,7 @@ pub(crate) use self::record::{
 };
 use crate::contacts::{CONTACTS, ContactId, find_contact};
 use crate::event_log::delete_save_events;
+use crate::incoming::{PARTIAL_MESSAGES, delete_partial_messages};
 use crate::outbox::{erase_request_hashes, withdraw_message};
 use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError};
@@ -126,6 +127,9 @@ impl Client {
         self.store().erase(|transaction| {
             let was_received = delete_entry(transaction, (MessageDirection::Incoming, id))?;
             let was_sent = delete_entry(transaction, (MessageDirection::Outgoing, id))?;
+            if was_received {
+                PARTIAL_MESSAGES.delete_matching(transaction, |key, _| key.id == id)?;
+            }
             if was_sent {
                 erase_send_records(self, transaction, [id].into())?;
             }
@@ -136,8 +140,9 @@ impl Client {
     /// Applies [`Client::delete_message`] to every message exchanged with `contact`, and returns their number.
     pub fn delete_conversation(&self, contact: &str) -> Result<usize, ClientError> {
         self.store().erase(|transaction| {
-            let contact_id = find_contact(transaction, contact)?.id;
-            Ok(delete_contact_history(self, transaction, contact_id)?)
+            let contact = find_contact(transaction, contact)?;
+            delete_partial_messages(transaction, &contact)?;
+            Ok(delete_contact_history(self, transaction, contact.id)?)
         })
     }
 }

@@ -1,42 +1,48 @@
 //! The transaction that turns a decrypted envelope into history entries and events.
 
-use std::collections::BTreeMap;
+mod reassembly;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::fragment::EnvelopeId;
-use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart};
+use gullwing_protocol::hash::compute_truncated_hash;
+use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessageSeed};
 use gullwing_protocol::time::Epoch;
 
+use self::reassembly::add_part;
+pub(crate) use self::reassembly::{
+    PARTIAL_MESSAGES, PartialKey, PartialMessage, delete_partial_messages, list_pending_messages,
+};
 use crate::Client;
-use crate::contacts::{Arrival, CONTACTS, ContactId, ContactRecord, EARLY_MOVES, FORMER_MAILBOXES};
+use crate::contacts::{Arrival, ContactRecord, FORMER_MAILBOXES, Sender, delete_proofs, find_owner};
 use crate::conversation::{Conversation, record_untracked_sequence};
 use crate::delivery_reports::confirm_message;
-use crate::event::{Delivery, Event, MissingMessage, PendingMessage};
+use crate::event::{Delivery, Event, MissingMessage};
 use crate::event_log::append_events;
-use crate::history::{HistoryRecord, MessageDirection, SenderOrder};
-use crate::mailboxes::{MAILBOXES, MailboxId, MailboxRecord};
+use crate::history::{HISTORY, HistoryRecord, MessageDirection, SenderOrder, find_message};
+use crate::mailboxes::{MailboxId, MailboxRecord};
 use crate::outbox::{delete_expired_submissions, queue_confirmation, queue_resend};
 use crate::store::{StoreError, Table, Transaction};
 
-/// Never deleted, because a sender may seal a pending message again in any later epoch. Only the two parties know
-/// an id, so nobody else can suppress a message by using its id first.
+/// Never deleted, because a sender may seal a pending message again in any later epoch.
 const DELIVERED_IDS: Table<MessageId, ()> = Table::new("delivered_ids");
 /// The messages that were reported as missing, or discarded because of a block. Neither is reported afterwards.
 const MISSING_IDS: Table<MessageId, ()> = Table::new("missing_ids");
-const PARTIAL_MESSAGES: Table<(ContactId, MailboxId, MessageId, u16), PartialMessage> = Table::new("partial_messages");
+/// The messages that were discarded because of a block. They and their predecessors are not requested again.
+const BLOCKED_IDS: Table<(MailboxId, MessageId), ()> = Table::new("blocked_ids");
+/// The hash of each delivered message's seed and body. The seed is not stored, so no guess of the body can be tested.
+const CONTENT_HASHES: Table<MessageId, MessageId> = Table::new("content_hashes");
+/// The messages that a migration has added to the history, which the next complete poll reports.
+pub(crate) const RECOVERED_IDS: Table<MessageId, ()> = Table::new("recovered_ids");
 
 /// The tables that a backup needs in order to deliver nothing twice.
-pub(crate) const BACKUP_TABLES: &[&str] = &[DELIVERED_IDS.name(), MISSING_IDS.name(), PARTIAL_MESSAGES.name()];
-
-/// The parts received so far, keyed by sender, receiving mailbox, message id and part count. Combining the parts of two
-/// mailboxes would show their sender that both have one owner.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct PartialMessage {
-    newest_epoch: Epoch,
-    /// Each body with its envelope. Older stores have the token id there, which is only reported.
-    parts: BTreeMap<u16, (EnvelopeId, Vec<u8>)>,
-}
+pub(crate) const BACKUP_TABLES: &[&str] = &[
+    DELIVERED_IDS.name(),
+    MISSING_IDS.name(),
+    BLOCKED_IDS.name(),
+    CONTENT_HASHES.name(),
+    RECOVERED_IDS.name(),
+    PARTIAL_MESSAGES.name(),
+];
 
 /// Applies `envelope`, which arrived in `mailbox` for `epoch`. Returns the events to emit after the commit.
 pub(crate) fn accept_envelope(
@@ -47,50 +53,65 @@ pub(crate) fn accept_envelope(
     envelope: &OpenedEnvelope,
     envelope_id: EnvelopeId,
 ) -> Result<Vec<Event>, StoreError> {
-    let (arrival, part) = (Arrival { envelope, mailbox_id: mailbox.id, epoch }, &envelope.part);
+    let (part, mut events) = (&envelope.part, Vec::new());
+    let (expiry, written_at) =
+        (client.parameters().calendar.get_expiry(epoch), part.sent_at.min(client.router().now()));
+    let arrival = Arrival { envelope, mailbox_id: mailbox.id, epoch, expiry, written_at };
     let (id, is_content) = (part.seed.derive_id(), part.kind == MessageKind::Content);
     let is_new_content = is_content && !DELIVERED_IDS.contains(transaction, &id)?;
-    let mut events = Vec::new();
-    let sender = arrival.identify_sender(transaction, is_new_content, &mut events)?;
-    if is_new_content && sender.as_ref().is_none_or(|contact| contact.is_blocked) {
+    arrival.apply_moves(transaction, &mut events)?;
+    let (contact, is_blocked) = match arrival.identify_sender(transaction)? {
+        Sender::Contact(contact) if contact.is_blocked => (Some(*contact), true),
+        Sender::Contact(contact) => (Some(*contact), false),
+        Sender::Blocked => (None, true),
+        Sender::Unknown => (None, false),
+    };
+    if is_new_content && is_blocked {
         MISSING_IDS.put(transaction, &id, &())?;
+        BLOCKED_IDS.put(transaction, &(mailbox.id, id), &())?;
     }
-    let Some(mut contact) = sender else {
-        record_untracked_sequence(transaction, part.header.as_ref().map_or(0, |header| header.sequence))?;
-        return Ok(events);
+    let parts = if is_content && !is_blocked { add_part(transaction, arrival, envelope_id)? } else { None };
+    let message = parts.map(PartialMessage::join_parts);
+    let delivered_id = message.as_ref().map_or(Ok(None), |(_, body)| record_delivery(transaction, part.seed, body))?;
+    let contact = match contact {
+        Some(contact) => contact,
+        None if delivered_id.is_some()
+            || (is_new_content && !is_blocked && arrival.is_sender_unrelated(transaction)?) =>
+        {
+            ContactRecord::insert_stranger(transaction, envelope.sender, mailbox.id)?
+        }
+        None => {
+            if is_blocked || !is_new_content {
+                record_untracked_sequence(transaction, part.header.as_ref().map_or(0, |header| header.sequence))?;
+            }
+            return append_events(transaction, events);
+        }
     };
-    let mut conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox.id))?;
-    // A message that another conversation has delivered is acknowledged like a new one, so that its sender cannot tell.
-    let is_unacknowledged = part.header.as_ref().is_some_and(|header| !conversation.received.contains(header.sequence));
-    let parts = match is_content && !contact.is_blocked && (is_new_content || is_unacknowledged) {
-        true => add_part(transaction, contact.id, arrival, envelope_id)?,
-        false => None,
-    };
-    arrival.update_contact(transaction, &mut contact, is_new_content && parts.is_some(), &mut events)?;
+    let contact = arrival.update_contact(transaction, contact, delivered_id, &mut events)?;
 
-    if envelope.previous_sender.is_some() {
-        // A move can have changed the conversation.
-        conversation = Conversation::load(transaction, conversation.id)?;
-    }
+    let mut conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox.id))?;
     let mut order = SenderOrder::from_timestamp(conversation.id, part.sent_at);
     if let Some(header) = &part.header {
-        if parts.is_some() {
+        // A message that another conversation has delivered is acknowledged like a new one, so that its sender cannot tell.
+        if delivered_id.is_some() || (message.is_some() && !conversation.received.contains(header.sequence)) {
             let has_changed_keys =
                 header.move_count > 0 || FORMER_MAILBOXES.contains(transaction, &MailboxId::from(&envelope.sender))?;
             conversation.initialize_received_log(transaction, header.sequence, has_changed_keys)?;
-            conversation.received.insert_message(id, header, client.parameters().calendar.get_expiry(epoch));
+            conversation.received.insert_message(id, header, expiry);
+            if let Some(previous) = header.previous
+                && BLOCKED_IDS.contains(transaction, &(mailbox.id, previous.id))?
+            {
+                conversation.received.ignore_messages(previous.sequence);
+            }
         }
         events.extend(apply_header(client, transaction, &contact, &mut conversation, envelope, header)?);
         conversation.save(transaction)?;
         order = SenderOrder::from_sequence(conversation.id, conversation.received.generation(), header.sequence);
     }
-    if let Some(parts) = parts.filter(|_| is_new_content) {
-        let (envelope_ids, bodies): (Vec<_>, Vec<_>) = parts.parts.into_values().unzip();
-        let (key, body) = ((MessageDirection::Incoming, id), bodies.concat());
-        let (mailbox, timestamp) = (mailbox.name.clone(), part.sent_at);
+    if let Some((id, (envelope_ids, body))) = delivered_id.zip(message) {
+        let (key, mailbox, timestamp) = ((MessageDirection::Incoming, id), mailbox.name.clone(), part.sent_at);
         let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order: Some(order) };
         record.insert(transaction, key, &body)?;
-        DELIVERED_IDS.put(transaction, &id, &())?;
         events.push(Event::Delivered(Delivery {
             message: record.into_message(key, contact.name, body),
             envelope_ids,
@@ -100,28 +121,46 @@ pub(crate) fn accept_envelope(
     append_events(transaction, events)
 }
 
-/// Stores the part of `arrival`, or returns all parts if it is the last.
-fn add_part(
+/// Returns the id under which the message with `seed` and `body` is delivered, unless it has been before.
+///
+/// Whoever got a message at a wrong link knows its seed, and can use it first. Another body therefore gets its own id.
+fn record_delivery(
     transaction: &mut dyn Transaction,
-    contact_id: ContactId,
-    arrival: Arrival<'_>,
-    envelope_id: EnvelopeId,
-) -> Result<Option<PartialMessage>, StoreError> {
-    let MessagePart { seed, part_index, part_count, ref body, .. } = arrival.envelope.part;
-    let build_key = |mailbox_id| (contact_id, mailbox_id, seed.derive_id(), part_count);
-    let mut partial = PARTIAL_MESSAGES.get(transaction, &build_key(arrival.mailbox_id))?.unwrap_or_default();
-    partial.newest_epoch = partial.newest_epoch.max(arrival.epoch);
-    partial.parts.insert(part_index, (envelope_id, body.clone()));
-    if partial.parts.len() < part_count.into() {
-        return PARTIAL_MESSAGES.put(transaction, &build_key(arrival.mailbox_id), &partial).map(|()| None);
+    seed: MessageSeed,
+    body: &[u8],
+) -> Result<Option<MessageId>, StoreError> {
+    let hash = MessageId(compute_truncated_hash("gullwing/v1/message-content", &(seed, body)));
+    let has_other_body =
+        CONTENT_HASHES.get(transaction, &seed.derive_id())?.is_some_and(|first_hash| first_hash != hash);
+    let id = if has_other_body { hash } else { seed.derive_id() };
+    if DELIVERED_IDS.contains(transaction, &id)? {
+        return Ok(None);
     }
-    if part_count > 1 {
-        // A sender that learns of a move seals its pending message again, for the new mailbox.
-        for (mailbox_id, _) in MAILBOXES.list(transaction)? {
-            PARTIAL_MESSAGES.delete(transaction, &build_key(mailbox_id))?;
+    DELIVERED_IDS.put(transaction, &id, &())?;
+    CONTENT_HASHES.put(transaction, &id, &hash).map(|()| Some(id))
+}
+
+pub(crate) fn insert_recovered_message(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    record: &HistoryRecord,
+    body: &Vec<u8>,
+) -> Result<(), StoreError> {
+    record.insert(transaction, (MessageDirection::Incoming, id), body)?;
+    DELIVERED_IDS.put(transaction, &id, &())?;
+    RECOVERED_IDS.put(transaction, &id, &())
+}
+
+pub(crate) fn take_recovered_messages(transaction: &mut dyn Transaction) -> Result<Vec<Delivery>, StoreError> {
+    let mut deliveries = Vec::new();
+    for id in RECOVERED_IDS.delete_matching(transaction, |_, _| true)? {
+        let key = (MessageDirection::Incoming, id);
+        let order = HISTORY.get(transaction, &key)?.and_then(|record| record.order);
+        if let Some((message, order)) = find_message(transaction, key, Epoch::default())?.zip(order) {
+            deliveries.push(Delivery { message, envelope_ids: Vec::new(), order });
         }
     }
-    Ok(Some(partial))
+    Ok(deliveries)
 }
 
 /// Applies the acknowledgements and requests of the `header` of `envelope`. Returns the events of confirmed messages.
@@ -144,7 +183,14 @@ fn apply_header(
     if envelope.sender != contact.link.keys {
         return Ok(events);
     }
-    let messages = conversation.apply_acknowledgements(transaction, &header.acknowledged_ranges)?;
+    let endpoint = contact.get_conversation_endpoint(conversation.id);
+    let mut messages = conversation.apply_acknowledgements(transaction, &header.acknowledged_ranges)?;
+    for id in &endpoint.merged_conversation_ids {
+        let merged =
+            Conversation::load(transaction, *id)?.apply_acknowledgements(transaction, &header.acknowledged_ranges)?;
+        messages.newly_confirmed_ids.extend(merged.newly_confirmed_ids);
+        messages.missing_ids.extend(merged.missing_ids);
+    }
     for id in messages.newly_confirmed_ids {
         events.extend(confirm_message(transaction, id)?);
     }
@@ -155,35 +201,8 @@ fn apply_header(
     Ok(events)
 }
 
-/// Attributes the partial messages of the contact `source_id` to `contact_id`, or without one deletes them.
-pub(crate) fn reassign_partial_messages(
-    transaction: &mut dyn Transaction,
-    source_id: ContactId,
-    contact_id: Option<ContactId>,
-) -> Result<(), StoreError> {
-    let records = PARTIAL_MESSAGES.list(transaction)?.into_iter();
-    for (key @ (_, mailbox_id, id, part_count), partial) in records.filter(|(key, _)| key.0 == source_id) {
-        PARTIAL_MESSAGES.delete(transaction, &key)?;
-        if let Some(contact_id) = contact_id {
-            PARTIAL_MESSAGES.put(transaction, &(contact_id, mailbox_id, id, part_count), &partial)?;
-        }
-    }
-    Ok(())
-}
-
 pub(crate) fn is_message_delivered(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
     DELIVERED_IDS.contains(transaction, &id)
-}
-
-pub(crate) fn list_pending_messages(transaction: &mut dyn Transaction) -> Result<Vec<PendingMessage>, StoreError> {
-    let reports =
-        PARTIAL_MESSAGES.list(transaction)?.into_iter().map(|((.., id, part_count), partial)| PendingMessage {
-            id: Some(id),
-            epoch: partial.newest_epoch,
-            available_count: partial.parts.len(),
-            required_count: part_count.into(),
-        });
-    Ok(reports.collect())
 }
 
 /// Deletes the records of the epochs before `oldest_epoch`. Returns the partial messages among them that were not
@@ -192,15 +211,15 @@ pub(crate) fn delete_expired_records(
     transaction: &mut dyn Transaction,
     oldest_epoch: Epoch,
 ) -> Result<Vec<MissingMessage>, StoreError> {
-    EARLY_MOVES.delete_matching(transaction, |_, early_move| early_move.departure.epoch < oldest_epoch)?;
+    delete_proofs(transaction, |_, proof| proof.departure.epoch < oldest_epoch)?;
     delete_expired_submissions(transaction, oldest_epoch)?;
     let mut messages = Vec::new();
-    for (key @ (contact_id, _, id, _), partial) in PARTIAL_MESSAGES.list(transaction)? {
+    for (key @ PartialKey { sender_id, id, .. }, partial) in PARTIAL_MESSAGES.list(transaction)? {
         if partial.newest_epoch < oldest_epoch
             && PARTIAL_MESSAGES.delete(transaction, &key)?
             && record_missing_id(transaction, id)?
         {
-            let contact = CONTACTS.get(transaction, &contact_id)?.map(|contact| contact.name);
+            let contact = find_owner(transaction, sender_id)?.map(|contact| contact.name);
             messages.push(MissingMessage { id: Some(id), contact, epoch: Some(partial.newest_epoch) });
         }
     }

@@ -38,10 +38,15 @@ pub(crate) fn find_recipients(
     }
 }
 
-pub(crate) fn remove_list_member(transaction: &mut dyn Transaction, contact_id: ContactId) -> Result<(), StoreError> {
-    for (name, mut ids) in LISTS.list(transaction)? {
-        ids.retain(|id| *id != contact_id);
-        LISTS.put(transaction, &name, &ids)?;
+/// Replaces `contact_id` by `successor_id` in every list, or without a successor removes it.
+pub(crate) fn replace_list_member(
+    transaction: &mut dyn Transaction,
+    contact_id: ContactId,
+    successor_id: Option<ContactId>,
+) -> Result<(), StoreError> {
+    for (name, ids) in LISTS.list(transaction)? {
+        let ids = ids.into_iter().filter_map(|id| if id == contact_id { successor_id } else { Some(id) });
+        LISTS.put(transaction, &name, &ids.unique().collect())?;
     }
     Ok(())
 }

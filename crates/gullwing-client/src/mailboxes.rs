@@ -15,6 +15,7 @@ use gullwing_protocol::voucher::Voucher;
 use rand::rngs::StdRng;
 
 pub use self::retirement::Retirement;
+use self::retirement::has_pending_notice;
 pub(crate) use self::retirement::{PENDING_RETIREMENTS, complete_retirements};
 use crate::names::{normalize_name, parse_name};
 use crate::store::{StoreError, Table, Transaction};
@@ -26,6 +27,8 @@ pub(crate) const FIRST_MAILBOX_NAME: &str = "default";
 pub(crate) const MAILBOXES: Table<MailboxId, MailboxRecord> = Table::new("mailboxes");
 /// Separate from [`MAILBOXES`], because decoding a secret derives its public keys.
 pub(crate) const MAILBOX_SECRETS: Table<MailboxId, MailboxSecrets> = Table::new("mailbox_secrets");
+/// The mailbox to which the contacts of the last default mailbox were moved.
+pub(crate) const DEFAULT_MAILBOX: Table<(), MailboxId> = Table::new("default_mailbox");
 
 define_bytes_type!(
     /// The hash of a mailbox's public keys.
@@ -94,9 +97,11 @@ pub(crate) fn insert_mailbox(
     MAILBOX_SECRETS.put(transaction, &id, &MailboxSecrets { secret, key_chain: KeyChain::generate(first_epoch, rng) })
 }
 
-/// The default mailbox is the oldest one in use, and is not published unless all are.
-fn find_default_mailbox(mailboxes: &[MailboxRecord]) -> Option<&MailboxRecord> {
-    mailboxes.iter().filter(|mailbox| mailbox.last_epoch.is_none()).min_by_key(|mailbox| mailbox.is_published)
+/// The default mailbox is the successor of the last one, or else the oldest in use. It is not published unless all are.
+fn find_default_mailbox(transaction: &mut dyn Transaction) -> Result<Option<MailboxRecord>, StoreError> {
+    let successor_id = DEFAULT_MAILBOX.get(transaction, &())?;
+    let mailboxes = MAILBOXES.list_values(transaction)?.into_iter().filter(|mailbox| mailbox.last_epoch.is_none());
+    Ok(mailboxes.min_by_key(|mailbox| (mailbox.is_published, Some(mailbox.id) != successor_id)))
 }
 
 /// Returns the mailbox with `name`, or the default one, unless it is retired.
@@ -104,12 +109,13 @@ pub(crate) fn find_mailbox_in_use(
     transaction: &mut dyn Transaction,
     name: Option<&str>,
 ) -> Result<MailboxRecord, ClientError> {
-    let mailboxes = MAILBOXES.list_values(transaction)?;
     let mailbox = match name {
-        Some(name) => mailboxes.iter().find(|mailbox| mailbox.name == normalize_name(name)),
-        None => find_default_mailbox(&mailboxes),
+        Some(name) => {
+            MAILBOXES.list_values(transaction)?.into_iter().find(|mailbox| mailbox.name == normalize_name(name))
+        }
+        None => find_default_mailbox(transaction)?,
     };
-    match mailbox.cloned() {
+    match mailbox {
         Some(mailbox) if mailbox.last_epoch.is_none() => Ok(mailbox),
         Some(mailbox) => Err(ClientError::RetiredMailbox(mailbox.name)),
         None => Err(ClientError::UnknownMailbox(name.unwrap_or(FIRST_MAILBOX_NAME).to_owned())),
@@ -144,7 +150,7 @@ impl Client {
     pub fn list_mailboxes(&self) -> Result<Vec<Mailbox>, ClientError> {
         self.store().read(|transaction| {
             let records = MAILBOXES.list_values(transaction)?;
-            let default_id = find_default_mailbox(&records).map(|mailbox| mailbox.id);
+            let default_id = find_default_mailbox(transaction)?.map(|mailbox| mailbox.id);
             let build_mailbox = |MailboxRecord { id, name, is_published, last_epoch, .. }| {
                 let pending_retirement = PENDING_RETIREMENTS.get(transaction, &id)?;
                 let earliest_last_epoch = pending_retirement
@@ -154,7 +160,7 @@ impl Client {
                     is_default: Some(id) == default_id,
                     is_published,
                     last_epoch: earliest_last_epoch.or(last_epoch),
-                    has_pending_notices: pending_retirement.is_some(),
+                    has_pending_notices: pending_retirement.is_some() && has_pending_notice(transaction, id)?,
                 })
             };
             records.into_iter().map(build_mailbox).collect()

@@ -1,18 +1,21 @@
 //! The conversion of the records of an earlier release's store or backup.
 
+mod contacts;
+
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::key_chain::AdvertisedKey;
 use gullwing_protocol::message::{MessageId, MessageKind, MessageSeed};
-use gullwing_protocol::time::{Calendar, Timestamp};
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 
+pub(crate) use self::contacts::CONTACT_TABLES_V2;
+use self::contacts::{CONTACTS_BY_MAILBOX_V2, CONTACTS_V2, ContactV2};
 use crate::contacts::{
-    CONTACTS, CONTACTS_BY_MAILBOX, CONTACTS_BY_NAME, ContactId, ContactRecord, FORMER_MAILBOXES, FormerMailbox,
-    deserialize_stored_link,
+    CONTACTS_BY_NAME, ContactId, Departure, FORMER_MAILBOXES, FormerMailbox, deserialize_stored_link,
 };
-use crate::conversation::Conversation;
+use crate::conversation::{Conversation, ConversationId};
 use crate::history::{HistoryKey, HistoryRecord, MessageDirection, OUTGOING_STATES, OutgoingState};
 use crate::mailboxes::{MAILBOXES, MailboxId};
 use crate::names::normalize_name;
@@ -26,7 +29,11 @@ const RECORD_VERSION: Table<(), u32> = Table::new("record_version");
 type MigrationStep = fn(&mut dyn Transaction, &Calendar) -> Result<(), StoreError>;
 
 /// The conversions from version 2, in order. They share one transaction, and also run on a new, empty store.
-const VERSION_3_STEPS: &[MigrationStep] = &[crate::receive::clear_final_responses];
+const VERSION_3_STEPS: &[MigrationStep] = &[crate::receive::clear_final_responses, contacts::migrate_contact_tables];
+
+/// Present from the conversion of version 1 contacts until the first complete poll, which fetches the last messages
+/// of that version. They have no sequence numbers, so afterwards the thief of a former mailbox could imitate one.
+pub(crate) const AWAITS_VERSION_1_MESSAGES: Table<(), ()> = Table::new("awaits_version_1_messages");
 
 const CONTACTS_V1: Table<ContactId, ContactV1> = Table::new("contacts");
 const HISTORY_V1: Table<HistoryKey, HistoryV1> = Table::new("history");
@@ -35,7 +42,7 @@ const UNCLAIMED_REPORTS_V1: &str = "unclaimed_reports";
 
 /// The tables that a restore copies before they are converted.
 pub(crate) const BACKUP_TABLES: &[&str] =
-    &[RECORD_VERSION.name(), CONTACTS_V1.name(), HISTORY_V1.name(), OUTBOX_V1.name()];
+    &[RECORD_VERSION.name(), AWAITS_VERSION_1_MESSAGES.name(), CONTACTS_V1.name(), HISTORY_V1.name(), OUTBOX_V1.name()];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct ContactV1 {
@@ -94,7 +101,11 @@ fn migrate_to_version_2(transaction: &mut dyn Transaction, calendar: &Calendar) 
     migrate_contacts(transaction)?;
     migrate_history(transaction, calendar)?;
     migrate_outbox(transaction)?;
-    for table in [CONTACTS_V1.name(), HISTORY_V1.name(), OUTBOX_V1.name(), UNCLAIMED_REPORTS_V1] {
+    clear_tables(transaction, &[CONTACTS_V1.name(), HISTORY_V1.name(), OUTBOX_V1.name(), UNCLAIMED_REPORTS_V1])
+}
+
+fn clear_tables(transaction: &mut dyn Transaction, tables: &[&'static str]) -> Result<(), StoreError> {
+    for table in tables {
         for (key, _) in transaction.list_records(table, usize::MAX)? {
             transaction.delete_record(table, &key)?;
         }
@@ -126,22 +137,37 @@ fn migrate_mailboxes(transaction: &mut dyn Transaction) -> Result<(), StoreError
 fn migrate_contacts(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     let mut used_names = CONTACTS_BY_NAME.delete_matching(transaction, |_, _| true)?.into_iter().collect();
     for record in CONTACTS_V1.list_values(transaction)? {
-        let contact = ContactRecord {
+        let contact = ContactV2 {
+            id: record.id,
             name: normalize_unique_name(record.name, &mut used_names),
             is_stranger: record.is_stranger,
+            is_blocked: false,
+            has_conflict: false,
+            is_reported_claimant: false,
+            link: record.link,
             advertised_key: record.advertised_key,
+            local_mailbox: record.local_mailbox,
             former_local_mailboxes: record.previous_local_mailbox.into_iter().collect(),
             is_move_unacknowledged: record.previous_local_mailbox.is_some(),
             is_local_mailbox_fixed: record.is_local_mailbox_fixed,
-            ..ContactRecord::new(record.id, record.link, record.local_mailbox)
+            accepted_mailbox: record.local_mailbox,
         };
         CONTACTS_BY_NAME.put(transaction, &contact.name, &contact.id)?;
-        contact.save(transaction)?;
+        CONTACTS_V2.put(transaction, &contact.id, &contact)?;
+        AWAITS_VERSION_1_MESSAGES.put(transaction, &(), &())?;
     }
-    for (mailbox_id, contact_id) in CONTACTS_BY_MAILBOX.list(transaction)? {
-        if CONTACTS.get(transaction, &contact_id)?.is_some_and(|contact| mailbox_id != (&contact.link.keys).into()) {
-            CONTACTS_BY_MAILBOX.delete(transaction, &mailbox_id)?;
-            FORMER_MAILBOXES.put(transaction, &mailbox_id, &FormerMailbox { contact_id, departure: None })?;
+    for (mailbox_id, contact_id) in CONTACTS_BY_MAILBOX_V2.list(transaction)? {
+        if let Some(contact) = CONTACTS_V1.get(transaction, &contact_id)?
+            && mailbox_id != (&contact.link.keys).into()
+        {
+            let departure = Departure {
+                local_mailbox: contact.local_mailbox,
+                move_count: 0,
+                last_sequence: 0,
+                epoch: Epoch(0),
+                version_1_time: (contact.moved_from == Some(mailbox_id)).then_some(contact.moved_at),
+            };
+            FORMER_MAILBOXES.put(transaction, &mailbox_id, &FormerMailbox::new(contact_id, Some(departure)))?;
         }
     }
     Ok(())
@@ -167,10 +193,14 @@ fn migrate_history(transaction: &mut dyn Transaction, calendar: &Calendar) -> Re
 
 fn migrate_outbox(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     for OutboxV1 { id, seed, contact_id, kind, .. } in OUTBOX_V1.list_values(transaction)? {
-        let Some(contact) = CONTACTS.get(transaction, &contact_id)? else { continue };
-        let mut conversation = Conversation::load(transaction, contact.get_conversation_id())?;
+        let Some(contact) = CONTACTS_V2.get(transaction, &contact_id)? else { continue };
+        let (sender, previous_sender) = (contact.local_mailbox, contact.former_local_mailboxes.first().copied());
+        let (first_mailbox, move_count) = (previous_sender.unwrap_or(sender), previous_sender.is_some().into());
+        let mut conversation = Conversation::load(transaction, ConversationId { contact_id, first_mailbox })?;
         let (position, payload) = match kind {
-            MessageKind::Control => (conversation.get_control_position(), Payload::for_control_message(&contact)),
+            MessageKind::Control => {
+                (conversation.get_control_position(), Payload::Control { sender, previous_sender, move_count })
+            }
             MessageKind::Content => {
                 let position = conversation.append_message(transaction, id)?;
                 let state = OutgoingState { seed: Some(seed), position: Some(position), ..OutgoingState::default() };

@@ -14,15 +14,15 @@ use gullwing_protocol::message::{MessageId, MessageSeed};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 
-pub(crate) use self::automatic::{queue_confirmation, queue_move_notice, queue_resend};
+pub(crate) use self::automatic::{queue_confirmation, queue_move_notices, queue_resend};
 pub use self::report::{EnvelopeReport, RecipientReport, SendReport, SendStatus};
 pub(crate) use self::retry::ActiveSends;
 pub use self::submission::SendOptions;
 pub(crate) use self::submission::{
     IDEMPOTENCY_KEYS, MAX_IDEMPOTENCY_KEY_LENGTH, delete_expired_submissions, erase_request_hashes,
 };
-use crate::contacts::{CONTACTS, ContactId, ContactRecord};
-use crate::conversation::{Conversation, Position};
+use crate::contacts::{CONTACTS, ContactId, Endpoint};
+use crate::conversation::{Conversation, ConversationId, Position};
 use crate::history::OUTGOING_STATES;
 use crate::mailboxes::MailboxId;
 use crate::send::{delete_progress, read_progress};
@@ -42,7 +42,7 @@ pub(crate) struct OutboxRecord {
     pub payload: Payload,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Payload {
     /// The entry of the history with the same id. `written_at` is present until its timestamp is final.
     Content { written_at: Option<ClockReadings> },
@@ -50,18 +50,15 @@ pub(crate) enum Payload {
     Control { sender: MailboxId, previous_sender: Option<MailboxId>, move_count: u8 },
 }
 
-impl Payload {
-    pub(crate) fn for_control_message(contact: &ContactRecord) -> Self {
-        Self::Control {
-            sender: contact.local_mailbox,
-            previous_sender: contact.get_previous_local_mailbox(),
-            move_count: contact.count_moves(),
-        }
+impl Endpoint {
+    /// Returns the sender, the previous sender and the move count of an envelope from the mailbox with `index`.
+    fn get_senders(&self, index: usize) -> (MailboxId, Option<MailboxId>, u8) {
+        (self.mailboxes[index], self.mailboxes[..index].last().copied(), index.try_into().unwrap_or(u8::MAX))
     }
 }
 
 /// The times at which a message was written, which do not depend on the correction of the device's clock.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ClockReadings {
     device_time: Timestamp,
     certified_time: Timestamp,
@@ -134,6 +131,26 @@ pub(crate) fn withdraw_contact_messages(
     records
         .filter(|(_, record)| record.contact_id() == contact_id)
         .try_for_each(|(id, _)| withdraw_message(transaction, id).map(drop))
+}
+
+/// Moves the pending and sent messages of the conversation `source_id` to `conversation_id`.
+pub(crate) fn reassign_sent_messages(
+    transaction: &mut dyn Transaction,
+    source_id: ConversationId,
+    conversation_id: ConversationId,
+) -> Result<(), StoreError> {
+    for record in OUTBOX.list_values(transaction)? {
+        if record.position.conversation_id == source_id {
+            OutboxRecord { position: Position { conversation_id, ..record.position }, ..record }.save(transaction)?;
+        }
+    }
+    for (id, mut state) in OUTGOING_STATES.list(transaction)? {
+        if let Some(position) = state.position.as_mut().filter(|position| position.conversation_id == source_id) {
+            position.conversation_id = conversation_id;
+            OUTGOING_STATES.put(transaction, &id, &state)?;
+        }
+    }
+    Ok(())
 }
 
 impl Client {

@@ -1,26 +1,25 @@
 //! Which contact sent an envelope, and what its header changes about that contact.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::envelope::OpenedEnvelope;
-use gullwing_protocol::mailbox::MailboxKeys;
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::message::{ConversationHeader, MessageId};
+use gullwing_protocol::time::{Epoch, Timestamp};
+use itertools::Itertools as _;
 
-use super::key_change::{Departure, FORMER_MAILBOXES};
-use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, find_contact_by_keys};
+use super::moves::{
+    Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, apply_proofs, apply_related_proofs, find_former_owner,
+    store_proof,
+};
+use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, delete_contact, find_owner, list_contacts_at};
 use crate::conversation::Conversation;
-use crate::event::{ContactChange, ContactChangeReason, Event};
+use crate::event::Event;
+use crate::history::{HISTORY, HistoryRecord, MessageDirection, SenderOrder};
 use crate::mailboxes::MailboxId;
-use crate::store::{StoreError, Table, Transaction};
+use crate::migration::AWAITS_VERSION_1_MESSAGES;
+use crate::store::{StoreError, Transaction};
 
-/// The moves from unknown mailboxes, by that mailbox and the receiving one. The move to it may arrive later.
-pub(crate) const EARLY_MOVES: Table<(MailboxId, MailboxId), EarlyMove> = Table::new("early_moves");
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct EarlyMove {
-    keys: MailboxKeys,
-    pub departure: Departure,
-}
+/// The most messages of one former mailbox that wait for a proof. Further ones stay with the stranger.
+const MAX_UNATTRIBUTED_COUNT: usize = 1024;
 
 /// A decrypted envelope, and the local address at which it arrived.
 #[derive(Clone, Copy)]
@@ -28,182 +27,214 @@ pub(crate) struct Arrival<'a> {
     pub envelope: &'a OpenedEnvelope,
     pub mailbox_id: MailboxId,
     pub epoch: Epoch,
+    pub expiry: Timestamp,
+    /// The sender's timestamp, unless that is in the future.
+    pub written_at: Timestamp,
 }
 
-/// Returns the contact that has left the mailbox with `keys`.
-fn find_former_owner(
+/// The result of [`Arrival::identify_sender`].
+pub(crate) enum Sender {
+    Contact(Box<ContactRecord>),
+    /// A blocked party without a contact.
+    Blocked,
+    Unknown,
+}
+
+/// A message from a mailbox that a contact has left, which the contact may have written before its move.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct UnattributedMessage {
+    id: MessageId,
+    header: Option<ConversationHeader>,
+    mailbox_id: MailboxId,
+    epoch: Epoch,
+    expiry: Timestamp,
+    written_at: Timestamp,
+}
+
+impl UnattributedMessage {
+    /// Returns whether `contact` wrote the message before it left `former`, or `None` if no proof has said so yet.
+    fn precedes_departure(
+        &self,
+        transaction: &mut dyn Transaction,
+        contact: &ContactRecord,
+        former: &FormerMailbox,
+    ) -> Result<Option<bool>, StoreError> {
+        let Some(header) = &self.header else {
+            return Ok(Some(!former.departures.is_empty() && AWAITS_VERSION_1_MESSAGES.contains(transaction, &())?));
+        };
+        if former.departures.iter().all(|departure| departure.epoch < self.epoch) {
+            return Ok(Some(false));
+        }
+        let conversation = Conversation::load(transaction, contact.get_conversation_id_at(self.mailbox_id))?;
+        let is_in_conversation =
+            |departure: &&Departure| contact.get_conversation_id_at(departure.local_mailbox) == conversation.id;
+        let departures =
+            former.departures.iter().filter(is_in_conversation).max_set_by_key(|departure| departure.move_count);
+        let is_unused = !conversation.received.has_ever_contained(header.sequence);
+        let is_outstanding =
+            |departure: &Departure| is_unused && (1..=departure.last_sequence).contains(&header.sequence);
+        Ok(departures.into_iter().map(is_outstanding).min())
+    }
+}
+
+/// Moves the unattributed messages that precede a departure of `former` from their stranger to `contact`.
+pub(super) fn attribute_outstanding_messages(
     transaction: &mut dyn Transaction,
-    keys: &MailboxKeys,
-) -> Result<Option<(ContactRecord, Option<Departure>)>, StoreError> {
-    let Some(former) = FORMER_MAILBOXES.get(transaction, &keys.into())? else { return Ok(None) };
-    Ok(CONTACTS.get(transaction, &former.contact_id)?.map(|contact| (contact, former.departure)))
+    mut contact: ContactRecord,
+    former: &mut FormerMailbox,
+) -> Result<(), StoreError> {
+    let mut stranger = None;
+    for message in std::mem::take(&mut former.unattributed_messages) {
+        let Some(precedes_departure) = message.precedes_departure(transaction, &contact, former)? else {
+            former.unattributed_messages.push(message);
+            continue;
+        };
+        let key = (MessageDirection::Incoming, message.id);
+        if precedes_departure
+            && let Some((record, header)) = HISTORY.get(transaction, &key)?.zip(message.header)
+            && let Some(owner) = CONTACTS.get(transaction, &record.contact_id)?.filter(|owner| owner.is_stranger)
+        {
+            contact.record_message(message.mailbox_id, message.written_at);
+            let mut conversation = Conversation::load(transaction, contact.get_conversation_id_at(message.mailbox_id))?;
+            conversation.received.insert_message(message.id, &header, message.expiry);
+            conversation.save(transaction)?;
+            let order =
+                SenderOrder::from_sequence(conversation.id, conversation.received.generation(), header.sequence);
+            HISTORY.put(transaction, &key, &HistoryRecord { contact_id: contact.id, order: Some(order), ..record })?;
+            stranger = Some(owner);
+        }
+    }
+    let Some(stranger) = stranger else { return Ok(()) };
+    if !stranger.is_blocked && HISTORY.list_values(transaction)?.iter().all(|record| record.contact_id != stranger.id) {
+        delete_contact(transaction, &stranger)?;
+    }
+    contact.save(transaction)
 }
 
 impl Arrival<'_> {
-    /// Returns the sender. An unknown one becomes a stranger if `is_new_content`, or if it claims to succeed a mailbox
-    /// that a contact has already left, which is added to `events`.
-    pub(crate) fn identify_sender(
+    fn get_sender_id(self) -> MailboxId {
+        (&self.envelope.sender).into()
+    }
+
+    fn get_previous_sender_id(self) -> Option<MailboxId> {
+        self.envelope.previous_sender.as_ref().filter(|keys| **keys != self.envelope.sender).map(MailboxId::from)
+    }
+
+    fn describe_message(self, id: MessageId) -> UnattributedMessage {
+        let Self { mailbox_id, epoch, expiry, written_at, envelope } = self;
+        let header =
+            envelope.part.header.clone().map(|header| ConversationHeader { acknowledged_ranges: Vec::new(), ..header });
+        UnattributedMessage { id, header, mailbox_id, epoch, expiry, written_at }
+    }
+
+    /// Stores the envelope's proof of a move, and applies the proofs that concern its sender.
+    pub(crate) fn apply_moves(
         self,
         transaction: &mut dyn Transaction,
-        is_new_content: bool,
         events: &mut Vec<Event>,
-    ) -> Result<Option<ContactRecord>, StoreError> {
-        let OpenedEnvelope { sender, previous_sender, .. } = self.envelope;
-        for keys in previous_sender.iter().chain([sender]) {
-            if BLOCKED_MAILBOXES.contains(transaction, &keys.into())? {
-                return Ok(None);
+    ) -> Result<(), StoreError> {
+        if let Some(previous_id) = self.get_previous_sender_id() {
+            let header = self.envelope.part.header.as_ref();
+            let departure = Departure {
+                local_mailbox: self.mailbox_id,
+                move_count: header.map_or(0, |header| header.move_count),
+                last_sequence: header.and_then(|header| header.previous).map_or(0, |previous| previous.sequence),
+                epoch: self.epoch,
+                version_1_time: header.is_none().then_some(self.envelope.part.sent_at),
+            };
+            store_proof(transaction, previous_id, MoveProof { keys: self.envelope.sender, departure })?;
+            apply_proofs(transaction, previous_id, events)?;
+        }
+        apply_proofs(transaction, self.get_sender_id(), events)
+    }
+
+    pub(crate) fn identify_sender(self, transaction: &mut dyn Transaction) -> Result<Sender, StoreError> {
+        let (sender_id, previous_id) = (self.get_sender_id(), self.get_previous_sender_id());
+        // Contacts share a mailbox if one has moved to the other's.
+        let owner = list_contacts_at(transaction, sender_id)?.into_iter().max_by_key(|contact| {
+            let has_same_origin = contact.former_mailboxes.last() == previous_id.as_ref();
+            (
+                !contact.is_stranger,
+                contact.is_blocked,
+                contact.find_endpoint(self.mailbox_id).is_some(),
+                has_same_origin,
+            )
+        });
+        if let Some((contact, former)) = find_former_owner(transaction, sender_id)? {
+            let message = self.describe_message(self.envelope.part.seed.derive_id());
+            if (contact.is_blocked && owner.as_ref().is_none_or(|owner| owner.is_stranger))
+                || message.precedes_departure(transaction, &contact, &former)? == Some(true)
+            {
+                return Ok(Sender::Contact(contact.into()));
             }
         }
-        if let Some(contact) = self.find_moving_contact(transaction)? {
-            return Ok(Some(contact));
+        if let Some(contact) = owner {
+            return Ok(Sender::Contact(contact.into()));
         }
-        if let Some((contact, departure)) = find_former_owner(transaction, sender)?
-            && (contact.is_blocked || self.precedes_departure(transaction, &contact, departure)?)
-        {
-            return Ok(Some(contact));
-        }
-        let contested_contact = self.find_contested_contact(transaction)?;
-        if contested_contact.as_ref().is_some_and(|contact| contact.is_blocked) {
-            return Ok(None);
-        }
-        self.store_early_move(transaction)?;
-        let mut contact = match find_contact_by_keys(transaction, sender)? {
-            Some(contact) => contact,
-            None if is_new_content || contested_contact.is_some() => {
-                let link = ContactLink { keys: *sender, voucher: None };
-                let mut stranger = ContactRecord::create(transaction, link, self.mailbox_id)?;
-                stranger.save_as_stranger(transaction).map(|()| stranger)?
+        for id in previous_id.into_iter().chain([sender_id]) {
+            let owner = match find_former_owner(transaction, id)? {
+                Some((contact, _)) => Some(contact),
+                None => find_owner(transaction, id)?,
+            };
+            if BLOCKED_MAILBOXES.contains(transaction, &id)? || owner.is_some_and(|contact| contact.is_blocked) {
+                return Ok(Sender::Blocked);
             }
-            None => return Ok(None),
-        };
-        if let Some(contested_contact) = contested_contact.filter(|_| !contact.is_reported_claimant) {
-            events.push(record_conflict(transaction, contested_contact, &mut contact)?);
         }
-        Ok(Some(contact))
+        Ok(Sender::Unknown)
     }
 
-    /// Returns the contact whose current mailbox authorizes a move to the sender's.
-    fn find_moving_contact(self, transaction: &mut dyn Transaction) -> Result<Option<ContactRecord>, StoreError> {
-        let Some(previous) = self.envelope.previous_sender.filter(|keys| *keys != self.envelope.sender) else {
-            return Ok(None);
-        };
-        if find_former_owner(transaction, &previous)?.is_some() {
-            return Ok(None);
-        }
-        // A delayed proof must not undo a later move, and no proof undoes the user's choice.
-        let move_count = Departure::new(self.envelope, self.epoch).move_count;
-        if let Some((_, departure)) = find_former_owner(transaction, &self.envelope.sender)?
-            && departure.is_none_or(|departure| move_count <= departure.move_count)
-        {
-            return Ok(None);
-        }
-        find_contact_by_keys(transaction, &previous)
+    /// Returns whether no proof of a move involves the sender, so that none can make it a known contact.
+    pub(crate) fn is_sender_unrelated(self, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+        Ok(self.envelope.previous_sender.is_none() && !FORMER_MAILBOXES.contains(transaction, &self.get_sender_id())?)
     }
 
-    /// Returns whether the envelope is a message that `contact` wrote before its move, and that is still outstanding.
-    fn precedes_departure(
-        self,
-        transaction: &mut dyn Transaction,
-        contact: &ContactRecord,
-        departure: Option<Departure>,
-    ) -> Result<bool, StoreError> {
-        let Some(departure) = departure.filter(|departure| self.epoch <= departure.epoch) else { return Ok(false) };
-        match (&self.envelope.part.header, departure.last_sequence) {
-            (Some(header), Some(last_sequence)) if (1..=last_sequence).contains(&header.sequence) => {
-                let conversation = Conversation::load(transaction, contact.get_conversation_id())?;
-                let is_in_conversation = conversation.id == contact.get_conversation_id_at(self.mailbox_id);
-                Ok(is_in_conversation && !conversation.received.contains(header.sequence))
-            }
-            (header, last_sequence) => Ok(header.is_none() && last_sequence.is_none()),
-        }
-    }
-
-    /// Returns the contact that has left the envelope's previous sender for another mailbox than its sender.
-    fn find_contested_contact(self, transaction: &mut dyn Transaction) -> Result<Option<ContactRecord>, StoreError> {
-        let OpenedEnvelope { sender, previous_sender: Some(previous), .. } = self.envelope else { return Ok(None) };
-        if find_former_owner(transaction, sender)?.is_some() {
-            return Ok(None);
-        }
-        let contact = find_former_owner(transaction, previous)?.map(|(contact, _)| contact);
-        Ok(contact.filter(|contact| contact.link.keys != *sender))
-    }
-
-    fn store_early_move(self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        let Some(previous) = &self.envelope.previous_sender else { return Ok(()) };
-        let key = (MailboxId::from(previous), self.mailbox_id);
-        if FORMER_MAILBOXES.contains(transaction, &key.0)? || EARLY_MOVES.contains(transaction, &key)? {
-            return Ok(());
-        }
-        let departure = Departure::new(self.envelope, self.epoch);
-        EARLY_MOVES.put(transaction, &key, &EarlyMove { keys: self.envelope.sender, departure })
-    }
-
-    /// Applies the envelope's header to its sender `contact`, and saves it. `is_delivered` is whether the envelope
-    /// completes a message that the user sees.
-    ///
-    /// A header that arrives in a mailbox outside the conversation is ignored. Otherwise the next message to the
-    /// contact would show that the two mailboxes have one owner.
+    /// Applies the envelope's header to its sender `contact`. `delivered_id` is the message that the envelope completes,
+    /// if the user sees it. Returns the saved record, which is another contact's if a move has merged the two.
     pub(crate) fn update_contact(
         self,
         transaction: &mut dyn Transaction,
-        contact: &mut ContactRecord,
-        is_delivered: bool,
+        mut contact: ContactRecord,
+        delivered_id: Option<MessageId>,
         events: &mut Vec<Event>,
-    ) -> Result<(), StoreError> {
-        if is_delivered && !contact.is_local_mailbox_fixed {
-            contact.local_mailbox = self.mailbox_id;
+    ) -> Result<ContactRecord, StoreError> {
+        if let Some(id) = delivered_id {
+            contact.record_message(self.mailbox_id, self.written_at);
+            self.record_unattributed_message(transaction, id)?;
         }
-        if self.mailbox_id == contact.local_mailbox {
-            contact.is_move_unacknowledged = false;
-        } else if contact.get_previous_local_mailbox() != Some(self.mailbox_id) {
-            return Ok(());
-        }
-        if self.find_moving_contact(transaction)?.is_some() {
-            let changes = self.apply_moves(transaction, contact)?.into_iter().filter(|_| !contact.is_blocked);
-            events.extend(changes.map(|change| Event::ContactChanged(change.into())));
-        }
-        if self.envelope.sender == contact.link.keys {
+        if self.envelope.sender == contact.link.keys
+            && contact
+                .find_endpoint(self.mailbox_id)
+                .is_some_and(|endpoint| endpoint.expects_envelopes_at(self.mailbox_id))
+        {
+            let endpoint = contact.get_or_insert_endpoint(self.mailbox_id);
+            while endpoint.mailboxes[endpoint.acknowledged_index] != self.mailbox_id {
+                endpoint.acknowledged_index += 1;
+            }
+            if endpoint.get_mailbox() == self.mailbox_id {
+                endpoint.acknowledged_index = endpoint.count_moves();
+            }
             let new_key = self.envelope.advertised_key.filter(|key| key.is_valid_in(self.epoch));
-            contact.advertised_key = contact.advertised_key.into_iter().chain(new_key).max_by_key(|key| key.last_epoch);
+            endpoint.advertised_key =
+                endpoint.advertised_key.into_iter().chain(new_key).max_by_key(|key| key.last_epoch);
         }
-        contact.save(transaction)
+        contact.save(transaction)?;
+        // A new contact, or another endpoint for replies, can be what a pending proof has waited for.
+        apply_related_proofs(transaction, &contact, events)?;
+        match CONTACTS.get(transaction, &contact.id)? {
+            Some(contact) => Ok(contact),
+            None => Ok(find_owner(transaction, contact.get_mailbox_id())?.unwrap_or(contact)),
+        }
     }
 
-    /// Applies the envelope's move, and the later moves that arrived before it.
-    fn apply_moves(
-        self,
-        transaction: &mut dyn Transaction,
-        contact: &mut ContactRecord,
-    ) -> Result<Vec<ContactChange>, StoreError> {
-        let mut changes = Vec::new();
-        let mut next_move =
-            Some(EarlyMove { keys: self.envelope.sender, departure: Departure::new(self.envelope, self.epoch) });
-        while let Some(EarlyMove { keys, departure }) = next_move {
-            changes.push(contact.replace_keys(transaction, keys, Some(departure))?);
-            let key = (MailboxId::from(&keys), self.mailbox_id);
-            next_move =
-                EARLY_MOVES.get(transaction, &key)?.filter(|early| early.departure.move_count > departure.move_count);
-            EARLY_MOVES.delete(transaction, &key)?;
-            contact.save(transaction)?;
+    fn record_unattributed_message(self, transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+        let Some((contact, mut former)) = find_former_owner(transaction, self.get_sender_id())? else { return Ok(()) };
+        let message = self.describe_message(id);
+        if former.unattributed_messages.len() < MAX_UNATTRIBUTED_COUNT
+            && message.precedes_departure(transaction, &contact, &former)?.is_none()
+        {
+            former.unattributed_messages.push(message);
+            FORMER_MAILBOXES.put(transaction, &self.get_sender_id(), &former)?;
         }
-        Ok(changes)
+        Ok(())
     }
-}
-
-fn record_conflict(
-    transaction: &mut dyn Transaction,
-    mut contact: ContactRecord,
-    claimant: &mut ContactRecord,
-) -> Result<Event, StoreError> {
-    contact.has_conflict = true;
-    contact.save(transaction)?;
-    claimant.is_reported_claimant = true;
-    claimant.save(transaction)?;
-    Ok(Event::ContactChanged(Box::new(ContactChange {
-        name: contact.name,
-        reason: ContactChangeReason::Conflict,
-        link: contact.link,
-        other_link: claimant.link,
-        claimant: Some(claimant.name.clone()),
-    })))
 }

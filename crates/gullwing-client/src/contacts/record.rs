@@ -4,20 +4,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::key_chain::AdvertisedKey;
 use gullwing_protocol::mailbox::MailboxKeys;
 
+use super::moves::find_former_owner;
+use super::{Endpoint, FORMER_MAILBOXES};
 use crate::ClientError;
-use crate::conversation::ConversationId;
 use crate::lists::LISTS;
 use crate::mailboxes::MailboxId;
 use crate::names::{normalize_name, parse_name};
 use crate::store::{StoreError, Table, Transaction};
 
-pub(crate) const CONTACTS: Table<ContactId, ContactRecord> = Table::new("contacts_v2");
+pub(crate) const CONTACTS: Table<ContactId, ContactRecord> = Table::new("contacts_v3");
 pub(crate) const CONTACTS_BY_NAME: Table<String, ContactId> = Table::new("contacts_by_name");
-/// Indexes current mailboxes only.
-pub(crate) const CONTACTS_BY_MAILBOX: Table<MailboxId, ContactId> = Table::new("contacts_by_mailbox");
+/// Indexes current mailboxes only. Contacts share one if one of them has moved to the other's.
+pub(super) const CONTACTS_BY_MAILBOX: Table<MailboxId, Vec<ContactId>> = Table::new("contacts_by_mailbox_v3");
 
 define_bytes_type!(
     /// Identifies a contact across changes of its name and link.
@@ -31,25 +31,18 @@ pub(crate) struct ContactRecord {
     /// Whether the user has neither added nor renamed the contact.
     pub is_stranger: bool,
     pub is_blocked: bool,
-    /// Whether a second party has claimed to succeed a former mailbox of this contact.
-    pub has_conflict: bool,
+    /// The second parties that have claimed to succeed a mailbox of this contact.
+    pub claimant_ids: Vec<ContactId>,
     /// Whether this is such a second party, and has been reported.
     pub is_reported_claimant: bool,
     #[borsh(deserialize_with = "deserialize_stored_link")]
     pub link: ContactLink,
-    pub advertised_key: Option<AdvertisedKey>,
-    /// The mailbox that messages to the contact come from.
-    pub local_mailbox: MailboxId,
-    /// The mailboxes from which the user has moved the contact, oldest first.
-    pub former_local_mailboxes: Vec<MailboxId>,
-    /// Whether the contact has yet to write to `local_mailbox` after the latest move.
-    pub is_move_unacknowledged: bool,
-    /// Whether the user chose `local_mailbox`. Otherwise it is the one to which the contact last wrote, so
-    /// that a reply reveals no other mailbox.
-    pub is_local_mailbox_fixed: bool,
-    /// The value of `local_mailbox` when the user last named, moved or wrote to the contact. A confirmation from
-    /// another mailbox would reveal that its owner knows the contact.
-    pub accepted_mailbox: MailboxId,
+    /// The link before the moves that the contact has made while it was blocked.
+    pub last_reported_link: Option<ContactLink>,
+    /// The contact's earlier mailboxes, oldest first.
+    pub former_mailboxes: Vec<MailboxId>,
+    /// Never empty.
+    pub endpoints: Vec<Endpoint>,
 }
 
 pub(crate) fn deserialize_stored_link(reader: &mut impl std::io::Read) -> std::io::Result<ContactLink> {
@@ -76,25 +69,53 @@ impl ContactRecord {
             name: String::new(),
             is_stranger: true,
             is_blocked: false,
-            has_conflict: false,
+            claimant_ids: Vec::new(),
             is_reported_claimant: false,
             link,
-            advertised_key: None,
-            local_mailbox,
-            former_local_mailboxes: Vec::new(),
-            is_move_unacknowledged: false,
-            is_local_mailbox_fixed: false,
-            accepted_mailbox: local_mailbox,
+            last_reported_link: None,
+            former_mailboxes: Vec::new(),
+            endpoints: vec![Endpoint::new(id, local_mailbox)],
         }
     }
 
-    /// Stores the record, and indexes its mailbox unless another contact had that mailbox first.
+    pub(crate) fn get_mailbox_id(&self) -> MailboxId {
+        (&self.link.keys).into()
+    }
+
+    pub(crate) fn has_had_mailbox(&self, mailbox_id: MailboxId) -> bool {
+        self.former_mailboxes.contains(&mailbox_id) || self.get_mailbox_id() == mailbox_id
+    }
+
+    /// Stores the record, and indexes its mailbox.
     pub(crate) fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        let mailbox_id = MailboxId::from(&self.link.keys);
-        if !CONTACTS_BY_MAILBOX.contains(transaction, &mailbox_id)? {
-            CONTACTS_BY_MAILBOX.put(transaction, &mailbox_id, &self.id)?;
+        let mailbox_id = self.get_mailbox_id();
+        let mut ids = CONTACTS_BY_MAILBOX.get(transaction, &mailbox_id)?.unwrap_or_default();
+        if !ids.contains(&self.id) {
+            ids.push(self.id);
+            CONTACTS_BY_MAILBOX.put(transaction, &mailbox_id, &ids)?;
         }
         CONTACTS.put(transaction, &self.id, self)
+    }
+
+    pub(super) fn unindex_mailbox(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        let mailbox_id = self.get_mailbox_id();
+        let mut ids = CONTACTS_BY_MAILBOX.get(transaction, &mailbox_id)?.unwrap_or_default();
+        ids.retain(|id| *id != self.id);
+        match ids.is_empty() {
+            true => CONTACTS_BY_MAILBOX.delete(transaction, &mailbox_id).map(drop),
+            false => CONTACTS_BY_MAILBOX.put(transaction, &mailbox_id, &ids),
+        }
+    }
+
+    /// If the user has named this contact, detaches its mailbox from the contact for which the user replaced that link.
+    pub(crate) fn release_replaced_link(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        let mailbox_id = self.get_mailbox_id();
+        if !self.is_stranger
+            && FORMER_MAILBOXES.get(transaction, &mailbox_id)?.is_some_and(|former| former.departures.is_empty())
+        {
+            FORMER_MAILBOXES.delete(transaction, &mailbox_id)?;
+        }
+        Ok(())
     }
 
     /// Stores the record under a `name` that the user chose.
@@ -102,7 +123,8 @@ impl ContactRecord {
         CONTACTS_BY_NAME.delete(transaction, &self.name)?;
         self.name = parse_name(name)?;
         self.is_stranger = false;
-        self.accepted_mailbox = self.local_mailbox;
+        self.get_reply_endpoint_mut().is_accepted = true;
+        self.release_replaced_link(transaction)?;
         if CONTACTS_BY_NAME.contains(transaction, &self.name)? {
             return Err(ClientError::DuplicateContact(self.name.clone()));
         }
@@ -113,38 +135,20 @@ impl ContactRecord {
         Ok(self.save(transaction)?)
     }
 
-    pub(super) fn save_as_stranger(&mut self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        for prefix_length in 4..self.id.0.len() {
-            self.name = format!("stranger-{}", hex::encode(&self.id.0[..prefix_length]));
-            if !CONTACTS_BY_NAME.contains(transaction, &self.name)? {
+    pub(crate) fn insert_stranger(
+        transaction: &mut dyn Transaction,
+        keys: MailboxKeys,
+        local_mailbox: MailboxId,
+    ) -> Result<Self, StoreError> {
+        let mut stranger = Self::create(transaction, ContactLink { keys, voucher: None }, local_mailbox)?;
+        for prefix_length in 4..stranger.id.0.len() {
+            stranger.name = format!("stranger-{}", hex::encode(&stranger.id.0[..prefix_length]));
+            if !CONTACTS_BY_NAME.contains(transaction, &stranger.name)? {
                 break;
             }
         }
-        CONTACTS_BY_NAME.put(transaction, &self.name, &self.id)?;
-        self.save(transaction)
-    }
-
-    /// Returns the conversation to which new messages to the contact belong.
-    pub(crate) fn get_conversation_id(&self) -> ConversationId {
-        let first_mailbox = *self.former_local_mailboxes.first().unwrap_or(&self.local_mailbox);
-        ConversationId { contact_id: self.id, first_mailbox }
-    }
-
-    /// Returns the conversation of the contact's messages to `mailbox_id`.
-    pub(crate) fn get_conversation_id_at(&self, mailbox_id: MailboxId) -> ConversationId {
-        if mailbox_id == self.local_mailbox || self.former_local_mailboxes.contains(&mailbox_id) {
-            return self.get_conversation_id();
-        }
-        ConversationId { contact_id: self.id, first_mailbox: mailbox_id }
-    }
-
-    /// Returns the mailbox by which the contact may still know this identity.
-    pub(crate) fn get_previous_local_mailbox(&self) -> Option<MailboxId> {
-        self.former_local_mailboxes.last().copied().filter(|_| self.is_move_unacknowledged)
-    }
-
-    pub(crate) fn count_moves(&self) -> u8 {
-        self.former_local_mailboxes.len().try_into().unwrap_or(u8::MAX)
+        CONTACTS_BY_NAME.put(transaction, &stranger.name, &stranger.id)?;
+        stranger.save(transaction).map(|()| stranger)
     }
 }
 
@@ -153,9 +157,22 @@ pub(crate) fn find_contact(transaction: &mut dyn Transaction, name: &str) -> Res
     CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, &name)?.ok_or(ClientError::UnknownContact(name))
 }
 
-pub(crate) fn find_contact_by_keys(
+/// Returns the contacts whose current mailbox is `mailbox_id`.
+pub(super) fn list_contacts_at(
     transaction: &mut dyn Transaction,
-    keys: &MailboxKeys,
+    mailbox_id: MailboxId,
+) -> Result<Vec<ContactRecord>, StoreError> {
+    let ids = CONTACTS_BY_MAILBOX.get(transaction, &mailbox_id)?.unwrap_or_default();
+    ids.iter().filter_map(|id| CONTACTS.get(transaction, id).transpose()).collect()
+}
+
+/// Returns a contact at `mailbox_id`, preferably a named one, or else the contact that has left it.
+pub(crate) fn find_owner(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
 ) -> Result<Option<ContactRecord>, StoreError> {
-    CONTACTS.get_by_index(transaction, &CONTACTS_BY_MAILBOX, &keys.into())
+    match list_contacts_at(transaction, mailbox_id)?.into_iter().min_by_key(|contact| contact.is_stranger) {
+        Some(contact) => Ok(Some(contact)),
+        None => Ok(find_former_owner(transaction, mailbox_id)?.map(|(contact, _)| contact)),
+    }
 }

@@ -70,6 +70,12 @@ impl ReceivedLog {
         ranges.any(|range| (range.first_sequence..=range.last_message.sequence).contains(&sequence))
     }
 
+    /// Returns whether a message of any generation had `sequence`, even one that was discarded.
+    pub(crate) fn has_ever_contained(&self, sequence: u32) -> bool {
+        sequence <= self.ignored_sequence
+            || self.ranges.iter().any(|range| (range.first_sequence..=range.last_message.sequence).contains(&sequence))
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.ranges.is_empty()
     }

@@ -52,6 +52,11 @@ impl SentLog {
         self.last_message.take_if(|_| !is_move);
     }
 
+    /// Numbers later messages above those of `other`, which has the same recipient.
+    pub(crate) fn skip_sequences(&mut self, other: &Self) {
+        self.highest_sequence = self.highest_sequence.max(other.highest_sequence);
+    }
+
     pub(crate) fn precedes_key_change(&self, sequence: u32) -> bool {
         sequence <= self.key_change_sequence
     }

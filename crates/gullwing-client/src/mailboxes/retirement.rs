@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 
-use super::{MAILBOXES, MailboxId, MailboxRecord, find_default_mailbox, find_mailbox_in_use};
+use super::{DEFAULT_MAILBOX, MAILBOXES, MailboxId, MailboxRecord, find_default_mailbox, find_mailbox_in_use};
 use crate::contacts::{CONTACTS, ContactRecord, find_contact};
-use crate::outbox::{OUTBOX, Payload, queue_move_notice};
+use crate::conversation::Conversation;
+use crate::outbox::{OUTBOX, Payload, queue_move_notices};
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError};
 
@@ -28,16 +29,21 @@ impl Retirement {
     }
 }
 
-/// Sets the last epoch of each retired mailbox that has no notice left in the outbox.
+pub(super) fn has_pending_notice(transaction: &mut dyn Transaction, id: MailboxId) -> Result<bool, StoreError> {
+    let mut payloads = OUTBOX.list_values(transaction)?.into_iter().map(|record| record.payload);
+    Ok(payloads
+        .any(|payload| matches!(payload, Payload::Control { previous_sender, .. } if previous_sender == Some(id))))
+}
+
+/// Sets the last epoch of each retired mailbox that has no notice left in the outbox. `now` must be from a clock that
+/// a guard has corrected.
 pub(crate) fn complete_retirements(
     transaction: &mut dyn Transaction,
     calendar: &Calendar,
     now: Timestamp,
 ) -> Result<(), StoreError> {
     for (id, retirement) in PENDING_RETIREMENTS.list(transaction)? {
-        let has_notice = OUTBOX.list_values(transaction)?.iter().any(
-            |record| matches!(record.payload, Payload::Control { previous_sender, .. } if previous_sender == Some(id)),
-        );
+        let has_notice = has_pending_notice(transaction, id)?;
         if let Some(mailbox) = MAILBOXES.get(transaction, &id)?.filter(|_| !has_notice) {
             let last_epoch = Some(retirement.get_last_epoch(calendar, now));
             MAILBOXES.put(transaction, &id, &MailboxRecord { last_epoch, ..mailbox })?;
@@ -49,20 +55,22 @@ pub(crate) fn complete_retirements(
 
 impl Client {
     /// Makes `contact` write to `mailbox` from now on, without a new invitation. The notice is queued in the
-    /// outbox, and every later message repeats it until the contact has written to `mailbox`.
+    /// outbox, and later messages repeat it.
     pub fn move_contact(&self, contact: &str, mailbox: &str) -> Result<(), ClientError> {
         self.store().write(|transaction| {
             let mailbox_id = find_mailbox_in_use(transaction, Some(mailbox))?.id;
-            let contact = find_contact(transaction, contact)?;
+            let mut contact = find_contact(transaction, contact)?;
             if contact.is_blocked {
                 return Err(ClientError::BlockedContact(contact.name));
             }
-            Ok(self.announce_move(transaction, contact, mailbox_id)?)
+            let index = contact.get_reply_index();
+            Ok(self.announce_move(transaction, &mut contact, index, mailbox_id)?)
         })
     }
 
     /// Retires a mailbox, and erases its keys once its last messages have expired. Its contacts are moved to
     /// `successor` as by [`Client::move_contact`], except strangers and blocked ones. Without a successor none is told.
+    /// The successor of the default mailbox becomes the default.
     pub fn retire_mailbox(
         &self,
         name: &str,
@@ -71,37 +79,69 @@ impl Client {
     ) -> Result<(), ClientError> {
         self.store().write(|transaction| {
             let mut mailbox = find_mailbox_in_use(transaction, Some(name))?;
+            let is_default = find_mailbox_in_use(transaction, None)?.id == mailbox.id;
             mailbox.last_epoch = Some(Epoch(u32::MAX));
             MAILBOXES.put(transaction, &mailbox.id, &mailbox)?;
-            if find_default_mailbox(&MAILBOXES.list_values(transaction)?).is_none() {
+            if find_default_mailbox(transaction)?.is_none() {
                 return Err(ClientError::LastMailbox(mailbox.name));
             }
             if successor.is_some() {
                 let successor_id = find_mailbox_in_use(transaction, successor)?.id;
-                for contact in CONTACTS.list_values(transaction)? {
-                    if contact.local_mailbox == mailbox.id && !contact.is_stranger && !contact.is_blocked {
-                        self.announce_move(transaction, contact, successor_id)?;
-                    }
+                if is_default {
+                    DEFAULT_MAILBOX.put(transaction, &(), &successor_id)?;
                 }
+                self.move_contacts(transaction, &mailbox, successor_id)?;
             }
-            PENDING_RETIREMENTS.put(transaction, &mailbox.id, &retirement)?;
-            Ok(complete_retirements(transaction, &self.parameters().calendar, self.router().now())?)
+            Ok(PENDING_RETIREMENTS.put(transaction, &mailbox.id, &retirement)?)
         })
     }
 
+    /// Completes the retirements after a poll that relays have answered, and that has therefore corrected the clock.
+    pub(crate) fn complete_pending_retirements(&self) -> Result<(), StoreError> {
+        if self.store().read(|transaction| PENDING_RETIREMENTS.count(transaction))? == 0 {
+            return Ok(());
+        }
+        self.store()
+            .write(|transaction| complete_retirements(transaction, &self.parameters().calendar, self.router().now()))
+    }
+
+    fn move_contacts(
+        &self,
+        transaction: &mut dyn Transaction,
+        mailbox: &MailboxRecord,
+        successor_id: MailboxId,
+    ) -> Result<(), StoreError> {
+        let contacts = CONTACTS.list_values(transaction)?.into_iter();
+        for mut contact in contacts.filter(|contact| !contact.is_stranger && !contact.is_blocked) {
+            for index in 0..contact.endpoints.len() {
+                let endpoint = &contact.endpoints[index];
+                // A notice from a public mailbox that never answered would show that its owner knows the contact.
+                if endpoint.get_mailbox() == mailbox.id
+                    && (endpoint.is_accepted || !mailbox.is_published || index == contact.get_reply_index())
+                {
+                    self.announce_move(transaction, &mut contact, index, successor_id)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves the endpoint of `contact` with `index` to `mailbox_id`.
     fn announce_move(
         &self,
         transaction: &mut dyn Transaction,
-        mut contact: ContactRecord,
+        contact: &mut ContactRecord,
+        index: usize,
         mailbox_id: MailboxId,
     ) -> Result<(), StoreError> {
-        if contact.local_mailbox == mailbox_id {
+        let endpoint = &mut contact.endpoints[index];
+        if endpoint.get_mailbox() == mailbox_id {
             return Ok(());
         }
-        contact.former_local_mailboxes.push(contact.local_mailbox);
-        (contact.local_mailbox, contact.accepted_mailbox) = (mailbox_id, mailbox_id);
-        (contact.is_move_unacknowledged, contact.is_local_mailbox_fixed) = (true, true);
-        contact.save(transaction)?;
-        queue_move_notice(self, transaction, &contact)
+        let last_message = Conversation::load(transaction, endpoint.conversation_id)?.get_control_position().previous;
+        endpoint.mailboxes.push(mailbox_id);
+        (endpoint.is_accepted, endpoint.move_sequence) = (true, last_message.map_or(0, |message| message.sequence));
+        queue_move_notices(self, transaction, endpoint, true)?;
+        contact.save(transaction)
     }
 }

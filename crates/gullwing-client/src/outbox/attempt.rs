@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gullwing_protocol::envelope::{SealError, SealInput, seal_envelope};
 use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart, split_message};
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::{Epoch, Timestamp};
@@ -14,7 +15,7 @@ use super::{
     ClockReadings, OUTBOX, OutboxRecord, Payload, SendReport, SendStatus, dequeue_message, read_saved_report,
     withdraw_message,
 };
-use crate::contacts::{CONTACTS, ContactRecord};
+use crate::contacts::{CONTACTS, ContactRecord, Endpoint};
 use crate::conversation::Conversation;
 use crate::delivery_reports::AWAITED_CONFIRMATIONS;
 use crate::event_log::append_events;
@@ -34,6 +35,7 @@ struct PreparedMessage {
     parts: Vec<MessagePart>,
     written_at: Option<ClockReadings>,
     contact: ContactRecord,
+    endpoint: Endpoint,
     sender: MailboxSecrets,
     previous_sender: Option<MailboxSecrets>,
 }
@@ -79,15 +81,13 @@ fn conclude_message(
 
 impl OutboxRecord {
     /// Returns the sender, the previous sender and the move count of the message's envelopes.
-    fn select_senders(&self, contact: &ContactRecord) -> (MailboxId, Option<MailboxId>, u8) {
-        let conversation_id = self.position.conversation_id;
-        match self.payload {
-            Payload::Control { sender, previous_sender, move_count } => (sender, previous_sender, move_count),
-            Payload::Content { .. } if conversation_id == contact.get_conversation_id() => {
-                (contact.local_mailbox, contact.get_previous_local_mailbox(), contact.count_moves())
-            }
-            Payload::Content { .. } => (conversation_id.first_mailbox, None, 0),
+    fn select_senders(&self, endpoint: &Endpoint) -> (MailboxId, Option<MailboxId>, u8) {
+        if let Payload::Control { sender, previous_sender, move_count } = self.payload {
+            return (sender, previous_sender, move_count);
         }
+        // The recipient takes the predecessor of a message with a proof for the last one before the move.
+        let (sender, previous_sender, move_count) = endpoint.get_senders(endpoint.count_moves());
+        (sender, previous_sender.filter(|_| self.position.sequence > endpoint.move_sequence), move_count)
     }
 
     fn get_clock_readings(&self) -> Option<ClockReadings> {
@@ -135,7 +135,8 @@ impl Client {
         id: MessageId,
     ) -> Result<Option<PreparedMessage>, ClientError> {
         let Some((record, contact)) = find_queued_message(transaction, id)? else { return Ok(None) };
-        let (sender, previous_sender, move_count) = record.select_senders(&contact);
+        let endpoint = contact.get_conversation_endpoint(record.position.conversation_id);
+        let (sender, previous_sender, move_count) = record.select_senders(&endpoint);
         let Some(sender) = MAILBOX_SECRETS.get(transaction, &sender)? else {
             return Err(ClientError::ContactWithoutMailbox(contact.name));
         };
@@ -158,7 +159,7 @@ impl Client {
         let mut parts = split_message(record.seed, kind, sent_at, &body, self.parameters().coding)?;
         parts.iter_mut().for_each(|part| part.header = Some(header.clone()));
         let written_at = record.get_clock_readings();
-        Ok(Some(PreparedMessage { id, parts, written_at, contact, sender, previous_sender }))
+        Ok(Some(PreparedMessage { id, parts, written_at, contact, endpoint, sender, previous_sender }))
     }
 
     /// Pays with the identity's own tokens, or else with exactly as many as needed from the voucher in the link.
@@ -214,16 +215,19 @@ impl Client {
         let advertised_key = message.sender.key_chain.advertise_key(epoch);
         let sent_at = self.correct_timestamp(message.parts[0].sent_at, message.written_at);
         let seal_part = |(part, token): (&MessagePart, _)| {
+            // An acknowledged proof is repeated, for a contact that restores a backup, where it displaces nothing.
+            let has_proof = message.endpoint.acknowledged_index < message.endpoint.count_moves()
+                || part.body.len() + MailboxKeys::LENGTH <= parameters.coding.body_capacity();
             let input = SealInput {
                 network_id,
                 coding: parameters.coding,
                 epoch,
                 group,
                 sender: &message.sender.secret,
-                previous_sender: message.previous_sender.as_ref().map(|secrets| &secrets.secret),
+                previous_sender: message.previous_sender.as_ref().filter(|_| has_proof).map(|secrets| &secrets.secret),
                 advertised_key,
                 recipient,
-                recipient_key: message.contact.advertised_key,
+                recipient_key: message.endpoint.advertised_key,
                 part: &MessagePart { sent_at, ..part.clone() },
             };
             seal_envelope(&input, token, &mut rng)

@@ -7,7 +7,7 @@ use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 
 use super::{OUTBOX, OutboxRecord, Payload, withdraw_message};
-use crate::contacts::ContactRecord;
+use crate::contacts::{ContactRecord, Endpoint};
 use crate::conversation::Conversation;
 use crate::history::OUTGOING_STATES;
 use crate::store::{StoreError, Transaction};
@@ -25,23 +25,47 @@ fn draw_due_time(client: &Client) -> Timestamp {
     client.router().now() + draw_reaction_delay(client, Duration::MAX)
 }
 
-fn build_control_record(client: &Client, contact: &ContactRecord, conversation: &Conversation) -> OutboxRecord {
+/// Returns a control message from the mailbox of `endpoint` with `index`.
+fn build_control_record(
+    client: &Client,
+    endpoint: &Endpoint,
+    index: usize,
+    conversation: &Conversation,
+) -> OutboxRecord {
+    let (sender, previous_sender, move_count) = endpoint.get_senders(index);
+    let previous_sender = previous_sender.filter(|_| endpoint.acknowledged_index < index);
     OutboxRecord {
         seed: MessageSeed(client.router().fork_rng().random()),
         position: conversation.get_control_position(),
         due_at: None,
-        payload: Payload::for_control_message(contact),
+        payload: Payload::Control { sender, previous_sender, move_count },
     }
 }
 
-/// Queues the proof of the latest move of `contact`. Later moves do not change it: each is authorized by the last.
-pub(crate) fn queue_move_notice(
+/// Queues the notice of the latest move of `endpoint` if `includes_latest`. Once per epoch, also repeats the earlier
+/// notices that the contact has not acknowledged: they may have expired, and each move is authorized by the last.
+pub(crate) fn queue_move_notices(
     client: &Client,
     transaction: &mut dyn Transaction,
-    contact: &ContactRecord,
+    endpoint: &mut Endpoint,
+    includes_latest: bool,
 ) -> Result<(), StoreError> {
-    let conversation = Conversation::load(transaction, contact.get_conversation_id())?;
-    build_control_record(client, contact, &conversation).save(transaction)
+    let (epoch, latest_index) = (client.router().get_current_epoch(), endpoint.count_moves());
+    let is_repeat_due = std::mem::replace(&mut endpoint.notice_epoch, epoch) != epoch;
+    let earlier_indexes = (endpoint.acknowledged_index + 1..latest_index).filter(|_| is_repeat_due);
+    let conversation = Conversation::load(transaction, endpoint.conversation_id)?;
+    for index in earlier_indexes.chain(includes_latest.then_some(latest_index)) {
+        let notice = build_control_record(client, endpoint, index, &conversation);
+        let is_same_notice = |record: &OutboxRecord| {
+            record.due_at.is_none()
+                && record.position.conversation_id == conversation.id
+                && record.payload == notice.payload
+        };
+        if !OUTBOX.list_values(transaction)?.iter().any(is_same_notice) {
+            notice.save(transaction)?;
+        }
+    }
+    Ok(())
 }
 
 /// Queues a confirmation if the user has accepted `contact` in `conversation`. One confirmation covers all messages
@@ -52,8 +76,8 @@ pub(crate) fn queue_confirmation(
     contact: &ContactRecord,
     conversation: &mut Conversation,
 ) -> Result<(), StoreError> {
-    let is_accepted = !contact.is_stranger && contact.accepted_mailbox == contact.local_mailbox;
-    if !is_accepted || conversation.id != contact.get_conversation_id() {
+    let endpoint = contact.get_conversation_endpoint(conversation.id);
+    if contact.is_stranger || !endpoint.is_accepted {
         return Ok(());
     }
     if let Some(id) = conversation.sent.confirmation_id {
@@ -63,7 +87,8 @@ pub(crate) fn queue_confirmation(
         withdraw_message(transaction, id)?;
     }
     let due_at = Some(draw_due_time(client));
-    let record = OutboxRecord { due_at, ..build_control_record(client, contact, conversation) };
+    let record =
+        OutboxRecord { due_at, ..build_control_record(client, &endpoint, endpoint.count_moves(), conversation) };
     conversation.sent.confirmation_id = Some(record.seed.derive_id());
     record.save(transaction)
 }

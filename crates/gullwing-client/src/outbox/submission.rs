@@ -10,7 +10,9 @@ use rand::RngExt as _;
 use tokio::time::{Instant, timeout_at};
 
 use super::retry::RetryPolicy;
-use super::{OUTBOX, OutboxRecord, Payload, RecipientReport, SendReport, read_saved_report, withdraw_message};
+use super::{
+    OUTBOX, OutboxRecord, Payload, RecipientReport, SendReport, queue_move_notices, read_saved_report, withdraw_message,
+};
 use crate::client::compute_deadline;
 use crate::contacts::{CONTACTS, ContactRecord, find_contact};
 use crate::conversation::Conversation;
@@ -206,7 +208,7 @@ impl Client {
             return Err(MessageTooLong { length: body.len() }.into());
         }
         let seed = MessageSeed(self.router().fork_rng().random());
-        let mailbox = MAILBOXES.get(transaction, &contact.local_mailbox)?.map(|mailbox| mailbox.name);
+        let mailbox = MAILBOXES.get(transaction, &contact.get_reply_mailbox())?.map(|mailbox| mailbox.name);
         let (mailbox, timestamp) = (mailbox.unwrap_or_default(), self.router().now());
         let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order: None };
         record.insert(transaction, (MessageDirection::Outgoing, seed.derive_id()), &body.to_vec())?;
@@ -218,7 +220,7 @@ impl Client {
             return Err(ClientError::BlockedContact(contact.name.clone()));
         }
         let epoch = self.router().get_current_epoch();
-        match MAILBOXES.get(transaction, &contact.local_mailbox)? {
+        match MAILBOXES.get(transaction, &contact.get_reply_mailbox())? {
             Some(mailbox) if mailbox.last_epoch.is_none_or(|last_epoch| epoch <= last_epoch) => Ok(()),
             _ => Err(ClientError::ContactWithoutMailbox(contact.name.clone())),
         }
@@ -240,15 +242,23 @@ impl Client {
             false => ClientError::MessageWithoutSeed(id),
         })?;
         self.check_recipient(transaction, &contact)?;
-        if std::mem::replace(&mut contact.accepted_mailbox, contact.local_mailbox) != contact.local_mailbox {
-            contact.save(transaction)?;
-        }
         let mut conversation = Conversation::load(transaction, contact.get_conversation_id())?;
         let position = match state.position.filter(|position| position.conversation_id == conversation.id) {
             Some(position) if !conversation.sent.precedes_key_change(position.sequence) => position,
             _ => conversation.append_message(transaction, id)?,
         };
         conversation.save(transaction)?;
+        let endpoint = contact.get_reply_endpoint_mut();
+        let was_accepted = std::mem::replace(&mut endpoint.is_accepted, true);
+        if endpoint.acknowledged_index < endpoint.count_moves() {
+            // A message from before the move does not prove it.
+            let includes_latest = position.sequence <= endpoint.move_sequence
+                && endpoint.notice_epoch != self.router().get_current_epoch();
+            queue_move_notices(self, transaction, endpoint, includes_latest)?;
+            contact.save(transaction)?;
+        } else if !was_accepted {
+            contact.save(transaction)?;
+        }
         state.position = Some(position);
         OUTGOING_STATES.put(transaction, &id, &state)?;
         let payload = Payload::Content { written_at: state.last_save.is_none().then(|| self.read_clocks()) };

@@ -88,6 +88,9 @@ impl Client {
             self.record_complete_poll(mode, start_time, &mut report)?;
         } else {
             report.retry_deadline = Some(self.compute_retry_deadline()?);
+            if report.answer_count > 0 {
+                self.complete_pending_retirements()?;
+            }
         }
         report.missing.extend(self.report_lost_envelopes(report.missing.len())?);
         report.missing.extend(self.erase_expired_state()?);

@@ -11,13 +11,13 @@ use crate::identity::receive_message;
 use crate::network::{DAY, TestNetwork};
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
 
-fn list_changes(events: &Receiver<Event>) -> Vec<ContactChangeReason> {
+pub fn list_changes(events: &Receiver<Event>) -> Vec<ContactChangeReason> {
     let get_reason = |event| if let Event::ContactChanged(change) = event { Some(change.reason) } else { None };
     events.try_iter().filter_map(get_reason).collect()
 }
 
 /// Tells Alice to write to the new `mailbox` of `user`, and returns its link.
-async fn move_alice(user: &User, mailbox: &str) -> ContactLink {
+pub async fn move_alice(user: &User, mailbox: &str) -> ContactLink {
     let link = user.create_mailbox(mailbox).unwrap();
     user.move_contact("alice", mailbox).unwrap();
     user.mint_tokens(1);

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::network::{DAY, HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
 
-fn list_delivery_states(user: &User) -> Vec<DeliveryState> {
+pub fn list_delivery_states(user: &User) -> Vec<DeliveryState> {
     user.list_history(None).unwrap().into_iter().filter_map(|message| message.delivery).collect()
 }
 
@@ -21,7 +21,7 @@ async fn lose_text(network: &TestNetwork, sender: &User, text: &str) -> MessageI
     sender.list_history(None).unwrap().pop().unwrap().id
 }
 
-async fn request_confirmation(sender: &User, contact: &str) {
+pub async fn request_confirmation(sender: &User, contact: &str) {
     sender.mint_tokens(1);
     let options = SendOptions { requests_confirmation: true, ..SendOptions::default() };
     let [report] = sender.send_message(contact, b"alert", &options, TIMEOUT).await.unwrap().try_into().unwrap();

@@ -76,3 +76,23 @@ async fn opens_a_version_1_backup_with_an_nfd_passphrase_and_names() {
         SqliteStore::open(directory.path(), "contrase\u{f1}a").unwrap();
     }
 }
+
+/// The command line of commit 5404910 wrote these. Bob sent three long messages and lost his phone, which divided one
+/// between him and a stranger. He was then moved to `work`. Carol wrote to `default` and then to `tips`.
+#[tokio::test]
+async fn opens_the_version_2_store_and_backup_and_recovers_a_divided_message() {
+    let [copied, restored] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    fs::copy(get_fixture_path("client-v2.db"), copied.path().join("client.db")).unwrap();
+    let backup = fs::read(get_fixture_path("backup-v2")).unwrap();
+    Client::restore_backup(restored.path(), "passphrase", backup, ClientOptions::default()).await.unwrap();
+    for directory in [copied, restored] {
+        let client = Client::open(directory.path(), "passphrase", ClientOptions::default()).await.unwrap();
+        let mut bodies = Vec::from_iter(client.list_history(None).unwrap().into_iter().map(|message| message.body));
+        bodies.sort();
+        assert!(bodies == [&[b'a'; 6000][..], &[b'b'; 6000], &[b'c'; 6000], b"hello", b"hello", b"private", b"tip"]);
+        let mailboxes = client.list_contacts().unwrap().into_iter().map(|contact| contact.mailbox);
+        assert_eq!(Vec::from_iter(mailboxes), ["work", "tips", "default"]);
+        client.retire_mailbox("default", Some("work"), gullwing_client::Retirement::Graceful).unwrap();
+        assert_eq!(Vec::from_iter(client.list_outbox().unwrap().into_iter().map(|entry| entry.contact)), ["carol"]);
+    }
+}

@@ -1,6 +1,7 @@
 //! The client against a scripted network, on simulated time.
 
 mod acknowledgements;
+mod arrival_order;
 mod catch_up;
 mod compact;
 mod connectivity;
@@ -13,6 +14,7 @@ mod fixtures;
 mod guard_samples;
 mod identity;
 mod long_messages;
+mod moves;
 mod network;
 mod nodes;
 mod outbox;

@@ -42,6 +42,7 @@ impl TestNetwork {
 pub struct User {
     client: Client,
     pub store: Arc<dyn Store>,
+    memory_store: Option<Arc<MemoryStore>>,
     network: TestNetwork,
 }
 
@@ -70,7 +71,7 @@ pub fn create_mutual_contacts() -> (TestNetwork, User, User) {
 
 impl User {
     pub fn new(network: &TestNetwork, seed: u64) -> Self {
-        Self::open(network, Arc::new(MemoryStore::default()), seed)
+        Self::open_in_memory(network, MemoryStore::default(), seed)
     }
 
     pub fn open(network: &TestNetwork, store: Arc<dyn Store>, seed: u64) -> Self {
@@ -104,6 +105,22 @@ impl User {
         Self::with_clock(&self.network, self.store.clone(), advance.as_secs(), RoutingOptions::default(), clock)
     }
 
+    pub fn restart_with_clock_delay(&self, delay: Duration) -> Self {
+        let clock = Arc::new(MachineClock::new(Arc::new(self.network.clone())));
+        clock.set_skew(-(delay.as_millis() as i64));
+        Self::with_clock(&self.network, self.store.clone(), delay.as_secs(), RoutingOptions::default(), clock)
+    }
+
+    /// Returns a user with a copy of the store of this one, which [`User::new`] or this function has created.
+    pub fn copy_identity(&self, seed: u64) -> Self {
+        Self::open_in_memory(&self.network, self.memory_store.as_deref().unwrap().clone(), seed)
+    }
+
+    fn open_in_memory(network: &TestNetwork, store: MemoryStore, seed: u64) -> Self {
+        let store = Arc::new(store);
+        Self { memory_store: Some(store.clone()), ..Self::open(network, store, seed) }
+    }
+
     pub fn record_events(&self) -> mpsc::Receiver<Event> {
         let (sender, events) = mpsc::channel();
         self.set_event_handler(move |event| drop(sender.send(event)));
@@ -125,7 +142,7 @@ impl User {
             directory_cache: DirectoryCache::new(network.genesis.clone()),
             routing_options,
         };
-        Self { client: Client::new(environment).unwrap(), store, network: network.clone() }
+        Self { client: Client::new(environment).unwrap(), store, memory_store: None, network: network.clone() }
     }
 
     pub fn mint_tokens(&self, token_count: usize) {

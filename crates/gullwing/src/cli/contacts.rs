@@ -88,12 +88,7 @@ pub(super) async fn run_contact_command(context: &Context, command: ContactComma
     match command {
         ContactCommand::Add { name, link, mailbox } => {
             let link = ContactLink::parse(&link.join(" "), &client.network_id())?;
-            let (sender, events) = mpsc::channel();
-            client.set_event_handler(move |event| drop(sender.send(event)));
-            client.add_contact_to_mailbox(&name, &link, mailbox.as_deref())?;
-            if let Ok(Event::ContactChanged(change)) = events.try_recv() {
-                print_contact_change(context.output, &client, &change)?;
-            }
+            print_changes(context.output, &client, || client.add_contact_to_mailbox(&name, &link, mailbox.as_deref()))?;
         }
         ContactCommand::List => {
             for contact in client.list_contacts()? {
@@ -111,8 +106,25 @@ pub(super) async fn run_contact_command(context: &Context, command: ContactComma
             context.output.print_record(&json!({"name": name, "safety_number": number}), text)?;
         }
         ContactCommand::Block { name } => client.block_contact(&name)?,
-        ContactCommand::Unblock { name } => client.unblock_contact(&name)?,
+        ContactCommand::Unblock { name } => print_changes(context.output, &client, || client.unblock_contact(&name))?,
         ContactCommand::Remove { name } => client.remove_contact(&name)?,
+    }
+    Ok(())
+}
+
+/// Runs `operation`, and prints the changes of keys that it reports.
+fn print_changes(
+    output: Output,
+    client: &Client,
+    operation: impl FnOnce() -> Result<(), gullwing_client::ClientError>,
+) -> anyhow::Result<()> {
+    let (sender, events) = mpsc::channel();
+    client.set_event_handler(move |event| drop(sender.send(event)));
+    operation()?;
+    for event in events.try_iter() {
+        if let Event::ContactChanged(change) = event {
+            print_contact_change(output, client, &change)?;
+        }
     }
     Ok(())
 }

@@ -1,0 +1,344 @@
+//! The proofs of contacts' moves. A proof is stored until it has a consequence, so their order does not matter.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::mailbox::MailboxKeys;
+use gullwing_protocol::time::{Epoch, Timestamp};
+
+use super::attribution::{UnattributedMessage, attribute_outstanding_messages};
+use super::{BLOCKED_MAILBOXES, CONTACTS, ContactId, ContactRecord, find_owner, list_contacts_at};
+use crate::event::{ContactChange, ContactChangeReason, Event};
+use crate::mailboxes::{MAILBOXES, MailboxId};
+use crate::migration::AWAITS_VERSION_1_MESSAGES;
+use crate::store::{StoreError, Table, Transaction};
+
+/// The proofs that have moved no contact, by the mailbox that they leave.
+pub(crate) const PENDING_PROOFS: Table<MailboxId, Vec<MoveProof>> = Table::new("pending_proofs");
+/// The mailboxes from which proofs that were pending lead to a mailbox.
+pub(super) const PROOF_SOURCES: Table<MailboxId, Vec<MailboxId>> = Table::new("proof_sources");
+/// The current mailboxes of contacts that have a pending proof, which the next complete poll reports.
+pub(crate) const UNREVIEWED_MAILBOXES: Table<MailboxId, ()> = Table::new("unreviewed_mailboxes");
+/// The mailboxes that contacts have left. Their secrets may be stolen, so they authorize no further move.
+pub(crate) const FORMER_MAILBOXES: Table<MailboxId, FormerMailbox> = Table::new("former_mailboxes_v3");
+
+/// The most pending proofs, and the most departures, of one mailbox. Only a holder of its secret can add one.
+const MAX_PROOF_COUNT: usize = 64;
+
+/// An envelope's evidence that its sender has left a mailbox for `keys`.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MoveProof {
+    #[borsh(deserialize_with = "MailboxKeys::deserialize_trusted")]
+    pub keys: MailboxKeys,
+    pub departure: Departure,
+}
+
+/// The point of a conversation at which a contact left a mailbox.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Departure {
+    pub local_mailbox: MailboxId,
+    /// 0 if a version 1 message announced the move.
+    pub move_count: u8,
+    /// The last message that was written before the move.
+    pub last_sequence: u32,
+    pub epoch: Epoch,
+    /// The time of a version 1 notice. That version proves consecutive moves from one mailbox, and the latest counts.
+    pub version_1_time: Option<Timestamp>,
+}
+
+impl Departure {
+    /// Narrows this departure and returns true, if `other` is from another proof of the same move.
+    fn merge(&mut self, other: &Self) -> bool {
+        let is_same_move = (self.local_mailbox, self.move_count) == (other.local_mailbox, other.move_count);
+        if is_same_move {
+            self.last_sequence = self.last_sequence.min(other.last_sequence);
+            self.epoch = self.epoch.min(other.epoch);
+            self.version_1_time = self.version_1_time.max(other.version_1_time);
+        }
+        is_same_move
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct FormerMailbox {
+    pub contact_id: ContactId,
+    /// One for each conversation that has had a proof. Empty if the user replaced the link.
+    pub departures: Vec<Departure>,
+    /// The messages in conversations whose proof has not arrived yet.
+    pub(super) unattributed_messages: Vec<UnattributedMessage>,
+}
+
+impl FormerMailbox {
+    pub(crate) fn new(contact_id: ContactId, departure: Option<Departure>) -> Self {
+        Self { contact_id, departures: departure.into_iter().collect(), unattributed_messages: Vec::new() }
+    }
+}
+
+/// Returns the contact that has left `mailbox_id`.
+pub(super) fn find_former_owner(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+) -> Result<Option<(ContactRecord, FormerMailbox)>, StoreError> {
+    let Some(former) = FORMER_MAILBOXES.get(transaction, &mailbox_id)? else { return Ok(None) };
+    Ok(CONTACTS.get(transaction, &former.contact_id)?.map(|contact| (contact, former)))
+}
+
+/// Returns the contact that a move to `mailbox_id` leads to. A stranger at a mailbox that another contact has left may
+/// be its thief.
+pub(super) fn find_move_target(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+) -> Result<Option<ContactRecord>, StoreError> {
+    match find_owner(transaction, mailbox_id)? {
+        Some(owner) if owner.is_stranger => {
+            Ok(Some(find_former_owner(transaction, mailbox_id)?.map_or(owner, |(contact, _)| contact)))
+        }
+        owner => Ok(owner),
+    }
+}
+
+pub(crate) fn store_proof(
+    transaction: &mut dyn Transaction,
+    source_id: MailboxId,
+    proof: MoveProof,
+) -> Result<(), StoreError> {
+    let mut proofs = PENDING_PROOFS.get(transaction, &source_id)?.unwrap_or_default();
+    if !proofs.iter_mut().any(|stored| stored.keys == proof.keys && stored.departure.merge(&proof.departure)) {
+        proofs.truncate(MAX_PROOF_COUNT - 1);
+        proofs.push(proof);
+    }
+    let target_id = MailboxId::from(&proof.keys);
+    let mut source_ids = PROOF_SOURCES.get(transaction, &target_id)?.unwrap_or_default();
+    if !source_ids.contains(&source_id) {
+        source_ids.truncate(MAX_PROOF_COUNT - 1);
+        source_ids.push(source_id);
+        PROOF_SOURCES.put(transaction, &target_id, &source_ids)?;
+    }
+    PENDING_PROOFS.put(transaction, &source_id, &proofs)
+}
+
+/// Applies the pending proofs from `mailbox_id`, and those that adjoin them, until nothing changes.
+pub(super) fn apply_proofs(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let mut source_ids = vec![mailbox_id];
+    while let Some(source_id) = source_ids.pop() {
+        let Some(mut proofs) = PENDING_PROOFS.get(transaction, &source_id)? else { continue };
+        proofs.sort_by_key(|proof| proof.departure.move_count);
+        let mut pending_proofs = Vec::new();
+        for proof in proofs {
+            if proof.apply(transaction, source_id, events)? {
+                source_ids.extend(PROOF_SOURCES.get(transaction, &source_id)?.into_iter().flatten());
+                source_ids.extend([(&proof.keys).into(), source_id]);
+            } else {
+                pending_proofs.push(proof);
+            }
+        }
+        if pending_proofs.is_empty() {
+            PENDING_PROOFS.delete(transaction, &source_id)?;
+            continue;
+        }
+        PENDING_PROOFS.put(transaction, &source_id, &pending_proofs)?;
+        if !list_contacts_at(transaction, source_id)?.is_empty() {
+            UNREVIEWED_MAILBOXES.put(transaction, &source_id, &())?;
+        }
+    }
+    Ok(())
+}
+
+/// Applies the pending proofs that lead to the first mailbox of `contact`, or leave its current one.
+pub(super) fn apply_related_proofs(
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let mailbox_id = contact.get_mailbox_id();
+    let source_ids = PROOF_SOURCES.get(transaction, contact.former_mailboxes.first().unwrap_or(&mailbox_id))?;
+    source_ids.into_iter().flatten().chain([mailbox_id]).try_for_each(|id| apply_proofs(transaction, id, events))
+}
+
+/// Erases the pending proofs that satisfy `predicate`, which also gets the mailbox that they leave.
+pub(crate) fn delete_proofs(
+    transaction: &mut dyn Transaction,
+    predicate: impl Fn(MailboxId, &MoveProof) -> bool,
+) -> Result<(), StoreError> {
+    PROOF_SOURCES.delete_matching(transaction, |_, _| true)?;
+    for (source_id, proofs) in PENDING_PROOFS.list(transaction)? {
+        PENDING_PROOFS.delete(transaction, &source_id)?;
+        let mut proofs = proofs.into_iter().filter(|proof| !predicate(source_id, proof));
+        proofs.try_for_each(|proof| store_proof(transaction, source_id, proof))?;
+    }
+    Ok(())
+}
+
+/// Reports, after a complete poll, the moves that were announced only outside a contact's conversation.
+pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
+    let mut events = Vec::new();
+    while let Some((source_id, ())) = UNREVIEWED_MAILBOXES.list_first(transaction, 1)?.pop() {
+        apply_proofs(transaction, source_id, &mut events)?;
+        UNREVIEWED_MAILBOXES.delete(transaction, &source_id)?;
+        for proof in PENDING_PROOFS.get(transaction, &source_id)?.unwrap_or_default() {
+            if let Some(contact) = find_owner(transaction, source_id)? {
+                proof.report_conflict(transaction, contact, &mut events)?;
+            }
+        }
+    }
+    Ok(events)
+}
+
+impl MoveProof {
+    /// Draws the consequences of this move from `source_id`. Returns false if it may have further ones later.
+    fn apply(
+        &self,
+        transaction: &mut dyn Transaction,
+        source_id: MailboxId,
+        events: &mut Vec<Event>,
+    ) -> Result<bool, StoreError> {
+        let target_id = MailboxId::from(&self.keys);
+        let former_owner = find_former_owner(transaction, source_id)?;
+        let mut contacts = list_contacts_at(transaction, source_id)?;
+        // A stranger at a mailbox that another contact has or had may be its thief.
+        if former_owner.is_some() || contacts.iter().any(|contact| !contact.is_stranger) {
+            contacts.retain(|contact| !contact.is_stranger);
+        }
+        match former_owner {
+            Some((mut contact, former)) if self.is_later_version_1_move(transaction, &contact, &former)? => {
+                FORMER_MAILBOXES.put(transaction, &source_id, &FormerMailbox::new(contact.id, Some(self.departure)))?;
+                return contact.replace_keys(transaction, self.keys, Some(self.departure), events).map(|()| true);
+            }
+            Some((contact, former)) if contact.has_had_mailbox(target_id) => {
+                return self.record_repetition(transaction, source_id, contact, former).map(|()| true);
+            }
+            Some((contact, _)) => self.report_conflict(transaction, contact, events)?,
+            None if contacts.is_empty() => return self.record_earlier_mailbox(transaction, source_id),
+            None => {}
+        }
+        // The user has since given the mailbox that this proof left to another contact.
+        if list_contacts_at(transaction, target_id)?.iter().any(|contact| contact.has_had_mailbox(source_id)) {
+            return Ok(true);
+        }
+        // A delayed proof must not undo a later move, and no proof undoes the user's choice.
+        if let Some(former) = FORMER_MAILBOXES.get(transaction, &target_id)?
+            && contacts.iter().any(|contact| contact.id == former.contact_id)
+            && former
+                .departures
+                .iter()
+                .map(|departure| departure.move_count)
+                .max()
+                .is_none_or(|count| self.departure.move_count <= count)
+        {
+            return Ok(true);
+        }
+        let mut is_followed = false;
+        for contact in &contacts {
+            is_followed |= self.is_in_conversation(transaction, contact)?;
+        }
+        for mut contact in contacts.into_iter().filter(|_| is_followed) {
+            contact.replace_keys(transaction, self.keys, Some(self.departure), events)?;
+        }
+        Ok(is_followed)
+    }
+
+    /// Returns whether the proof arrived where replies to `contact` come from. A reply that followed another proof
+    /// would show that two mailboxes have one owner.
+    fn is_in_conversation(
+        &self,
+        transaction: &mut dyn Transaction,
+        contact: &ContactRecord,
+    ) -> Result<bool, StoreError> {
+        let (endpoint, mailbox_id) = (contact.get_reply_endpoint(), self.departure.local_mailbox);
+        // The thief of a retired mailbox can forge a contact that never wrote there.
+        let is_in_use = MAILBOXES.get(transaction, &mailbox_id)?.is_some_and(|mailbox| mailbox.last_epoch.is_none());
+        let is_trusted = contact.find_endpoint(mailbox_id).map_or(is_in_use, |endpoint| {
+            endpoint.expects_envelopes_at(mailbox_id) && (is_in_use || endpoint.is_accepted || contact.is_stranger)
+        });
+        // What the new mailbox has written as a stranger joins the contact, and may be the latest message.
+        let stranger = find_move_target(transaction, (&self.keys).into())?.filter(|owner| owner.is_stranger);
+        let later_endpoint = stranger.as_ref().map(ContactRecord::get_reply_endpoint);
+        let later_endpoint = later_endpoint.filter(|other| other.last_written_at > endpoint.last_written_at);
+        Ok(is_trusted && later_endpoint.unwrap_or(endpoint).mailboxes.contains(&mailbox_id))
+    }
+
+    fn is_later_version_1_move(
+        &self,
+        transaction: &mut dyn Transaction,
+        contact: &ContactRecord,
+        former: &FormerMailbox,
+    ) -> Result<bool, StoreError> {
+        let times = former.departures.first().and_then(|first| first.version_1_time).zip(self.departure.version_1_time);
+        Ok(times.is_some_and(|(first_time, time)| first_time < time)
+            && contact.link.keys != self.keys
+            && AWAITS_VERSION_1_MESSAGES.contains(transaction, &())?)
+    }
+
+    /// Adds this proof to those with which `contact` has left `source_id`.
+    fn record_repetition(
+        &self,
+        transaction: &mut dyn Transaction,
+        source_id: MailboxId,
+        contact: ContactRecord,
+        mut former: FormerMailbox,
+    ) -> Result<(), StoreError> {
+        let known_departures = former.departures.clone();
+        let Some(first_departure) = known_departures.first() else { return Ok(()) };
+        if !former.departures.iter_mut().any(|departure| departure.merge(&self.departure))
+            && (contact.link.keys == self.keys || first_departure.move_count == self.departure.move_count)
+            && known_departures.len() < MAX_PROOF_COUNT
+        {
+            former.departures.push(Departure { epoch: first_departure.epoch, ..self.departure });
+            attribute_outstanding_messages(transaction, contact, &mut former)?;
+        }
+        if former.departures != known_departures {
+            FORMER_MAILBOXES.put(transaction, &source_id, &former)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the unknown `source_id` a former mailbox of the contact that was first known by this proof's keys.
+    fn record_earlier_mailbox(
+        &self,
+        transaction: &mut dyn Transaction,
+        source_id: MailboxId,
+    ) -> Result<bool, StoreError> {
+        let target_id = MailboxId::from(&self.keys);
+        let Some(mut contact) = find_move_target(transaction, target_id)? else { return Ok(false) };
+        if !contact.begins_at(transaction, target_id, Some(self.departure))? {
+            return Ok(false);
+        }
+        let later_departures = FORMER_MAILBOXES.get(transaction, &target_id)?.map(|former| former.departures);
+        let later_epochs = later_departures.into_iter().flatten().map(|departure| departure.epoch);
+        // The user has vouched only for the later mailbox, so the earlier one never writes under a chosen name.
+        let epoch = if contact.is_stranger { later_epochs.fold(self.departure.epoch, Epoch::min) } else { Epoch(0) };
+        let former = FormerMailbox::new(contact.id, Some(Departure { epoch, ..self.departure }));
+        FORMER_MAILBOXES.put(transaction, &source_id, &former)?;
+        contact.former_mailboxes.insert(0, source_id);
+        contact.save(transaction).map(|()| true)
+    }
+
+    /// Reports the owner of this proof's keys as a second party that claims to be `contact`, once.
+    fn report_conflict(
+        &self,
+        transaction: &mut dyn Transaction,
+        mut contact: ContactRecord,
+        events: &mut Vec<Event>,
+    ) -> Result<(), StoreError> {
+        let target_id = MailboxId::from(&self.keys);
+        if contact.is_blocked || BLOCKED_MAILBOXES.contains(transaction, &target_id)? {
+            return Ok(());
+        }
+        let mut claimant = match find_move_target(transaction, target_id)? {
+            Some(owner) if owner.is_reported_claimant || owner.id == contact.id => return Ok(()),
+            Some(owner) => owner,
+            None => ContactRecord::insert_stranger(transaction, self.keys, self.departure.local_mailbox)?,
+        };
+        claimant.is_reported_claimant = true;
+        claimant.save(transaction)?;
+        // The claimant may have moved on.
+        UNREVIEWED_MAILBOXES.put(transaction, &target_id, &())?;
+        contact.claimant_ids.push(claimant.id);
+        contact.save(transaction)?;
+        let change = contact.describe_change(ContactChangeReason::Conflict, claimant.link);
+        events.push(Event::ContactChanged(ContactChange { claimant: Some(claimant.name), ..change }.into()));
+        Ok(())
+    }
+}

@@ -1,0 +1,461 @@
+//! Moves of mailboxes, whose envelopes arrive in any order.
+
+use std::collections::BTreeMap;
+
+use gullwing_client::ContactChangeReason::{Conflict, Moved};
+use gullwing_client::DeliveryState::{Confirmed, Unconfirmed};
+use gullwing_client::PollMode::Full;
+use gullwing_client::{Contact, ContactLink, Retirement};
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::fragment::{EnvelopeId, Fragment};
+use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
+use itertools::Itertools as _;
+use tokio::time::sleep;
+
+use crate::contacts::{list_changes, move_alice};
+use crate::delivery::{list_delivery_states, request_confirmation};
+use crate::identity::{receive_message, store_part};
+use crate::network::{DAY, HOUR, TestNetwork};
+use crate::user::{TIMEOUT, User, create_mutual_contacts};
+
+/// The fragments of one envelope, by relay.
+pub type Envelope = BTreeMap<RelayIndex, Vec<Fragment>>;
+
+/// Removes all envelopes from the relays.
+pub fn take_envelopes(network: &TestNetwork) -> Vec<Envelope> {
+    let stored = std::mem::take(&mut network.lock().nodes.fragments);
+    let get_id = |fragment: &Fragment| EnvelopeId::from(&fragment.manifest.public);
+    let select_envelope = |id| {
+        let mut envelope = stored.clone();
+        envelope.values_mut().for_each(|fragments| fragments.retain(|fragment| get_id(fragment) == id));
+        envelope
+    };
+    stored.values().flatten().map(get_id).unique().map(select_envelope).collect()
+}
+
+/// Lets `recipient` fetch `envelopes`, one per poll.
+pub async fn deliver_envelopes(network: &TestNetwork, recipient: &User, envelopes: &[Envelope]) {
+    for envelope in envelopes {
+        network.lock().nodes.fragments = envelope.clone();
+        recipient.run_poll(Full).await;
+    }
+}
+
+/// Returns a text that needs two envelopes.
+pub fn pad_text(text: &str) -> String {
+    format!("{text:1500}")
+}
+
+/// Returns the name under which the history of `user` has `text`, with or without padding.
+pub fn find_sender(user: &User, text: &str) -> Option<String> {
+    let mut messages = user.list_history(None).unwrap().into_iter();
+    messages.find(|message| message.body.trim_ascii_end() == text.as_bytes()).map(|message| message.contact)
+}
+
+pub fn get_contact(user: &User, name: &str) -> Contact {
+    user.list_recipients(name).unwrap().remove(0)
+}
+
+/// Retires `mailbox` to the new mailbox `successor`, as after the loss of a phone. Returns the new link.
+pub async fn retire_mailbox(user: &User, mailbox: &str, successor: &str) -> ContactLink {
+    let link = user.create_mailbox(successor).unwrap();
+    user.retire_mailbox(mailbox, Some(successor), Retirement::Immediate).unwrap();
+    flush_outbox(user).await;
+    link
+}
+
+pub async fn flush_outbox(user: &User) {
+    user.mint_tokens(2 * user.list_outbox().unwrap().len());
+    user.retry_outbox(TIMEOUT).await.unwrap();
+    assert!(user.list_outbox().unwrap().is_empty());
+}
+
+/// Gives Alice the mailbox `tips`, which Bob knows as `tip-line`.
+fn create_tip_line(alice: &User, bob: &User) {
+    bob.add_contact("tip-line", &alice.create_mailbox("tips").unwrap()).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn joins_the_parts_of_a_message_that_arrive_on_both_sides_of_a_move() {
+    let (network, alice, lost_phone) = create_mutual_contacts();
+    let bob = lost_phone.copy_identity(3);
+    lost_phone.save_text("alice", &pad_text("long")).await;
+    let mut envelopes = take_envelopes(&network);
+    retire_mailbox(&bob, "default", "new").await;
+    envelopes.insert(1, take_envelopes(&network).remove(0));
+    deliver_envelopes(&network, &alice, &envelopes).await;
+    assert_eq!(alice.list_received_texts(), [pad_text("long")]);
+    assert!(alice.run_poll(Full).await.pending.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_was_pending_at_a_move_does_not_disown_its_successors() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.enqueue_message("alice", b"pending").unwrap();
+    bob.save_text("alice", "saved").await;
+    let saved_envelopes = take_envelopes(&network);
+    bob.create_mailbox("new").unwrap();
+    bob.move_contact("alice", "new").unwrap();
+    bob.mint_tokens(1);
+    bob.transmit_message(bob.list_outbox().unwrap()[0].id, TIMEOUT).await.unwrap();
+    deliver_envelopes(&network, &alice, &[take_envelopes(&network), saved_envelopes].concat()).await;
+    flush_outbox(&bob).await;
+    alice.run_poll(Full).await;
+    assert_eq!(alice.list_history(Some("bob")).unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocking_and_removing_the_thief_does_not_block_the_contact() {
+    let (_network, alice, thief) = create_mutual_contacts();
+    let bob = thief.copy_identity(3);
+    retire_mailbox(&bob, "default", "new").await;
+    alice.run_poll(Full).await;
+    thief.save_text("alice", "stolen").await;
+    let stranger = receive_message(&alice).await.contact;
+    alice.block_contact(&stranger).unwrap();
+    alice.remove_contact(&stranger).unwrap();
+    thief.save_text("alice", "blocked").await;
+    bob.save_text("alice", "genuine").await;
+    assert_eq!(alice.receive_texts(Full).await, ["genuine"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_mailbox_cannot_use_a_number_of_an_earlier_generation() {
+    let (_network, alice, lost_phone) = create_mutual_contacts();
+    let [bob, thief] = [3, 4].map(|seed| lost_phone.copy_identity(seed));
+    for text in ["1", "2"] {
+        lost_phone.save_text("alice", text).await;
+    }
+    alice.run_poll(Full).await;
+    bob.enqueue_message("alice", b"withdrawn").unwrap();
+    bob.save_text("alice", "other 2").await;
+    bob.delete_message(bob.list_outbox().unwrap()[0].id).unwrap();
+    alice.run_poll(Full).await;
+    retire_mailbox(&bob, "default", "new").await;
+    alice.run_poll(Full).await;
+    thief.save_text("alice", "other 1").await;
+    assert_ne!(receive_message(&alice).await.contact, "bob");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_to_a_former_mailbox_takes_over_no_contact_and_hides_no_conflict() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    let [thief, claimant] = [3, 4].map(|seed| bob.copy_identity(seed));
+    retire_mailbox(&bob, "default", "new").await;
+    thief.remove_contact("alice").unwrap();
+    thief.create_mailbox("first").unwrap();
+    thief.add_contact_to_mailbox("alice", &alice.get_link(None).unwrap(), Some("first")).unwrap();
+    thief.save_text("alice", "stranger").await;
+    alice.run_poll(Full).await;
+    move_alice(&thief, "second").await;
+    alice.run_poll(Full).await;
+    thief.move_contact("alice", "default").unwrap();
+    flush_outbox(&thief).await;
+    alice.run_poll(Full).await;
+
+    bob.save_text("alice", "genuine").await;
+    assert_eq!(receive_message(&alice).await.contact, "bob");
+    retire_mailbox(&claimant, "default", "other").await;
+    alice.run_poll(Full).await;
+    assert!(get_contact(&alice, "bob").has_conflict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn follows_a_notice_that_precedes_the_first_message_or_the_added_link() {
+    for (has_message, is_added) in [(true, false), (false, true), (true, true)] {
+        let (network, alice, bob) = create_mutual_contacts();
+        alice.remove_contact("bob").unwrap();
+        let former_link = bob.get_link(None).unwrap();
+        if has_message {
+            bob.save_text("alice", "first").await;
+        }
+        let envelopes = take_envelopes(&network);
+        let (events, link) = (alice.record_events(), retire_mailbox(&bob, "default", "new").await);
+        deliver_envelopes(&network, &alice, &[take_envelopes(&network), envelopes].concat()).await;
+        if is_added {
+            alice.add_contact("bob", &former_link).unwrap();
+        }
+        let [contact] = alice.list_contacts().unwrap().try_into().unwrap();
+        // A user who adds a link that its owner has left is told so.
+        let expected_changes = vec![Moved; usize::from(has_message) + usize::from(is_added)];
+        assert_eq!((contact.link, list_changes(&events)), (link, expected_changes));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrected_link_belongs_only_to_the_name_that_gets_it() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let carol = User::new(&network, 3);
+    carol.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    for (name, user) in [("bob", &carol), ("bob", &bob), ("carol", &carol)] {
+        alice.add_contact(name, &user.get_link(None).unwrap()).unwrap();
+    }
+    alice.block_contact("bob").unwrap();
+    carol.save_text("alice", "hello").await;
+    assert_eq!(receive_message(&alice).await.contact, "carol");
+    alice.unblock_contact("bob").unwrap();
+    let (events, link) = (alice.record_events(), move_alice(&carol, "new").await);
+    alice.run_poll(Full).await;
+    assert_eq!((get_contact(&alice, "carol").link, list_changes(&events)), (link, vec![Moved]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_proof_does_not_move_the_name_that_the_user_gave_to_the_former_link() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    move_alice(&bob, "new").await;
+    alice.run_poll(Full).await;
+    alice.add_contact("lost-phone", &bob.get_link(None).unwrap()).unwrap();
+    bob.save_text("alice", "with the proof").await;
+    assert_eq!(receive_message(&alice).await.contact, "bob");
+    assert_eq!(get_contact(&alice, "lost-phone").link, bob.get_link(None).unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_link_stays_with_the_contact_that_remains() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    alice.add_contact("bob-work", &retire_mailbox(&bob, "default", "work").await).unwrap();
+    alice.run_poll(Full).await;
+    alice.remove_contact("bob-work").unwrap();
+    bob.save_text("alice", "hello").await;
+    assert_eq!(receive_message(&alice).await.contact, "bob");
+}
+
+#[tokio::test(start_paused = true)]
+async fn follows_a_notice_to_a_mailbox_from_before_two_local_moves() {
+    let (network, alice, bob) = create_mutual_contacts();
+    for mailbox in ["second", "third"] {
+        move_alice(&bob, mailbox).await;
+    }
+    take_envelopes(&network);
+    let link = retire_mailbox(&alice, "default", "new").await;
+    bob.run_poll(Full).await;
+    assert_eq!(get_contact(&bob, "alice").link, link);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_move_during_a_block_at_the_unblock() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    alice.block_contact("bob").unwrap();
+    move_alice(&bob, "new").await;
+    alice.run_poll(Full).await;
+    let events = alice.record_events();
+    alice.unblock_contact("bob").unwrap();
+    assert_eq!(list_changes(&events), [Moved]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_notice_outside_the_conversation_without_following_it() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    create_tip_line(&alice, &bob);
+    bob.create_mailbox("new").unwrap();
+    bob.move_contact("tip-line", "new").unwrap();
+    flush_outbox(&bob).await;
+    let events = alice.record_events();
+    alice.run_poll(Full).await;
+    alice.run_poll(Full).await;
+    assert_eq!((get_contact(&alice, "bob").link, list_changes(&events)), (bob.get_link(None).unwrap(), vec![Conflict]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn does_not_request_the_messages_that_a_block_discarded() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    alice.block_contact("bob").unwrap();
+    alice.remove_contact("bob").unwrap();
+    bob.save_text("alice", "blocked").await;
+    alice.run_poll(Full).await;
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    bob.save_text("alice", "unblocked").await;
+    alice.run_poll(Full).await;
+    alice.save_text("bob", "reply").await;
+    bob.run_poll(Full).await;
+    assert!(bob.list_outbox().unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_replies_to_a_stranger_are_sent_and_confirmed_after_it_gets_an_existing_name() {
+    let (network, alice, _) = create_mutual_contacts();
+    let bob = User::new(&network, 3);
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    bob.save_text("alice", "new phone").await;
+    let stranger = receive_message(&alice).await.contact;
+    alice.save_text(&stranger, "saved").await;
+    alice.enqueue_message(&stranger, b"pending").unwrap();
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    flush_outbox(&alice).await;
+    alice.save_text("bob", "later").await;
+    assert_eq!(bob.receive_texts(Full).await, ["saved", "pending", "later"]);
+    bob.save_text("alice", "reply").await;
+    alice.run_poll(Full).await;
+    assert_eq!(list_delivery_states(&alice), [Confirmed; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retirement_notifies_a_contact_that_last_wrote_to_another_mailbox() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    create_tip_line(&alice, &bob);
+    bob.save_text("tip-line", "tip").await;
+    alice.run_poll(Full).await;
+    let links = [retire_mailbox(&alice, "default", "new").await, retire_mailbox(&alice, "tips", "new-tips").await];
+    bob.run_poll(Full).await;
+    assert_eq!(["alice", "tip-line"].map(|name| get_contact(&bob, name).link), links);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_from_the_mailbox_last_written_to_after_a_move_and_in_any_arrival_order() {
+    for (names, is_reversed) in
+        [["alice", "tip-line"], ["tip-line", "alice"]].into_iter().cartesian_product([false, true])
+    {
+        let (network, alice, bob) = create_mutual_contacts();
+        create_tip_line(&alice, &bob);
+        retire_mailbox(&alice, "default", "new").await;
+        bob.run_poll(Full).await;
+        let mut envelopes = Vec::new();
+        for name in names {
+            bob.save_text(name, name).await;
+            envelopes.extend(take_envelopes(&network));
+        }
+        envelopes.rotate_left(is_reversed.into());
+        deliver_envelopes(&network, &alice, &envelopes).await;
+        alice.save_text("bob", "reply").await;
+        assert_eq!(receive_message(&bob).await.contact, names[1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_to_another_mailbox_does_not_stop_confirmations() {
+    let (network, alice, bob) = create_mutual_contacts();
+    create_tip_line(&alice, &bob);
+    request_confirmation(&bob, "alice").await;
+    alice.mint_tokens(2);
+    let send_confirmation = async || {
+        alice.run_poll(Full).await;
+        sleep(HOUR).await;
+        alice.run_poll(Full).await;
+        take_envelopes(&network).len()
+    };
+    assert_eq!(send_confirmation().await, 1);
+    bob.save_text("tip-line", "tip").await;
+    alice.run_poll(Full).await;
+    bob.mint_tokens(1);
+    bob.resend_message(bob.list_history(None).unwrap()[0].id, TIMEOUT).await.unwrap();
+    assert_eq!(send_confirmation().await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_successor_of_the_default_mailbox_is_the_default() {
+    let (_network, alice, _) = create_mutual_contacts();
+    alice.create_mailbox("untrusted").unwrap();
+    assert_eq!(retire_mailbox(&alice, "default", "new").await, alice.get_link(None).unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retirement_under_a_slow_clock_keeps_the_waiting_messages() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    create_tip_line(&alice, &bob);
+    sleep(3 * DAY).await;
+    bob.save_text("tip-line", "tip").await;
+    let alice = alice.restart_with_clock_delay(30 * DAY);
+    alice.retire_mailbox("tips", None, Retirement::Immediate).unwrap();
+    assert!(!alice.list_mailboxes().unwrap()[1].has_pending_notices);
+    assert_eq!(alice.receive_texts(Full).await, ["tip"]);
+    sleep(2 * DAY).await;
+    bob.save_text("tip-line", "too late").await;
+    assert!(alice.receive_texts(Full).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the move cannot be proved")]
+async fn refuses_a_move_from_an_erased_mailbox() {
+    let (network, _alice, bob) = create_mutual_contacts();
+    bob.create_mailbox("new").unwrap();
+    bob.retire_mailbox("default", None, Retirement::Immediate).unwrap();
+    bob.run_poll(Full).await;
+    sleep(11 * DAY).await;
+    network.publish_directory(&[]);
+    bob.run_poll(Full).await;
+    assert_eq!(bob.list_mailboxes().unwrap().len(), 1);
+    assert!(bob.move_contact("alice", "new").is_err(), "the move cannot be proved");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the sender is not told")]
+async fn reports_a_message_that_was_saved_at_a_mailbox_that_its_contact_has_left() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    retire_mailbox(&bob, "default", "new").await;
+    sleep(2 * DAY).await;
+    alice.save_text("bob", "too late").await;
+    alice.run_poll(Full).await;
+    assert!(bob.receive_texts(Full).await.is_empty());
+    assert_ne!(list_delivery_states(&alice), [Unconfirmed], "the sender is not told");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_follows_moves_whose_notices_expired() {
+    for (move_count, fetched_count) in [(1, 0), (2, 0), (3, 0), (3, 1)] {
+        let (network, alice, bob) = create_mutual_contacts();
+        for index in 0..move_count {
+            move_alice(&bob, &format!("mailbox-{index}")).await;
+            if index < fetched_count {
+                alice.run_poll(Full).await;
+            }
+        }
+        take_envelopes(&network);
+        sleep(DAY).await;
+
+        bob.save_text("alice", "hello").await;
+        flush_outbox(&bob).await;
+        alice.run_poll(Full).await;
+        assert_eq!(find_sender(&alice, "hello").unwrap(), "bob", "move_count={move_count}");
+        alice.save_text("bob", "reply").await;
+        assert_eq!(bob.receive_texts(Full).await, ["reply"]);
+        sleep(DAY).await;
+        bob.save_text("alice", "acknowledged").await;
+        assert!(bob.list_outbox().unwrap().is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_contact_follows_a_move_that_it_had_acknowledged() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    let restored = alice.copy_identity(3);
+    let link = retire_mailbox(&bob, "default", "new").await;
+    alice.run_poll(Full).await;
+    alice.save_text("bob", "noted").await;
+    bob.run_poll(Full).await;
+    bob.save_text("alice", &pad_text("hello")).await;
+    assert_eq!(receive_message(&restored).await.contact, "bob");
+    assert_eq!(get_contact(&restored, "bob").link, link);
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_text_with_the_same_seed_suppresses_no_message() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let (impostor, coding) = (User::new(&network, 3), network.genesis.parameters.coding);
+    for (sender, text) in [(&impostor, "forged"), (&bob, "genuine"), (&bob, "genuine")] {
+        let parts =
+            split_message(MessageSeed([1; 16]), MessageKind::Content, network.get_time(), text.as_bytes(), coding);
+        store_part(&network, sender, &alice, "default", &parts.unwrap()[0], 5);
+        alice.run_poll(Full).await;
+    }
+    assert_eq!(alice.list_received_texts(), ["forged", "genuine"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn clearing_the_history_or_removing_the_contact_erases_its_partial_messages() {
+    for is_removed in [false, true] {
+        let (network, alice, bob) = create_mutual_contacts();
+        bob.save_text("alice", &pad_text("long")).await;
+        let first_seal = take_envelopes(&network);
+        if !is_removed {
+            move_alice(&bob, "new").await;
+            bob.mint_tokens(2);
+            bob.resend_message(bob.list_history(None).unwrap()[0].id, TIMEOUT).await.unwrap();
+        }
+        deliver_envelopes(&network, &alice, &[&first_seal[..1], &take_envelopes(&network)].concat()).await;
+        match is_removed {
+            true => alice.remove_contact("bob").unwrap(),
+            false => assert_eq!(alice.delete_conversation("bob").unwrap(), 1),
+        }
+        assert_eq!(alice.store.read(|transaction| transaction.count_records("partial_messages_v3")).unwrap(), 0);
+    }
+}
