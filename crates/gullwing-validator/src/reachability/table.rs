@@ -238,6 +238,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a vote was withdrawn")]
+    async fn keeps_its_votes_while_it_can_dial_no_relay() {
+        let mut table = build_table(true);
+        for second in 1..1_200 {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            // The subject's probes are due 30 s before the other relay's.
+            [SUBJECT, OTHER][..if second > 30 { 2 } else { 1 }].iter().for_each(|relay| table.record_heartbeat(relay));
+            for (relay, address) in table.start_probes(10) {
+                table.record_probe(&relay, &address, (second < 100).then_some(None).ok_or(RelayFault::Unreachable));
+            }
+            assert_eq!(table.review_votes(), [], "a vote was withdrawn at second={second}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn counts_failed_probes_across_address_changes() {
         let mut table = build_table(true);
         for port in 1..=MAX_FAILURE_COUNT {

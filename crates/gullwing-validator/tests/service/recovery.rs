@@ -74,3 +74,19 @@ async fn two_validators_whose_clocks_step_back_vote_with_new_engines() {
     assert_eq!(committee.fetch_field(3, "equivocation_count").await, Some(0));
     committee.stop_validators(ALL).await;
 }
+
+/// A known issue: two current shares are below the threshold, and old ones must not count.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the ledger did not resume")]
+async fn the_ledger_resumes_after_two_validators_are_restored_from_before_a_resharing() {
+    let mut committee = TestCommittee::new().await;
+    let paths = [0, 1].map(|index| committee.get_path(index, "key-share.key"));
+    let old_shares = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+    committee.start_and_reshare().await;
+    committee.stop_validators(ALL).await;
+    paths.iter().zip(old_shares).for_each(|(path, share)| std::fs::write(path, share).unwrap());
+    committee.start_validators(ALL);
+    let result = tokio::time::timeout(std::time::Duration::from_secs(20), committee.wait_for_block(ALL)).await;
+    committee.stop_validators(ALL).await;
+    assert!(result.is_ok(), "the ledger did not resume");
+}

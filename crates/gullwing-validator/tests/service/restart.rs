@@ -201,3 +201,29 @@ async fn a_validator_with_an_old_share_requests_a_restart_and_obtains_a_new_shar
     committee.wait_for_block(ALL).await;
     committee.stop_validators(ALL).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bare_quorum_restarts_from_a_copy_whose_blocks_are_newer_than_its_other_files() {
+    let (mut committee, backups) = (TestCommittee::new().await, tempfile::tempdir().unwrap());
+    let (quorum, backup) = (&ALL[..3], backups.path().join("state"));
+    committee.start_validators(quorum);
+    committee.wait_for_block(quorum).await;
+    committee.stop_validators(&ALL[..1]).await;
+    copy_directory(&committee.get_path(0, "state"), &backup);
+    committee.start_validators(&ALL[..1]);
+    committee.wait_for_block(quorum).await;
+    committee.grant_unit(quorum, 0).await;
+    committee.stop_validators(quorum).await;
+    for partition in ["consensus/blocks-keys", "consensus/blocks-values"] {
+        fs::remove_dir_all(backup.join(partition)).unwrap();
+        copy_directory(&committee.get_path(0, "state").join(partition), &backup.join(partition));
+    }
+
+    committee.erase_states(quorum);
+    copy_directory(&backup, &committee.get_path(0, "state"));
+    committee.start_validators(quorum);
+    let height = committee.wait_for_common_height(quorum, 1).await;
+    committee.request_restart(quorum, height).await;
+    committee.wait_for_block(quorum).await;
+    committee.stop_validators(quorum).await;
+}

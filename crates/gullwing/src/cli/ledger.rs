@@ -180,10 +180,33 @@ impl LedgerReader {
         Ok(())
     }
 
-    async fn save_directory(&self, path: &Path) -> anyhow::Result<()> {
+    /// A validator that has left the committee or is cut off serves its last version, so the certified state tells
+    /// which version is current. While the ledger is stopped, it is the newest that any validator has.
+    async fn fetch_current_directory(&self) -> anyhow::Result<Arc<DirectoryView>> {
+        let answer = self.ledger.query_recent_state(Query::Summary, SystemClock.now()).await;
         let initial = DirectoryView::from_genesis(&self.genesis);
+        let (mut newest, mut request_count) = (Arc::clone(&initial), 0);
+        // Each request starts with another validator.
+        while request_count < newest.validators().len() {
+            let view = self.ledger.fetch_directory(&initial).await?;
+            newest = view.filter(|view| view.version() > newest.version()).unwrap_or(newest);
+            if answer.as_ref().is_ok_and(|answer| newest.version() >= answer.summary.directory_version) {
+                return Ok(newest);
+            }
+            request_count += 1;
+        }
+        match answer {
+            Ok(answer) => {
+                anyhow::bail!("no validator serves directory version {}: try again", answer.summary.directory_version)
+            }
+            Err(error) => tracing::warn!(%error, "cannot confirm that the directory is current"),
+        }
+        Ok(newest)
+    }
+
+    async fn save_directory(&self, path: &Path) -> anyhow::Result<()> {
         let progress = show_progress("Fetching the directory");
-        let view = self.ledger.fetch_directory(&initial).await?.unwrap_or(initial);
+        let view = self.fetch_current_directory().await?;
         drop(progress);
         replace_file(path, &view.encode_file())?;
         let (version, relay_count) = (view.version(), view.directory().relays.len());

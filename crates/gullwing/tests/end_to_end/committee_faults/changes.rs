@@ -124,6 +124,10 @@ fn every_founder_is_replaced_and_nodes_that_were_offline_follow() {
     wait_until("the replaced validator erases its share", || committee.read_key_share(3).is_none());
     committee.wait_for_health_error(3, "not a member of the committee");
     assert_error(&committee.run_command(3, &["grant", ACCOUNT, "1", "--nonce", "0"]), "not authorized");
+    let version = committee.read_ledger("status")[0]["directory_version"].as_u64();
+    let path = committee.network.path().join("saved.directory");
+    let saved = read_ledger(&committee.network.get_network_file(), &["directory", "--output", path.to_str().unwrap()]);
+    assert!(saved[0]["version"].as_u64() >= version, "the replaced validator's directory was saved");
     committee.network.kill_nodes(&[committee.ids[3]]);
 
     committee.network.restart_nodes(&offline_ids);
@@ -148,6 +152,11 @@ fn every_founder_is_replaced_and_nodes_that_were_offline_follow() {
     committee.network.spawn_nodes(&offline_ids);
     committee.wait_for_directory(&offline_ids[..1], version + 1);
     committee.wait_for_issuer_key();
+
+    // A validator without its handover finds the others through its `network.directory`.
+    committee.network.kill_nodes(&committee.ids[4..]);
+    fs::remove_file(committee.get_data_directory(4).join("handover")).unwrap();
+    committee.network.restart_nodes(&committee.ids[4..7]);
 }
 
 #[test]
