@@ -1,6 +1,6 @@
 //! What this validator has observed of each registered relay, and the vote that follows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gullwing_ledger::api::{RelayFault, get_heartbeat_interval};
@@ -50,6 +50,8 @@ impl Observation {
 
 pub(crate) struct RelayTable {
     relays: BTreeMap<NodeId, Observation>,
+    /// The relays that this validator could not dial since it last reached any.
+    unreached_relays: BTreeSet<NodeId>,
     heartbeat_interval: Duration,
     silence_timeout: Duration,
     reviewed_at: Instant,
@@ -62,7 +64,14 @@ impl RelayTable {
         let heartbeat_interval = get_heartbeat_interval(parameters);
         let silence_timeout = MIN_SILENCE_TIMEOUT.max(heartbeat_interval * MAX_FAILURE_COUNT);
         let now = Instant::now();
-        Self { relays: BTreeMap::new(), heartbeat_interval, silence_timeout, reviewed_at: now, observing_since: now }
+        Self {
+            relays: BTreeMap::new(),
+            unreached_relays: BTreeSet::new(),
+            heartbeat_interval,
+            silence_timeout,
+            reviewed_at: now,
+            observing_since: now,
+        }
     }
 
     pub(super) fn get_review_interval(&self) -> Duration {
@@ -120,6 +129,14 @@ impl RelayTable {
         address: &str,
         result: Result<Option<AddressPrefix>, RelayFault>,
     ) {
+        let is_conclusive = match result {
+            Err(RelayFault::Unreachable) => self.record_dial_failure(relay),
+            Err(_) => true,
+            Ok(_) => {
+                self.unreached_relays.clear();
+                true
+            }
+        };
         let result = result.and_then(|prefix| self.check_prefix(relay, prefix).map(|()| prefix));
         let Some(observation) = self.relays.get_mut(relay).filter(|observation| observation.address == address) else {
             return;
@@ -128,9 +145,24 @@ impl RelayTable {
         (observation.prefix, observation.probe_fault) = (result.ok().or(observation.prefix), result.err());
         observation.is_probe_current = is_reachable;
         observation.failed_probe_count =
-            if is_reachable { 0 } else { observation.failed_probe_count.saturating_add(1) };
+            if is_reachable { 0 } else { observation.failed_probe_count.saturating_add(is_conclusive.into()) };
         observation.next_probe_at =
             Some(Instant::now() + self.heartbeat_interval * if is_reachable { PROBE_PERIOD } else { 1 });
+    }
+
+    /// Returns whether the failure counts. A repeated one does not while other relays fail too and none succeeds, so
+    /// a relay that was responsive is probed at once, as a control for this validator's own network.
+    fn record_dial_failure(&mut self, relay: &NodeId) -> bool {
+        if self.relays.get(relay).is_some_and(|observation| observation.failed_probe_count < MAX_FAILURE_COUNT) {
+            let now = Instant::now();
+            let controls = self.relays.iter_mut().filter(|(id, other)| {
+                *id != relay && other.is_probe_current && other.has_heartbeat_within(self.silence_timeout, now)
+            });
+            if let Some(next_probe_at) = controls.filter_map(|(_, other)| other.next_probe_at.as_mut()).min() {
+                *next_probe_at = now.min(*next_probe_at);
+            }
+        }
+        self.unreached_relays.insert(*relay) || self.unreached_relays.len() == 1
     }
 
     /// Keeps a host name from moving `relay` into a full `prefix`. The ledger has checked a literal address, and a
@@ -238,7 +270,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a vote was withdrawn")]
     async fn keeps_its_votes_while_it_can_dial_no_relay() {
         let mut table = build_table(true);
         for second in 1..1_200 {
@@ -248,7 +279,7 @@ mod tests {
             for (relay, address) in table.start_probes(10) {
                 table.record_probe(&relay, &address, (second < 100).then_some(None).ok_or(RelayFault::Unreachable));
             }
-            assert_eq!(table.review_votes(), [], "a vote was withdrawn at second={second}");
+            assert_eq!(table.review_votes(), [], "second={second}");
         }
     }
 
