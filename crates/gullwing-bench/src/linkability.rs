@@ -126,19 +126,28 @@ pub struct Finding {
     method: Method,
     #[serde(flatten)]
     outcome: Outcome,
+    /// Whether a shared guard has paired correspondents, which is a known leak, within [`MAX_PAIRING_ADVANTAGE`].
+    is_expected_failure: bool,
     is_violation: bool,
 }
+
+/// The largest advantage over chance that a shared guard has had in the default run. One that exceeds it by more than
+/// its margin is a regression.
+const MAX_PAIRING_ADVANTAGE: f64 = 0.3;
 
 impl Finding {
     fn new(experiment: Experiment, goal: Goal, method: Method, outcome: Outcome) -> Self {
         let is_violation = match experiment.removed_rule {
             Some(rule) => rule.prevents(experiment.population, goal, method) && !outcome.is_above_chance,
             None if method == Method::EqualBytes => outcome.trial_count > 0,
-            // No rule hides a conversation's rhythm from a shared guard.
-            None if goal == Goal::SenderToRecipient => false,
+            None if goal == Goal::SenderToRecipient => {
+                outcome.is_above_chance
+                    && outcome.success_rate - outcome.chance_rate > MAX_PAIRING_ADVANTAGE + outcome.margin
+            }
             None => outcome.is_above_chance,
         };
-        Self { experiment, goal, method, outcome, is_violation }
+        let is_expected_failure = experiment.removed_rule.is_none() && outcome.is_above_chance && !is_violation;
+        Self { experiment, goal, method, outcome, is_expected_failure, is_violation }
     }
 }
 
@@ -147,7 +156,9 @@ impl Finding {
 pub struct LinkabilityReport {
     options: LinkabilityOptions,
     findings: Vec<Finding>,
-    /// The number of attempts that succeeded under the default rules, or failed in their control.
+    /// The number of attempts in which a shared guard paired correspondents no better than it is known to.
+    pub expected_failure_count: u64,
+    /// The number of other attempts that succeeded under the default rules, or failed in their control.
     pub violation_count: u64,
 }
 
@@ -155,7 +166,8 @@ pub struct LinkabilityReport {
 pub fn measure_linkability(options: LinkabilityOptions) -> anyhow::Result<LinkabilityReport> {
     let findings = run_experiments(&options, &list_experiments(&options))?;
     let violation_count = findings.iter().filter(|finding| finding.is_violation).count() as u64;
-    Ok(LinkabilityReport { options, findings, violation_count })
+    let expected_failure_count = findings.iter().filter(|finding| finding.is_expected_failure).count() as u64;
+    Ok(LinkabilityReport { options, findings, expected_failure_count, violation_count })
 }
 
 fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use gullwing_protocol::genesis::Genesis;
 use gullwing_runtime::clock::SystemClock;
-use gullwing_transport::socket::SystemSockets;
+use gullwing_transport::socket::{Sockets, SystemSockets, TcpOnlySockets};
 use gullwing_transport::tls::TlsNetwork;
 
 use crate::cipher::run_key_derivation;
@@ -96,9 +96,12 @@ impl Client {
             .read(|transaction| GENESIS.get(transaction, &()))?
             .ok_or_else(|| StoreError::Corrupt("the genesis record is missing".into()))?;
         let options = options.merge(ClientOptions::load(&*store, data_directory)?);
+        let sockets = SystemSockets { socks5_proxy: options.socks5_proxy };
+        let sockets: Arc<dyn Sockets> =
+            if options.is_tcp_only { Arc::new(TcpOnlySockets(sockets)) } else { Arc::new(sockets) };
         Self::new(Environment {
             clock: Arc::new(SystemClock),
-            network: Arc::new(TlsNetwork::for_client(Arc::new(SystemSockets { socks5_proxy: options.socks5_proxy }))),
+            network: Arc::new(TlsNetwork::for_client(sockets)),
             store,
             rng: rand::make_rng(),
             routing_options: RoutingOptions { uses_datagrams: !options.is_tcp_only, ..RoutingOptions::default() },

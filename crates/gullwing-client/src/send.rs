@@ -160,6 +160,7 @@ impl Sender {
 
     async fn upload_with_current_directory(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
         self.router.set_default_guard_half(message.guard_half);
+        self.router.load_polled_operators()?;
         let directory_version = self.router.get_directory().version();
         let result = self.upload_message(message).await;
         if let Err(SendError::Unacknowledged { cause, .. }) = &result

@@ -16,6 +16,7 @@ use gullwing_protocol::voucher::{IssuerFingerprint, Voucher};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, OnceCell};
 
+use self::redemption::retry_during_overload;
 pub(crate) use self::refill::MAX_PREFETCH_COUNT;
 use self::refill::{MAX_BURST_PREFETCH_COUNT, Refill};
 use crate::routing::{Router, RoutingError};
@@ -204,7 +205,7 @@ impl TokenWallet {
         let _redemption_guard = self.shared.redemption_lock.lock().await;
         let result = async {
             self.synchronize_router().await?;
-            match self.fetch_quota(voucher).await? {
+            match retry_during_overload(&self.router, || self.fetch_quota(voucher)).await? {
                 0 => Err(TokenError::VoucherExhausted { missing_count: 1, remaining_count: 0 }),
                 quota => Ok(quota),
             }
@@ -255,7 +256,11 @@ impl TokenWallet {
             if vouchers.is_empty() && self.store.read(|transaction| TOKENS.count(transaction))? < sufficient_count {
                 return Err(TokenError::NoVoucher { missing_count });
             }
-            match Box::pin(self.run_redemption_round(vouchers, &get_target_count)).await {
+            match Box::pin(retry_during_overload(&self.router, || {
+                self.run_redemption_round(vouchers, &get_target_count)
+            }))
+            .await
+            {
                 Err(TokenError::Refused(
                     Refusal::VoucherExhausted | Refusal::UnknownIssuerKey | Refusal::TokenExpired,
                 )) if round_number < MAX_ROUND_COUNT => {}

@@ -240,6 +240,8 @@ impl Links {
             self.closed_links.push(id);
             if entry.connection.is_refused {
                 self.dial_budget.refund_dial(entry.connection.dial_cost);
+            } else if matches!(entry.connection.state, ConnectionState::Connecting(_)) {
+                self.dial_budget.abandoned_dial_count += 1;
             }
         }
         if let Some((endpoint, session)) = self.datagrams.as_mut().zip(id.to_session()) {
@@ -260,6 +262,9 @@ impl Links {
         entry.received_at = now;
         let node = entry.peer.filter(|node| find_node(directory, node).is_some())?;
         self.peers.update_peer(node, |peer| peer.record_activity(Some(id)));
+        if std::mem::take(&mut entry.connection.dial_cost) > 0 {
+            self.dial_budget.abandoned_dial_count = 0;
+        }
         Some(node)
     }
 
@@ -334,6 +339,7 @@ impl Links {
         self.replicating_peers.clear();
         if let Some(endpoint) = &mut self.datagrams {
             endpoint.handle_tick(now);
+            self.dial_budget.is_congested = endpoint.get_congestion_delay(now).is_some();
         }
         self.last_tick = (now, TICK_INTERVAL.min(now - self.last_tick.0));
         self.check_silent_peers(directory);

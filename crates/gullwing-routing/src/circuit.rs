@@ -31,6 +31,8 @@ pub(crate) enum Hop {
     Guard(RelayIndex),
     Middle(RelayIndex),
     Destination(Destination),
+    /// The link from a middle to a destination.
+    LastLink(RelayIndex, Destination),
 }
 
 /// A response or a failure report on a path.
@@ -98,6 +100,10 @@ impl Circuit {
             self.middles_version = Some(directory.version());
         }
         &self.middles
+    }
+
+    pub fn count_silent_destinations(&self, now: Instant) -> usize {
+        self.failure_times.keys().filter(|&&hop| matches!(hop, Hop::Destination(_)) && self.is_silent(hop, now)).count()
     }
 
     /// Adds a middle if the rate limit allows, after none has reached a destination.
@@ -168,6 +174,7 @@ impl Circuit {
                 let (sequence_number, response) =
                     path.get_channel(destination)?.open_response(&layer).inspect_err(log_error).ok()?;
                 self.failure_times.remove(&Hop::Destination(destination));
+                self.failure_times.remove(&Hop::LastLink(path_id.middle, destination));
                 Some(Outcome::Response(AttemptId { sequence_number, destination, path_id }, response))
             }
             Err(failure) => Some(Outcome::Failure(path_id, Some(destination), failure)),

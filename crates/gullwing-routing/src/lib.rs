@@ -7,7 +7,7 @@
 //!
 //! | Modules | Job |
 //! | --- | --- |
-//! | `timers`, `sample`, `overlap`, `refusals`, `window`, `device_network`, `dial_pacer`, `guard_link`, `link_table`, `path`, `circuit` | The parts of the state |
+//! | `timers`, `sample`, `overlap`, `refusals`, `window`, `device_network`, `guard_link`, `link_table`, `path`, `circuit` | The parts of the state |
 //! | `context`, `guard_selection`, `roles` | What all exchanges share, and the choice of a guard and a middle |
 //! | `request`, `retry`, `request_table`, `state` | Requests, and the retry policy |
 //! | `driver`, `router`, `exchange` | The lock, tasks, sleeps and network |
@@ -19,7 +19,6 @@ mod circuit_id;
 mod clock;
 mod context;
 mod device_network;
-mod dial_pacer;
 mod directory;
 mod driver;
 mod error;

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::time::Epoch;
+use gullwing_runtime::dial_pacer::DialPacer;
 use gullwing_transport::datagram::{Ticket, TicketSlot};
 use tokio::time::Instant;
 
 use crate::device_network::DeviceNetwork;
-use crate::dial_pacer::DialPacer;
 use crate::guard_link::{GuardLink, LinkId, LinkPlan, Transport};
 use crate::guard_set::GuardSet;
 use crate::timers::Timers;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayEntry, RelayIndex};
+use gullwing_protocol::time::Epoch;
 use tokio::time::Instant;
 
 use crate::circuit_id::CircuitKey;
@@ -44,6 +45,8 @@ pub(crate) enum RelayContact {
     /// The middle that an exchange will use if it sends anything.
     ExpectedMiddle(CircuitKey),
     Storage(CircuitKey),
+    /// A poll's request, which the store has recorded.
+    StoredPoll,
     /// A dial or a cell, for any purpose.
     Guard,
 }
@@ -54,13 +57,13 @@ impl RelayContact {
         match self {
             _ if self.is_poll() => Timers::CONVERSATION_WINDOW,
             Self::Middle(_) | Self::ExpectedMiddle(_) => Timers::MIDDLE_RESERVATION,
-            Self::Storage(_) | Self::Guard => Timers::OVERLAP_WINDOW,
+            Self::Storage(_) | Self::StoredPoll | Self::Guard => Timers::OVERLAP_WINDOW,
         }
     }
 
     /// Returns whether the relay was asked about one of this client's own addresses.
     fn is_poll(self) -> bool {
-        matches!(self, Self::Storage(key) if key.direction() == Direction::Receive)
+        self == Self::StoredPoll || matches!(self, Self::Storage(key) if key.direction() == Direction::Receive)
     }
 
     fn get_overlap(self, key: CircuitKey) -> Option<Overlap> {
@@ -69,6 +72,7 @@ impl RelayContact {
                 are_linkable(key, other_key).then_some(Overlap::Middle)
             }
             Self::Storage(other_key) => are_linkable(key, other_key).then_some(Overlap::Storage),
+            Self::StoredPoll => None,
             Self::Guard => Some(Overlap::Guard),
         }
     }
@@ -88,6 +92,19 @@ impl ContactLog {
         if let Some(relay) = directory.get_relay(relay) {
             self.0.insert((get_operator_prefix(relay), contact), time);
         }
+    }
+
+    /// Returns the operators that a poll has asked about an epoch before `epoch`, each with the time since then.
+    pub fn list_polled_operators(&self, epoch: Epoch, now: Instant) -> Vec<(u64, Duration)> {
+        let contacts = self.0.iter().filter(|((_, contact), _)| {
+            contact.is_poll() && matches!(contact, RelayContact::Storage(key) if key.epoch() < epoch)
+        });
+        contacts.map(|(&(operator, _), &time)| (operator, now - time)).collect()
+    }
+
+    /// Records that a poll of another process has asked `operator`.
+    pub fn insert_stored_poll(&mut self, operator: u64, time: Instant) {
+        self.0.insert((operator, RelayContact::StoredPoll), time);
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
@@ -117,6 +134,7 @@ impl ContactLog {
                     is_expected |= other_key == key;
                     MiddleUse::Reserved
                 }
+                RelayContact::StoredPoll => MiddleUse::None,
                 RelayContact::Storage(_) | RelayContact::Guard => MiddleUse::OtherRole,
             });
         }

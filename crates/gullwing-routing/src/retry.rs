@@ -250,6 +250,7 @@ impl RequestState {
     ) -> bool {
         let attempt = &mut self.attempts[attempt_index];
         (attempt.state, attempt.timer_started_at) = (AttemptState::DestinationFailed, now);
+        circuit.failure_times.insert(Hop::LastLink(attempt.id.path_id.middle, self.destination), now);
         circuit.failure_times.insert(Hop::Destination(self.destination), now);
         let is_optional = failure == ForwardFailure::Overloaded && priority == Priority::Background;
         let failure_count = self.count_attempts(|attempt| attempt.state == AttemptState::DestinationFailed);

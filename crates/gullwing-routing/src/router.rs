@@ -28,9 +28,12 @@ use crate::link_table::LinkTable;
 use crate::options::RoutingOptions;
 use crate::sample::Samples;
 use crate::state::State;
+use crate::timers::Timers;
 
 /// A copy of [`Context::late_delivery`].
 const LATE_DELIVERY: Table<(), (Epoch, Timestamp)> = Table::new("late_delivery");
+/// When a catch-up last asked each operator, by the start of its key.
+const POLLED_OPERATORS: Table<u64, Timestamp> = Table::new("polled_operators");
 
 /// The dependencies of a client or [`Router`], for a load generator or simulator that substitutes them.
 pub struct Environment {
@@ -179,6 +182,37 @@ impl Router {
     pub fn record_delivery(&self, epoch: Epoch) -> Result<(), StoreError> {
         let Some(delivery) = self.0.update_context(|context| context.record_delivery(epoch)) else { return Ok(()) };
         self.0.store.write(|transaction| LATE_DELIVERY.put(transaction, &(), &delivery))
+    }
+
+    /// Stores which operators were asked about past epochs, so that the sends of other processes avoid them as middles.
+    pub fn save_polled_operators(&self) -> Result<(), StoreError> {
+        let (operators, now) = self.0.update_context(|context| {
+            (context.contacts.list_polled_operators(context.get_epoch(), context.now), context.get_time())
+        });
+        if operators.is_empty() {
+            return Ok(());
+        }
+        self.0.store.write(|transaction| {
+            POLLED_OPERATORS.delete_matching(transaction, |_, &time| time + Timers::CONVERSATION_WINDOW <= now)?;
+            operators.iter().try_for_each(|(operator, age)| {
+                let time = POLLED_OPERATORS.get(transaction, operator)?.unwrap_or_default().clamp(now - *age, now);
+                POLLED_OPERATORS.put(transaction, operator, &time)
+            })
+        })
+    }
+
+    /// Reads what [`Self::save_polled_operators`] has stored. Call it before a send.
+    pub fn load_polled_operators(&self) -> Result<(), StoreError> {
+        let operators = self.0.store.read(|transaction| POLLED_OPERATORS.list(transaction))?;
+        self.0.update_context(|context| {
+            for (operator, time) in operators {
+                let age = context.get_time().saturating_duration_since(time);
+                if age < Timers::CONVERSATION_WINDOW {
+                    context.contacts.insert_stored_poll(operator, context.now.checked_sub(age).unwrap_or(context.now));
+                }
+            }
+        });
+        Ok(())
     }
 
     /// Waits until a send guard of `half` is connected and, if it disputes the clock, until the clock is corrected.

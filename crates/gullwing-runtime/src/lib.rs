@@ -7,6 +7,7 @@ pub mod backoff;
 pub mod bootstrap;
 pub mod clock;
 pub mod config;
+pub mod dial_pacer;
 pub mod disk;
 pub mod files;
 pub mod ledger_health;

@@ -146,7 +146,7 @@ impl DatagramEndpoint {
             self.send_frames(id, frames, delivery, now);
             return true;
         }
-        self.dial_if_due(relay, now);
+        self.dial_if_due(relay, has_open_link, now);
         let awaited_dial =
             self.peers.get(&relay.id).and_then(|peer| self.handshakes.dials.get_mut(&peer.awaited_dial?));
         let has_capacity =
@@ -240,9 +240,13 @@ impl DatagramEndpoint {
         }
     }
 
-    fn dial_if_due(&mut self, relay: &NodeDescriptor, now: Instant) {
+    fn dial_if_due(&mut self, relay: &NodeDescriptor, has_open_link: bool, now: Instant) {
+        let is_paced = self.handshakes.pacer.get_next_dial_time(now).is_some();
         if self.list_sessions(&relay.id).any(|(_, session)| !session.needs_replacement(now))
-            || self.peers.get(&relay.id).is_some_and(|peer| now < peer.next_dial_at)
+            || self
+                .peers
+                .get(&relay.id)
+                .is_some_and(|peer| !peer.is_dial_due(has_open_link, now) || (peer.has_failed && is_paced))
         {
             return;
         }
@@ -323,7 +327,7 @@ impl DatagramEndpoint {
             self.peers.entry(dial.peer.id).and_modify(Peer::record_failure);
             self.returned_frames.push((dial.peer.id, std::mem::take(&mut dial.frames)));
         }
-        let round_trip_time = self.get_round_trip_time();
+        let round_trip_time = self.get_congestion_delay(now).unwrap_or_default().max(self.get_round_trip_time());
         for (&id, dial) in self.handshakes.dials.iter_mut().filter(|(_, dial)| now < dial.started_at + fallback_delay) {
             // A hello is as long as the longest packet, so a retry in the background sends only one.
             if self.peers.get(&dial.peer.id).is_some_and(|peer| peer.awaited_dial == Some(id))

@@ -173,6 +173,28 @@ impl Sockets for SystemSockets {
     }
 }
 
+/// The outgoing TCP connections of [`SystemSockets`], without the name lookup that finds a NAT64 prefix.
+pub struct TcpOnlySockets(pub SystemSockets);
+
+#[async_trait]
+impl Sockets for TcpOnlySockets {
+    async fn resolve_candidates(&self, address: &str) -> io::Result<Vec<String>> {
+        let Some(literal) = address.parse().ok().filter(|_| !self.0.has_proxy()) else {
+            return self.0.resolve_candidates(address).await;
+        };
+        let translation = nat64::guess_translation(literal).map(|candidate| candidate.to_string());
+        Ok([address.to_owned()].into_iter().chain(translation).collect())
+    }
+
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>> {
+        self.0.connect(address).await
+    }
+
+    async fn connect_isolated(&self, address: &str, key: IsolationKey) -> io::Result<Box<dyn ByteStream>> {
+        self.0.connect_isolated(address, key).await
+    }
+}
+
 /// Returns the first socket address of `address`, which has the form `host:port`.
 pub async fn resolve_address(address: &str) -> io::Result<SocketAddr> {
     Ok(tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?)
@@ -230,6 +252,14 @@ mod proxy_tests {
     use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 
     use super::*;
+
+    /// Linux has no route to the broadcast address for a socket without `SO_BROADCAST`. Nothing is sent.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_tcp_only_client_assumes_the_well_known_nat64_prefix() {
+        let candidates = TcpOnlySockets(SystemSockets::default()).resolve_candidates("127.255.255.255:1").await;
+        assert_eq!(candidates.unwrap(), ["127.255.255.255:1", "[64:ff9b::7fff:ffff]:1"]);
+    }
 
     #[tokio::test]
     async fn sends_the_isolation_key_as_the_socks5_password() {

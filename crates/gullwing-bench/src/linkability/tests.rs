@@ -63,3 +63,14 @@ fn an_onion_key_dates_a_request_only_if_it_can_change() {
     println!("{control:?}");
     assert!(control.is_above_chance, "{control:?}");
 }
+
+#[test]
+fn a_shared_guard_is_an_expected_failure_until_it_exceeds_its_known_advantage() {
+    let experiment = Experiment { removed_rule: None, population: Population::Following, is_active: false };
+    for (success_rate, expected) in [(0.1, (false, false)), (0.36, (true, false)), (0.5, (false, true))] {
+        let is_above_chance = success_rate > 0.16;
+        let outcome = Outcome { trial_count: 100, success_rate, chance_rate: 0.06, margin: 0.1, is_above_chance };
+        let finding = Finding::new(experiment, Goal::SenderToRecipient, Method::Coincidence, outcome);
+        assert_eq!((finding.is_expected_failure, finding.is_violation), expected, "success_rate={success_rate}");
+    }
+}

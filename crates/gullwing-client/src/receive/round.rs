@@ -128,7 +128,11 @@ impl<'a> Round<'a> {
             }
         });
         let report = PollReport { is_complete, ..PollReport::default() };
-        Ok(try_join_all(visits).await?.into_iter().fold(report, PollReport::merge))
+        let report = try_join_all(visits).await?.into_iter().fold(report, PollReport::merge);
+        if let Err(error) = self.client.router().save_polled_operators() {
+            tracing::warn!(%error, "the polled operators were not saved");
+        }
+        Ok(report)
     }
 
     /// Receives pushes until `end` completes, or a subscription needs a new fetch.

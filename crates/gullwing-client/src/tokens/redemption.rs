@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt as _, StreamExt as _, stream};
@@ -15,12 +16,14 @@ use gullwing_protocol::token::{
     BlindSignature, IssuerKeyId, PendingToken, SpendableToken, TokenVerifier, is_token_valid,
 };
 use gullwing_protocol::voucher::Voucher;
-use gullwing_transport::cell::Destination;
+use gullwing_runtime::backoff::Backoff;
+use gullwing_transport::cell::{Destination, ForwardFailure};
 use rand::RngExt as _;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{TokenError, TokenWallet, VOUCHERS, put_tokens};
-use crate::routing::{CircuitKey, EventKind};
+use crate::routing::{CircuitKey, EventKind, Router, RoutingError};
 use crate::store::{StoreError, Table, run_blocking};
 
 /// The unanswered batches, by a random id.
@@ -35,6 +38,9 @@ const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
 /// The most tasks of one redemption. Each blinds its own tokens, at half a millisecond per token.
 const MAX_TASK_COUNT: usize = 4;
 const TOKENS_PER_TASK: usize = MAX_CONCURRENT_BATCH_COUNT * MAX_TOKENS_PER_REQUEST;
+/// For how long the requests to an overloaded issuer are repeated, and the delays between them.
+const OVERLOAD_RETRY_PERIOD: Duration = Duration::from_secs(60);
+const OVERLOAD_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(4));
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Batch {
@@ -54,6 +60,24 @@ impl Batch {
     fn build_request(&self) -> Request {
         let blinded_tokens = self.tokens.iter().map(PendingToken::blinded_token).collect();
         Request::IssueTokens { voucher: self.voucher.secret, issuer_key_id: self.issuer_key_id, blinded_tokens }
+    }
+}
+
+/// Repeats `run_requests` while the issuer sheds one of them, for up to [`OVERLOAD_RETRY_PERIOD`].
+pub(super) async fn retry_during_overload<T, F: Future<Output = Result<T, TokenError>>>(
+    router: &Router,
+    run_requests: impl Fn() -> F,
+) -> Result<T, TokenError> {
+    let (deadline, mut backoff) = (Instant::now() + OVERLOAD_RETRY_PERIOD, OVERLOAD_BACKOFF);
+    loop {
+        match run_requests().await {
+            Err(
+                TokenError::Refused(Refusal::Overloaded)
+                | TokenError::Routing(RoutingError::NotForwarded(ForwardFailure::Overloaded)),
+            ) if Instant::now() < deadline => {}
+            result => return result,
+        }
+        sleep(backoff.next_delay(&mut router.fork_rng())).await;
     }
 }
 

@@ -235,6 +235,25 @@ async fn the_start_of_a_catch_up_does_not_ask_the_guard_of_a_reply() {
 
 #[tokio::test(start_paused = true)]
 async fn a_reply_prefers_a_middle_that_the_catch_up_did_not_ask() {
+    check_reply_middles(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_from_another_process_prefers_a_middle_that_the_catch_up_did_not_ask() {
+    check_reply_middles(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one relay was asked for the addresses of two epochs")]
+async fn an_immediate_poll_shows_each_relay_one_address() {
+    let (network, bob, _) = create_absent_user(6).await;
+    network.lock().nodes.storage.fetched_epochs.clear();
+    bob.run_poll(Immediate).await;
+    let has_one_epoch = network.lock().nodes.storage.fetched_epochs.values().all(|epochs| epochs.len() == 1);
+    assert!(has_one_epoch, "one relay was asked for the addresses of two epochs");
+}
+
+async fn check_reply_middles(uses_other_process: bool) {
     let mut checked_count = 0;
     for seed in 0..24 {
         let network = TestNetwork::new();
@@ -242,8 +261,9 @@ async fn a_reply_prefers_a_middle_that_the_catch_up_did_not_ask() {
         alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
         bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
         save_daily_texts(&alice, 2).await;
+        let other_process = uses_other_process.then(|| User::open(&network, bob.store.clone(), seed));
         let _result = poll_until_wait(&network, &bob, Full).await;
-        bob.save_text("alice", "reply").await;
+        other_process.as_ref().unwrap_or(&bob).save_text("alice", "reply").await;
         let nodes = &network.lock().nodes;
         let was_asked = |relay: &RelayIndex| nodes.storage.fetched_epochs.contains_key(relay);
         let reply = nodes.observations.last().unwrap();

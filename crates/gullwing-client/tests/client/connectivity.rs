@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use gullwing_client::send::SendError;
 use gullwing_client::{PollMode, SendStatus};
 use gullwing_protocol::directory::RelayIndex;
+use itertools::Itertools as _;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
 use crate::device::{Device, find_route};
 use crate::network::TestNetwork;
 use crate::storage::StorageFault;
-use crate::user::create_conversation;
+use crate::user::{User, create_conversation};
 
 /// Returns the first `middle_count` middles of a [`Device`], by silencing each on a separate network.
 async fn find_middles(middle_count: u8) -> Vec<RelayIndex> {
@@ -107,4 +109,52 @@ async fn delivers_although_half_of_the_links_between_relays_are_broken() {
         }
         assert_eq!(bob.list_received_texts(), ["text"], "seed={seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no attempt has left")]
+async fn a_send_leaves_five_middles_that_respond_but_reach_too_few_storage_relays() {
+    let (route, middles, network) = (find_route().await, find_middles(5).await, TestNetwork::new());
+    break_links(&network, &middles, &route.preference_list[4..]);
+    network.lock().faults.is_silence_detected = true;
+    let device = Device::new(&network, 1);
+    let mut failure_count = 0;
+    while let Err(error) = device.send_bytes(0, 10).await {
+        failure_count += 1;
+        assert!(failure_count < 5, "no attempt has left middles={middles:?}: {error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_leaves_five_middles_that_respond_but_reach_no_holder() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "text").await;
+    let relays: Vec<_> = network.genesis.directory.relays.iter().map(|relay| relay.index).collect();
+    break_links(&network, &relays, &holders);
+    network.lock().faults.is_silence_detected = true;
+    network.lock().nodes.observations.clear();
+    bob.run_poll(PollMode::Routine).await;
+    let observations = std::mem::take(&mut network.lock().nodes.observations);
+    let middles: Vec<_> = observations.iter().map(|observation| observation.middle).unique().take(5).collect();
+    network.lock().faults.broken_links.retain(|(source, _)| middles.contains(source));
+    let bob = User::open(&network, bob.store.clone(), 3);
+    for _ in 0..3 {
+        bob.run_poll(PollMode::Full).await;
+    }
+    assert_eq!(bob.list_received_texts(), ["text"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a send that reached no relay has spent a token")]
+async fn a_send_on_a_link_that_has_silently_failed_costs_no_token() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 2);
+    device.save_message(0).await;
+    network.lock().faults.is_device_offline = true;
+    device.send_bytes(1, 10).await.unwrap_err();
+    device.router.suspend();
+    tokio::time::sleep(crate::network::DAY).await;
+    network.lock().faults.is_device_offline = false;
+    let result = device.send_bytes(1, 10).await;
+    assert!(!matches!(result, Err(SendError::Token(_))), "a send that reached no relay has spent a token");
 }

@@ -119,3 +119,21 @@ async fn a_fallback_does_not_request_the_cover_pushes_again() {
     assert!(storage.full_fetch_count > 0 && storage.cover_push_forms.contains(&FragmentForm::Compact));
     assert!(!storage.cover_push_forms.contains(&FragmentForm::Full));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the next poll tells cover from a message")]
+async fn the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message() {
+    let mut fetch_counts = Vec::new();
+    for has_message in [false, true] {
+        let (network, alice, bob) = create_conversation();
+        network.lock().nodes.storage.serves_cover = !has_message;
+        network.set_silent_relays(&alice.save_text("bob", "hello").await[2..]);
+        network.lock().nodes.fragments.retain(|_, _| has_message);
+        for delay in [11 * HOUR, HOUR / 4] {
+            sleep(delay).await;
+            bob.run_poll(Routine).await;
+        }
+        fetch_counts.push(network.lock().nodes.storage.fetch_count);
+    }
+    assert_eq!(fetch_counts[0], fetch_counts[1], "the next poll tells cover from a message");
+}

@@ -44,6 +44,8 @@ pub struct Nodes {
     /// How many request cells reach their middle before one is lost.
     pub cells_until_loss: Option<usize>,
     pub voucher_quota: u64,
+    /// Until then the issuer sheds every request.
+    pub issuer_overload_end: Timestamp,
     pub voucher_refusals: Vec<(Voucher, Refusal)>,
     prefixes: PrefixTable<ChannelId>,
     debited_tokens: BTreeSet<BlindedToken>,
@@ -71,6 +73,7 @@ impl Nodes {
             last_directory_request: None,
             cells_until_loss: None,
             voucher_quota: 1000,
+            issuer_overload_end: Timestamp(0),
             voucher_refusals: Vec::new(),
             prefixes: PrefixTable::default(),
             debited_tokens,
@@ -167,6 +170,10 @@ impl Nodes {
                 return Vec::from_iter(faults.is_silence_detected.then_some((RELAY_ROUND_TRIP_TIME, refusal)));
             }
             Destination::Relay(relay) => &self.relay_secrets[relay.0 as usize],
+            Destination::Issuer(_) if time < self.issuer_overload_end => {
+                let refusal = ResponseEntry { destination, layer: Err(ForwardFailure::Overloaded) };
+                return vec![(2 * RELAY_ROUND_TRIP_TIME, refusal)];
+            }
             Destination::Issuer(_) => &self.issuer_secret,
         };
         let mut channel = accept_channel::<DestinationLayer>(secret, &layer);

@@ -117,3 +117,18 @@ async fn each_identity_and_guard_sample_has_its_own_proxy_credentials() {
         assert_eq!(network.lock().isolation_keys.len(), 3);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the fragments of two addresses name one issuer key")]
+async fn the_issuer_key_of_a_single_sender_does_not_link_two_addresses() {
+    let (network, alice, _bob) = create_conversation();
+    let mut key_ids = Vec::new();
+    for _ in 0..2 {
+        let holder = alice.save_text("bob", "text").await[0];
+        key_ids.push(network.lock().nodes.fragments[&holder][0].manifest.public.token.issuer_key_id);
+        sleep(72 * HOUR).await;
+        network.lock().nodes.fragments.clear();
+        network.publish_directory(&[]);
+    }
+    assert_ne!(key_ids[0], key_ids[1], "the fragments of two addresses name one issuer key");
+}

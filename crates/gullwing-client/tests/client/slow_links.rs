@@ -130,3 +130,49 @@ async fn a_backlog_on_a_slow_link_repeats_no_request() {
     let paths: BTreeSet<_> = observations.iter().map(|observation| (observation.guard, observation.middle)).collect();
     assert_eq!(paths.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_timeout_of_an_immediate_poll_restarts_with_each_envelope() {
+    let mut outcomes = Vec::new();
+    for mode in [PollMode::Full, PollMode::Immediate] {
+        let (network, alice, bob) = create_conversation();
+        for _ in 0..30 {
+            alice.save_text("bob", "text").await;
+        }
+        limit_link(&network, 32_000, 0);
+        let report = bob.poll(mode, Duration::from_secs(20)).await.unwrap();
+        outcomes.push((report.delivered.len(), report.is_complete));
+    }
+    assert_eq!(outcomes, [(30, outcomes[0].1); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_routine_poll_keeps_the_fragments_of_pages_that_are_still_arriving() {
+    let (network, alice, bob) = create_conversation();
+    for _ in 0..20 {
+        alice.save_text("bob", "text").await;
+    }
+    limit_link(&network, 32_000, 0);
+    assert!(!bob.poll(PollMode::Routine, Duration::from_secs(5)).await.unwrap().delivered.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no interrupted download was continued")]
+async fn interrupted_directory_downloads_add_up_to_an_update() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 0);
+    limit_link(&network, 32_000, 0);
+    sleep(Duration::from_secs(30)).await;
+    // The update takes about half a minute.
+    network.publish_changes(|relay, time| relay.updated_at = if relay.index.0 < 40 { time } else { relay.updated_at });
+    for _ in 0..20 {
+        tokio::time::timeout(Duration::from_secs(10), device.router.synchronize()).await.ok();
+        device.router.suspend();
+        sleep(Duration::from_secs(20)).await;
+        network.publish_directory(&[]);
+    }
+    let version = device.router.get_directory().version();
+    device.router.synchronize().await.unwrap();
+    assert_eq!(device.router.get_directory().version(), 21);
+    assert!(version > 0, "no interrupted download was continued");
+}

@@ -77,3 +77,17 @@ async fn signs_a_queued_tombstone_of_version_1_again() {
     bob.run_poll(Full).await;
     assert_eq!(network.lock().nodes.count_fragments(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "false refusals have cost tokens")]
+async fn three_relays_that_falsely_report_reuse_cost_no_further_token() {
+    let (network, alice, _bob) = create_conversation();
+    let (holders, tokens) = (alice.save_text("bob", "first").await, mint_tokens(8));
+    for (token, &relay) in itertools::iproduct!(&tokens, &holders[..3]) {
+        let spent_tokens = &mut network.lock().nodes.storage.spent_tokens;
+        spent_tokens.insert((relay, token.token().compute_id()), *spent_tokens.values().next().unwrap());
+    }
+    alice.import_tokens(tokens).unwrap();
+    alice.send("bob", b"second", TIMEOUT).await.ok();
+    assert_eq!(alice.get_status().unwrap().token_count, 7, "false refusals have cost tokens");
+}

@@ -168,3 +168,17 @@ async fn a_send_to_a_list_that_is_interrupted_during_its_redemption_opens_no_con
     tokio::time::sleep(Duration::from_secs(3)).await;
     assert_eq!(network.lock().open_link_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_redemption_waits_up_to_a_minute_for_an_overloaded_issuer() {
+    for (overload_s, expected) in [(30, true), (3600, false)] {
+        let (network, device) = create_device_with_voucher(1000);
+        let voucher = Voucher::generate(&network.genesis.directory.issuers[0].node.id, &mut device.router.fork_rng());
+        let start_overload =
+            || network.lock().nodes.issuer_overload_end = network.get_time() + Duration::from_secs(overload_s);
+        start_overload();
+        assert_eq!(User::new(&network, 1).redeem_voucher(&voucher).await.is_ok(), expected);
+        start_overload();
+        assert_eq!(device.wallet.prefetch(10).await.is_ok(), expected);
+    }
+}

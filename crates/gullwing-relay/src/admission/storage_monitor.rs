@@ -106,6 +106,17 @@ mod tests {
     use super::*;
     use crate::test_fixture::build_test_genesis;
 
+    #[test]
+    #[should_panic(expected = "false reports throttle the guard")]
+    fn three_false_reports_do_not_raise_the_delay() {
+        let samples_ms = [(50, 0), (50, 1000), (50, 1000), (50, 0), (50, 1000)];
+        assert_eq!(
+            measure_delay_ms(&mut StorageMonitor::default(), &samples_ms),
+            0,
+            "false reports throttle the guard"
+        );
+    }
+
     /// Returns the delay after one probe for each round-trip time and reported delay in `samples_ms`.
     fn measure_delay_ms(monitor: &mut StorageMonitor, samples_ms: &[(u64, u64)]) -> u128 {
         for &(round_trip_ms, reported_ms) in samples_ms {

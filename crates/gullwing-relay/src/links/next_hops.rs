@@ -93,6 +93,10 @@ impl Links {
             self.warm_up.relays =
                 next_hops.map(|other| other.index).take(PROBES_PER_PEER * self.count_peers()).collect();
         }
+        if self.dial_budget.is_congested {
+            // Requests open the sessions that they need.
+            self.warm_up.relays.clear();
+        }
         let probe_count = (PROBES_PER_SECOND * self.last_tick.1.as_secs_f32()).ceil() as usize;
         for index in self.warm_up.relays.split_off(self.warm_up.relays.len().saturating_sub(probe_count)) {
             directory.get_relay(index).into_iter().for_each(|other| self.check_peer(&other.node));

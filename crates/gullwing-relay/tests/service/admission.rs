@@ -122,3 +122,19 @@ async fn refuses_recipients_while_most_storage_relays_are_overloaded() {
         assert_eq!(count_refused_connections(&network, Direction::Receive).await, 0);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "one token has paid for two envelopes")]
+async fn refuses_a_token_that_was_spent_at_another_relay() {
+    let network = TestNetwork::start().await;
+    let (target, first) = (&network.target, network.target.create_mailbox());
+    let mut mailboxes = std::iter::repeat_with(|| target.create_mailbox());
+    let second = mailboxes.find(|other| other.storage.index != first.storage.index).unwrap();
+    let (token, mut responses) = (target.signer.mint_token(&mut rand::rng()), Vec::new());
+    for mailbox in [first, second] {
+        let fragment = target.seal_with_token(&mailbox, &token).fragments.remove(0);
+        responses.push(target.open_circuit(Direction::Send, &mailbox.storage).await.put_fragment(&fragment).await);
+    }
+    assert_eq!(responses[0], Ok(gullwing_protocol::request::Response::Saved));
+    assert_ne!(responses[1], responses[0], "one token has paid for two envelopes");
+}

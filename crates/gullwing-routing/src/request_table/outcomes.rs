@@ -67,6 +67,15 @@ impl RequestTable {
         };
         request.attempts[attempt_index].reservation.release_all();
         if is_exhausted {
+            // Up to n - k holders may be down. If more seem to be, the middles may be at fault.
+            let coding = context.directory.parameters().coding;
+            let tolerated_count = usize::from(coding.fragment_count - coding.required_count);
+            if is_from_middle
+                && failure == ForwardFailure::Unreachable
+                && circuit.count_silent_destinations(now) > tolerated_count
+            {
+                circuit.try_grow_middles(context.device_time);
+            }
             self.fail_request(request_id, failure.into());
         }
     }

@@ -144,7 +144,8 @@ impl RequestTable {
         }
     }
 
-    /// Adds an attempt to the first of `batches` whose path the request has used least.
+    /// Adds an attempt to the first of `batches` whose path the request has used least. A retry prefers a middle that
+    /// has not failed to reach the destination.
     fn seal_attempt(
         &mut self,
         request_id: RequestId,
@@ -156,7 +157,17 @@ impl RequestTable {
         let (circuit, link) =
             (&mut circuits[self.circuit_id], links.get_link_mut(link_id).expect("a selected link exists"));
         let count_uses = |path_id| request.count_attempts(|attempt| attempt.id.path_id == path_id);
-        let batch = batches.iter_mut().min_by_key(|batch| count_uses(batch.path_id)).ok_or(RoutingError::NoMiddle)?;
+        // A first attempt stays with the others of its envelope or poll.
+        let get_failure_time = |PathId { middle, .. }| {
+            circuit
+                .failure_times
+                .get(&Hop::LastLink(middle, request.destination))
+                .filter(|_| !request.attempts.is_empty())
+        };
+        let batch = batches
+            .iter_mut()
+            .min_by_key(|batch| (count_uses(batch.path_id), get_failure_time(batch.path_id)))
+            .ok_or(RoutingError::NoMiddle)?;
         let mut backoff = request.draw_backoff(circuit, link, self.stalled_backoff_count, rng);
         if link.is_resuming && self.circuit_id.direction() == Direction::Receive {
             // The guard withholds a long response until the client has proved its address.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::dial_pacer::DialPacer;
 use gullwing_runtime::median_filter::MedianFilter;
 use tokio::time::Instant;
 
@@ -68,11 +69,19 @@ pub(super) struct Handshakes {
     pub dials: BTreeMap<SessionId, Dial>,
     accepted: HashMap<SessionId, AcceptedHandshake>,
     pub durations: MedianFilter<DURATION_SAMPLE_COUNT>,
+    /// Limits the repetitions of failed handshakes.
+    pub pacer: DialPacer,
 }
 
 impl Handshakes {
     pub(super) fn new(identity: RelayIdentity) -> Self {
-        Self { identity, dials: BTreeMap::new(), accepted: HashMap::new(), durations: MedianFilter::default() }
+        Self {
+            identity,
+            dials: BTreeMap::new(),
+            accepted: HashMap::new(),
+            durations: MedianFilter::default(),
+            pacer: DialPacer::default(),
+        }
     }
 
     pub(super) fn contains(&self, id: SessionId) -> bool {
@@ -80,6 +89,7 @@ impl Handshakes {
     }
 
     pub(super) fn add_dial(&mut self, id: SessionId, peer: NodeDescriptor, now: Instant) {
+        self.pacer.record_dial(now);
         self.dials.insert(
             id,
             Dial {
@@ -144,7 +154,9 @@ impl Handshakes {
     }
 
     pub(super) fn remove_expired(&mut self, now: Instant) {
-        self.dials.retain(|_, dial| now < dial.started_at + HANDSHAKE_TIMEOUT);
+        for _ in self.dials.extract_if(.., |_, dial| now >= dial.started_at + HANDSHAKE_TIMEOUT) {
+            self.pacer.record_outcome(true);
+        }
         self.accepted.retain(|_, accepted| now < accepted.started_at + HANDSHAKE_TIMEOUT);
     }
 }

@@ -134,6 +134,9 @@ impl DatagramEndpoint {
         let Some(mut dial) = self.handshakes.dials.remove(&id) else { return };
         let Some(session) = dial.finish(id, flight, now) else { return self.fail_dial(dial) };
         self.handshakes.durations.add_sample(now - dial.started_at);
+        if self.get_congestion_delay(now).is_none() {
+            self.handshakes.pacer.record_outcome(false);
+        }
         self.insert_session(id, Box::new(session)).reset_backoff(now);
         // The responder completes the handshake with the first data packet.
         if dial.frames.is_empty() {

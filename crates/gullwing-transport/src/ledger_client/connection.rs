@@ -19,6 +19,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::link::{FrameStream, Link, LinkProtocol, Network, write_frames};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers a resolver that waits for two silent name servers, twice.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(25);
 /// How long after a failure a validator is asked last.
 const FAILURE_PENALTY: Duration = Duration::from_secs(30);
 /// A submission that waits this long is followed by a ping, which distinguishes a slow answer from a dead link.
@@ -62,6 +64,9 @@ impl ValidatorConnection {
     /// Connects if necessary, and then waits up to `timeout` for the response, which is not verified.
     pub async fn send_request(&self, request: &Request, timeout: Duration) -> io::Result<Response> {
         let result = async {
+            if !self.is_connected() {
+                tokio::time::timeout(LOOKUP_TIMEOUT, self.network.prefetch_address(&self.entry.address)).await??;
+            }
             let session = tokio::time::timeout(CONNECT_TIMEOUT, self.open_session()).await??;
             session.send_request(request, timeout).await
         }
@@ -176,4 +181,38 @@ async fn route_responses(mut stream: FrameStream, pending_requests: Arc<PendingR
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+    use gullwing_protocol::signature::NodeId;
+
+    use super::*;
+    use crate::socket::{ByteStream, Sockets};
+    use crate::tls::TlsNetwork;
+
+    /// Its first name server is silent, and every host refuses connections.
+    struct SlowResolver;
+
+    #[async_trait]
+    impl Sockets for SlowResolver {
+        async fn resolve_candidates(&self, _: &str) -> io::Result<Vec<String>> {
+            tokio::time::sleep(Duration::from_millis(5010)).await;
+            Ok(vec!["192.0.2.1:1".into()])
+        }
+
+        async fn connect(&self, _: &str) -> io::Result<Box<dyn ByteStream>> {
+            Err(io::ErrorKind::ConnectionRefused.into())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_connect_timeout_excludes_the_name_lookup() {
+        let address = String::from("validator.test:1");
+        let entry = ValidatorEntry { id: NodeId([0; 32]), consensus_address: address.clone(), address };
+        let connection = ValidatorConnection::new(entry, Arc::new(TlsNetwork::for_client(Arc::new(SlowResolver))));
+        let result = connection.send_request(&Request::GetTime, Duration::MAX).await;
+        assert_eq!(result.err().map(|error| error.kind()), Some(io::ErrorKind::ConnectionRefused));
+    }
 }

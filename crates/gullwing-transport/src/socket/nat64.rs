@@ -11,12 +11,22 @@ const LAYOUTS: [[usize; 4]; 6] =
 
 /// Returns the NAT64 addresses of `address`, if this host has no IPv4 route to it.
 pub(super) async fn list_translations(address: SocketAddrV4) -> Vec<SocketAddr> {
-    // Connecting a UDP socket sends nothing.
-    if UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).and_then(|socket| socket.connect(address)).is_ok() {
+    if has_route(address) {
         return Vec::new();
     }
     let samples = tokio::net::lookup_host((WELL_KNOWN_NAME, 0)).await.into_iter().flatten();
     samples.filter_map(|sample| Some((translate_ip(*address.ip(), sample.ip())?, address.port()).into())).collect()
+}
+
+/// Like [`list_translations`] without a name lookup, so it assumes the well-known prefix (RFC 6052, section 2.1).
+pub(super) fn guess_translation(address: SocketAddrV4) -> Option<SocketAddr> {
+    let ip = Ipv6Addr::from_bits(0x64_ff9b << 96 | u128::from(address.ip().to_bits()));
+    (!has_route(address)).then(|| (ip, address.port()).into())
+}
+
+fn has_route(address: SocketAddrV4) -> bool {
+    // Connecting a UDP socket sends nothing.
+    UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).and_then(|socket| socket.connect(address)).is_ok()
 }
 
 /// Returns the translation of `ip` on the network that translates [`WELL_KNOWN_IP`] to `sample`.

@@ -27,6 +27,8 @@ use super::{DatagramSocket, create_dual_stack_socket};
 const BUFFER_LENGTH: usize = 4 << 20;
 /// What the kernel charges to a buffer for a datagram with one full cell.
 const DATAGRAM_MEMORY_LENGTH: usize = 2304;
+/// The urgent datagrams in a row after which the deferrable socket is read first.
+const MAX_URGENT_RUN_LENGTH: usize = 4;
 
 type SharedSocket = Arc<std::net::UdpSocket>;
 
@@ -94,6 +96,7 @@ pub(super) struct UdpSocket {
     local_address: SocketAddr,
     outgoing: SendBatch,
     receive_capacity: usize,
+    urgent_run_length: usize,
 }
 
 impl UdpSocket {
@@ -114,7 +117,14 @@ impl UdpSocket {
             );
         }
         let receive_capacity = buffer_length / DATAGRAM_MEMORY_LENGTH;
-        Ok(Self { urgent, deferrable, local_address: address, outgoing: SendBatch::default(), receive_capacity })
+        Ok(Self {
+            urgent,
+            deferrable,
+            local_address: address,
+            outgoing: SendBatch::default(),
+            receive_capacity,
+            urgent_run_length: 0,
+        })
     }
 }
 
@@ -151,7 +161,16 @@ impl DatagramSocket for UdpSocket {
 
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
         self.flush();
+        if self.urgent_run_length == MAX_URGENT_RUN_LENGTH {
+            self.urgent_run_length = 0;
+            if let Some(result @ Poll::Ready(_)) =
+                self.deferrable.as_mut().map(|socket| socket.poll_datagram(context, buffer))
+            {
+                return result;
+            }
+        }
         let result = self.urgent.poll_datagram(context, buffer);
+        self.urgent_run_length += usize::from(result.is_ready());
         let (Poll::Pending, Some(deferrable)) = (&result, &mut self.deferrable) else { return result };
         deferrable.poll_datagram(context, buffer)
     }
@@ -197,6 +216,21 @@ mod tests {
             let reception = std::future::poll_fn(|context| socket.poll_receive(context, &mut buffer));
             tokio::time::timeout(Duration::from_secs(60), reception).await.unwrap().unwrap();
             assert_eq!(buffer.filled(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn reads_deferrable_datagrams_while_urgent_ones_keep_arriving() {
+        let mut socket = UdpSocket::bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+        let address = socket.urgent.socket.local_addr().unwrap();
+        [2; 32].into_iter().chain([1]).for_each(|byte| socket.send_to(&[byte], address));
+        let mut urgent_count = 0;
+        while receive_byte(&mut socket).await == 2 {
+            urgent_count += 1;
+            assert!(urgent_count < 10_000, "the deferrable socket is starved");
+            socket.send_to(&[2], address);
+            socket.flush();
+            tokio::task::yield_now().await;
         }
     }
 

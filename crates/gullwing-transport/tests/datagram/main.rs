@@ -274,3 +274,16 @@ async fn repeats_no_probe_within_the_round_trip_time_while_most_peers_acknowledg
     initiator.advance_time(20).await;
     assert_eq!(count_probes(&mut initiator), 5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeats_a_failed_handshake_every_minute_unless_a_link_is_open() {
+    for (has_open_link, expected_counts) in [(false, 30..=40), (true, 8..=12)] {
+        let (mut initiator, mut hello_count) = (Node::start(1, 2).await, 0);
+        for _ in 0..1800 {
+            initiator.endpoint.try_send(&initiator.peer, &[], Delivery::BestEffort, has_open_link, Instant::now());
+            hello_count += initiator.take_datagrams().len();
+            initiator.advance_time(1).await;
+        }
+        assert!(expected_counts.contains(&hello_count), "has_open_link={has_open_link}, hello_count={hello_count}");
+    }
+}

@@ -3,11 +3,13 @@
 //! A compact fragment either becomes a verified fragment, or is dropped together with its relay's listing. Until then
 //! it only steers the search. The fallback happens once per relay and visit, which bounds the work of any lie.
 
+use std::time::Duration;
+
 use gullwing_protocol::compact::{CompactFragment, TokenPrefix};
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::envelope::open_compact_fragments;
 use gullwing_protocol::fragment::Manifest;
-use gullwing_protocol::request::FragmentForm;
+use gullwing_protocol::request::{FIRST_PAGE_LENGTH, FragmentForm};
 use tokio::time::Instant;
 
 use super::paging::PAGING_WINDOW;
@@ -22,6 +24,8 @@ const MAX_UNVERIFIED_COUNT: usize = 2 * PAGING_WINDOW;
 /// The envelopes that are opened, in about 2 ms, before the link's task gets the thread. A fast link would otherwise
 /// overflow its socket's buffer, and the guard would take the loss for congestion.
 const ENVELOPES_PER_YIELD: usize = 8;
+/// While the first pages arrive with shorter gaps, the link is slow, and a fallback would only queue behind them.
+const MAX_ARRIVAL_GAP: Duration = Duration::from_secs(1);
 
 impl Visit<'_> {
     pub(super) fn handle_compact_fragment(&mut self, relay: RelayIndex, fragment: CompactFragment) {
@@ -30,6 +34,9 @@ impl Visit<'_> {
         let Some(source) = source.filter(|source| source.form == FragmentForm::Compact) else { return };
         if fragment.has_valid_shape(self.plan.coding()) {
             source.record_fragment(Some(fragment.token_prefix));
+            if source.arrival_times.len() < FIRST_PAGE_LENGTH.into() {
+                source.arrival_times.push(Instant::now());
+            }
             let search_start = get_search_start(&self.plan, source, fragment.token_prefix);
             self.assembler.add_compact_fragment(relay, fragment, search_start);
         } else {
@@ -107,14 +114,14 @@ impl Visit<'_> {
             assembly.count_indexes() + expected_count < self.plan.coding().required_count.into()
         };
         self.restart_sources(self.list_holders(|assembly| {
-            compute_fallback_time(assembly, deadline)
+            self.compute_fallback_time(assembly, deadline)
                 .is_some_and(|time| time <= now || (assembly.search_start <= Some(now) && is_incomplete(assembly)))
         }));
     }
 
     /// Returns when [`Self::request_missing_manifests`] must next be called if no event arrives.
     pub(super) fn get_fallback_time(&self, now: Instant, deadline: Instant) -> Option<Instant> {
-        let times = self.assembler.iter().filter_map(|assembly| compute_fallback_time(assembly, deadline));
+        let times = self.assembler.iter().filter_map(|assembly| self.compute_fallback_time(assembly, deadline));
         times.filter(|time| *time > now).min()
     }
 
@@ -137,11 +144,12 @@ impl Visit<'_> {
             }
         }
     }
-}
 
-/// Returns the middle of the time that the search for `assembly` has, if it lacks a manifest. Without that limit,
-/// relays that never finish their responses could keep the fragments of the others from being stored.
-fn compute_fallback_time(assembly: &Assembly, deadline: Instant) -> Option<Instant> {
-    let start = assembly.search_start.filter(|_| assembly.lacks_manifest())?;
-    Some(start + deadline.saturating_duration_since(start) / 2)
+    /// Returns the middle of the time that the search for `assembly` has, if it lacks a manifest. Without that limit,
+    /// relays that never finish their responses could keep the fragments of the others from being stored.
+    fn compute_fallback_time(&self, assembly: &Assembly, deadline: Instant) -> Option<Instant> {
+        let start = assembly.search_start.filter(|_| assembly.lacks_manifest())?;
+        let idle_times = self.sources.iter().filter_map(|source| Some(*source.arrival_times.last()? + MAX_ARRIVAL_GAP));
+        Some(idle_times.fold(start + deadline.saturating_duration_since(start) / 2, Instant::max))
+    }
 }

@@ -7,6 +7,7 @@ use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::request::{FIRST_PAGE_LENGTH, FragmentForm, MailboxAuthorization, Refusal, Request, Response};
 use gullwing_transport::cell::Destination;
+use tokio::time::Instant;
 
 use crate::receive::assembler::Assembly;
 use crate::receive::plan::Plan;
@@ -102,6 +103,8 @@ pub(crate) struct Source {
     /// Whether it has announced a second page.
     pub has_backlog: bool,
     pub page_count: usize,
+    /// When each compact fragment of its first page arrived.
+    pub arrival_times: Vec<Instant>,
     invalid_page_count: u8,
     /// Whether every page was final and every fragment valid. A put can land behind the cursor until a page is
     /// final, and a fragment that was corrupted in one response may be intact in the next.
@@ -132,6 +135,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         ranges: Vec::new(),
         has_backlog: false,
         page_count: 0,
+        arrival_times: Vec::new(),
         invalid_page_count: 0,
         is_final: true,
         has_unknown_key: false,

@@ -1,6 +1,6 @@
-//! Limits the connection attempts of a client to which no guard responds.
+//! Limits the connection attempts of a client or relay to which no peer responds.
 //!
-//! A congested network looks like one whose guards are down. The kernel repeats each dial several times, and the guard
+//! A congested network looks like one whose nodes are down. The kernel repeats each dial several times, and the peer
 //! answers every copy, so clients that dialed all their guards after each timeout would keep the network congested.
 
 use std::time::Duration;
@@ -12,9 +12,9 @@ const BURST_DIAL_COUNT: u32 = 16;
 /// The time between paced attempts.
 const DIAL_INTERVAL: Duration = Duration::from_secs(4);
 
-/// A token bucket that each attempt is charged to, and that any guard's response refills.
+/// A token bucket that each attempt is charged to, and that any peer's response refills.
 #[derive(Default)]
-pub(crate) struct DialPacer {
+pub struct DialPacer {
     /// When the bucket is full again.
     refill_time: Option<Instant>,
     /// Whether an attempt has timed out since the last response. Until then no attempt waits.
@@ -28,6 +28,7 @@ impl DialPacer {
         Some(now + debt.checked_sub(DIAL_INTERVAL * (BURST_DIAL_COUNT - 1))?).filter(|&time| now < time)
     }
 
+    /// Records the start of an attempt.
     pub fn record_dial(&mut self, now: Instant) {
         let time = self.refill_time.map_or(now, |time| time.max(now)) + DIAL_INTERVAL;
         self.refill_time = Some(time.min(now + DIAL_INTERVAL * BURST_DIAL_COUNT));

@@ -1,0 +1,4 @@
+# A slow name lookup unlisted a relay
+
+A model tester found it. The connect timeout of 5 s included the lookup, which now has its own of 25 s.
+`the_connect_timeout_excludes_the_name_lookup` failed without the fix.
