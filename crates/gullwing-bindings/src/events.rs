@@ -86,6 +86,9 @@ pub enum Event {
     ConnectionChanged { is_connected: bool },
     /// A poll waits before it asks the last relay.
     Waiting { duration: Duration, may_deliver_messages: bool },
+    /// More of a message arrived, but not enough to rebuild it. With an `id` the counts are of envelopes, otherwise of
+    /// fragments.
+    Pending { id: Option<String>, available_count: u32, required_count: u32 },
 }
 
 /// An event of the log.
@@ -106,14 +109,14 @@ pub struct EventPage {
 }
 
 pub fn convert_page(page: gullwing_client::EventPage, network_id: &NetworkId) -> EventPage {
-    let convert_entry = |(cursor, event)| Some(LoggedEvent { cursor, event: convert_event(event, network_id)? });
-    let events = page.events.into_iter().filter_map(convert_entry).collect();
+    let convert_entry = |(cursor, event)| LoggedEvent { cursor, event: convert_event(event, network_id) };
+    let events = page.events.into_iter().map(convert_entry).collect();
     EventPage { events, cursor: page.cursor, skipped_count: page.skipped_count }
 }
 
-fn convert_event(event: gullwing_client::Event, network_id: &NetworkId) -> Option<Event> {
+fn convert_event(event: gullwing_client::Event, network_id: &NetworkId) -> Event {
     use gullwing_client::Event as Source;
-    Some(match event {
+    match event {
         Source::Delivered(delivery) => Event::Delivered { message: delivery.message.into() },
         Source::Missing(message) => Event::Missing { message: message.into() },
         Source::Saved(report) => Event::Saved { report: report.into() },
@@ -129,8 +132,12 @@ fn convert_event(event: gullwing_client::Event, network_id: &NetworkId) -> Optio
         Source::Waiting(wait) => {
             Event::Waiting { duration: wait.duration, may_deliver_messages: wait.may_deliver_messages }
         }
-        _ => return None,
-    })
+        Source::Pending(pending) => Event::Pending {
+            id: pending.id.map(|id| id.to_string()),
+            available_count: pending.available_count as u32,
+            required_count: pending.required_count as u32,
+        },
+    }
 }
 
 /// Passes a client's events to the application, and keeps the deliveries that a suspended poll must report.
@@ -149,8 +156,8 @@ impl Dispatcher {
             deliveries.lock().push(delivery.clone());
         }
         let handler = self.handler.lock().clone();
-        if let Some((handler, event)) = handler.zip(convert_event(event, network_id)) {
-            handler.on_event(event).ok();
+        if let Some(handler) = handler {
+            handler.on_event(convert_event(event, network_id)).ok();
         }
     }
 

@@ -228,11 +228,14 @@ impl From<gullwing_client::MissingMessage> for MissingMessage {
 pub struct OutboxEntry {
     id: String,
     contact: String,
+    /// Why its last attempt failed, if it cannot be saved without the user's action.
+    #[uniffi(default = None)]
+    pending_reason: Option<String>,
 }
 
 impl From<gullwing_client::OutboxEntry> for OutboxEntry {
     fn from(entry: gullwing_client::OutboxEntry) -> Self {
-        Self { id: entry.id.to_string(), contact: entry.contact }
+        Self { id: entry.id.to_string(), contact: entry.contact, pending_reason: entry.pending_reason }
     }
 }
 

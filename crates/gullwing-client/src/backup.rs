@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use borsh::BorshDeserialize as _;
-use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::hash::{compute_hash, encode_value};
 
 use crate::cipher::{Cipher, KeyHeader, run_key_derivation};
 use crate::data_directory::GENESIS;
@@ -76,10 +76,16 @@ fn write_snapshot(transaction: &mut dyn Transaction, snapshot: &Snapshot) -> Res
     Ok(())
 }
 
+/// Distinguishes a damaged key header from an incorrect passphrase. It ends each file from version 3 on.
+fn compute_checksum(content: &[u8]) -> [u8; 32] {
+    compute_hash("gullwing/v3/backup-checksum", &content)
+}
+
 fn encrypt_snapshot(snapshot: &Snapshot, passphrase: &str) -> Result<Vec<u8>, StoreError> {
     let (cipher, key_header) = Cipher::create(passphrase)?;
     let mut backup = [MAGIC, &encode_value(&(FORMAT_VERSION, key_header))].concat();
     backup.extend(cipher.seal_value(&backup, snapshot));
+    backup.extend(compute_checksum(&backup));
     Ok(backup)
 }
 
@@ -91,7 +97,15 @@ fn decrypt_snapshot(backup: &[u8], passphrase: &str) -> Result<Snapshot, StoreEr
         return Err(StoreError::UnsupportedVersion { version, supported_version: FORMAT_VERSION });
     }
     let key_header = KeyHeader::deserialize(&mut remainder).map_err(|_| build_error())?;
-    Cipher::unlock(passphrase, &key_header)?.open_value(&backup[..backup.len() - remainder.len()], remainder)
+    let header = &backup[..backup.len() - remainder.len()];
+    if version >= 3 {
+        let (ciphertext, checksum) = remainder.split_last_chunk().ok_or_else(build_error)?;
+        if *checksum != compute_checksum(&backup[..header.len() + ciphertext.len()]) {
+            return Err(StoreError::Corrupt("the backup is damaged or incomplete".into()));
+        }
+        remainder = ciphertext;
+    }
+    Cipher::unlock(passphrase, &key_header)?.open_value(header, remainder)
 }
 
 impl Client {

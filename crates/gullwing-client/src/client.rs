@@ -1,6 +1,8 @@
 //! The construction of a [`Client`], and its tokens, directory and connections.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use gullwing_protocol::genesis::{NetworkId, Parameters};
@@ -43,6 +45,7 @@ struct ClientState {
     receive_state: ReceiveState,
     connection_state: Mutex<Option<bool>>,
     event_handler: Mutex<Option<EventHandler>>,
+    is_retaining_events: AtomicBool,
     refill_task: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
@@ -93,6 +96,7 @@ impl Client {
             receive_state: ReceiveState::default(),
             connection_state: Mutex::default(),
             event_handler: Mutex::default(),
+            is_retaining_events: AtomicBool::new(false),
             refill_task: Mutex::default(),
         })))
     }
@@ -182,17 +186,23 @@ impl Client {
     }
 
     pub(crate) fn emit_events(&self, events: impl IntoIterator<Item = Event>) {
-        let handler = self.0.event_handler.lock().clone();
-        for event in events {
-            if matches!(event, Event::Delivered(_))
-                && let Err(error) = self.log_deliveries()
-            {
-                tracing::warn!(%error, "a delivery was not added to the event log yet");
-            }
-            if let Some(handler) = &handler {
-                handler(event);
-            }
+        let events = Vec::from_iter(events);
+        let get_delivered_id =
+            |event: &Event| if let Event::Delivered(delivery) = event { Some(delivery.message.id) } else { None };
+        let delivered_ids: BTreeSet<_> = events.iter().filter_map(get_delivered_id).collect();
+        if !delivered_ids.is_empty()
+            && let Err(error) = self.log_deliveries(|id| delivered_ids.contains(id))
+        {
+            tracing::warn!(%error, "a delivery was not added to the event log yet");
         }
+        let handler = self.0.event_handler.lock().clone();
+        if let Some(handler) = handler {
+            events.into_iter().for_each(&*handler);
+        }
+    }
+
+    pub(crate) fn is_retaining_events(&self) -> &AtomicBool {
+        &self.0.is_retaining_events
     }
 
     /// Returns the oldest epoch that the relays retain, by the corrected clock.

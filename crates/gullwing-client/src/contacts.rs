@@ -131,7 +131,7 @@ impl Client {
                 contact.save(transaction)?;
             }
             apply_related_proofs(transaction, &contact, &mut events)?;
-            Ok(append_events(transaction, events)?)
+            Ok(append_events(self, transaction, events)?)
         })?;
         self.emit_events(events);
         Ok(())
@@ -177,7 +177,7 @@ impl Client {
             for mailbox_id in contact.former_mailboxes {
                 apply_proofs(transaction, mailbox_id, &mut events)?;
             }
-            append_events(transaction, events).map_err(ClientError::from)
+            append_events(self, transaction, events).map_err(ClientError::from)
         })?;
         self.emit_events(events);
         Ok(())

@@ -117,7 +117,7 @@ impl Client {
             {
                 events.extend(take_delivery_event(transaction, id, oldest_epoch)?);
             }
-            append_events(transaction, events)
+            append_events(self, transaction, events)
         })?;
         self.emit_events(events);
         Ok(())

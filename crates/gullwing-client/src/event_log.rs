@@ -1,5 +1,7 @@
 //! A durable, numbered copy of the recent events, from which a consumer resumes after a disconnection.
 
+mod retention;
+
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,6 +9,7 @@ use gullwing_protocol::message::MessageId;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 
+pub use self::retention::RetainedEvent;
 use crate::contacts::{CONTACTS, CONTACTS_BY_NAME, ContactId};
 use crate::history::{MessageDirection, SenderOrder, find_message, sort_messages};
 use crate::store::{StoreError, Table, Transaction};
@@ -22,7 +25,7 @@ const LAST_CURSOR: Table<(), u64> = Table::new("event_log_cursor");
 const MAX_ENTRY_COUNT: u64 = 100_000;
 
 /// An event without the message's content, so that deleting a message leaves nothing of it here.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 enum Entry {
     Delivered(MessageId, SenderOrder),
     Saved(MessageId, Vec<NodeId>),
@@ -53,7 +56,12 @@ impl Event {
 }
 
 /// Appends the durable ones of `events` to the log, if it is open. Returns `events`.
-pub(crate) fn append_events(transaction: &mut dyn Transaction, events: Vec<Event>) -> Result<Vec<Event>, StoreError> {
+pub(crate) fn append_events(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    events: Vec<Event>,
+) -> Result<Vec<Event>, StoreError> {
+    client.retain_events(transaction, &events)?;
     if events.is_empty() || !LAST_CURSOR.contains(transaction, &())? {
         return Ok(events);
     }
@@ -78,6 +86,7 @@ fn append_entry(transaction: &mut dyn Transaction, entry: &Entry) -> Result<(), 
 
 fn build_entry(transaction: &mut dyn Transaction, event: &Event) -> Result<Option<Entry>, StoreError> {
     Ok(Some(match event {
+        Event::Delivered(delivery) => Entry::Delivered(delivery.message.id, delivery.order),
         Event::Saved(report) => Entry::Saved(report.id, report.relays.clone()),
         Event::DeliveryChanged(message) => Entry::DeliveryChanged(message.id),
         Event::Missing(MissingMessage { id, contact, epoch }) => {
@@ -116,6 +125,7 @@ pub(crate) fn delete_contact_events(
     contact_id: ContactId,
 ) -> Result<(), StoreError> {
     let concerns_contact = |_: &u64, entry: &Entry| matches!(entry, Entry::Missing(Some(id), ..) | Entry::ContactChanged(Some(id), _) if *id == contact_id);
+    retention::RETAINED_ENTRIES.delete_matching(transaction, concerns_contact)?;
     ENTRIES.delete_matching(transaction, concerns_contact).map(drop)
 }
 
@@ -127,13 +137,19 @@ pub(crate) fn delete_save_events(
 }
 
 impl Client {
-    /// Gives cursors to the committed deliveries, including those of a process that was killed.
-    pub(crate) fn log_deliveries(&self) -> Result<(), StoreError> {
-        if self.store().read(|transaction| UNLOGGED_DELIVERIES.count(transaction))? == 0 {
+    /// Gives cursors to the committed deliveries that `is_released` selects.
+    pub(crate) fn log_deliveries(&self, is_released: impl Fn(&MessageId) -> bool + Sync) -> Result<(), StoreError> {
+        if !self
+            .store()
+            .read(|transaction| UNLOGGED_DELIVERIES.list(transaction))?
+            .iter()
+            .any(|(id, _)| is_released(id))
+        {
             return Ok(());
         }
         self.store().write(|transaction| {
             let mut deliveries = UNLOGGED_DELIVERIES.list(transaction)?;
+            deliveries.retain(|(id, _)| is_released(id));
             sort_messages(&mut deliveries, |(_, order)| Some(*order));
             deliveries.into_iter().try_for_each(|(id, order)| {
                 UNLOGGED_DELIVERIES.delete(transaction, &id)?;
@@ -145,7 +161,7 @@ impl Client {
     /// Makes every process of this identity log its latest 100,000 events from now on, except the transient ones such
     /// as [`Event::Pending`]. Returns the cursor of the newest, which is 0 at first.
     pub fn open_event_log(&self) -> Result<u64, ClientError> {
-        self.log_deliveries()?;
+        self.log_released_deliveries()?;
         if let Some(cursor) = self.store().read(|transaction| LAST_CURSOR.get(transaction, &()))? {
             return Ok(cursor);
         }

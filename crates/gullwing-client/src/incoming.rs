@@ -84,7 +84,7 @@ pub(crate) fn accept_envelope(
             if is_blocked || !is_new_content {
                 record_untracked_sequence(transaction, part.header.as_ref().map_or(0, |header| header.sequence))?;
             }
-            return append_events(transaction, events);
+            return append_events(self, transaction, events);
         }
     };
     let contact = arrival.update_contact(transaction, contact, delivered_id, &mut events)?;
@@ -118,7 +118,7 @@ pub(crate) fn accept_envelope(
             order,
         }));
     }
-    append_events(transaction, events)
+    append_events(client, transaction, events)
 }
 
 /// Returns the id under which the message with `seed` and `body` is delivered, unless it has been before.
@@ -208,6 +208,7 @@ pub(crate) fn is_message_delivered(transaction: &mut dyn Transaction, id: Messag
 /// Deletes the records of the epochs before `oldest_epoch`. Returns the partial messages among them that were not
 /// reported as missing before.
 pub(crate) fn delete_expired_records(
+    client: &Client,
     transaction: &mut dyn Transaction,
     oldest_epoch: Epoch,
 ) -> Result<Vec<MissingMessage>, StoreError> {
@@ -223,7 +224,7 @@ pub(crate) fn delete_expired_records(
             messages.push(MissingMessage { id: Some(id), contact, epoch: Some(partial.newest_epoch) });
         }
     }
-    append_events(transaction, messages.iter().cloned().map(Event::Missing).collect())?;
+    append_events(client, transaction, messages.iter().cloned().map(Event::Missing).collect())?;
     Ok(messages)
 }
 

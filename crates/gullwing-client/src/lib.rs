@@ -64,7 +64,7 @@ pub use self::error::{ClientError, ErrorKind};
 pub use self::event::{
     ContactChange, ContactChangeReason, Delivery, Event, MissingMessage, OverlapWait, PendingMessage,
 };
-pub use self::event_log::EventPage;
+pub use self::event_log::{EventPage, RetainedEvent};
 pub use self::history::{DeliveryState, HistoryQuery, Message, MessageDirection, sort_deliveries};
 pub use self::lists::BroadcastList;
 pub use self::mailboxes::{Mailbox, Retirement};

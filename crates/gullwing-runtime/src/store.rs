@@ -141,8 +141,16 @@ impl dyn Store {
         operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E> + Send,
     ) -> Result<T, E> {
         let output = self.write(operation)?;
-        self.purge_deleted_records()?;
+        self.purge_after_commit();
         Ok(output)
+    }
+
+    /// Purges what a committed transaction deleted. The commit stands even if that fails, so a failure is only logged.
+    /// Each poll purges again, and so does the last process that closes the store.
+    pub fn purge_after_commit(&self) {
+        if let Err(error) = self.purge_deleted_records() {
+            tracing::warn!(%error, "the change is saved, but the data that it replaced is not overwritten yet");
+        }
     }
 }
 

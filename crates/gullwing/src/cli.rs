@@ -27,7 +27,9 @@ use std::io::{self, Write as _};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{CommandFactory as _, Parser, Subcommand};
+use clap::error::ErrorKind;
+use clap::parser::ValueSource;
+use clap::{ArgMatches, CommandFactory as _, FromArgMatches as _, Parser, Subcommand};
 use gullwing_client::ClientOptions;
 
 use self::context::{Context, block_on, parse_address};
@@ -38,7 +40,7 @@ use self::output::{Output, escape_text};
 #[command(
     name = "gullwing",
     version,
-    after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 a send is still pending."
+    after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 a send is still pending or `receive` may have missed a message."
 )]
 struct Arguments {
     /// The directory of the identity or node [default: the platform's data directory]
@@ -141,7 +143,11 @@ enum Command {
 
 /// Runs the command in the process's arguments.
 pub fn run_command_line() -> ExitCode {
-    let arguments = Arguments::parse();
+    let matches = Arguments::command().get_matches();
+    if let Some(message) = find_ignored_option(&matches) {
+        Arguments::command().error(ErrorKind::ArgumentConflict, message).exit();
+    }
+    let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     crate::process::init_logging("error,gullwing=info,gullwing_client=warn");
     let options = ClientOptions { socks5_proxy: arguments.socks5_proxy, is_tcp_only: arguments.is_tcp_only };
     let context = Context::new(arguments.data_directory, options, Output { is_json: arguments.json });
@@ -151,6 +157,24 @@ pub fn run_command_line() -> ExitCode {
         }
         ExitCode::FAILURE
     })
+}
+
+/// Describes an option of the command line that the parser accepts and the command would act against. An environment
+/// variable is meant for all commands, so it is no error.
+fn find_ignored_option(matches: &ArgMatches) -> Option<String> {
+    const DATA_DIRECTORY: (&str, &str) = ("data_directory", "--data-dir");
+    const PROXY: (&str, &str) = ("socks5_proxy", "--socks5");
+    const TCP_ONLY: (&str, &str) = ("is_tcp_only", "--tcp-only");
+    let (name, matches) = matches.subcommand()?;
+    let options: &[_] = match (name, matches.subcommand_name()) {
+        ("history", Some(_)) => &[("contact", "--contact"), ("limit", "--limit"), ("before", "--before")],
+        ("demo" | "localnet", _) => &[DATA_DIRECTORY, PROXY, TCP_ONLY],
+        ("relay" | "issuer" | "validator", Some("run" | "claim" | "generate-key")) => &[PROXY, TCP_ONLY],
+        _ => &[],
+    };
+    let (_, option) = options.iter().find(|(id, _)| matches.value_source(id) == Some(ValueSource::CommandLine))?;
+    let names = Vec::from_iter(std::iter::once(name).chain(matches.subcommand_name()));
+    Some(format!("the option '{option}' cannot be used with '{}'", names.join(" ")))
 }
 
 fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> {

@@ -7,8 +7,10 @@ mod notifications;
 mod socket;
 
 use std::path::Path;
+use std::time::Duration;
 
 use gullwing_client::Client;
+use rustix::process::{Resource, getrlimit};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -19,7 +21,10 @@ pub(crate) use self::socket::PrivateListener;
 /// Further connections wait until one closes.
 const MAX_CONNECTION_COUNT: usize = 256;
 
-/// Receives messages and serves connections until the future is dropped, or the store or the listener fails.
+/// The pause after a failure to accept a connection, such as a lack of descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Receives messages and serves connections until the future is dropped or the store is corrupt.
 pub(crate) async fn serve_client(
     client: Client,
     data_directory: &Path,
@@ -40,12 +45,22 @@ async fn accept_connections(
     listener: &PrivateListener,
     notifier: &Notifier,
 ) -> anyhow::Result<()> {
+    // The other half of the descriptors is for the store and the links.
+    let max_count = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
-            stream = listener.accept_connection(), if connections.len() < MAX_CONNECTION_COUNT => {
-                let subscription = notifier.subscribe(client.clone())?;
-                connections.spawn(serve_connection(client.clone(), data_directory.into(), stream?, subscription));
+            stream = listener.accept_connection(), if connections.len() < MAX_CONNECTION_COUNT.min(max_count) => {
+                let subscribe = || anyhow::Ok((stream?, notifier.subscribe(client.clone())?));
+                match subscribe() {
+                    Ok((stream, subscription)) => {
+                        connections.spawn(serve_connection(client.clone(), data_directory.into(), stream, subscription));
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "a daemon connection was not accepted");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                }
             }
             Some(result) = connections.join_next() => {
                 if let Err(error) = result? {

@@ -42,12 +42,27 @@ pub fn disable_core_dumps() -> io::Result<()> {
 /// Returns a token that SIGINT or SIGTERM cancels. Must be called inside a runtime.
 pub fn watch_termination_signals() -> io::Result<CancellationToken> {
     let shutdown = CancellationToken::new();
-    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-        let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
-        tokio::spawn(async move {
-            signals.recv().await;
-            shutdown.cancel();
-        });
-    }
+    watch_signal(SignalKind::interrupt(), &shutdown)?;
+    watch_signal(SignalKind::terminate(), &shutdown)?;
     Ok(shutdown)
+}
+
+/// Makes SIGHUP cancel `shutdown`, unless the parent process has it ignored, as `nohup` does.
+#[expect(unsafe_code, reason = "no safe wrapper reads a signal's disposition")]
+pub(crate) fn watch_hangup_signal(shutdown: &CancellationToken) -> io::Result<()> {
+    // SAFETY: All zeros is a valid `sigaction`, and without a new action the call only writes `action`.
+    let is_ignored = unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    };
+    if is_ignored { Ok(()) } else { watch_signal(SignalKind::hangup(), shutdown) }
+}
+
+fn watch_signal(kind: SignalKind, shutdown: &CancellationToken) -> io::Result<()> {
+    let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
+    tokio::spawn(async move {
+        signals.recv().await;
+        shutdown.cancel();
+    });
+    Ok(())
 }

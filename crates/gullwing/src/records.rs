@@ -18,12 +18,17 @@ pub(crate) fn build_send_record(report: &SendReport) -> Value {
     }
 }
 
-/// Returns the result of a send for one member of a list.
-pub(crate) fn build_member_record(report: &RecipientReport) -> Value {
-    let mut record = match &report.result {
+/// Returns the result of a send whose message is in the history, although it may have failed.
+pub(crate) fn build_result_record(report: &RecipientReport) -> Value {
+    match &report.result {
         Ok(report) => build_send_record(report),
         Err(error) => json!({"id": report.id, "status": "failed", "relays": [], "reason": error.to_string()}),
-    };
+    }
+}
+
+/// Returns the result of a send for one member of a list.
+pub(crate) fn build_member_record(report: &RecipientReport) -> Value {
+    let mut record = build_result_record(report);
     record["to"] = json!(report.contact);
     record
 }
@@ -73,7 +78,7 @@ pub(crate) fn build_missing_record(missing: &MissingMessage) -> Value {
 
 /// Returns an entry of the outbox.
 pub(crate) fn build_outbox_record(entry: &OutboxEntry) -> Value {
-    json!({"id": entry.id, "status": "pending", "to": entry.contact, "relays": entry.relays})
+    json!({"id": entry.id, "status": "pending", "to": entry.contact, "relays": entry.relays, "reason": entry.pending_reason})
 }
 
 /// Returns a contact.

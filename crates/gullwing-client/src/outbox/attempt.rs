@@ -117,7 +117,7 @@ impl Client {
                     return Ok(None);
                 }
                 self.record_save(transaction, &report, epoch)?;
-                append_events(transaction, vec![Event::Saved(report.clone())]).map(Some)
+                append_events(self, transaction, vec![Event::Saved(report.clone())]).map(Some)
             })?;
             if let Some(events) = events {
                 // An event handler that suspends the client must end the refill too.

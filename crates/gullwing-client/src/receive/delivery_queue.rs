@@ -3,10 +3,11 @@
 //! Relays list a mailbox in token order, which is random. A follower has no report to sort, so its deliveries are
 //! withheld until no visit to their mailbox expects another page. They are committed to the history at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use gullwing_protocol::message::MessageId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -50,6 +51,15 @@ impl DeliveryQueue {
             self.backlogs.lock().entry(mailbox_id).or_insert(backlog).listing_count += 1;
         }
         is_enabled
+    }
+
+    pub(super) fn list_withheld_ids(&self) -> BTreeSet<MessageId> {
+        self.backlogs
+            .lock()
+            .values()
+            .flat_map(|backlog| &backlog.deliveries)
+            .map(|delivery| delivery.message.id)
+            .collect()
     }
 
     /// Removes and returns the withheld deliveries of all mailboxes.

@@ -25,7 +25,7 @@ impl Client {
                 .into_iter()
                 .skip(attributed_count)
                 .collect();
-            append_events(transaction, messages.iter().cloned().map(Event::Missing).collect()).map(|_| messages)
+            append_events(self, transaction, messages.iter().cloned().map(Event::Missing).collect()).map(|_| messages)
         })?;
         messages.iter().for_each(|message| self.emit_event(|| Event::Missing(message.clone())));
         Ok(messages)
@@ -57,7 +57,7 @@ impl Client {
             acknowledgement::ACKNOWLEDGEMENTS
                 .delete_matching(transaction, |_, entry| entry.address.epoch < oldest_epoch)?;
             OLDEST_EPOCH.put(transaction, &(), &oldest_epoch)?;
-            incoming::delete_expired_records(transaction, oldest_epoch)
+            incoming::delete_expired_records(self, transaction, oldest_epoch)
         })?;
         self.emit_events(missing_messages.iter().cloned().map(Event::Missing));
         Ok(missing_messages)

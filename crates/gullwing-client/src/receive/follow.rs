@@ -38,6 +38,9 @@ const POLL_INTERVAL: Range<Duration> = Duration::from_secs(30)..Duration::from_s
 /// The delays before a round is repeated after a failure.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_mins(4));
 
+/// The longest pause after a failure of the store, such as a full disk.
+const MAX_STORE_RETRY_DELAY: Duration = Duration::from_secs(10);
+
 /// The longest delay of a mailbox after a connection or reconnection.
 const MAX_START_DELAY: Duration = Duration::from_secs(20);
 
@@ -45,7 +48,7 @@ const MAX_START_DELAY: Duration = Duration::from_secs(20);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Client {
-    /// Receives messages and retries the outbox until the future is dropped or the store fails. Messages go to
+    /// Receives messages and retries the outbox until the future is dropped or the store is corrupt. Messages go to
     /// the event handler, and those of a backlog together and in order, once it has been fetched.
     ///
     /// Private mailboxes are subscribed to, and published ones are polled about every 40 s. Network failures are
@@ -54,14 +57,33 @@ impl Client {
     pub async fn follow(&self) -> Result<(), ClientError> {
         let _push_requirement = self.router().require_pushes();
         let _registration = self.receive_state().deliveries.register_follower();
+        let mut backoff = Backoff::new(CHECK_INTERVAL, MAX_STORE_RETRY_DELAY);
         loop {
+            let start_time = Instant::now();
             let Err(error) = self.follow_until_error().await;
-            if !matches!(error, StoreError::Busy) {
+            if !matches!(error, StoreError::Busy | StoreError::Backend(_) | StoreError::File(_)) {
                 return Err(error.into());
             }
             tracing::warn!(%error, "receiving is paused");
-            sleep(CHECK_INTERVAL).await;
+            if start_time.elapsed() > MAX_STORE_RETRY_DELAY {
+                backoff.reset();
+            }
+            sleep(backoff.next_delay(&mut self.router().fork_rng())).await;
         }
+    }
+
+    /// Logs the deliveries that another process committed just before it was killed, or whose entries failed.
+    async fn follow_unlogged_deliveries(&self) -> Result<Infallible, StoreError> {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            self.log_released_deliveries()?;
+        }
+    }
+
+    /// Logs every committed delivery that this client does not withhold.
+    pub(crate) fn log_released_deliveries(&self) -> Result<(), StoreError> {
+        let withheld_ids = self.receive_state().deliveries.list_withheld_ids();
+        self.log_deliveries(|id| !withheld_ids.contains(id))
     }
 
     async fn follow_until_error(&self) -> Result<Infallible, StoreError> {
@@ -79,6 +101,7 @@ impl Client {
             result = follower.follow_mailboxes() => result,
             result = follower.follow_deferrals() => result,
             result = self.follow_outbox() => result,
+            result = self.follow_unlogged_deliveries() => result,
             result = self.follow_delivery_reports() => result,
         }
     }

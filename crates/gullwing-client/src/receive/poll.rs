@@ -45,6 +45,9 @@ impl Client {
         if let Err(error) = outbox_result {
             tracing::warn!(%error, "the outbox was not retried");
         }
+        if let Err(error) = self.log_released_deliveries() {
+            tracing::warn!(%error, "a delivery was not added to the event log yet");
+        }
         sort_deliveries(&mut report.delivered);
         Ok(report)
     }

@@ -134,7 +134,8 @@ impl SqliteStore {
         let savepoint = self.writer.begin_savepoint()?;
         savepoint.connection().execute("UPDATE key_header SET content = ?1", [key_record])?;
         savepoint.commit()?;
-        self.purge_deleted_records()
+        <dyn Store>::purge_after_commit(self);
+        Ok(())
     }
 
     fn start_transaction(&self, mode: AccessMode) -> Result<Box<SqliteTransaction<'_>>, StoreError> {

@@ -3,13 +3,17 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt as _;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use gullwing_client::store::{AccessMode, MemoryStore, SqliteStore, Store, StoreError};
-use gullwing_client::{Client, ClientError, ClientOptions, PollMode, StoreKey};
+use gullwing_client::store::{AccessMode, MemoryStore, SqliteStore, Store, StoreError, Transaction};
+use gullwing_client::{Client, ClientError, ClientOptions, Event, PollMode, StoreKey};
+use tokio::time::{sleep, timeout};
 
 use crate::network::TestNetwork;
-use crate::user::User;
+use crate::user::{User, create_conversation};
 
 pub const PASSPHRASE: &str = "fixture passphrase";
 
@@ -128,12 +132,16 @@ async fn refuses_to_overwrite_an_identity_or_to_modify_a_newer_format() {
 async fn rejects_a_damaged_backup_and_creates_nothing() {
     let [original, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let backup = create_client(original.path()).await.unwrap().create_backup(PASSPHRASE).await.unwrap();
-    for (index, expected_error) in [(0, "not a Gullwing backup"), (17, "newer"), (backup.len() - 1, "authentication")] {
+    for (index, expected_error) in [(0, "not a Gullwing backup"), (17, "newer"), (backup.len() - 1, "damaged")] {
         let mut damaged = backup.clone();
         damaged[index] ^= 1;
         let error = restore_backup(directory.path(), &damaged).await.err().unwrap().to_string();
         assert!(error.contains(expected_error), "{error}");
     }
+    let mut forged = backup[..backup.len() - 32].to_vec();
+    *forged.last_mut().unwrap() ^= 1;
+    forged.extend(gullwing_protocol::hash::compute_hash("gullwing/v3/backup-checksum", &forged));
+    assert!(restore_backup(directory.path(), &forged).await.err().unwrap().to_string().contains("authentication"));
     assert!(restore_backup(directory.path(), &backup[..30]).await.is_err());
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
@@ -196,4 +204,86 @@ fn a_shared_commit_keeps_only_the_successful_transactions_and_precedes_their_ret
         store.purge_deleted_records().unwrap();
     });
     assert_eq!(store.read(|transaction| transaction.count_records("records")).unwrap(), 400);
+}
+
+#[tokio::test]
+async fn a_committed_change_succeeds_although_a_reader_delays_its_purge() {
+    let directory = tempfile::tempdir().unwrap();
+    let user = User::create_on_disk(&TestNetwork::new(), directory.path());
+    user.add_contact("self", &user.get_link(None).unwrap()).unwrap();
+    let reader = SqliteStore::open(directory.path(), PASSPHRASE).unwrap();
+    let mut snapshot = reader.begin_transaction(AccessMode::Read).unwrap();
+    snapshot.count_records("records").unwrap();
+    Client::change_passphrase(directory.path(), PASSPHRASE, "new").await.unwrap();
+    SqliteStore::open(directory.path(), "new").unwrap();
+    user.remove_contact("self").unwrap();
+}
+
+#[tokio::test]
+async fn a_damaged_backup_is_not_blamed_on_the_passphrase() {
+    let backup = User::new(&TestNetwork::new(), 1).create_backup(PASSPHRASE).await.unwrap();
+    for offset in [24, 60, backup.len() - 1] {
+        let (directory, mut backup) = (tempfile::tempdir().unwrap(), backup.clone());
+        backup[offset] ^= 1;
+        let result = Client::restore_backup(directory.path(), PASSPHRASE, backup, ClientOptions::default()).await;
+        assert!(matches!(result, Err(ClientError::Store(StoreError::Corrupt(_)))), "offset={offset}");
+    }
+}
+
+/// Fails each write once `remaining_write_count` is 0, as a full disk does.
+struct LimitedStore {
+    store: Arc<dyn Store>,
+    remaining_write_count: AtomicUsize,
+}
+
+impl Store for LimitedStore {
+    fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
+        if mode == AccessMode::Write
+            && self.remaining_write_count.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1)).is_err()
+        {
+            return Err(StoreError::Backend("the disk is full".into()));
+        }
+        self.store.begin_transaction(mode)
+    }
+}
+
+fn list_logged_texts(user: &User) -> Vec<String> {
+    let select_text = |(_, event)| match event {
+        Event::Delivered(delivery) => Some(String::from_utf8(delivery.message.body).unwrap()),
+        _ => None,
+    };
+    user.read_event_log(Some(0), 100).unwrap().events.into_iter().filter_map(select_text).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_logs_each_delivery_after_its_disk_was_full_at_any_write() {
+    for write_count in 0..16 {
+        let (network, alice, bob) = create_conversation();
+        alice.save_text("bob", "text").await;
+        bob.open_event_log().unwrap();
+        let store = Arc::new(LimitedStore { store: bob.store.clone(), remaining_write_count: write_count.into() });
+        let follower = User::open(&network, store.clone(), 3);
+        let free_space = async {
+            sleep(Duration::from_secs(3)).await;
+            store.remaining_write_count.store(usize::MAX, SeqCst);
+        };
+        tokio::join!(timeout(Duration::from_secs(30), follower.follow()), free_space).0.unwrap_err();
+        assert_eq!(list_logged_texts(&bob), ["text"], "write_count={write_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delivery_to_another_mailbox_does_not_reorder_the_log_of_a_backlog() {
+    let (network, alice, bob) = create_conversation();
+    let carol = User::new(&network, 3);
+    carol.add_contact("tips", &bob.create_mailbox("tips").unwrap()).unwrap();
+    carol.save_text("tips", "tip").await;
+    let texts = Vec::from_iter((0..60).map(|index| index.to_string()));
+    for text in &texts {
+        alice.save_text("bob", text).await;
+    }
+    bob.open_event_log().unwrap();
+    network.lock().faults.byte_duration = Duration::from_secs(8) / 64_000;
+    timeout(Duration::from_secs(110), bob.follow()).await.unwrap_err();
+    assert_eq!(list_logged_texts(&bob), [vec!["tip".to_owned()], texts].concat());
 }

@@ -9,7 +9,7 @@ use serde_json::json;
 use super::context::Context;
 use super::identity::{CLIENT_ROLE, open_client};
 use crate::daemon::{PrivateListener, serve_client};
-use crate::process::watch_termination_signals;
+use crate::process::{raise_file_limit, watch_termination_signals};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct DaemonArguments {
@@ -19,6 +19,7 @@ pub(super) struct DaemonArguments {
 }
 
 pub(super) async fn run_daemon(context: &Context, arguments: DaemonArguments) -> anyhow::Result<()> {
+    raise_file_limit();
     let client = open_client(context).await?;
     let data_directory = context.get_data_directory(CLIENT_ROLE)?;
     // Two daemons would each report only some of the messages.

@@ -26,7 +26,8 @@ impl Output {
         } else {
             escape_text(&text.to_string())
         };
-        writeln!(io::stdout(), "{line}")
+        // With its line break, a line whose write fails does not stay in the buffer.
+        io::stdout().write_all((line + "\n").as_bytes())
     }
 }
 

@@ -1,13 +1,12 @@
 //! The `receive` command.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::ensure;
-use gullwing_client::{
-    Client, Event, MissingMessage, OverlapWait, PendingMessage, PollMode, PollReport, sort_deliveries,
-};
+use gullwing_client::{Client, Event, MessageId, MissingMessage, OverlapWait, PendingMessage, PollMode, PollReport};
 use gullwing_protocol::time::Timestamp;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio::time::{Instant, sleep_until};
@@ -19,7 +18,7 @@ use super::history::{describe_delivery, print_message};
 use super::identity::open_client;
 use super::output::{Output, escape_text, format_time, show_progress};
 use super::send::{PENDING_EXIT_CODE, describe_report};
-use crate::process::watch_termination_signals;
+use crate::process::{watch_hangup_signal, watch_termination_signals};
 use crate::records::{build_missing_record, build_pending_record};
 
 /// The longest time for which messages are withheld, so that they are printed in order.
@@ -35,6 +34,7 @@ pub(super) struct ReceiveArguments {
     no_wait: bool,
     /// The time without a new message after which an incomplete poll ends
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
+    #[arg(conflicts_with = "follow")]
     timeout: Duration,
 }
 
@@ -42,6 +42,7 @@ pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArgume
     let client = open_client(context).await?;
     let (sender, events) = mpsc::unbounded_channel();
     client.set_event_handler(move |event| drop(sender.send(event)));
+    client.enable_event_retention();
     let mut printer = MessagePrinter {
         client,
         events,
@@ -49,13 +50,16 @@ pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArgume
         output: context.output,
         shutdown: watch_termination_signals()?,
     };
+    watch_hangup_signal(&printer.shutdown)?;
+    // An earlier command may have failed before it printed these.
+    printer.print_retained_events(|_| true)?;
     let result = if arguments.follow {
         printer.follow_mailboxes().await.map(|()| ExitCode::SUCCESS)
     } else {
         let mode = if arguments.no_wait { PollMode::Immediate } else { PollMode::Full };
         printer.poll_mailboxes(mode, arguments.timeout).await
     };
-    // A committed message is never received again, so it is printed after an error or a signal too.
+    printer.print_retained_events(|_| true)?;
     printer.print_events()?;
     result
 }
@@ -150,24 +154,40 @@ impl MessagePrinter {
     }
 
     /// Prints the messages of the queued events, oldest first. Returns the pending ones.
-    fn print_events(&mut self) -> io::Result<Vec<PendingMessage>> {
+    fn print_events(&mut self) -> anyhow::Result<Vec<PendingMessage>> {
         self.unprinted_events.extend(std::iter::from_fn(|| self.events.try_recv().ok()));
-        let (mut messages, mut pending_messages, mut other_events) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut released_ids, mut pending_messages, mut other_events) = (BTreeSet::new(), Vec::new(), Vec::new());
         for event in self.unprinted_events.drain(..) {
             match event {
-                Event::Delivered(delivery) => messages.push(delivery),
+                Event::Delivered(delivery) => _ = released_ids.insert(delivery.message.id),
                 Event::Pending(pending) => pending_messages.push(pending),
-                Event::Missing(missing) => {
-                    self.output.print_record(&build_missing_record(&missing), describe_missing(&missing))?
-                }
-                Event::ContactChanged(change) => print_contact_change(self.output, &self.client, &change)?,
                 _ => other_events.push(event),
             }
         }
-        sort_deliveries(&mut messages);
-        messages.iter().try_for_each(|delivery| print_message(self.output, &delivery.message))?;
+        self.print_retained_events(|id| released_ids.contains(id))?;
         other_events.iter().for_each(print_diagnostic);
         Ok(pending_messages)
+    }
+
+    /// Prints the results that no command has printed, except the messages that `is_released` rejects.
+    fn print_retained_events(&self, is_released: impl Fn(&MessageId) -> bool) -> anyhow::Result<()> {
+        for retained in self.client.list_retained_events()? {
+            if !matches!(&retained.event, Event::Delivered(delivery) if !is_released(&delivery.message.id)) {
+                self.client.consume_event(&retained, |event| anyhow::Ok(self.print_result(event)?))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn print_result(&self, event: &Event) -> io::Result<()> {
+        match event {
+            Event::Delivered(delivery) => print_message(self.output, &delivery.message),
+            Event::Missing(missing) => {
+                self.output.print_record(&build_missing_record(missing), describe_missing(missing))
+            }
+            Event::ContactChanged(change) => print_contact_change(self.output, &self.client, change),
+            _ => Ok(()),
+        }
     }
 
     fn print_pending(&self, pending: &PendingMessage) -> io::Result<()> {

@@ -13,7 +13,7 @@ use super::context::{Context, parse_seconds};
 use super::identity::open_client;
 use super::output::{escape_text, show_progress};
 use super::voucher::warn_of_low_tokens;
-use crate::records::{build_member_record, build_outbox_record, build_send_record};
+use crate::records::{build_member_record, build_outbox_record, build_result_record, build_send_record};
 
 pub(super) const PENDING_EXIT_CODE: u8 = 3;
 /// Bounds the delay that an unreachable issuer adds to a send that is already saved.
@@ -67,7 +67,12 @@ pub(super) async fn send_message(context: &Context, arguments: SendArguments) ->
         match (list, result) {
             (Some(_), _) => context.output.print_record(&build_member_record(report), format!("{contact}: {text}"))?,
             (None, Ok(report)) => context.output.print_record(&build_send_record(report), text)?,
-            (None, Err(_)) => bail!(text),
+            (None, Err(_)) => {
+                if context.output.is_json {
+                    context.output.print_record(&build_result_record(report), &text)?;
+                }
+                bail!(text)
+            }
         }
     }
     let queued_reports: Vec<_> = reports.iter().filter_map(|report| report.result.as_ref().ok()).collect();
@@ -87,6 +92,7 @@ pub(super) async fn resend_message(context: &Context, arguments: ResendArguments
 
 async fn finish_send(client: &Client, reports: &[&SendReport]) -> anyhow::Result<ExitCode> {
     if reports.iter().any(|report| report.status == SendStatus::Pending) {
+        warn_of_low_tokens(&client.get_status()?);
         return Ok(PENDING_EXIT_CODE.into());
     }
     refill_tokens(client).await;
@@ -128,7 +134,8 @@ pub(super) fn describe_report(report: &SendReport) -> String {
 pub(super) async fn print_outbox(context: &Context) -> anyhow::Result<()> {
     for entry in open_client(context).await?.list_outbox()? {
         let text = format!("{} to {}: pending, acknowledged by {} relays", entry.id, entry.contact, entry.relays.len());
-        context.output.print_record(&build_outbox_record(&entry), text)?;
+        let reason = entry.pending_reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+        context.output.print_record(&build_outbox_record(&entry), text + &reason)?;
     }
     Ok(())
 }

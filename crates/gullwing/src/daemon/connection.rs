@@ -8,6 +8,7 @@ use futures::{SinkExt as _, StreamExt as _};
 use gullwing_client::Client;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt as _;
 use tokio::net::UnixStream;
 use tokio_util::codec::{Framed, LinesCodec, LinesCodecError};
 
@@ -21,7 +22,8 @@ const MAX_LINE_LENGTH: usize = 1 << 20;
 /// With this many requests running, the connection is not read.
 const MAX_RUNNING_REQUEST_COUNT: usize = 32;
 
-/// Answers requests, in the order in which they complete, until the peer has no more.
+/// Answers requests, in the order in which they complete, until the peer has no more. A failure of the output ends
+/// only the output, because the peer may have closed the connection after requests that are not read yet.
 pub(super) async fn serve_connection(
     client: Client,
     data_directory: Arc<Path>,
@@ -30,7 +32,7 @@ pub(super) async fn serve_connection(
 ) -> anyhow::Result<()> {
     let mut lines = Framed::new(stream, LinesCodec::new_with_max_length(MAX_LINE_LENGTH));
     let mut requests = FuturesUnordered::new();
-    let mut is_reading = true;
+    let (mut is_reading, mut output_result) = (true, Ok(()));
     while is_reading || !requests.is_empty() {
         let outputs = tokio::select! {
             line = lines.next(), if is_reading && requests.len() < MAX_RUNNING_REQUEST_COUNT => {
@@ -41,7 +43,7 @@ pub(super) async fn serve_connection(
                         requests.push(tokio::spawn(respond_to_line(client.clone(), data_directory.clone(), line)));
                         continue;
                     }
-                    Some(Err(error)) => vec![build_response(Value::Null, Err(convert_line_error(error)))],
+                    Some(Err(error)) => Ok(vec![build_response(Value::Null, Err(convert_line_error(error)))]),
                     None => continue,
                 }
             }
@@ -50,13 +52,21 @@ pub(super) async fn serve_connection(
                 if let Some(cursor) = cursor {
                     subscription.set_cursor(cursor);
                 }
-                response.into_iter().collect()
+                Ok(response.into_iter().collect())
             }
-            notifications = subscription.receive_notifications() => notifications?,
+            notifications = subscription.receive_notifications(), if output_result.is_ok() => notifications,
         };
-        lines.send_all(&mut futures::stream::iter(outputs).map(|output| Ok(output.to_string()))).await?;
+        if output_result.is_ok() {
+            let write_outputs = async {
+                Ok(lines.send_all(&mut futures::stream::iter(outputs?).map(|output| Ok(output.to_string()))).await?)
+            };
+            output_result = write_outputs.await;
+            if output_result.is_err() {
+                lines.get_mut().shutdown().await.ok();
+            }
+        }
     }
-    Ok(())
+    output_result
 }
 
 #[derive(Deserialize)]

@@ -3,7 +3,9 @@
 use gullwing_client::Voucher;
 use gullwing_protocol::signature::NodeId;
 
-use crate::harness::{TestClient, TestNetwork, assert_error, build_command, parse_records, run_with_input};
+use crate::harness::{
+    TestClient, TestNetwork, assert_error, assert_failed_send, build_command, parse_records, run_with_input,
+};
 
 fn count_tokens(client: &TestClient) -> usize {
     client.use_library(async |client| client.count_tokens().unwrap())
@@ -37,10 +39,10 @@ fn keeps_the_last_tokens_when_a_voucher_cannot_pay_for_a_message() {
     let alice = network.create_client_with_options("alice", &["--voucher", &network.create_voucher(2)]);
     let bob = network.create_client("bob");
     alice.add_contact(&bob);
-    assert_error(&alice.get_output(&["send", "bob", &"x".repeat(4000)]), "exhausted");
+    assert_failed_send(&alice.get_output(&["send", "bob", &"x".repeat(4000)]), "exhausted");
     alice.send_text("bob", "first");
     alice.send_text("bob", "second");
-    assert_error(&alice.get_output(&["send", "bob", "third"]), "exhausted");
+    assert_failed_send(&alice.get_output(&["send", "bob", "third"]), "exhausted");
     assert!(alice.run_command(&["outbox"]).is_empty());
 
     let last_voucher = network.create_voucher(1);
@@ -90,4 +92,24 @@ fn accepts_a_link_pasted_from_an_email() {
     let pasted = format!("> Write to me at <{}\r\n> {}\u{200b}>.\r\n", &link[..70], &link[70..]);
     alice.run_command(&["contact", "add", "bob", &pasted]);
     assert_eq!(alice.run_command(&["contact", "list"])[0]["link"], link);
+}
+
+#[test]
+fn an_option_that_the_command_would_ignore_is_a_usage_error() {
+    let directory = tempfile::tempdir().unwrap();
+    for (arguments, expected_code) in [
+        ("history --before 00000000000000000000000000000000 clear bob", 2),
+        ("history --limit 1 clear bob", 2),
+        ("history --contact bob delete 00000000000000000000000000000000", 2),
+        ("receive --follow --timeout 1", 2),
+        ("--socks5 127.0.0.1:1 relay run", 2),
+        ("validator run --tcp-only", 2),
+        ("localnet start --dir /dev/null", 2),
+        ("history --json clear bob", 1),
+        ("relay run", 1),
+    ] {
+        let mut command = build_command();
+        command.env("GULLWING_TCP_ONLY", "true").arg("--data-dir").arg(directory.path()).args(arguments.split(' '));
+        assert_eq!(command.output().unwrap().status.code(), Some(expected_code), "arguments={arguments}");
+    }
 }

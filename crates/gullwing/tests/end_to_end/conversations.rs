@@ -7,7 +7,7 @@ use std::time::Duration;
 use gullwing_client::PollMode;
 use serde_json::{Value, json};
 
-use crate::harness::{PASSPHRASE, TestClient, TestNetwork, assert_error, parse_records};
+use crate::harness::{PASSPHRASE, TestClient, TestNetwork, assert_error, assert_failed_send, parse_records};
 
 fn get_column(records: &[Value], field: &str) -> Value {
     records.iter().map(|record| record[field].clone()).collect()
@@ -73,7 +73,7 @@ fn warns_before_a_voucher_is_exhausted_and_keeps_the_message_that_it_cannot_pay_
     assert!(String::from_utf8_lossy(&output.stderr).contains("2 token(s) remain"), "{output:?}");
 
     let text = "x".repeat(3000);
-    assert_error(&alice.get_output(&["send", "bob", &text]), "gullwing resend");
+    assert_failed_send(&alice.get_output(&["send", "bob", &text]), "gullwing resend");
     let failed_message = alice.run_command(&["history", "--limit", "1"]).remove(0);
     assert_eq!(failed_message["status"], "failed");
     alice.run_command(&["voucher", "add", &network.create_voucher(1)]);

@@ -11,7 +11,7 @@ use gullwing::provision::Role;
 use gullwing_client::store::{AccessMode, SqliteStore, Store as _};
 use serde_json::{Value, json};
 
-use crate::harness::{BackgroundProcess, PASSPHRASE, TestClient, TestNetwork, WAIT_TIMEOUT, assert_error};
+use crate::harness::{BackgroundProcess, PASSPHRASE, TestClient, TestNetwork, WAIT_TIMEOUT, assert_error, wait_until};
 
 struct Connection {
     reader: BufReader<UnixStream>,
@@ -177,4 +177,33 @@ fn outlasts_a_process_that_holds_the_lock_of_the_store() {
     drop(transaction);
     assert_eq!(connection.wait_for_delivery()["text"], "during the lock");
     assert_eq!(daemon.terminate(), Some(0));
+}
+
+#[test]
+fn runs_every_request_of_a_closed_connection() {
+    let network = TestNetwork::start(&[]);
+    let (alice, _bob) = network.create_contacts();
+    let (_daemon, mut connection) = start_daemon(&alice);
+    let request = json!({"jsonrpc": "2.0", "id": 1, "method": "send", "params": {"name": "bob", "text": "text"}});
+    let mut stream = UnixStream::connect(alice.data_directory.join("daemon.sock")).unwrap();
+    stream.write_all(format!("{request}\n").repeat(100).as_bytes()).unwrap();
+    drop(stream);
+    wait_until("every send has run", || connection.call_method("history", json!({})).as_array().unwrap().len() == 100);
+}
+
+#[test]
+fn survives_its_descriptor_limit() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    let mut command = std::process::Command::new("prlimit");
+    command.args(["--nofile=128", env!("CARGO_BIN_EXE_gullwing")]).args(bob.build_command(&["daemon"]).get_args());
+    let daemon = BackgroundProcess::spawn(command.env("GULLWING_PASSPHRASE", PASSPHRASE));
+    let record = daemon.read_record();
+    let mut connections =
+        Vec::from_iter((0..150).map(|_| Connection::open(Path::new(record["socket"].as_str().unwrap()))));
+    connections[0].call_method("status", json!({}));
+    alice.send_text("bob", "hello");
+    assert_eq!(connections[0].wait_for_delivery()["text"], "hello");
+    connections.drain(..149);
+    assert_eq!(connections[0].call_method("history", json!({}))[0]["text"], "hello");
 }

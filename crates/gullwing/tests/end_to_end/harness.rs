@@ -49,6 +49,14 @@ pub fn assert_error(output: &Output, expected_text: &str) {
     assert!(stderr.contains(expected_text), "expected {expected_text:?} in: {stderr}");
 }
 
+/// Asserts that `output` is that of a stored send that failed with a message that contains `expected_text`.
+#[track_caller]
+pub fn assert_failed_send(output: &Output, expected_text: &str) {
+    let [record] = parse_records(output, 1).try_into().unwrap();
+    assert!(record["status"] == "failed" && record["reason"].is_string(), "{record}");
+    assert_error(&Output { stdout: Vec::new(), ..output.clone() }, expected_text);
+}
+
 /// Returns the JSON lines of `gullwing ledger ARGUMENTS`.
 #[track_caller]
 pub fn read_ledger(network_file: &Path, arguments: &[&str]) -> Vec<Value> {

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{TestClient, TestNetwork, assert_error};
+use crate::harness::{TestClient, TestNetwork, assert_error, assert_failed_send};
 
 #[test]
 fn moves_a_contact_to_a_new_mailbox_without_an_invitation() {
@@ -32,7 +32,7 @@ fn lets_a_source_without_a_voucher_write_to_a_tip_line() {
     source.send_text("newsroom", "first tip");
     assert_eq!(source.use_library(async |client| client.count_tokens().unwrap()), 0);
     source.send_text("newsroom", "second tip");
-    assert_error(&source.get_output(&["send", "newsroom", "third tip"]), "exhausted");
+    assert_failed_send(&source.get_output(&["send", "newsroom", "third tip"]), "exhausted");
 
     let tips = reporter.run_command(&["receive"]);
     assert_eq!(tips.len(), 2);

@@ -11,6 +11,7 @@ mod issuer_operation;
 mod local_network;
 mod mailboxes;
 mod messaging;
+mod output_faults;
 mod receive_faults;
 mod relay_operation;
 mod relay_refusals;
