@@ -84,7 +84,7 @@ pub(crate) fn accept_envelope(
             if is_blocked || !is_new_content {
                 record_untracked_sequence(transaction, part.header.as_ref().map_or(0, |header| header.sequence))?;
             }
-            return append_events(self, transaction, events);
+            return append_events(client, transaction, events);
         }
     };
     let contact = arrival.update_contact(transaction, contact, delivered_id, &mut events)?;
