@@ -1,0 +1,7 @@
+# concurrent-sends-stall-daemon
+
+- Found by: a model tester.
+- Symptom: Many concurrent sends stalled the daemon.
+- Cause: Each waiting send redeemed for itself.
+- Fix: One redemption serves the sum of the waiting calls' demands.
+- Test: `tokens::concurrent_sends_share_their_redemptions`.
