@@ -1,4 +1,4 @@
-//! The verification of receipt signatures, which is deferred until a claim so that it runs in large batches.
+//! The verification of receipt signatures before a claim. Version 0.2.0 stored them unverified.
 
 use std::ops::Range;
 use std::sync::Arc;

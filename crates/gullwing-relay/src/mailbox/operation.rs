@@ -8,7 +8,7 @@ use gullwing_protocol::directory::{Direction, DirectoryView, ListedIssuerKey, Op
 use gullwing_protocol::fragment::{Fragment, PublicManifest, VerifiedPut, prepare_put};
 use gullwing_protocol::mailbox::{VerifiedAuthorization, prepare_authorization};
 use gullwing_protocol::placement::Placement;
-use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepare_receipt};
+use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepare_receipt, verify_stored_receipt};
 use gullwing_protocol::request::{
     ChannelBinding, FIRST_PAGE_LENGTH, FragmentForm, MailboxAuthorization, Refusal, Request,
 };
@@ -176,10 +176,10 @@ fn check_eligibility<'a>(
     Ok(&get_issuer_key(directory, manifest)?.verifier)
 }
 
-/// Checks all but the signature of an acknowledgement's receipt, whose manifest is that of the fragment that it erased.
-/// Only the mailbox's owner can send one, and an invalid signature has the same effect as a withheld receipt.
+/// Checks an acknowledgement's receipt, whose manifest is that of the fragment that it erased.
 pub(super) fn check_acknowledged_receipt(context: &RelayContext, record: &ReceiptRecord) -> Result<(), Refusal> {
     let own_entry = context.get_own_entry().ok_or(Refusal::NotCandidate)?;
     check_eligibility(&context.directory, own_entry, &record.manifest)?;
-    Ok(record.verify_preimage()?)
+    verify_stored_receipt(record.clone(), &own_entry.node.id)?;
+    Ok(())
 }

@@ -195,6 +195,19 @@ async fn refuses_an_invalid_tombstone_on_the_owner_channel() {
 }
 
 #[tokio::test]
+async fn erases_an_envelope_but_refuses_its_receipt_for_another_relay() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let envelope = target.store_envelope(&mailbox).await;
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    let receipt = Box::new(envelope.receipt_signer.sign_receipt(0, &circuit.middle.node.id));
+    circuit.fetch_fragments(&mailbox.key).await;
+    let request = Request::AcknowledgeCompact(mailbox.key.sign_tombstone(envelope.target), receipt);
+    assert_refused(&mut circuit, request, Refusal::Invalid).await;
+    assert_eq!(circuit.fetch_fragments(&mailbox.key).await, []);
+}
+
+#[tokio::test]
 async fn erases_a_whole_batch_on_the_owner_channel_although_one_receipt_is_invalid() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     for (first_preimage_mask, expected) in [(0, Response::Saved), (1, Response::Refused(Refusal::Invalid))] {
@@ -353,13 +366,17 @@ async fn gives_the_claim_worker_no_receipt_with_an_invalid_signature() {
         })
         .await;
     let mut owner = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    let (store, key_id) = (receiver.await.unwrap(), network.target.signer.public_key().compute_id());
     let mut receipts = Vec::new();
     for payee in [owner.middle.node.id, mailbox.storage.node.id] {
         let envelope = network.target.store_envelope(&mailbox).await;
-        receipts.push(envelope.receipt_signer.sign_receipt(0, &payee));
-        owner.acknowledge_envelope(&mailbox.key, envelope.target, receipts.last().cloned()).await;
+        let receipt = envelope.receipt_signer.sign_receipt(0, &payee);
+        receipts.push(receipt.clone());
+        owner.acknowledge_envelope(&mailbox.key, envelope.target, None).await;
+        // Version 0.2.0 stored receipts without checking their signatures.
+        let manifest = envelope.fragments[0].manifest.public.clone();
+        assert!(store.add_receipt(&gullwing_protocol::receipt::ReceiptRecord { manifest, receipt }).unwrap());
     }
-    let (store, key_id) = (receiver.await.unwrap(), network.target.signer.public_key().compute_id());
     assert_eq!(store.flush_receipts(&key_id).await.unwrap(), 2);
     let records = store.read_receipts(&key_id, 0..2).unwrap();
     assert!(records.iter().map(|(_, record)| &record.receipt).eq(&receipts[1..]));
