@@ -10,6 +10,10 @@ so no range was listed.
 
 **Test.** `repairs_when_holders_return_that_the_directory_still_lists_as_inactive`, which failed without the fix.
 
-**Still open.** With this fix alone, the tester's script still found no repair. Real holders restart with a cached
-directory that lists them all, so as helpers they see no missing index. Relays would have to fetch the certified
-directory from their peers. `repairs_when_unlisted_holders_return_with_an_old_directory` is expected to fail.
+**Second cause.** Real holders restart with a cached directory that lists them all, so as helpers they saw no missing index. Their
+search for the committee already downloaded the newer directory from other relays, but only the ledger client used it.
+
+**Second fix.** `follow_directory` publishes the newest directory from either source. Searches repeat within 60 s instead of 300 s.
+
+**Test.** `relay_operation::holders_that_return_with_an_old_directory_help_to_repair_without_validators`. It replaces an
+expected-to-fail test whose harness had no source of directories.

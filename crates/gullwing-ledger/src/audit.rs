@@ -151,9 +151,7 @@ impl From<VerifyError> for AuditFailure {
 /// claim window until the settlement gives the same result.
 pub fn is_eligible(view: &DirectoryView, relay: &NodeId, record: &ReceiptRecord) -> bool {
     let placement = view.get_placement(record.manifest.epoch, record.manifest.group);
-    view.find_relay(relay).is_some_and(|entry| {
-        placement.members.contains(&entry.index) && !placement.unpaid_members.contains(&entry.index)
-    })
+    view.find_relay(relay).is_some_and(|entry| placement.paid_members.contains(&entry.index))
 }
 
 /// A relay's side of an audit.

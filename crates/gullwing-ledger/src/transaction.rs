@@ -157,6 +157,8 @@ pub enum Action {
         /// The contribution.
         step: ResharingStep,
     },
+    /// A retired relay states that other relays hold all that it held. That withdraws its onion key.
+    CompleteHandOver,
 }
 
 impl Action {

@@ -32,6 +32,11 @@ define_bytes_type!(
     public RelaySalt, 16
 );
 
+impl OnionKey {
+    /// The key of a retired relay that has handed its fragments over. Nothing can be sealed to it.
+    pub const WITHDRAWN: Self = Self([0; 32]);
+}
+
 /// A relay's serial number in the registry. Never reused.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -173,6 +178,11 @@ impl RelayEntry {
     /// Returns whether the relay is active in this directory version.
     pub fn is_active(&self) -> bool {
         self.activity_changes.len() % 2 == 1
+    }
+
+    /// Returns whether the relay has retired, and has stated that other relays hold all that it held.
+    pub fn has_handed_over(&self) -> bool {
+        !self.is_active() && self.node.onion_key == OnionKey::WITHDRAWN
     }
 
     /// Returns the periods in which the relay was active. The current period has no end.

@@ -39,11 +39,11 @@ pub struct Placement {
     /// from the validators together with senders.
     pub put_candidates: Vec<RelayIndex>,
     /// The relays that may hold fragments: the put candidates, and those on the preference list at any later time
-    /// before the epoch expires.
+    /// before the epoch expires, unless they have handed their fragments over.
     pub members: Vec<RelayIndex>,
-    /// The members that cannot be paid: they were never on the list, and left before [`get_history_start`], so the
-    /// ledger may forget them before the audit.
-    pub unpaid_members: Vec<RelayIndex>,
+    /// The members, also after a hand-over, that can be paid. It omits those that were never on the list, and left
+    /// before [`get_history_start`], since the ledger may forget them before the audit.
+    pub paid_members: Vec<RelayIndex>,
 }
 
 /// Returns the group of the mailbox with `address` in `epoch`. `group_count` is positive.

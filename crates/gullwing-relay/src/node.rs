@@ -1,5 +1,7 @@
 //! Assembles a relay from its inputs and supervises its tasks.
 
+mod hand_over;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -244,11 +246,13 @@ impl Node {
             retirement: self.inputs.retirement.clone(),
         };
         let mut membership = self.membership_status.subscribe();
+        let (identity, ledger, directory) = (context.identity.clone(), self.ledger.clone(), self.directory.subscribe());
         let replication = (self.inputs.run_replication)(context);
         self.tasks.spawn(async move {
             replication.await;
             // The sender lives as long as this task.
             let _ = membership.wait_for(|status| status.registration == Registration::Retired).await;
+            hand_over::publish_hand_over(&identity, &ledger, directory).await;
             tracing::info!("retired: every fragment is handed over");
             shutdown.cancel();
         });

@@ -17,6 +17,7 @@ mod quarantine;
 pub(crate) mod record_log;
 mod recovery;
 mod replica;
+mod reservations;
 mod retry_schedule;
 mod slot_file;
 mod slot_scan;

@@ -201,7 +201,8 @@ impl LedgerClient {
         Ok(newer.inspect(|directory| self.adopt_directory(directory)))
     }
 
-    /// Sends each newer certified version to `directory`, until the future is dropped.
+    /// Sends each newer certified version to `directory`, until the future is dropped. While no validator answers, the
+    /// versions come from relays.
     pub async fn follow_directory(
         &self,
         directory: &watch::Sender<Arc<DirectoryView>>,
@@ -210,15 +211,16 @@ impl LedgerClient {
     ) {
         let mut updated_at = Instant::now();
         loop {
-            let current = Arc::clone(&directory.borrow());
-            self.adopt_directory(&current);
+            self.adopt_directory(&directory.borrow());
+            let current = Arc::clone(&self.0.committee.directory.lock());
+            if current.version() > directory.borrow().version() {
+                directory.send_replace(Arc::clone(&current));
+            }
             match self.fetch_directory(&current).await {
-                Ok(Some(newer)) => {
-                    directory.send_replace(newer);
-                    updated_at = Instant::now();
-                }
+                Ok(Some(_)) => updated_at = Instant::now(),
                 Ok(None) if updated_at.elapsed() > self.get_stale_age() => self.0.committee.search_relays().await,
                 Ok(None) => {}
+                Err(_) if self.0.committee.directory.lock().version() > current.version() => {}
                 Err(error) => {
                     log_error(error);
                     tokio::time::sleep(retry_delay).await;

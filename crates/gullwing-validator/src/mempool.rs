@@ -40,6 +40,7 @@ impl Class {
             Action::RegisterRelay { .. }
             | Action::UpdateNode { .. }
             | Action::RetireRelay { .. }
+            | Action::CompleteHandOver
             | Action::FundKey { .. }
             | Action::Checkpoint { .. } => Self::Registry,
         }

@@ -1,6 +1,6 @@
 //! The precondition and the effect of each action. An action that passes its check cannot fail.
 
-use gullwing_protocol::directory::{IssuerIndex, NodeDescriptor, validate_address};
+use gullwing_protocol::directory::{IssuerIndex, NodeDescriptor, OnionKey, validate_address};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_protocol::token::{IssuerKey, IssuerKeyId};
@@ -35,6 +35,11 @@ impl State {
                 let relay = self.registry.relays.get(id).ok_or(Rejection::UnknownRelay)?;
                 require_condition(signer == *id || signer.0 == relay.operator.0, Rejection::Unauthorized)?;
                 require_condition(relay.retired_at.is_none(), Rejection::AlreadyApplied)
+            }
+            Action::CompleteHandOver => {
+                let relay = self.registry.relays.get(&signer).ok_or(Rejection::UnknownRelay)?;
+                require_condition(relay.retired_at.is_some(), Rejection::Unauthorized)?;
+                require_condition(relay.node.onion_key != OnionKey::WITHDRAWN, Rejection::AlreadyApplied)
             }
             Action::Attest { sequence, .. } => {
                 self.committee.find_index(&signer).ok_or(Rejection::Unauthorized)?;
@@ -169,6 +174,9 @@ impl State {
             }
             Action::RetireRelay { relay } => {
                 self.registry.relays.get_mut(relay).expect(CHECKED).retired_at = Some(self.timestamp);
+            }
+            Action::CompleteHandOver => {
+                self.registry.relays.get_mut(&signer).expect(CHECKED).node.onion_key = OnionKey::WITHDRAWN;
             }
             Action::Attest { changes, .. } => {
                 let validator_index = self.committee.find_index(&signer).expect(CHECKED);

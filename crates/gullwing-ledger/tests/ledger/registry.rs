@@ -3,7 +3,7 @@
 use gullwing_ledger::Rejection;
 use gullwing_ledger::report::RelayState;
 use gullwing_ledger::transaction::{Action, Decision, Proposal};
-use gullwing_protocol::directory::{NodeDescriptor, OperatorClass, RelayIndex};
+use gullwing_protocol::directory::{NodeDescriptor, OperatorClass, PlacementGroup, RelayIndex};
 
 use crate::network::{EPOCH, HOUR, MINUTE, Network, Party, TREASURY, build_plan};
 
@@ -147,4 +147,25 @@ fn returns_a_retired_relays_bond_after_its_last_possible_claim() {
         network.apply_action(operator, network.build_registration(relay, operator)),
         Err(Rejection::NodeIdInUse)
     );
+}
+
+#[test]
+fn a_hand_over_ends_a_relays_memberships_but_not_its_pay() {
+    let (mut network, relay, index) = (Network::new(build_plan(24)), Party::Relay(0), RelayIndex(0));
+    assert_eq!(network.apply_action(relay, Action::CompleteHandOver), Err(Rejection::Unauthorized));
+    network.advance_time(MINUTE);
+    network.apply_action(relay, Action::RetireRelay { relay: relay.derive_id() }).unwrap();
+    network.advance_time(MINUTE);
+    let base = network.certify_directory();
+    let epochs = (0..3).map(|offset| base.parameters().calendar.get_epoch(base.timestamp()) + offset);
+    let epoch = epochs.into_iter().find(|&epoch| !base.get_relay_groups(epoch, index).is_empty()).unwrap();
+    assert!(base.get_placement(epoch, PlacementGroup(0)).members.contains(&index));
+
+    assert_eq!(network.apply_action(Party::Operator(0), Action::CompleteHandOver), Err(Rejection::UnknownRelay));
+    network.apply_action(relay, Action::CompleteHandOver).unwrap();
+    assert_eq!(network.apply_action(relay, Action::CompleteHandOver), Err(Rejection::AlreadyApplied));
+    network.advance_time(MINUTE);
+    let view = base.apply_update(&network.certify_directory().encode_update(base.timestamp()).unwrap()).unwrap();
+    let placement = view.get_placement(epoch, PlacementGroup(0));
+    assert!(!placement.members.contains(&index) && placement.paid_members.contains(&index));
 }

@@ -105,11 +105,11 @@ impl EpochDraw {
             if is_on_stale_list || first_listed_at.is_some_and(|time| time < self.put_cutoff) {
                 placement.put_candidates.push(relay.index);
             }
-            if is_on_stale_list || first_listed_at.is_some() {
+            if (is_on_stale_list || first_listed_at.is_some()) && !relay.has_handed_over() {
                 placement.members.push(relay.index);
             }
-            if is_on_stale_list && first_listed_at.is_none() && !self.is_deactivated_after(relay, self.history_start) {
-                placement.unpaid_members.push(relay.index);
+            if first_listed_at.is_some() || (is_on_stale_list && self.is_deactivated_after(relay, self.history_start)) {
+                placement.paid_members.push(relay.index);
             }
         }
         placement

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use gullwing_protocol::directory::{RelayEntry, RelayIndex};
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::time::Timestamp;
 
 use super::node::Node;
 use super::server::answer_query;
@@ -28,6 +29,8 @@ pub(super) struct GroupView<'a> {
     pub node: &'a Node,
     pub group: GroupId,
     pub placement: Arc<Placement>,
+    /// The timestamp of the directory version from which `placement` is.
+    pub directory_timestamp: Timestamp,
     /// In rank order.
     pub members: Vec<Member>,
     /// The number of active members that gave no summary.
@@ -54,6 +57,7 @@ impl<'a> GroupView<'a> {
             node,
             group,
             placement: directory.get_placement(group.epoch, group.group),
+            directory_timestamp: directory.timestamp(),
             members: Vec::new(),
             absent_count: 0,
             undecided_members: Vec::new(),

@@ -18,8 +18,8 @@ use crate::store::{Digest, Inventory, InventoryEntry, KeyRange, TokenPrefix};
 const CONCURRENT_RANGE_COUNT: usize = 16;
 /// The most ranges that one round visits.
 const MAX_RANGE_COUNT: usize = 8192;
-/// The number of incomplete tokens, of 24 bytes each, at which a scan stops. The next round finds the rest.
-const MAX_DEFECT_COUNT: usize = 16_384;
+/// The number of defects, of 24 bytes each, at which a scan stops. The next one starts with the remaining ranges.
+pub(super) const MAX_DEFECT_COUNT: usize = 16_384;
 /// A range is not split for a minority's large counts once the majority has at most this many tokens in it.
 const MIN_SPLIT_COUNT: u32 = 4;
 
@@ -48,6 +48,8 @@ pub(super) struct IndexScan {
     pub has_sole_copy: bool,
     /// The members that gave a summary, and then failed a request.
     pub failed_members: BTreeSet<RelayIndex>,
+    /// The key at which the next scan must start, if this one stopped at a limit.
+    pub next_start_key: Option<u64>,
 }
 
 /// A range with each member's digest of it, by member index.
@@ -68,7 +70,9 @@ struct Search<'a> {
     scan: Mutex<IndexScan>,
 }
 
-pub(super) async fn scan_indexes(group_view: &GroupView<'_>, is_exhaustive: bool) -> IndexScan {
+/// Visits the ranges in descending order from `start_key`, and wraps around. So defects that cannot be repaired do not
+/// keep every scan from reaching the others.
+pub(super) async fn scan_indexes(group_view: &GroupView<'_>, is_exhaustive: bool, start_key: u64) -> IndexScan {
     let search = Search { group_view, is_exhaustive, failed_positions: Mutex::default(), scan: Mutex::default() };
     // Tombstones may have erased local fragments since the group view's summaries.
     let local_digest = group_view.node.replica().compute_digest(group_view.group, Inventory::Fragments, KeyRange::ALL);
@@ -77,7 +81,7 @@ pub(super) async fn scan_indexes(group_view: &GroupView<'_>, is_exhaustive: bool
     let mut ranges = vec![(KeyRange::ALL, digests.collect::<Vec<_>>())];
     ranges.retain(|(_, digests)| search.needs_visit(digests));
     let mut range_count = 0;
-    while !ranges.is_empty() && range_count < MAX_RANGE_COUNT && !search.scan.lock().is_full() {
+    while !ranges.is_empty() && range_count < MAX_RANGE_COUNT && !search.is_full() {
         let batch = ranges.split_off(ranges.len().saturating_sub(CONCURRENT_RANGE_COUNT));
         range_count += batch.len();
         ranges.extend(
@@ -86,8 +90,14 @@ pub(super) async fn scan_indexes(group_view: &GroupView<'_>, is_exhaustive: bool
                 .into_iter()
                 .flatten(),
         );
+        let get_distance = |range: &KeyRange| match (range.first..=range.last).contains(&start_key) {
+            true => 0,
+            false => start_key.wrapping_sub(range.last),
+        };
+        ranges.sort_by_key(|(range, _)| std::cmp::Reverse(get_distance(range)));
     }
     let mut scan = search.scan.into_inner();
+    scan.next_start_key = ranges.last().map(|(range, _)| range.last);
     let failed_positions = search.failed_positions.into_inner().into_iter();
     scan.failed_members = failed_positions.map(|position| group_view.members[position].index).collect();
     scan.has_sole_copy |= !ranges.is_empty() || !scan.failed_members.is_empty();
@@ -95,17 +105,21 @@ pub(super) async fn scan_indexes(group_view: &GroupView<'_>, is_exhaustive: bool
     scan
 }
 
-impl IndexScan {
-    fn is_full(&self) -> bool {
-        self.defects.len().max(self.incomplete_prefixes.len()) >= MAX_DEFECT_COUNT
-    }
-}
-
 fn count_indexes<'a>(holders: impl Iterator<Item = &'a Holder>) -> usize {
     holders.fold(0_u64, |mask, (_, entry)| mask | 1 << entry.index).count_ones() as usize
 }
 
 impl Search<'_> {
+    /// A retiring relay repairs nothing, and must see every token before it can leave.
+    fn is_full(&self) -> bool {
+        let mut scan = self.scan.lock();
+        if self.group_view.node.retirement.is_cancelled() && !scan.has_sole_copy {
+            scan.defects.truncate(MAX_DEFECT_COUNT);
+            return false;
+        }
+        scan.defects.len() >= MAX_DEFECT_COUNT
+    }
+
     /// Returns a token count that fewer than k lying members cannot inflate: this relay's, or the k-th largest.
     fn estimate_token_count(&self, digests: &[Digest]) -> u32 {
         let local_count = self
@@ -246,7 +260,7 @@ impl Search<'_> {
             // Each member that gave no summary may return with an index, even if the directory has unlisted it.
             let absent_count = self.group_view.count_missing_members();
             scan.has_sole_copy |= primary.is_none() && is_recoverable_with(absent_count);
-            if missing_count > 0 && has_repair_age(local_entry) {
+            if missing_count > 0 && has_repair_age(local_entry) && scan.incomplete_prefixes.len() < MAX_DEFECT_COUNT {
                 scan.incomplete_prefixes.push(prefix);
                 if !is_recoverable_with(absent_count + self.failed_positions.lock().len()) {
                     scan.unrecoverable_prefixes.push(prefix);

@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use gullwing_protocol::directory::{DirectoryView, RelayEntry};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::clock::Clock;
 use parking_lot::Mutex;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::audit::Suspicions;
@@ -68,6 +70,7 @@ pub(super) struct Node {
     pub rpc: Rpc,
     pub metrics: ReplicationMetrics,
     pub retirement: CancellationToken,
+    pub retirement_started_at: OnceLock<Instant>,
     pub hints: HintTable,
     pub helper: HelperState,
     pub repair_limiter: RepairLimiter,
@@ -96,6 +99,7 @@ impl Node {
             rng: Mutex::new(StdRng::from_rng(&mut context.rng)),
             metrics: context.metrics.clone(),
             retirement: context.retirement.clone(),
+            retirement_started_at: OnceLock::new(),
             hints: context.catch_up.hints().clone(),
             helper: HelperState::new(context.identity.clone()),
             repair_limiter: RepairLimiter::new(),
@@ -141,6 +145,13 @@ impl Node {
     pub(crate) fn get_live_epochs(&self) -> RangeInclusive<u32> {
         let (calendar, now) = (self.parameters.calendar, self.clock.now());
         calendar.get_oldest_retained_epoch(now).0..=calendar.get_epoch(now + calendar.grace()).0
+    }
+
+    /// Returns whether a directory of `timestamp` was current when the retirement began, or is newer. An older one may
+    /// omit members that hold fragments, or this relay, and then no token seems to need it.
+    pub(crate) fn is_recent_at_retirement(&self, timestamp: Timestamp) -> bool {
+        let is_recent = |start: &Instant| timestamp + start.elapsed() + self.timers.round_interval >= self.clock.now();
+        self.retirement_started_at.get().is_some_and(is_recent)
     }
 
     pub(crate) fn build_header(&self) -> Header {

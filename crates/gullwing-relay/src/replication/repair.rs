@@ -152,13 +152,19 @@ impl RepairBatch<'_> {
         {
             return Ok(());
         }
-        // The relays of this operator cannot help it.
+        // Every helper refuses a set that has a relay of this operator, a holder of `index`, or a barred operator.
         let local_member = self.group_view.members.iter().find(|member| member.is_local);
-        probe.holders.retain(|holder| local_member.is_none_or(|member| member.operator != holder.operator));
+        let mut holders = std::mem::take(&mut probe.holders);
+        holders.retain(|holder| {
+            local_member.is_none_or(|member| member.operator != holder.operator)
+                && holder.index != index
+                && probe.is_allowed(&grants, &holder.operator, holder.index)
+        });
+        probe.holders = holders;
         let successful_helpers = self.successful_helpers.lock().clone();
         probe.holders.sort_by_key(|holder| (!successful_helpers.contains(&holder.relay), !holder.is_counted));
         // With a grant of one index and a fragment of another, this relay could never be a helper.
-        node.replica().reserve_index(group, prefix, index);
+        node.replica().reserve_index(group, prefix, index).await;
         if let Some(fragment) = self.rebuild_fragment(&probe, index, overrides_claims).await
             && node.replica().put_repaired_fragment(&fragment)? == PutOutcome::Stored
         {

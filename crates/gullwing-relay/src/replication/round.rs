@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::audit::{audit_token, list_suspected_peers};
 use super::gaps::report_gaps;
 use super::group_view::{GroupView, has_departed};
-use super::index_scan::{IndexScan, scan_indexes};
+use super::index_scan::{IndexScan, MAX_DEFECT_COUNT, scan_indexes};
 use super::node::Node;
 use super::probe::probe_token;
 use super::repair::{DefectTimes, repair_defects};
@@ -35,6 +35,8 @@ const WAIT_LOG_PERIOD: u32 = 60;
 const MAX_DEFECT_LOOKUP_COUNT: usize = 256;
 /// The number of fragments above which a scan needs a permit.
 const LARGE_GROUP_SIZE: u32 = 1024;
+/// The most defects whose takeover timeouts keep running while scans cover other parts of the group.
+const MAX_DEFECT_TIME_COUNT: usize = 16 * MAX_DEFECT_COUNT;
 
 /// What a relay remembers of a group between rounds.
 #[derive(Default)]
@@ -43,6 +45,8 @@ pub(super) struct GroupHistory {
     /// so they are not trusted when there is other evidence of a loss.
     pub is_exhaustive: bool,
     pub unfinished_round_count: u32,
+    /// See [`IndexScan::next_start_key`].
+    scan_start_key: Option<u64>,
     rounds_since_audit: u32,
     fetched_digests: FetchedDigests,
     defect_times: DefectTimes,
@@ -226,7 +230,8 @@ async fn restore_redundancy(
     let mut undecided_holder_count = history.count_undecided_holders(group_view);
     history.is_exhaustive |= history.update_uncounted_holders(group_view);
     let is_exhaustive = history.update_fragment_counts(group_view) || history.is_exhaustive || is_retiring;
-    let mut scan = scan_indexes(group_view, is_exhaustive).await;
+    let mut scan = scan_indexes(group_view, is_exhaustive, history.scan_start_key.unwrap_or(u64::MAX)).await;
+    history.scan_start_key = scan.next_start_key;
     undecided_holder_count += history.record_scan_failures(node, &scan);
     let is_overdue = history.unfinished_round_count >= MAX_WAIT_ROUND_COUNT;
     look_up_tombstones(group_view, &list_possibly_deleted(&scan, is_overdue)).await;
@@ -240,7 +245,9 @@ async fn restore_redundancy(
 
     let are_tombstones_replicated = request_rounds(group_view, &scan, is_exhaustive).await;
     // An undecided member only suspends a defect. Otherwise it could restart the takeover timeouts at will.
-    let suspended_times = (undecided_holder_count > 0).then(|| history.defect_times.clone());
+    // So does a scan that stops before it reaches the defect.
+    let is_partial = scan.next_start_key.is_some() && history.defect_times.len() < MAX_DEFECT_TIME_COUNT;
+    let suspended_times = (undecided_holder_count > 0 || is_partial).then(|| history.defect_times.clone());
     if !is_repair_deferred {
         repair_defects(group_view, &scan.defects, &mut history.defect_times).await;
     }
@@ -250,6 +257,7 @@ async fn restore_redundancy(
         // A token that looks unrecoverable may have holders that did not answer.
         let may_abandon_tokens = scan.incomplete_prefixes.is_empty() || (is_overdue && group_view.absent_count == 0);
         return group_view.has_majority()
+            && node.is_recent_at_retirement(group_view.directory_timestamp)
             && !scan.has_sole_copy
             && may_abandon_tokens
             && (are_tombstones_replicated || is_overdue);

@@ -167,6 +167,7 @@ impl<'a> Scheduler<'a> {
     }
 
     fn start_hand_over(&mut self) {
+        self.node.retirement_started_at.get_or_init(Instant::now);
         let mut groups = self.list_stored_groups();
         // A running round may still store a repaired fragment.
         groups.extend(self.groups.iter().filter(|(_, schedule)| schedule.is_running).map(|(group, _)| *group));

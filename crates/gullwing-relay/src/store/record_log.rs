@@ -13,6 +13,7 @@ use super::StoreError;
 use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record};
 
 pub(super) const TOMBSTONE_RECORD_LENGTH: usize = 136;
+pub(super) const RESERVATION_RECORD_LENGTH: usize = 16;
 /// The encoded length of a `ReceiptRecord` without its receipt hashes.
 const RECEIPT_BASE_LENGTH: usize = 541;
 
@@ -25,6 +26,7 @@ pub(crate) fn get_receipt_record_length(coding: Coding) -> usize {
 pub(super) enum LogName {
     Tombstones(Epoch),
     Receipts(IssuerKeyId),
+    Reservations(Epoch),
 }
 
 impl LogName {
@@ -32,6 +34,7 @@ impl LogName {
         let name = match file_name.strip_suffix(".log")?.split_once('-')? {
             ("tombstones", epoch) => Self::Tombstones(Epoch(epoch.parse().ok()?)),
             ("receipts", key_id) => Self::Receipts(key_id.parse().ok()?),
+            ("reservations", epoch) => Self::Reservations(Epoch(epoch.parse().ok()?)),
             _ => return None,
         };
         (name.to_file_name() == file_name).then_some(name)
@@ -41,6 +44,7 @@ impl LogName {
         match self {
             Self::Tombstones(epoch) => format!("tombstones-{epoch}.log"),
             Self::Receipts(key_id) => format!("receipts-{key_id}.log"),
+            Self::Reservations(epoch) => format!("reservations-{epoch}.log"),
         }
     }
 }

@@ -11,7 +11,9 @@ use super::format::{RecordFile, read_header};
 use super::fragment_index::FragmentIndex;
 use super::index_file::IndexFile;
 use super::metadata::Metadata;
-use super::record_log::{LogName, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
+use super::record_log::{
+    LogName, RESERVATION_RECORD_LENGTH, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length,
+};
 use super::slot_file::{JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, SlotFile, SlotRecord};
 use super::slot_scan::{REGION_LENGTH, SlotSummary};
 use super::state::State;
@@ -25,6 +27,7 @@ fn get_record_length(name: LogName, parameters: &Parameters) -> usize {
     match name {
         LogName::Tombstones(_) => TOMBSTONE_RECORD_LENGTH,
         LogName::Receipts(_) => get_receipt_record_length(parameters.coding),
+        LogName::Reservations(_) => RESERVATION_RECORD_LENGTH,
     }
 }
 
@@ -92,7 +95,7 @@ pub(super) async fn recover_state(
         erased_manifests: Default::default(),
         open_journal_slots: HashMap::new(),
         admission: Admission::new(limits.capacity_bytes),
-        reserved_indexes: BTreeMap::new(),
+        reservations: Default::default(),
         metadata: Metadata::default(),
         durable_metadata: Metadata::default(),
         damaged_record_count: 0,
@@ -110,6 +113,7 @@ pub(super) async fn recover_state(
         }
     }
     state.retry_unreadable_slots();
+    state.remove_fulfilled_reservations();
     // This process is about to treat as durable what the previous one wrote but did not, or failed to, synchronize.
     // A fragment is written again when its put is retried. An unreadable slot is not in the page cache.
     let mut bytes = [0; SLOT_LENGTH];
@@ -132,6 +136,7 @@ impl State {
                     self.tombstones.insert(epoch, TombstoneTable::load(log, &mut self.damaged_record_count));
                 }
                 LogName::Receipts(key_id) => self.get_receipt_table(key_id).log = log,
+                LogName::Reservations(epoch) => self.reservations.load_log(epoch, log),
             }
         }
         Ok(())

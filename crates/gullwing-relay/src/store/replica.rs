@@ -99,8 +99,9 @@ pub trait Replica: Send + Sync {
     /// Replaces the grants of a held fragment by the first [`MAX_GRANT_COUNT`] of `grants`.
     fn set_grants(&self, group: GroupId, prefix: TokenPrefix, grants: &[Grant]) -> Result<(), StoreError>;
 
-    /// Refuses senders' puts of the token's other indexes, until a repair of the token succeeds or the relay restarts.
-    fn reserve_index(&self, group: GroupId, prefix: TokenPrefix, index: u8);
+    /// Refuses senders' puts of the token's other indexes, until a repair of the token succeeds. That outlasts a restart,
+    /// unless the disk fails: a full disk may still have a free slot for the repair.
+    async fn reserve_index(&self, group: GroupId, prefix: TokenPrefix, index: u8);
 
     /// Erases a token's fragments if the store has a valid tombstone of version 1 for it, and returns whether it did.
     /// Such a tombstone names no envelope, so the caller must know that the stored one is unrecoverable.
@@ -218,10 +219,9 @@ impl Replica for SlotStore {
         Ok(())
     }
 
-    fn reserve_index(&self, group: GroupId, prefix: TokenPrefix, index: u8) {
-        let mut state = self.state.lock();
-        if !state.metadata.is_closed(group.epoch) {
-            state.reserved_indexes.insert((group.epoch, prefix), index);
+    async fn reserve_index(&self, group: GroupId, prefix: TokenPrefix, index: u8) {
+        if let Err(error) = self.add_reservation(group.epoch, prefix, index).await {
+            tracing::debug!(%error, index, "cannot log the reservation of an index");
         }
     }
 
@@ -239,7 +239,7 @@ impl Replica for SlotStore {
             return Ok(PutOutcome::Duplicate);
         }
         let outcome = state.put_fragment(fragment, |state, fragment| state.check_capacity(&fragment.manifest))?;
-        state.reserved_indexes.remove(&(fragment.manifest.public.epoch, (&token_id).into()));
+        state.reservations.indexes.remove(&(fragment.manifest.public.epoch, (&token_id).into()));
         Ok(outcome)
     }
 

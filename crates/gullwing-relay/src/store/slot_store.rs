@@ -52,6 +52,8 @@ pub struct SlotStore {
     started_commit_count: AtomicU64,
     /// The time of the last checkpoint. It is held while a log is appended to or removed.
     checkpoint_lock: tokio::sync::Mutex<Instant>,
+    /// Held while a log of reservations is appended to or removed.
+    pub(super) reservation_lock: tokio::sync::Mutex<()>,
 }
 
 impl SlotStore {
@@ -68,6 +70,7 @@ impl SlotStore {
             commit_lock: 0.into(),
             started_commit_count: 0.into(),
             checkpoint_lock: Instant::now().into(),
+            reservation_lock: ().into(),
         };
         store.commit().await?;
         Ok(store)
@@ -117,7 +120,7 @@ impl SlotStore {
             state.tombstones.remove(&epoch);
             state.erase_obsolete_journal_records();
         }
-        Ok(())
+        self.remove_obsolete_reservations(oldest_epoch).await
     }
 
     pub(super) async fn write_checkpoint_if_due(&self) -> Result<(), StoreError> {

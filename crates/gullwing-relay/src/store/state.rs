@@ -19,6 +19,7 @@ use super::index_file::IndexFile;
 use super::metadata::Metadata;
 use super::quarantine::Quarantine;
 use super::record_log::{RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
+use super::reservations::Reservations;
 use super::slot_file::{SLOT_LENGTH, Slot, SlotFile, SlotRecord};
 use super::tombstone_table::TombstoneTable;
 use super::{GroupId, Page, PutOutcome, StoreError, StoreStatistics, TokenPrefix};
@@ -58,8 +59,7 @@ pub(super) struct State {
     pub open_journal_slots: HashMap<TombstoneTarget, u32>,
     pub erased_manifests: ErasedManifests,
     pub admission: Admission,
-    /// The index for which the relay has asked helpers, of each token of an open epoch whose repair has not succeeded.
-    pub reserved_indexes: BTreeMap<(Epoch, TokenPrefix), u8>,
+    pub reservations: Reservations,
     /// Decides which puts are refused.
     pub metadata: Metadata,
     /// Decides which answers are final.
@@ -158,9 +158,9 @@ impl State {
         if self.metadata.is_closed(manifest.public.epoch) {
             return Err(StoreError::EpochClosed(manifest.public.epoch));
         }
-        if !self.reserved_indexes.is_empty()
+        if !self.reservations.indexes.is_empty()
             && let Some(reserved_index) =
-                self.reserved_indexes.get(&(manifest.public.epoch, (&manifest.public.token.compute_id()).into()))
+                self.reservations.indexes.get(&(manifest.public.epoch, (&manifest.public.token.compute_id()).into()))
             && reserved_index != index
         {
             return Err(StoreError::IndexReserved { index: *reserved_index });
@@ -231,7 +231,6 @@ impl State {
             erased_count += self.erase_group(group);
         }
         self.erase_expired_unreadable_slots(oldest_epoch);
-        self.reserved_indexes = self.reserved_indexes.split_off(&(oldest_epoch, TokenPrefix(0)));
         self.admission.remove_epochs_before(oldest_epoch);
         erased_count
     }

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::directory::{Directory, DirectoryView, RelayIndex};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
 use gullwing_relay::replication::wire::{Header, Message, decode_packet, encode_packets};
@@ -179,12 +179,14 @@ impl Cluster {
         self.relays.insert(rank, Relay { disk, store, catch_up, retirement, task });
     }
 
-    /// Starts a relay that has the genesis directory and gets no other.
-    pub async fn start_outdated_relay(&mut self, rank: usize, disk: MemoryDisk) {
-        let directory =
-            std::mem::replace(&mut self.directory, watch::Sender::new(DirectoryView::from_genesis(&GENESIS)));
+    /// Starts a relay with the genesis directory, as if its cached one were lost. Returns a function that gives it the
+    /// current directory.
+    pub async fn start_outdated_relay(&mut self, rank: usize, disk: MemoryDisk) -> impl FnOnce() + use<> {
+        let (sender, current) = (watch::Sender::new(DirectoryView::from_genesis(&GENESIS)), self.directory.clone());
+        self.directory = sender.clone();
         self.start_relay(rank, disk).await;
-        self.directory = directory;
+        self.directory = current.clone();
+        move || drop(sender.send_replace(Arc::clone(&current.borrow())))
     }
 
     /// Cuts a relay's power, and returns its disk. The directory still lists it as active.
@@ -194,10 +196,28 @@ impl Cluster {
 
     /// Publishes a directory in which an active relay is inactive, or the reverse.
     pub async fn toggle_activity(&mut self, rank: usize) {
+        self.publish_directory(|next| next.relays[RANKING[rank].0 as usize].activity_changes.push(next.timestamp))
+            .await;
+    }
+
+    /// Leaves a network of the first `relay_count` ranks.
+    pub async fn truncate_ranking(&mut self, relay_count: usize) {
+        self.relays.retain(|&rank, _| rank < relay_count);
+        let is_removed = |index| RANKING[relay_count..].contains(&index);
+        self.publish_directory(|next| {
+            next.relays
+                .iter_mut()
+                .filter(|relay| is_removed(relay.index))
+                .for_each(|relay| relay.activity_changes.clear())
+        })
+        .await;
+    }
+
+    pub async fn publish_directory(&mut self, change_directory: impl FnOnce(&mut Directory)) {
         self.directory.send_modify(|view| {
             let mut directory = view.directory().clone();
             (directory.version, directory.timestamp) = (directory.version + 1, self.clock.now());
-            directory.relays[RANKING[rank].0 as usize].activity_changes.push(directory.timestamp);
+            change_directory(&mut directory);
             *view = view.trust_successor(directory, None);
         });
         self.start_new_members().await;

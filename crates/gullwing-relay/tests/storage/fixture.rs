@@ -30,10 +30,13 @@ pub const GROUP: GroupId = GroupId { epoch: EPOCH, group: PlacementGroup(0) };
 pub const RELAY_COUNT: u32 = 450;
 const NETWORK_ID: NetworkId = NetworkId([1; 32]);
 
-static SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| {
-    TokenSigner::from_pkcs8(EPOCH, include_bytes!("../../../gullwing-protocol/tests/message_path/test-issuer-key.der"))
+static SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| load_signer(EPOCH));
+
+/// The keys of two epochs have different ids.
+pub fn load_signer(epoch: Epoch) -> TokenSigner {
+    TokenSigner::from_pkcs8(epoch, include_bytes!("../../../gullwing-protocol/tests/message_path/test-issuer-key.der"))
         .unwrap()
-});
+}
 
 pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
     let calendar = Calendar::new(Timestamp(0), 86_400_000);

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use gullwing_protocol::directory::{IssuerEntry, IssuerIndex};
 use gullwing_relay::replication::wire::{Header, Message, Request, TermRequest};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
@@ -459,6 +460,60 @@ async fn a_mailbox_over_its_share_does_not_stop_the_repair_of_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_issuer_over_its_share_does_not_stop_the_repair_of_another() {
+    let (mut cluster, large_mailbox) = Cluster::start_with_envelopes(1500).await;
+    let (signer, mut rng) = (load_signer(EPOCH - 1), StdRng::seed_from_u64(0));
+    cluster
+        .publish_directory(|next| {
+            let keys = vec![signer.public_key().clone()];
+            next.issuers.push(IssuerEntry { index: IssuerIndex(1), keys, ..next.issuers[0].clone() })
+        })
+        .await;
+    let envelopes = Vec::from_iter((2..14).map(|number| Envelope::seal(number, signer.mint_token(&mut rng), &mut rng)));
+    cluster.put_envelopes(&envelopes).await;
+    drop_term_requests_above_rank(&cluster, 5);
+    cluster.start_limited_relay(5, MemoryDisk::default(), 1000 * 1344).await;
+    cluster.put_fragments(&large_mailbox[..750], 0, 5).await;
+    cluster.remove_relay(0).await;
+    let other_mailbox_put = cluster.relays[&5].store.put_fragment(&seal_envelopes(14, 1)[0].fragments[0]);
+    assert!(matches!(other_mailbox_put, Err(gullwing_relay::store::StoreError::ShareUsed)));
+    cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_irreparable_tokens_than_a_scan_holds_do_not_stop_the_repair_of_others() {
+    let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 40));
+    cluster.truncate_ranking(4).await;
+    // Every member has an index of these tokens, so none can rebuild the fifth.
+    for (rank, mut fragment) in seal_envelopes(2, 1).remove(0).fragments.into_iter().take(4).enumerate() {
+        let store = &cluster.relays[&rank].store;
+        for number in 0..22_000_u32 {
+            fragment.manifest.public.token.one_time_key[..4].copy_from_slice(&number.to_le_bytes());
+            store.put_fragment(&fragment).unwrap();
+        }
+        store.commit().await.unwrap();
+    }
+    for rank in 0..3 {
+        cluster.put_fragments(&envelopes, rank, rank).await;
+    }
+    sleep_seconds(120).await;
+    cluster.assert_holders(&envelopes, &[0, 1, 2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_barred_holder_does_not_stop_a_repair_by_the_others() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let (prefix, operator) =
+        ((&envelopes[0].id).into(), GENESIS.directory.relays[get_ranked_relay(0).0 as usize].operator);
+    for relay in (1..5).map(|rank| &cluster.relays[&rank]) {
+        let grant = gullwing_relay::store::Grant::new(prefix, &operator, 1);
+        relay.store.replica().set_grants(GROUP, prefix, &[grant]).unwrap();
+    }
+    cluster.remove_relay(4).await;
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_complete_envelope_does_not_hide_the_missing_indexes_of_another_of_its_token() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
     let second = [envelopes[0].reuse_token(1)];
@@ -500,6 +555,30 @@ async fn a_late_put_during_a_repair_does_not_bar_the_new_holder_from_helping() {
     }
     sleep_seconds(90).await;
     assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_restarts_during_a_repair_refuses_a_late_put_of_another_index() {
+    let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+    for index in 0..3 {
+        cluster.put_fragments(&envelopes, index, index).await;
+    }
+    let (sender, mut requested_indexes) = tokio::sync::mpsc::unbounded_channel();
+    cluster.set_filter(move |rank, _, message| {
+        if let (3, Message::Request { request: Request::GetTerm(term), .. }) = (rank, message) {
+            sender.send(usize::from(term.missing_index)).ok();
+        }
+        true
+    });
+    let index = requested_indexes.recv().await.unwrap();
+    let disk = cluster.stop_relay(3);
+    cluster.start_relay(3, disk).await;
+    let (relay, other_index) = (&cluster.relays[&3], if index == 3 { 4 } else { 3 });
+    assert!(relay.store.put_fragment(&envelopes[0].fragments[other_index]).is_err());
+    relay.store.put_fragment(&envelopes[0].fragments[index]).unwrap();
+
+    relay.store.replica().run_maintenance(GENESIS.parameters.calendar.get_put_cutoff(EPOCH)).await.unwrap();
+    assert!(!relay.disk.list_files().unwrap().iter().any(|name| name.starts_with("reservations")));
 }
 
 #[tokio::test(start_paused = true)]

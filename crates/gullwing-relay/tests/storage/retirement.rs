@@ -101,18 +101,35 @@ async fn repairs_when_holders_return_that_the_directory_still_lists_as_inactive(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "helpers with an old directory refused the repair")]
-async fn repairs_when_unlisted_holders_return_with_an_old_directory() {
+async fn holders_that_retire_together_hand_over_to_three_spare_relays() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
-    let disks = [0, 1, 2].map(|rank| (rank, cluster.stop_relay(rank)));
-    for rank in 0..3 {
-        cluster.toggle_activity(rank).await;
+    cluster.truncate_ranking(8).await;
+    for rank in 0..5 {
+        start_retirement(&mut cluster, rank).await;
     }
-    sleep_seconds(300).await;
-    for (rank, disk) in disks {
-        cluster.start_outdated_relay(rank, disk).await;
+    assert_eq!(collect_retired_disks(&mut cluster, 90).await.len(), 3);
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[0, 1, 2, 3, 4]), 3);
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_has_lost_its_directory_keeps_its_fragments_until_it_has_a_current_one() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    for rank in 5..10 {
+        cluster.remove_relay(rank).await;
     }
-    sleep_seconds(150).await;
-    let index_count = cluster.count_indexes(&envelopes[0], &[0, 1, 2]);
-    assert_eq!(index_count, 5, "helpers with an old directory refused the repair");
+    cluster.remove_relay(0).await;
+    cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 10]);
+    // In the genesis directory, rank 10 is no member and the others seem to hold everything.
+    for rank in [0, 5, 6, 7, 8, 9] {
+        cluster.start_relay(rank, MemoryDisk::default()).await;
+    }
+    let disk = cluster.stop_relay(10);
+    let update_directory = cluster.start_outdated_relay(10, disk).await;
+    cluster.relays[&10].retirement.cancel();
+    assert_eq!(collect_retired_disks(&mut cluster, 300).await.len(), 0);
+    cluster.toggle_activity(10).await;
+    update_directory();
+    assert_eq!(collect_retired_disks(&mut cluster, 120).await.len(), 1);
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
 }

@@ -18,8 +18,9 @@ use super::connection::ValidatorConnection;
 use crate::directory_download::download_from_relay;
 use crate::link::{LinkProtocol, Network};
 
-/// While the ledger is stopped, every relay searches in vain, so the searches become rare.
-const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(4), Duration::from_secs(300));
+/// While the ledger is stopped, every relay searches in vain, so the searches become rare. The upper bound delays
+/// the repairs in which a relay with an old directory must help.
+const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(4), Duration::from_secs(60));
 const MAX_QUERIED_RELAY_COUNT: usize = 64;
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// A search ends once this many relays have answered without naming another committee.

@@ -4,6 +4,9 @@ use std::process::Output;
 
 use gullwing::provision::Role;
 use gullwing_protocol::signature::NodeId;
+use gullwing_relay::membership::load_directory;
+use gullwing_runtime::disk::SystemDisk;
+use gullwing_runtime::files::STATE_DIRECTORY_NAME;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -54,12 +57,11 @@ fn keeps_a_message_whose_holders_all_retire() {
     }
     holders.iter().for_each(|&id| network.wait_for_exit(id));
     assert!(network.sum_relay_metric("stored_fragments") >= 5);
-    wait_until("the message arrives", || bob.receive_texts_in_outage() == ["text"]);
+    assert_eq!(bob.receive_texts(), ["text"]);
     assert_eq!(parse_records(&run_relay_command(&network, holders[0], "claim"), 0)[0]["pending_credit"], 0);
 }
 
 #[test]
-#[should_panic(expected = "the poll is incomplete after orderly retirements")]
 fn a_poll_is_complete_after_three_holders_have_retired() {
     let mut network = TestNetwork::start(&["--relays", "36", "--epoch-seconds", "1200"]);
     let (alice, bob) = network.create_contacts();
@@ -69,6 +71,31 @@ fn a_poll_is_complete_after_three_holders_have_retired() {
     }
     holders.iter().for_each(|&id| network.wait_for_exit(id));
     assert!(bob.get_output(&["receive"]).status.success(), "the poll is incomplete after orderly retirements");
+}
+
+#[test]
+fn holders_that_return_with_an_old_directory_help_to_repair_without_validators() {
+    let mut network = TestNetwork::start(&["--relays", "36", "--epoch-seconds", "1200"]);
+    let (alice, _bob) = network.create_contacts();
+    alice.send_text("bob", "text");
+    let relays = network.list_ids(Role::Relay);
+    let count_holders = |network: &TestNetwork, ids: &[NodeId]| {
+        ids.iter().filter(|&&id| network.get_relay_metric(id, "stored_fragments") > 0).count()
+    };
+    // A hedge may have added a holder. All but two are stopped.
+    let stopped = relays.iter().copied().filter(|&id| count_holders(&network, &[id]) == 1).skip(2).collect::<Vec<_>>();
+    let others = relays.iter().copied().filter(|id| !stopped.contains(id)).collect::<Vec<_>>();
+    network.kill_nodes(&stopped);
+    wait_until("the other relays have a directory without the holders", || {
+        others.iter().all(|&id| {
+            let disk = SystemDisk::open(&network.get_node(id).node.data_directory.join(STATE_DIRECTORY_NAME)).unwrap();
+            let directory = load_directory(&network.genesis, &disk).unwrap();
+            stopped.iter().all(|id| !directory.find_relay(id).unwrap().is_active())
+        })
+    });
+    network.kill_nodes(&network.list_ids(Role::Validator));
+    network.spawn_nodes(&stopped);
+    wait_until("listed relays have five fragments", || count_holders(&network, &others) >= 5);
 }
 
 #[test]

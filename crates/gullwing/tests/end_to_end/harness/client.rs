@@ -66,11 +66,10 @@ impl TestClient {
         list_delivered_texts(&self.run_command(&["receive"]))
     }
 
-    /// Returns the messages that one `receive` delivers while so many relays are down that it may be incomplete.
+    /// Returns the messages that one `receive` delivers while so many relays are down that it is incomplete.
     #[track_caller]
     pub fn receive_texts_in_outage(&self) -> Vec<String> {
-        let output = self.get_output(&["receive"]);
-        list_delivered_texts(&parse_records(&output, if output.status.success() { 0 } else { 3 }))
+        list_delivered_texts(&parse_records(&self.get_output(&["receive"]), 3))
     }
 
     /// Returns the received messages in the history.
