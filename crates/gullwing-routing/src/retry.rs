@@ -112,16 +112,33 @@ impl RequestState {
         if attempt.state == AttemptState::Sent && attempt.get_new_report(link) != SuspectedHop::None {
             return attempt.timer_started_at;
         }
-        let guard_time = attempt.timer_started_at + self.get_relay_timeout(circuit) + attempt.backoff;
-        let timeout_time = guard_time + link.get_request_timeout();
-        if link.confirmed_position.is_some_and(|position| position.sent_at >= guard_time) {
+        let timeout_time = self.get_guard_time(attempt, circuit) + link.get_request_timeout();
+        self.get_queue_time(attempt, circuit, link).map_or(timeout_time, |time| time.max(timeout_time))
+    }
+
+    /// Returns when the response to `attempt` should have reached the guard.
+    fn get_guard_time(&self, attempt: &Attempt, circuit: &Circuit) -> Instant {
+        attempt.timer_started_at + self.get_relay_timeout(circuit) + attempt.backoff
+    }
+
+    /// Returns until when the response to `attempt` may be queued behind those that are arriving on `link`.
+    fn get_queue_time(&self, attempt: &Attempt, circuit: &Circuit, link: &GuardLink) -> Option<Instant> {
+        if link.confirmed_position.is_some_and(|position| position.sent_at >= self.get_guard_time(attempt, circuit)) {
             // A response that had reached the guard in time would have preceded that confirmation.
-            return timeout_time;
+            return None;
         }
         let may_be_queued =
             link.confirmed_position < Some(attempt.position) || circuit.id.direction() == Direction::Receive;
         let idle_time = link.last_progress_at + link.get_max_gap(may_be_queued) + circuit.get_margin();
-        idle_time.min(attempt.position.sent_at + Timers::MAX_ATTEMPT_DURATION).max(timeout_time)
+        Some(idle_time.min(attempt.position.sent_at + Timers::MAX_ATTEMPT_DURATION))
+    }
+
+    /// Postpones a running deadline while the response to the last attempt, on `link`, may be queued. The first
+    /// timeout on a slow link can precede every response, and so the first measurement of its rate.
+    pub fn postpone_deadline(&mut self, circuit: &Circuit, link: &GuardLink) {
+        let attempt = self.attempts.last().filter(|attempt| attempt.state != AttemptState::DestinationFailed);
+        let queue_time = attempt.and_then(|attempt| self.get_queue_time(attempt, circuit, link));
+        self.deadline = self.deadline.and(self.deadline.max(queue_time));
     }
 
     /// Checks the timer of the last attempt, which was sent on `link`. Returns when to check again, or `None` if the

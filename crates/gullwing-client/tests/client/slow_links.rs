@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::device::{Device, find_route};
 use crate::network::{DatagramDelivery, TestNetwork};
+use crate::receive::assert_acknowledged;
 use crate::storage::StorageFault;
 use crate::user::create_conversation;
 
@@ -133,7 +134,6 @@ async fn a_backlog_on_a_slow_link_repeats_no_request() {
 
 #[tokio::test(start_paused = true)]
 async fn the_timeout_of_an_immediate_poll_restarts_with_each_envelope() {
-    let mut outcomes = Vec::new();
     for mode in [PollMode::Full, PollMode::Immediate] {
         let (network, alice, bob) = create_conversation();
         for _ in 0..30 {
@@ -141,9 +141,9 @@ async fn the_timeout_of_an_immediate_poll_restarts_with_each_envelope() {
         }
         limit_link(&network, 32_000, 0);
         let report = bob.poll(mode, Duration::from_secs(20)).await.unwrap();
-        outcomes.push((report.delivered.len(), report.is_complete));
+        assert_eq!((report.delivered.len(), report.is_complete), (30, true), "{mode:?}");
+        assert_acknowledged(&network, 30);
     }
-    assert_eq!(outcomes, [(30, outcomes[0].1); 2]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -49,6 +49,9 @@ impl RequestTable {
                 // The search for another guard has its own timeout, and must not use up the time for the destination.
                 request.deadline = None;
             }
+            if let Some(link) = request.get_link(links) {
+                request.postpone_deadline(circuit, link);
+            }
             let probe_deadline = request.get_link(links).and_then(GuardLink::get_probe_deadline);
             let timers = [timeout_time, request.transmit_time, request.deadline, probe_deadline];
             self.scan_time = timers.into_iter().flatten().filter(|&time| time > now).chain(self.scan_time).min();
