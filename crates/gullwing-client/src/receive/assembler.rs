@@ -1,6 +1,6 @@
 //! The verification of fragments and their grouping by envelope.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::compact::{CompactFragment, TokenPrefix};
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
@@ -8,6 +8,7 @@ use gullwing_protocol::envelope::{OpenedEnvelope, UnverifiedEnvelope};
 use gullwing_protocol::fragment::{EnvelopeId, Fragment, Manifest, VerifiedFragment, verify_put};
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::token::TokenId;
+use itertools::Itertools as _;
 use tokio::time::Instant;
 
 use super::acknowledgement::{Acknowledgement, COVER_TOKEN_ID};
@@ -116,6 +117,10 @@ impl Assembly {
         self.committed_count > 0
     }
 
+    fn is_pending(&self) -> bool {
+        !self.is_opened() && !self.lacks_manifest()
+    }
+
     pub(crate) fn count_indexes(&self) -> usize {
         if self.is_cover() { self.relays.len() } else { count_distinct(self.list_indexes()) }
     }
@@ -124,6 +129,9 @@ impl Assembly {
 #[derive(Default)]
 pub(crate) struct Assembler {
     assemblies: BTreeMap<(TokenPrefix, EnvelopeId), Assembly>,
+    /// The tokens of which a relay has served several indexes of one opened envelope. It may serve no more of them,
+    /// because it could complete any number of envelopes by itself, and each is stored until it expires.
+    exhausted_tokens: BTreeSet<(TokenPrefix, RelayIndex)>,
     has_overflowed: bool,
 }
 
@@ -146,7 +154,9 @@ impl Assembler {
         let id = EnvelopeId::from(&manifest.public);
         let token_id = manifest.public.token.compute_id();
         let is_sibling = |assembly: &&Assembly| assembly.id != id && assembly.relays.contains(&relay);
-        if self.list_assemblies(token_id.into()).filter(is_sibling).count() >= MAX_ENVELOPES_PER_TOKEN {
+        if self.list_assemblies(token_id.into()).filter(is_sibling).count() >= MAX_ENVELOPES_PER_TOKEN
+            || self.exhausted_tokens.contains(&(token_id.into(), relay))
+        {
             return Err(Rejection::Invalid);
         }
         let fragment = if let Some(assembly) = self.assemblies.get(&(token_id.into(), id)) {
@@ -163,7 +173,6 @@ impl Assembler {
             assembly.fragments.push(fragment);
             assembly.record_relay(relay, search_start);
         }
-        self.enforce_capacity();
         Ok(token_id)
     }
 
@@ -239,20 +248,20 @@ impl Assembler {
         self.assemblies.retain(|_, assembly| !assembly.is_cover() || assembly.is_opened() || !should_discard(assembly));
     }
 
-    /// Drops only fragments of the relay that has served the most unopened envelopes, so that no relay can displace
-    /// those of another. Pages ascend by token id, so its lowest envelope is the least likely to be completed.
-    fn enforce_capacity(&mut self) {
-        let is_pending = |assembly: &Assembly| !assembly.is_opened() && !assembly.lacks_manifest();
+    /// Reduces the unopened envelopes to [`MAX_ASSEMBLY_COUNT`], in ascending order of `get_priority`. It drops only
+    /// fragments of the relay that has served the most of them, so that no relay can displace those of another.
+    pub(crate) fn enforce_capacity<T: Ord>(&mut self, get_priority: impl Fn(&Assembly) -> T) {
         while self.assemblies.len() > MAX_ASSEMBLY_COUNT
-            && self.iter().filter(|assembly| is_pending(assembly)).count() > MAX_ASSEMBLY_COUNT
-            && let Some(relay) = self.find_most_frequent_relay(is_pending)
-            && let Some((&key, assembly)) =
-                self.assemblies.iter_mut().find(|(_, other)| is_pending(other) && other.relays.contains(&relay))
+            && let pending_count = self.iter().filter(|assembly| assembly.is_pending()).count()
+            && pending_count > MAX_ASSEMBLY_COUNT
+            && let Some(relay) = self.find_most_frequent_relay(Assembly::is_pending)
         {
-            assembly.remove_relay(relay);
-            if assembly.relays.is_empty() {
-                self.assemblies.remove(&key);
-            }
+            self.iter_mut()
+                .filter(|assembly| assembly.is_pending() && assembly.relays.contains(&relay))
+                .sorted_by_cached_key(|assembly| get_priority(assembly))
+                .take(pending_count - MAX_ASSEMBLY_COUNT)
+                .for_each(|assembly| assembly.remove_relay(relay));
+            self.assemblies.retain(|_, assembly| !assembly.relays.is_empty());
             self.has_overflowed = true;
         }
     }
@@ -283,7 +292,11 @@ impl Assembler {
     pub(crate) fn take_finished_assemblies(&mut self, is_search_finished: impl Fn(&Assembly) -> bool) -> Vec<Assembly> {
         let finished =
             self.assemblies.extract_if(.., |_, assembly| assembly.is_opened() && is_search_finished(assembly));
-        finished.map(|(_, assembly)| assembly).collect()
+        let assemblies: Vec<_> = finished.map(|(_, assembly)| assembly).collect();
+        for Assembly { token_id, relays, .. } in &assemblies {
+            self.exhausted_tokens.extend(relays.iter().duplicates().map(|&relay| ((*token_id).into(), relay)));
+        }
+        assemblies
     }
 
     pub(crate) fn list_pending_envelopes(&self) -> Vec<PendingEnvelope> {
@@ -291,6 +304,6 @@ impl Assembler {
             let fragments = assembly.fragments.iter().cloned().map(VerifiedFragment::into_inner);
             PendingEnvelope(assembly.relays.iter().copied().zip(fragments).collect())
         };
-        self.iter().filter(|assembly| !assembly.is_opened() && !assembly.lacks_manifest()).map(build_envelope).collect()
+        self.iter().filter(|assembly| assembly.is_pending()).map(build_envelope).collect()
     }
 }

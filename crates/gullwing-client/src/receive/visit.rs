@@ -209,6 +209,7 @@ impl<'a> Visit<'a> {
                 self.active_relays.clear();
                 limit.record_progress();
             }
+            self.enforce_capacity();
             let (now, deadline) = (Instant::now(), limit.deadline);
             self.submit_requests(now, deadline);
             if !self.sources.iter().any(Source::is_responsive) && self.has_enough_responses() && !self.is_resuming() {
@@ -323,6 +324,16 @@ impl<'a> Visit<'a> {
                 .count();
             assembly.search_start <= Some(now)
                 && assembly.count_indexes() + expected_count < self.plan.coding().required_count.into()
+        });
+    }
+
+    /// Keeps the envelopes that the running listings can still complete in preference to the others.
+    fn enforce_capacity(&mut self) {
+        let required_count = usize::from(self.plan.coding().required_count);
+        self.assembler.enforce_capacity(|assembly| {
+            let sources = self.sources.iter().filter(|source| source.may_serve(assembly));
+            [sources.clone().count(), sources.filter(|source| source.is_responsive()).count()]
+                .map(|expected_count| required_count.min(assembly.count_indexes() + expected_count))
         });
     }
 
