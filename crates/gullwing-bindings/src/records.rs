@@ -55,6 +55,8 @@ pub enum DeliveryState {
     Confirmed,
     /// Its retention ended without a confirmation.
     Expired,
+    /// It was confirmed, and the recipient's device has since reported that it lacks it. Only a resend repeats it.
+    Missing,
 }
 
 /// The class of the error with which a message failed.

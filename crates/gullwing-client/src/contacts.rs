@@ -28,7 +28,7 @@ use crate::incoming::delete_partial_messages;
 use crate::lists::replace_list_member;
 use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxId, find_mailbox_in_use};
 use crate::names::parse_name;
-use crate::outbox::withdraw_contact_messages;
+use crate::outbox::{SUSPENDED_NOTICES, resume_notices, withdraw_contact_messages};
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError, ContactChangeReason};
 
@@ -44,6 +44,7 @@ pub(crate) const BACKUP_TABLES: &[&str] = &[
     PROOF_SOURCES.name(),
     UNREVIEWED_MAILBOXES.name(),
     BLOCKED_MAILBOXES.name(),
+    SUSPENDED_NOTICES.name(),
 ];
 
 /// A safety number has this many groups of five digits, or 199 bits.
@@ -72,6 +73,7 @@ fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) ->
         BLOCKED_MAILBOXES.put(transaction, mailbox_id, &())?;
     }
     delete_conversations(transaction, contact.id)?;
+    SUSPENDED_NOTICES.delete(transaction, &contact.id)?;
     delete_contact_events(transaction, contact.id)?;
     replace_list_member(transaction, contact.id, None)?;
     CONTACTS_BY_NAME.delete(transaction, &contact.name)?;
@@ -174,6 +176,7 @@ impl Client {
                 contact.report_change(ContactChangeReason::Moved, link, &mut events);
             }
             contact.save(transaction)?;
+            resume_notices(transaction, contact.id)?;
             for mailbox_id in contact.former_mailboxes {
                 apply_proofs(transaction, mailbox_id, &mut events)?;
             }

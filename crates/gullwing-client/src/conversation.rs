@@ -3,27 +3,37 @@
 //! Each message names its predecessor's id, so a sender's messages form a chain, and a rollback of its store forks the
 //! chain. An acknowledgement has a checksum of the ids in its range, which identifies the branch.
 
+mod ranges;
 mod received;
 mod sent;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::Timestamp;
 
-pub(crate) use self::received::ReceivedLog;
-pub(crate) use self::sent::{Position, SentLog};
+pub(crate) use self::ranges::{Gap, ReceivedRange};
+pub(crate) use self::received::{RECEIVED_MESSAGES, ReceivedLog, ReceivedMessage, SaveStatement, WITHDRAWALS};
+use self::received::{RECEIVED_RANGES, delete_received_records};
+pub(crate) use self::sent::{AcknowledgedMessages, Position, SentLog};
 use crate::contacts::ContactId;
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
 
-const CONVERSATIONS: Table<ConversationId, Conversation> = Table::new("conversations");
+const CONVERSATIONS: Table<ConversationId, Conversation> = Table::new("conversations_v3");
 /// The conversations with an unreported gap, and the time from which a complete poll must find its messages.
 pub(crate) const GAP_DEADLINES: Table<ConversationId, Timestamp> = Table::new("gap_deadlines");
 /// The highest sequence number of any message that arrived and that no conversation records. It is one value for all
 /// senders, because a record per sender would identify a removed contact.
 const UNTRACKED_SEQUENCE: Table<(), u32> = Table::new("untracked_sequence");
 
-pub(crate) const BACKUP_TABLES: &[&str] =
-    &[CONVERSATIONS.name(), GAP_DEADLINES.name(), UNTRACKED_SEQUENCE.name(), sent::SENT_MESSAGES.name()];
+pub(crate) const BACKUP_TABLES: &[&str] = &[
+    CONVERSATIONS.name(),
+    GAP_DEADLINES.name(),
+    UNTRACKED_SEQUENCE.name(),
+    sent::SENT_MESSAGES.name(),
+    RECEIVED_MESSAGES.name(),
+    RECEIVED_RANGES.name(),
+    WITHDRAWALS.name(),
+];
 
 /// A contact that writes to two unrelated mailboxes has two conversations. Shared sequence numbers or
 /// acknowledgements would show that the mailboxes have one owner.
@@ -52,10 +62,6 @@ impl Conversation {
     }
 
     pub(crate) fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        match self.received.get_gap_deadline() {
-            Some(deadline) => GAP_DEADLINES.put(transaction, &self.id, &deadline)?,
-            None => _ = GAP_DEADLINES.delete(transaction, &self.id)?,
-        }
         CONVERSATIONS.put(transaction, &self.id, self)
     }
 
@@ -71,13 +77,6 @@ impl Conversation {
             let limit = if has_sender_changed_keys { sequence } else { get_untracked_sequence(transaction)? };
             self.received.mark_untracked_messages(sequence.min(limit));
         }
-        Ok(())
-    }
-
-    /// Forgets the received messages, for a sender with an unrelated numbering.
-    pub(crate) fn restart_received_log(&mut self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        record_untracked_sequence(transaction, self.received.get_highest_sequence())?;
-        self.received.restart();
         Ok(())
     }
 }
@@ -100,7 +99,11 @@ pub(crate) fn reassign_conversation(
     source_id: ConversationId,
     id: ConversationId,
 ) -> Result<(), StoreError> {
-    Conversation { id, ..Conversation::load(transaction, source_id)? }.save(transaction)?;
+    let mut source = Conversation::load(transaction, source_id)?;
+    let received = ReceivedLog::from_ranges(Vec::new(), 0, 0, source.received.generation());
+    let mut conversation = Conversation { id, sent: std::mem::take(&mut source.sent), received };
+    conversation.merge_received_log(transaction, &mut source)?;
+    conversation.save(transaction)?;
     CONVERSATIONS.delete(transaction, &source_id)?;
     for ((_, sequence), message) in sent::SENT_MESSAGES.list(transaction)?.iter().filter(|(key, _)| key.0 == source_id)
     {
@@ -112,9 +115,9 @@ pub(crate) fn reassign_conversation(
 pub(crate) fn delete_conversations(transaction: &mut dyn Transaction, contact_id: ContactId) -> Result<(), StoreError> {
     for (id, conversation) in CONVERSATIONS.list(transaction)?.into_iter().filter(|(id, _)| id.contact_id == contact_id)
     {
-        record_untracked_sequence(transaction, conversation.received.get_highest_sequence())?;
+        conversation.record_untracked_messages(transaction)?;
         CONVERSATIONS.delete(transaction, &id)?;
     }
-    GAP_DEADLINES.delete_matching(transaction, |id, _| id.contact_id == contact_id)?;
+    delete_received_records(transaction, |id| id.contact_id == contact_id)?;
     sent::SENT_MESSAGES.delete_matching(transaction, |(id, _), _| id.contact_id == contact_id).map(drop)
 }

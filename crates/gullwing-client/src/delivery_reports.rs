@@ -8,32 +8,107 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
-use crate::contacts::{CONTACTS, UNREVIEWED_MAILBOXES, report_unfollowed_moves};
-use crate::conversation::{Conversation, GAP_DEADLINES};
+use crate::contacts::{CONTACTS, Endpoint, UNREVIEWED_MAILBOXES, report_unfollowed_moves};
+use crate::conversation::{AcknowledgedMessages, Conversation, GAP_DEADLINES};
 use crate::event_log::append_events;
 use crate::history::{MessageDirection, OUTGOING_STATES, OutgoingState, find_message};
 use crate::incoming::{RECOVERED_IDS, is_message_delivered, record_missing_id, take_recovered_messages};
 use crate::mailboxes::{PENDING_RETIREMENTS, complete_retirements};
 use crate::migration::AWAITS_VERSION_1_MESSAGES;
+use crate::outbox::{MAX_AUTOMATIC_RESEND_COUNT, OUTBOX, queue_resend, withdraw_message};
 use crate::status::LAST_COMPLETE_POLL;
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, Event, MissingMessage, PollMode, PollReport};
 
 /// The epoch in which each unconfirmed message that requested a confirmation was last saved.
 pub(crate) const AWAITED_CONFIRMATIONS: Table<MessageId, Epoch> = Table::new("awaited_confirmations");
+/// The confirmed messages that still have their seed, also after a report that they are missing. Each has the highest
+/// sequence number that its confirmation acknowledged.
+pub(crate) const CONFIRMATIONS: Table<MessageId, u32> = Table::new("confirmations");
 
 /// How often a following client looks for gaps. Pushes that overtook each other fill a gap much sooner.
 const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_GAP_POLL_INTERVAL: Duration = Duration::from_secs(3600);
 const GAP_POLL_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Records what a header from `endpoint` says about the `messages` of `conversation`, and returns their events.
+pub(crate) fn record_acknowledgements(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    conversation: &mut Conversation,
+    endpoint: &Endpoint,
+    messages: AcknowledgedMessages,
+) -> Result<Vec<Event>, StoreError> {
+    let (oldest_epoch, mut events) = (client.get_oldest_retained_epoch(), Vec::new());
+    for id in messages.newly_confirmed_ids {
+        events.extend(confirm_message(transaction, id, messages.highest_sequence, oldest_epoch)?);
+    }
+    for (message, acknowledged_sequence) in messages.lost_messages {
+        // A contact that took this endpoint's move for a new link has forgotten the earlier numbers, not the messages.
+        if message.sequence > endpoint.move_sequence
+            && revoke_confirmation(transaction, message.id, acknowledged_sequence)?
+        {
+            conversation.sent.revoked_sequences.insert(message.sequence);
+            events.extend(take_delivery_event(transaction, message.id, oldest_epoch)?);
+        }
+    }
+    messages.missing_ids.into_iter().try_for_each(|id| queue_resend(client, transaction, id))?;
+    Ok(events)
+}
+
 /// Records that the recipient has the message `id`, unless it has been deleted.
-pub(crate) fn confirm_message(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Event>, StoreError> {
-    let Some(state) = OUTGOING_STATES.get(transaction, &id)?.filter(|state| !state.is_confirmed) else {
+fn confirm_message(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    acknowledged_sequence: u32,
+    oldest_epoch: Epoch,
+) -> Result<Option<Event>, StoreError> {
+    let Some(mut state) = OUTGOING_STATES.get(transaction, &id)?.filter(|state| !state.is_confirmed) else {
         return Ok(None);
     };
-    OUTGOING_STATES.put(transaction, &id, &OutgoingState { seed: None, is_confirmed: true, ..state })?;
-    take_delivery_event(transaction, id, Epoch::default())
+    if state.last_save.as_ref().is_some_and(|(epoch, _)| *epoch < oldest_epoch) {
+        state.seed = None;
+        CONFIRMATIONS.delete(transaction, &id)?;
+    } else {
+        CONFIRMATIONS.put(transaction, &id, &acknowledged_sequence)?;
+    }
+    let automatic_resend_count = MAX_AUTOMATIC_RESEND_COUNT;
+    OUTGOING_STATES.put(transaction, &id, &OutgoingState { is_confirmed: true, automatic_resend_count, ..state })?;
+    take_delivery_event(transaction, id, oldest_epoch)
+}
+
+/// Records that a header which acknowledges `acknowledged_sequence` reports the confirmed message `id` as missing.
+/// Returns false if that header may be older than the confirmation, or the message cannot be sent again.
+fn revoke_confirmation(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    acknowledged_sequence: u32,
+) -> Result<bool, StoreError> {
+    if CONFIRMATIONS.get(transaction, &id)?.is_none_or(|sequence| acknowledged_sequence <= sequence) {
+        return Ok(false);
+    }
+    let Some(state) = OUTGOING_STATES.get(transaction, &id)?.filter(|state| state.is_confirmed) else {
+        return Ok(false);
+    };
+    // An automatic repeat from before the confirmation must not become due again.
+    if OUTBOX.get(transaction, &id)?.is_some_and(|record| record.due_at.is_some()) {
+        withdraw_message(transaction, id)?;
+    }
+    OUTGOING_STATES.put(transaction, &id, &OutgoingState { is_confirmed: false, ..state }).map(|()| true)
+}
+
+/// Erases the seeds of the confirmed messages that were last saved before `oldest_epoch`, or never.
+pub(crate) fn erase_expired_seeds(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+    for (id, _) in CONFIRMATIONS.list(transaction)? {
+        if let Some(state) = OUTGOING_STATES.get(transaction, &id)?
+            && state.is_confirmed
+            && state.last_save.as_ref().map_or(state.position.is_none(), |(epoch, _)| *epoch < oldest_epoch)
+        {
+            OUTGOING_STATES.put(transaction, &id, &OutgoingState { seed: None, ..state })?;
+            CONFIRMATIONS.delete(transaction, &id)?;
+        }
+    }
+    Ok(())
 }
 
 fn take_delivery_event(
@@ -54,11 +129,12 @@ fn take_missing_messages(
     let mut messages = Vec::new();
     for (id, _) in GAP_DEADLINES.list(transaction)?.into_iter().filter(|(_, deadline)| *deadline <= start_time) {
         let mut conversation = Conversation::load(transaction, id)?;
-        let gaps = conversation.received.record_complete_poll(start_time, has_pending_envelopes);
+        let contact = CONTACTS.get(transaction, &id.contact_id)?;
+        let mailbox_ids =
+            contact.as_ref().map(|contact| contact.get_conversation_endpoint(id).mailboxes).unwrap_or_default();
+        let gaps = conversation.record_complete_poll(transaction, &mailbox_ids, start_time, has_pending_envelopes)?;
         conversation.save(transaction)?;
-        let Some(contact) = CONTACTS.get(transaction, &id.contact_id)?.filter(|contact| !contact.is_blocked) else {
-            continue;
-        };
+        let Some(contact) = contact.filter(|contact| !contact.is_blocked) else { continue };
         let mut missing_ids = Vec::new();
         for gap in gaps {
             // The conversation that delivered the last message also accounts for its predecessors.
@@ -121,6 +197,29 @@ impl Client {
         })?;
         self.emit_events(events);
         Ok(())
+    }
+
+    /// Like [`Client::receive_messages`]. An explicit poll that finds a gap then searches for it once more, because its
+    /// messages may have been saved after their holders had answered.
+    pub(crate) async fn receive_and_search_gaps(
+        &self,
+        mode: PollMode,
+        timeout: Duration,
+    ) -> Result<PollReport, StoreError> {
+        let start_time = Instant::now();
+        let mut report = self.receive_messages(mode, timeout).await?;
+        if mode == PollMode::Routine || !report.is_complete {
+            return Ok(report);
+        }
+        let now = self.router().now();
+        let deadlines = self.store().read(|transaction| GAP_DEADLINES.list_values(transaction))?;
+        if deadlines.iter().any(|deadline| (now - start_time.elapsed()..=now).contains(deadline)) {
+            let search = Box::pin(self.receive_messages(PollMode::Routine, timeout.min(GAP_POLL_TIMEOUT))).await?;
+            report.delivered.extend(search.delivered);
+            report.missing.extend(search.missing);
+            report.pending = search.pending;
+        }
+        Ok(report)
     }
 
     /// Polls while a conclusion is due, because only a complete poll shows that a message is not on its way.

@@ -5,19 +5,20 @@ mod retention;
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 
 pub use self::retention::RetainedEvent;
 use crate::contacts::{CONTACTS, CONTACTS_BY_NAME, ContactId};
-use crate::history::{MessageDirection, SenderOrder, find_message, sort_messages};
+use crate::history::{MessageDirection, find_delivery, find_message, find_order, sort_messages};
 use crate::store::{StoreError, Table, Transaction};
-use crate::{Client, ClientError, ContactChange, Delivery, Event, MissingMessage, SendReport};
+use crate::{Client, ClientError, ContactChange, Event, MissingMessage, SendReport};
 
 const ENTRIES: Table<u64, Entry> = Table::new("event_log");
 /// The committed deliveries whose events are still held back, so that a backlog is logged in its senders' order.
-const UNLOGGED_DELIVERIES: Table<MessageId, SenderOrder> = Table::new("unlogged_deliveries");
+const UNLOGGED_DELIVERIES: Table<MessageId, ()> = Table::new("unlogged_deliveries");
 /// The cursor of the newest entry. Absent until [`Client::open_event_log`], so that other clients write no log.
 const LAST_CURSOR: Table<(), u64> = Table::new("event_log_cursor");
 
@@ -27,7 +28,7 @@ const MAX_ENTRY_COUNT: u64 = 100_000;
 /// An event without the message's content, so that deleting a message leaves nothing of it here.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 enum Entry {
-    Delivered(MessageId, SenderOrder),
+    Delivered(MessageId),
     Saved(MessageId, Vec<NodeId>),
     DeliveryChanged(MessageId),
     Missing(Option<ContactId>, Option<MessageId>, Option<Epoch>),
@@ -67,7 +68,7 @@ pub(crate) fn append_events(
     }
     for event in &events {
         if let Event::Delivered(delivery) = event {
-            UNLOGGED_DELIVERIES.put(transaction, &delivery.message.id, &delivery.order)?;
+            UNLOGGED_DELIVERIES.put(transaction, &delivery.message.id, &())?;
         } else if let Some(entry) = build_entry(transaction, event)? {
             append_entry(transaction, &entry)?;
         }
@@ -86,7 +87,7 @@ fn append_entry(transaction: &mut dyn Transaction, entry: &Entry) -> Result<(), 
 
 fn build_entry(transaction: &mut dyn Transaction, event: &Event) -> Result<Option<Entry>, StoreError> {
     Ok(Some(match event {
-        Event::Delivered(delivery) => Entry::Delivered(delivery.message.id, delivery.order),
+        Event::Delivered(delivery) => Entry::Delivered(delivery.message.id),
         Event::Saved(report) => Entry::Saved(report.id, report.relays.clone()),
         Event::DeliveryChanged(message) => Entry::DeliveryChanged(message.id),
         Event::Missing(MissingMessage { id, contact, epoch }) => {
@@ -106,8 +107,7 @@ fn load_event(
     oldest_epoch: Epoch,
 ) -> Result<Option<Event>, StoreError> {
     Ok(match entry {
-        Entry::Delivered(id, order) => find_message(transaction, (MessageDirection::Incoming, id), oldest_epoch)?
-            .map(|message| Event::Delivered(Delivery { message, envelope_ids: Vec::new(), order })),
+        Entry::Delivered(id) => find_delivery(transaction, id)?.map(Event::Delivered),
         Entry::Saved(id, relays) => Some(Event::Saved(SendReport::from_relays(id, relays))),
         Entry::DeliveryChanged(id) => {
             find_message(transaction, (MessageDirection::Outgoing, id), oldest_epoch)?.map(Event::DeliveryChanged)
@@ -118,6 +118,17 @@ fn load_event(
         }
         Entry::ContactChanged(_, change) => Some(Event::ContactChanged(change)),
     })
+}
+
+/// Removes the copy of a message's position that version 2 stored after the id of each delivery.
+pub(crate) fn remove_logged_orders(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    for (key, value) in transaction.list_records(ENTRIES.name(), usize::MAX)? {
+        if let Ok(entry @ Entry::Delivered(_)) = Entry::deserialize(&mut value.as_slice()) {
+            transaction.put_record(ENTRIES.name(), &key, &encode_value(&entry))?;
+        }
+    }
+    let records = transaction.list_records(UNLOGGED_DELIVERIES.name(), usize::MAX)?;
+    records.iter().try_for_each(|(key, _)| transaction.put_record(UNLOGGED_DELIVERIES.name(), key, &[]))
 }
 
 pub(crate) fn delete_contact_events(
@@ -148,12 +159,14 @@ impl Client {
             return Ok(());
         }
         self.store().write(|transaction| {
-            let mut deliveries = UNLOGGED_DELIVERIES.list(transaction)?;
-            deliveries.retain(|(id, _)| is_released(id));
-            sort_messages(&mut deliveries, |(_, order)| Some(*order));
-            deliveries.into_iter().try_for_each(|(id, order)| {
+            let mut deliveries = Vec::new();
+            for (id, ()) in UNLOGGED_DELIVERIES.list(transaction)?.into_iter().filter(|(id, ())| is_released(id)) {
+                deliveries.push((id, find_order(transaction, id)?));
+            }
+            sort_messages(&mut deliveries, |(_, order)| *order);
+            deliveries.into_iter().try_for_each(|(id, _)| {
                 UNLOGGED_DELIVERIES.delete(transaction, &id)?;
-                append_entry(transaction, &Entry::Delivered(id, order))
+                append_entry(transaction, &Entry::Delivered(id))
             })
         })
     }

@@ -12,18 +12,20 @@ use gullwing_protocol::time::Timestamp;
 use serde::Serialize;
 
 pub use self::order::sort_deliveries;
-pub(crate) use self::order::{SenderOrder, sort_messages};
+pub(crate) use self::order::{SenderOrder, StreamId, sort_messages};
 pub(crate) use self::record::{
-    BODIES, HISTORY, HistoryKey, HistoryRecord, OUTGOING_STATES, OutgoingState, find_message,
+    BODIES, HISTORY, HistoryKey, HistoryRecord, OUTGOING_STATES, OutgoingState, find_delivery, find_message, find_order,
 };
 use crate::contacts::{CONTACTS, ContactId, find_contact};
+use crate::delivery_reports::CONFIRMATIONS;
 use crate::event_log::delete_save_events;
 use crate::incoming::{PARTIAL_MESSAGES, delete_partial_messages};
 use crate::outbox::{erase_request_hashes, withdraw_message};
 use crate::store::{StoreError, Transaction};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, Delivery};
 
-pub(crate) const BACKUP_TABLES: &[&str] = &[HISTORY.name(), BODIES.name(), OUTGOING_STATES.name()];
+pub(crate) const BACKUP_TABLES: &[&str] =
+    &[HISTORY.name(), BODIES.name(), OUTGOING_STATES.name(), CONFIRMATIONS.name()];
 
 /// Whether a message was received or sent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -45,6 +47,9 @@ pub enum DeliveryState {
     Confirmed,
     /// Its retention ended without a confirmation. A later message from the recipient can still confirm it.
     Expired,
+    /// It was confirmed, and the recipient's device has since reported that it lacks it, as after a restore. A thief of
+    /// that device could do the same, so only [`Client::resend_message`] sends it again.
+    Missing,
 }
 
 /// An entry of the history.
@@ -85,7 +90,7 @@ pub struct HistoryQuery {
     pub contact: Option<String>,
     /// Only the messages before this one.
     pub before: Option<MessageId>,
-    /// Only this many of the newest messages that remain.
+    /// Only this many of the newest messages that remain, and one more if that is the other copy of a message to oneself.
     pub limit: Option<usize>,
 }
 
@@ -96,7 +101,7 @@ impl Client {
     }
 
     /// Returns the messages of `query` in the order in which this device wrote and received them. One that arrived
-    /// late precedes those that its sender wrote after it.
+    /// late precedes those that its sender wrote after it. The two copies of a message to oneself are adjacent.
     pub fn query_history(&self, query: &HistoryQuery) -> Result<Vec<Message>, ClientError> {
         let oldest_epoch = self.get_oldest_retained_epoch();
         self.store().read(|transaction| {
@@ -107,12 +112,20 @@ impl Client {
             let names: BTreeMap<_, _> = contacts.into_iter().map(|contact| (contact.id, contact.name)).collect();
             let mut records = HISTORY.list(transaction)?;
             sort_messages(&mut records, |(_, record)| record.order);
+            // `before` cannot distinguish two copies with one id, so no page boundary may separate them.
+            let first_indexes =
+                BTreeMap::from_iter(records.iter().enumerate().rev().map(|(index, (key, _))| (key.1, index)));
+            records.sort_by_key(|(key, _)| first_indexes[&key.1]);
             if let Some(id) = query.before {
                 let index = records.iter().position(|(key, _)| key.1 == id).ok_or(ClientError::UnknownMessage(id))?;
                 records.truncate(index);
             }
             records.retain(|(_, record)| names.contains_key(&record.contact_id));
-            let page = records.split_off(records.len().saturating_sub(query.limit.unwrap_or(usize::MAX)));
+            let mut start_index = records.len().saturating_sub(query.limit.unwrap_or(usize::MAX));
+            if (1..records.len()).contains(&start_index) && records[start_index - 1].0.1 == records[start_index].0.1 {
+                start_index -= 1;
+            }
+            let page = records.split_off(start_index);
             let load_message = |(key, record): (_, HistoryRecord)| {
                 let name = names[&record.contact_id].clone();
                 Ok(record.load_message(transaction, key, name, oldest_epoch)?)
@@ -153,6 +166,7 @@ fn delete_entry(transaction: &mut dyn Transaction, key @ (direction, id): Histor
     if direction == MessageDirection::Outgoing {
         was_queued = withdraw_message(transaction, id)?;
         OUTGOING_STATES.delete(transaction, &id)?;
+        CONFIRMATIONS.delete(transaction, &id)?;
     }
     BODIES.delete(transaction, &key)?;
     Ok(HISTORY.delete(transaction, &key)? || was_queued)
@@ -188,12 +202,41 @@ pub(crate) fn delete_contact_history(
     Ok(records.len())
 }
 
-/// Attributes the messages of the contact `source_id` to `contact_id`.
+/// Attributes the messages of the contact `source_id` to `contact_id`, and replaces their streams by `stream_ids`.
 pub(crate) fn reassign_history(
     transaction: &mut dyn Transaction,
     source_id: ContactId,
     contact_id: ContactId,
+    stream_ids: &BTreeMap<StreamId, StreamId>,
 ) -> Result<(), StoreError> {
-    let mut records = list_contact_records(transaction, source_id)?.into_iter();
-    records.try_for_each(|(key, record)| HISTORY.put(transaction, &key, &HistoryRecord { contact_id, ..record }))
+    for (key, mut record) in list_contact_records(transaction, source_id)? {
+        if let Some(order) = &mut record.order {
+            order.stream_id = stream_ids.get(&order.stream_id).copied().unwrap_or(order.stream_id);
+        }
+        HISTORY.put(transaction, &key, &HistoryRecord { contact_id, ..record })?;
+    }
+    Ok(())
+}
+
+impl Client {
+    /// Gives `deliveries` the sender and the position that they have now, and sorts them. Since their commit, a move
+    /// may have joined a stranger with a contact.
+    pub(crate) fn refresh_deliveries(&self, deliveries: &mut [Delivery]) {
+        let refresh_delivery = |transaction: &mut dyn Transaction, delivery: &mut Delivery| {
+            if let Some(record) = HISTORY.get(transaction, &(MessageDirection::Incoming, delivery.message.id))?
+                && let Some(contact) = CONTACTS.get(transaction, &record.contact_id)?
+            {
+                (delivery.message.contact, delivery.order) = (contact.name, record.order.unwrap_or(delivery.order));
+            }
+            Ok::<_, StoreError>(())
+        };
+        if !deliveries.is_empty()
+            && let Err(error) = self.store().read(|transaction| {
+                deliveries.iter_mut().try_for_each(|delivery| refresh_delivery(transaction, delivery))
+            })
+        {
+            tracing::warn!(%error, "deliveries keep the sender that they had at their commit");
+        }
+        sort_deliveries(deliveries);
+    }
 }

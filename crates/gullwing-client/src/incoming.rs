@@ -5,7 +5,7 @@ mod reassembly;
 use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::hash::compute_truncated_hash;
-use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessageSeed};
+use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessageReference, MessageSeed};
 use gullwing_protocol::time::Epoch;
 
 use self::reassembly::add_part;
@@ -14,13 +14,13 @@ pub(crate) use self::reassembly::{
 };
 use crate::Client;
 use crate::contacts::{Arrival, ContactRecord, FORMER_MAILBOXES, Sender, delete_proofs, find_owner};
-use crate::conversation::{Conversation, record_untracked_sequence};
-use crate::delivery_reports::confirm_message;
+use crate::conversation::{Conversation, SaveStatement, WITHDRAWALS, record_untracked_sequence};
+use crate::delivery_reports::{erase_expired_seeds, record_acknowledgements};
 use crate::event::{Delivery, Event, MissingMessage};
 use crate::event_log::append_events;
-use crate::history::{HISTORY, HistoryRecord, MessageDirection, SenderOrder, find_message};
+use crate::history::{HistoryRecord, MessageDirection, SenderOrder, find_delivery};
 use crate::mailboxes::{MailboxId, MailboxRecord};
-use crate::outbox::{delete_expired_submissions, queue_confirmation, queue_resend};
+use crate::outbox::{delete_expired_submissions, queue_confirmation};
 use crate::store::{StoreError, Table, Transaction};
 
 /// Never deleted, because a sender may seal a pending message again in any later epoch.
@@ -70,6 +70,13 @@ pub(crate) fn accept_envelope(
         MISSING_IDS.put(transaction, &id, &())?;
         BLOCKED_IDS.put(transaction, &(mailbox.id, id), &())?;
     }
+    if let Some((id, header)) = part.get_withdrawn_id().zip(part.header.as_ref()) {
+        WITHDRAWALS.put(
+            transaction,
+            &(mailbox.id, MessageReference { sequence: header.sequence, id }),
+            &header.previous,
+        )?;
+    }
     let parts = if is_content && !is_blocked { add_part(transaction, arrival, envelope_id)? } else { None };
     let message = parts.map(PartialMessage::join_parts);
     let delivered_id = message.as_ref().map_or(Ok(None), |(_, body)| record_delivery(transaction, part.seed, body))?;
@@ -90,25 +97,37 @@ pub(crate) fn accept_envelope(
     let contact = arrival.update_contact(transaction, contact, delivered_id, &mut events)?;
 
     let mut conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox.id))?;
-    let mut order = SenderOrder::from_timestamp(conversation.id, part.sent_at);
     if let Some(header) = &part.header {
+        let sealed_by = client.router().now().min(client.parameters().calendar.get_put_cutoff(epoch));
+        let reference = MessageReference { sequence: header.sequence, id };
         // A message that another conversation has delivered is acknowledged like a new one, so that its sender cannot tell.
-        if delivered_id.is_some() || (message.is_some() && !conversation.received.contains(header.sequence)) {
+        if delivered_id.is_some()
+            || (message.is_some() && !conversation.has_received_message(transaction, reference)?)
+        {
             let has_changed_keys =
                 header.move_count > 0 || FORMER_MAILBOXES.contains(transaction, &MailboxId::from(&envelope.sender))?;
             conversation.initialize_received_log(transaction, header.sequence, has_changed_keys)?;
-            conversation.received.insert_message(id, header, expiry);
+            conversation.insert_received_message(transaction, id, header, sealed_by, expiry)?;
             if let Some(previous) = header.previous
                 && BLOCKED_IDS.contains(transaction, &(mailbox.id, previous.id))?
             {
                 conversation.received.ignore_messages(previous.sequence);
             }
         }
-        events.extend(apply_header(client, transaction, &contact, &mut conversation, envelope, header)?);
+        if contact.is_blocked {
+            conversation.received.ignore_messages(header.sequence);
+        } else {
+            let saved_sequence = header.saved_sequence;
+            conversation.received.record_statement(SaveStatement { saved_sequence, time: sealed_by, written_at });
+            if envelope.sender == contact.link.keys {
+                events.extend(apply_header(client, transaction, &contact, &mut conversation, reference, header)?);
+            }
+        }
+        conversation.update_ranges(transaction)?;
         conversation.save(transaction)?;
-        order = SenderOrder::from_sequence(conversation.id, conversation.received.generation(), header.sequence);
     }
     if let Some((id, (envelope_ids, body))) = delivered_id.zip(message) {
+        let order = SenderOrder::new(&conversation, id, part.header.as_ref(), written_at);
         let (key, mailbox, timestamp) = ((MessageDirection::Incoming, id), mailbox.name.clone(), part.sent_at);
         let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order: Some(order) };
         record.insert(transaction, key, &body)?;
@@ -152,50 +171,29 @@ pub(crate) fn insert_recovered_message(
 }
 
 pub(crate) fn take_recovered_messages(transaction: &mut dyn Transaction) -> Result<Vec<Delivery>, StoreError> {
-    let mut deliveries = Vec::new();
-    for id in RECOVERED_IDS.delete_matching(transaction, |_, _| true)? {
-        let key = (MessageDirection::Incoming, id);
-        let order = HISTORY.get(transaction, &key)?.and_then(|record| record.order);
-        if let Some((message, order)) = find_message(transaction, key, Epoch::default())?.zip(order) {
-            deliveries.push(Delivery { message, envelope_ids: Vec::new(), order });
-        }
-    }
-    Ok(deliveries)
+    let ids = RECOVERED_IDS.delete_matching(transaction, |_, _| true)?;
+    ids.into_iter().filter_map(|id| find_delivery(transaction, id).transpose()).collect()
 }
 
-/// Applies the acknowledgements and requests of the `header` of `envelope`. Returns the events of confirmed messages.
+/// Applies the acknowledgements and requests of the `header` of `message`. Returns the events of sent messages.
 fn apply_header(
     client: &Client,
     transaction: &mut dyn Transaction,
     contact: &ContactRecord,
     conversation: &mut Conversation,
-    envelope: &OpenedEnvelope,
+    message: MessageReference,
     header: &ConversationHeader,
 ) -> Result<Vec<Event>, StoreError> {
-    let mut events = Vec::new();
-    if contact.is_blocked {
-        conversation.received.ignore_messages(header.sequence);
-        return Ok(events);
-    }
-    conversation
-        .received
-        .record_saved_messages(header.saved_sequence, envelope.part.sent_at.min(client.router().now()));
-    if envelope.sender != contact.link.keys {
-        return Ok(events);
-    }
-    let endpoint = contact.get_conversation_endpoint(conversation.id);
-    let mut messages = conversation.apply_acknowledgements(transaction, &header.acknowledged_ranges)?;
+    let (endpoint, ranges) = (contact.get_conversation_endpoint(conversation.id), &header.acknowledged_ranges);
+    let messages = conversation.apply_acknowledgements(transaction, ranges, false)?;
+    let mut events = record_acknowledgements(client, transaction, conversation, &endpoint, messages)?;
     for id in &endpoint.merged_conversation_ids {
-        let merged =
-            Conversation::load(transaction, *id)?.apply_acknowledgements(transaction, &header.acknowledged_ranges)?;
-        messages.newly_confirmed_ids.extend(merged.newly_confirmed_ids);
-        messages.missing_ids.extend(merged.missing_ids);
+        let mut merged_conversation = Conversation::load(transaction, *id)?;
+        let messages = merged_conversation.apply_acknowledgements(transaction, ranges, true)?;
+        events.extend(record_acknowledgements(client, transaction, &mut merged_conversation, &endpoint, messages)?);
+        merged_conversation.save(transaction)?;
     }
-    for id in messages.newly_confirmed_ids {
-        events.extend(confirm_message(transaction, id)?);
-    }
-    messages.missing_ids.into_iter().try_for_each(|id| queue_resend(client, transaction, id))?;
-    if header.requests_confirmation && conversation.received.contains(header.sequence) {
+    if header.requests_confirmation && conversation.has_received_message(transaction, message)? {
         queue_confirmation(client, transaction, contact, conversation)?;
     }
     Ok(events)
@@ -214,6 +212,7 @@ pub(crate) fn delete_expired_records(
 ) -> Result<Vec<MissingMessage>, StoreError> {
     delete_proofs(transaction, |_, proof| proof.departure.epoch < oldest_epoch)?;
     delete_expired_submissions(transaction, oldest_epoch)?;
+    erase_expired_seeds(transaction, oldest_epoch)?;
     let mut messages = Vec::new();
     for (key @ PartialKey { sender_id, id, .. }, partial) in PARTIAL_MESSAGES.list(transaction)? {
         if partial.newest_epoch < oldest_epoch

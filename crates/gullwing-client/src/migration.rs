@@ -1,6 +1,7 @@
 //! The conversion of the records of an earlier release's store or backup.
 
 mod contacts;
+mod conversations;
 
 use std::collections::BTreeSet;
 
@@ -29,7 +30,11 @@ const RECORD_VERSION: Table<(), u32> = Table::new("record_version");
 type MigrationStep = fn(&mut dyn Transaction, &Calendar) -> Result<(), StoreError>;
 
 /// The conversions from version 2, in order. They share one transaction, and also run on a new, empty store.
-const VERSION_3_STEPS: &[MigrationStep] = &[crate::receive::clear_final_responses, contacts::migrate_contact_tables];
+const VERSION_3_STEPS: &[MigrationStep] = &[
+    crate::receive::clear_final_responses,
+    conversations::migrate_conversation_tables,
+    contacts::migrate_contact_tables,
+];
 
 /// Present from the conversion of version 1 contacts until the first complete poll, which fetches the last messages
 /// of that version. They have no sequence numbers, so afterwards the thief of a former mailbox could imitate one.
@@ -41,8 +46,14 @@ const OUTBOX_V1: Table<MessageId, OutboxV1> = Table::new("outbox");
 const UNCLAIMED_REPORTS_V1: &str = "unclaimed_reports";
 
 /// The tables that a restore copies before they are converted.
-pub(crate) const BACKUP_TABLES: &[&str] =
-    &[RECORD_VERSION.name(), AWAITS_VERSION_1_MESSAGES.name(), CONTACTS_V1.name(), HISTORY_V1.name(), OUTBOX_V1.name()];
+pub(crate) const BACKUP_TABLES: &[&str] = &[
+    RECORD_VERSION.name(),
+    AWAITS_VERSION_1_MESSAGES.name(),
+    CONTACTS_V1.name(),
+    HISTORY_V1.name(),
+    OUTBOX_V1.name(),
+    conversations::CONVERSATIONS_V2.name(),
+];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct ContactV1 {

@@ -8,21 +8,25 @@ mod automatic;
 mod report;
 mod retry;
 mod submission;
+mod withdrawal;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::message::{MessageId, MessageSeed};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 
-pub(crate) use self::automatic::{queue_confirmation, queue_move_notices, queue_resend};
+pub(crate) use self::automatic::{MAX_AUTOMATIC_RESEND_COUNT, queue_confirmation, queue_move_notices, queue_resend};
 pub use self::report::{EnvelopeReport, RecipientReport, SendReport, SendStatus};
 pub(crate) use self::retry::ActiveSends;
 pub use self::submission::SendOptions;
 pub(crate) use self::submission::{
     IDEMPOTENCY_KEYS, MAX_IDEMPOTENCY_KEY_LENGTH, delete_expired_submissions, erase_request_hashes,
 };
+pub(crate) use self::withdrawal::{
+    SUSPENDED_NOTICES, detach_pending_messages, resume_notices, withdraw_contact_messages, withdraw_message,
+};
 use crate::contacts::{CONTACTS, ContactId, Endpoint};
-use crate::conversation::{Conversation, ConversationId, Position};
+use crate::conversation::{ConversationId, Position};
 use crate::history::OUTGOING_STATES;
 use crate::mailboxes::MailboxId;
 use crate::send::{delete_progress, read_progress};
@@ -48,6 +52,8 @@ pub(crate) enum Payload {
     Content { written_at: Option<ClockReadings> },
     /// Only a header, which acknowledges messages or announces a move.
     Control { sender: MailboxId, previous_sender: Option<MailboxId>, move_count: u8 },
+    /// The notice that the message `id`, which had this record's position, will not be sent.
+    Withdrawal { id: MessageId },
 }
 
 impl Endpoint {
@@ -74,7 +80,7 @@ impl OutboxRecord {
     }
 }
 
-/// A pending message, confirmation, or notice of a new mailbox.
+/// A pending message, confirmation, or notice of a new mailbox or a withdrawn message.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct OutboxEntry {
     /// The message's id.
@@ -101,36 +107,6 @@ fn dequeue_message(transaction: &mut dyn Transaction, id: MessageId) -> Result<b
     delete_progress(transaction, id)?;
     PENDING_REASONS.delete(transaction, &id)?;
     OUTBOX.delete(transaction, &id)
-}
-
-/// Stops sending the message `id`, and returns whether it was in the outbox. If it was never saved, it has failed.
-pub(crate) fn withdraw_message(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
-    if let Some(mut state) = OUTGOING_STATES.get(transaction, &id)?.filter(|state| state.last_save.is_none())
-        && let Some(position) = state.position.take()
-    {
-        OUTGOING_STATES.put(transaction, &id, &state)?;
-        let position = OUTBOX.get(transaction, &id)?.map_or(position, |record| record.position);
-        let mut conversation = Conversation::load(transaction, position.conversation_id)?;
-        if let Some(next_id) = conversation.remove_message(transaction, position)?
-            && let Some(mut next_record) = OUTBOX.get(transaction, &next_id)?
-            && next_record.position.previous.is_some_and(|previous| previous.id == id)
-        {
-            next_record.position.previous = position.previous;
-            next_record.save(transaction)?;
-        }
-        conversation.save(transaction)?;
-    }
-    dequeue_message(transaction, id)
-}
-
-pub(crate) fn withdraw_contact_messages(
-    transaction: &mut dyn Transaction,
-    contact_id: ContactId,
-) -> Result<(), StoreError> {
-    let records = OUTBOX.list(transaction)?.into_iter().rev();
-    records
-        .filter(|(_, record)| record.contact_id() == contact_id)
-        .try_for_each(|(id, _)| withdraw_message(transaction, id).map(drop))
 }
 
 /// Moves the pending and sent messages of the conversation `source_id` to `conversation_id`.

@@ -21,7 +21,7 @@ define_bytes_type!(
     public MessageId, 16
 );
 define_bytes_type!(
-    /// The sender's random secret of a message. The sender stores it until the message is confirmed.
+    /// The sender's random secret of a message. The sender stores it until the message is confirmed and has expired.
     redacted MessageSeed, 16
 );
 
@@ -66,6 +66,11 @@ pub struct MessagePart {
 }
 
 impl MessagePart {
+    /// Returns the id of the message that this control message withdraws. The header has that message's position.
+    pub fn get_withdrawn_id(&self) -> Option<MessageId> {
+        self.body.as_slice().try_into().ok().filter(|_| self.kind == MessageKind::Control).map(MessageId)
+    }
+
     /// Returns whether this can be a part of a message of at most [`MAX_MESSAGE_LENGTH`] bytes.
     pub(crate) fn is_valid(&self, coding: Coding) -> bool {
         let capacity = coding.body_capacity();

@@ -70,7 +70,7 @@ impl UnattributedMessage {
             |departure: &&Departure| contact.get_conversation_id_at(departure.local_mailbox) == conversation.id;
         let departures =
             former.departures.iter().filter(is_in_conversation).max_set_by_key(|departure| departure.move_count);
-        let is_unused = !conversation.received.has_ever_contained(header.sequence);
+        let is_unused = !conversation.has_received_sequence(transaction, header.sequence)?;
         let is_outstanding =
             |departure: &Departure| is_unused && (1..=departure.last_sequence).contains(&header.sequence);
         Ok(departures.into_iter().map(is_outstanding).min())
@@ -96,10 +96,10 @@ pub(super) fn attribute_outstanding_messages(
         {
             contact.record_message(message.mailbox_id, message.written_at);
             let mut conversation = Conversation::load(transaction, contact.get_conversation_id_at(message.mailbox_id))?;
-            conversation.received.insert_message(message.id, &header, message.expiry);
+            conversation.insert_received_message(transaction, message.id, &header, message.expiry, message.expiry)?;
+            conversation.update_ranges(transaction)?;
             conversation.save(transaction)?;
-            let order =
-                SenderOrder::from_sequence(conversation.id, conversation.received.generation(), header.sequence);
+            let order = SenderOrder::new(&conversation, message.id, Some(&header), message.written_at);
             HISTORY.put(transaction, &key, &HistoryRecord { contact_id: contact.id, order: Some(order), ..record })?;
             stranger = Some(owner);
         }

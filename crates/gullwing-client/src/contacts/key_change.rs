@@ -1,5 +1,7 @@
 //! The replacement of a contact's mailbox, by the contact's move or by the user.
 
+use std::collections::BTreeMap;
+
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::mailbox::MailboxKeys;
@@ -8,10 +10,10 @@ use super::moves::{Departure, FORMER_MAILBOXES, FormerMailbox, PENDING_PROOFS, f
 use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, Endpoint, delete_contact};
 use crate::conversation::{Conversation, ConversationId, reassign_conversation};
 use crate::event::{ContactChange, ContactChangeReason, Event};
-use crate::history::reassign_history;
+use crate::history::{StreamId, reassign_history};
 use crate::lists::replace_list_member;
 use crate::mailboxes::MailboxId;
-use crate::outbox::{reassign_sent_messages, withdraw_contact_messages};
+use crate::outbox::{detach_pending_messages, reassign_sent_messages, resume_notices, withdraw_contact_messages};
 use crate::store::{StoreError, Transaction};
 
 impl ContactRecord {
@@ -46,10 +48,11 @@ impl ContactRecord {
             endpoint.advertised_key = None;
             for id in endpoint.list_conversation_ids() {
                 let mut conversation = Conversation::load(transaction, id)?;
-                conversation.sent.record_key_change(departure.is_some());
                 if departure.is_none() {
+                    detach_pending_messages(transaction, &mut conversation)?;
                     conversation.restart_received_log(transaction)?;
                 }
+                conversation.sent.record_key_change(departure.is_some());
                 conversation.save(transaction)?;
             }
         }
@@ -126,8 +129,13 @@ impl ContactRecord {
         stranger: Self,
         is_user_request: bool,
     ) -> Result<(), StoreError> {
+        resume_notices(transaction, stranger.id)?;
+        let mut stream_ids = BTreeMap::new();
         for endpoint in &stranger.endpoints {
+            let source = Conversation::load(transaction, endpoint.conversation_id)?;
             self.merge_endpoint(transaction, endpoint)?;
+            let target = Conversation::load(transaction, self.get_conversation_id_at(endpoint.get_mailbox()))?;
+            stream_ids.insert(StreamId::from_conversation(&source), StreamId::from_conversation(&target));
         }
         if is_user_request {
             let mailbox_id = self.get_or_insert_endpoint(stranger.get_reply_mailbox()).get_mailbox();
@@ -157,7 +165,7 @@ impl ContactRecord {
         if self.is_blocked {
             withdraw_contact_messages(transaction, self.id)?;
         }
-        reassign_history(transaction, stranger.id, self.id)?;
+        reassign_history(transaction, stranger.id, self.id, &stream_ids)?;
         replace_list_member(transaction, stranger.id, Some(self.id))?;
         BLOCKED_MAILBOXES.delete(transaction, &self.get_mailbox_id())?;
         delete_contact(transaction, &Self { is_blocked: false, ..stranger })
@@ -182,7 +190,7 @@ impl ContactRecord {
         let endpoint = self.get_or_insert_endpoint(source.get_mailbox());
         let mut conversation = Conversation::load(transaction, endpoint.conversation_id)?;
         let mut merged_conversation = Conversation::load(transaction, ids[0])?;
-        conversation.received.merge(std::mem::take(&mut merged_conversation.received));
+        conversation.merge_received_log(transaction, &mut merged_conversation)?;
         conversation.sent.skip_sequences(&merged_conversation.sent);
         conversation.save(transaction)?;
         merged_conversation.save(transaction)?;

@@ -1,97 +1,110 @@
-//! The received part of a contact's chain of messages, and its gaps.
-
-use std::ops::RangeInclusive;
+//! The messages that a conversation has received, and the reports of those that are missing.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::message::{AcknowledgedRange, ConversationHeader, MessageId, MessageReference};
 use gullwing_protocol::time::Timestamp;
 
-/// The most ranges per conversation, at 76 bytes each. The least recently extended one is then forgotten.
-const MAX_RANGE_COUNT: usize = 1024;
-/// More ranges fit in no envelope.
-const MAX_ACKNOWLEDGED_RANGE_COUNT: usize = 64;
-/// The most messages that are reported for one gap, whose length the sender chooses.
-const MAX_GAP_LENGTH: u32 = u8::MAX as u32;
+use super::ranges::{Gap, GapReport, RangeSet, ReceivedRange};
+use super::{Conversation, ConversationId, GAP_DEADLINES, record_untracked_sequence};
+use crate::mailboxes::MailboxId;
+use crate::store::{StoreError, Table, Transaction};
 
-/// Messages with consecutive sequence numbers, each of which names the one before as its predecessor.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct ReceivedRange {
-    first_sequence: u32,
-    last_message: MessageReference,
-    id_checksum: u64,
-    /// Present if the predecessor of the first message is not the end of a range.
-    gap: Option<Gap>,
-    /// Whether the sender has since used its sequence numbers again.
-    is_superseded: bool,
+/// The messages with each sequence number. There are several if the sender's store was rolled back.
+pub(crate) const RECEIVED_MESSAGES: Table<(ConversationId, u32), Vec<ReceivedMessage>> =
+    Table::new("received_messages");
+/// Separate from the conversation, because a backlog of N messages in random order temporarily has N/4 ranges.
+pub(super) const RECEIVED_RANGES: Table<ConversationId, Vec<ReceivedRange>> = Table::new("received_ranges");
+/// The predecessor of each message that its sender has withdrawn. It is keyed by the local mailbox, because the notice
+/// can arrive before the move that identifies its sender.
+pub(crate) const WITHDRAWALS: Table<(MailboxId, MessageReference), Option<MessageReference>> =
+    Table::new("withdrawals");
+
+/// The most ranges per conversation, at about 90 bytes each. The least recently extended ones are then forgotten.
+const MAX_RANGE_COUNT: usize = 1 << 16;
+/// Up to this many ranges, they are rewritten for each envelope.
+const MAX_UNBATCHED_RANGE_COUNT: usize = 64;
+/// The most messages that are remembered with one sequence number.
+const MAX_BRANCH_COUNT: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReceivedMessage {
+    /// Absent if version 2 received it, and it was deleted before the migration.
+    pub id: Option<MessageId>,
+    pub previous: Option<MessageReference>,
 }
 
+pub(super) fn find_received_message(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+    reference: MessageReference,
+) -> Result<Option<ReceivedMessage>, StoreError> {
+    let messages = RECEIVED_MESSAGES.get(transaction, &(id, reference.sequence))?.unwrap_or_default();
+    Ok(messages.into_iter().find(|message| message.id == Some(reference.id)))
+}
+
+/// A header's statement that its sender's messages up to `saved_sequence` were saved by `time`.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Gap {
-    last_message: MessageReference,
-    /// A complete poll that starts after this time finds every message of the gap that still exists.
-    deadline: Timestamp,
-    /// When the message after the gap expired, or would have.
-    expiry: Timestamp,
-    /// Whether such a poll has ended.
-    is_searched: bool,
-    /// The messages from this sequence number on have been reported to the user.
-    reported_from: Option<u32>,
-}
-
-/// The newly missing messages of one gap.
-pub(crate) struct GapReport {
-    /// The id of the gap's last message.
-    pub last_id: MessageId,
-    /// One entry per message, with its id if known.
-    pub missing_ids: Vec<Option<MessageId>>,
+pub(crate) struct SaveStatement {
+    pub saved_sequence: u32,
+    pub time: Timestamp,
+    /// When the header's message was written.
+    pub written_at: Timestamp,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReceivedLog {
-    /// The most recently extended last.
-    ranges: Vec<ReceivedRange>,
+    /// The ranges that have yet to be inserted in [`RECEIVED_RANGES`].
+    new_ranges: Vec<ReceivedRange>,
+    /// The length of the entry in [`RECEIVED_RANGES`].
+    stored_range_count: usize,
+    highest_sequence: u32,
     /// No message up to this sequence number counts as missing.
     ignored_sequence: u32,
     /// The messages up to this sequence number may have arrived in another conversation, so one is reported only if
     /// its id is known. Acknowledgements do not depend on it, because they must reveal no other conversation.
     untracked_sequence: u32,
-    /// How often the sender's numbering has restarted or gone back. Only numbers of one generation are comparable.
+    /// How often the sender has been replaced by one with an unrelated numbering.
     generation: u32,
+    /// Whether the sender has used a sequence number twice.
+    has_fork: bool,
+    highest_statement: Option<SaveStatement>,
+    /// After a fork, a higher statement may be about another branch.
+    latest_statement: Option<SaveStatement>,
 }
 
 impl ReceivedLog {
+    /// Returns the log of a version 2 conversation, whose messages the caller stores.
+    pub(crate) fn from_ranges(
+        ranges: Vec<ReceivedRange>,
+        ignored_sequence: u32,
+        untracked_sequence: u32,
+        generation: u32,
+    ) -> Self {
+        let highest_sequence = ranges.iter().map(|range| range.last_message.sequence).max().unwrap_or(0);
+        Self {
+            new_ranges: ranges,
+            highest_sequence,
+            ignored_sequence,
+            untracked_sequence,
+            generation,
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn generation(&self) -> u32 {
         self.generation
     }
 
-    /// Returns whether a message of the current generation has `sequence`.
-    pub(crate) fn contains(&self, sequence: u32) -> bool {
-        let mut ranges = self.ranges.iter().filter(|range| !range.is_superseded);
-        ranges.any(|range| (range.first_sequence..=range.last_message.sequence).contains(&sequence))
-    }
-
-    /// Returns whether a message of any generation had `sequence`, even one that was discarded.
-    pub(crate) fn has_ever_contained(&self, sequence: u32) -> bool {
-        sequence <= self.ignored_sequence
-            || self.ranges.iter().any(|range| (range.first_sequence..=range.last_message.sequence).contains(&sequence))
+    pub(crate) fn has_fork(&self) -> bool {
+        self.has_fork
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.ranges.is_empty()
-    }
-
-    /// Returns the highest sequence number that was received or ignored.
-    pub(super) fn get_highest_sequence(&self) -> u32 {
-        self.ranges.iter().map(|range| range.last_message.sequence).fold(self.ignored_sequence, u32::max)
+        self.new_ranges.is_empty() && self.stored_range_count == 0
     }
 
     pub(super) fn mark_untracked_messages(&mut self, sequence: u32) {
         self.untracked_sequence = self.untracked_sequence.max(sequence);
-    }
-
-    /// Forgets all messages, for a sender with an unrelated numbering.
-    pub(super) fn restart(&mut self) {
-        *self = Self { generation: self.generation.wrapping_add(1), ..Self::default() };
     }
 
     /// Excludes the messages up to `sequence` from every gap.
@@ -99,137 +112,230 @@ impl ReceivedLog {
         self.ignored_sequence = self.ignored_sequence.max(sequence);
     }
 
-    /// Adds the message `id`, whose envelopes expire at `expiry`.
-    pub(crate) fn insert_message(&mut self, id: MessageId, header: &ConversationHeader, expiry: Timestamp) {
-        let sequence = header.sequence;
-        let previous = header.previous.filter(|previous| previous.sequence < sequence);
-        let has_other_predecessor = previous.is_some_and(|previous| {
-            self.contains(previous.sequence) && self.ranges.iter().all(|range| range.last_message != previous)
-        });
-        if self.contains(sequence) || has_other_predecessor {
-            self.ranges.iter_mut().for_each(|range| range.is_superseded = true);
-            self.ignored_sequence = self.ignored_sequence.min(sequence.saturating_sub(1));
-            self.generation = self.generation.wrapping_add(1);
+    pub(crate) fn record_statement(&mut self, statement: SaveStatement) {
+        if self.highest_statement.is_none_or(|highest| highest.saved_sequence < statement.saved_sequence) {
+            self.highest_statement = Some(statement);
         }
-        // A message that divides a gap leaves its state to the lower part.
-        let later_ranges = self.ranges.iter().filter(|range| !range.is_superseded && range.first_sequence > sequence);
-        let divided_gap = later_ranges.min_by_key(|range| range.first_sequence).and_then(|range| range.gap);
-        let gap = previous.map(|last_message| match divided_gap {
-            Some(gap) => Gap { last_message, ..gap },
-            None => Gap { last_message, deadline: expiry, expiry, is_searched: false, reported_from: None },
-        });
-        let (last_message, id_checksum) = (MessageReference { sequence, id }, id.get_checksum_term());
-        self.insert_range(ReceivedRange {
-            first_sequence: sequence,
-            last_message,
-            id_checksum,
-            gap,
-            is_superseded: false,
-        });
+        if self.latest_statement.is_none_or(|latest| latest.written_at < statement.written_at) {
+            self.latest_statement = Some(statement);
+        }
+    }
+}
+
+impl Conversation {
+    fn list_received_messages(
+        &self,
+        transaction: &mut dyn Transaction,
+        sequence: u32,
+    ) -> Result<Vec<ReceivedMessage>, StoreError> {
+        Ok(RECEIVED_MESSAGES.get(transaction, &(self.id, sequence))?.unwrap_or_default())
     }
 
-    /// Adds the messages of `other`, which has the same sender.
-    pub(crate) fn merge(&mut self, other: Self) {
-        self.ignore_messages(other.ignored_sequence);
-        if self.is_empty() {
-            self.mark_untracked_messages(other.untracked_sequence);
-        }
-        other.ranges.into_iter().for_each(|range| self.insert_range(range));
+    /// Returns whether a message with `sequence` has arrived, even one that was discarded.
+    pub(crate) fn has_received_sequence(
+        &self,
+        transaction: &mut dyn Transaction,
+        sequence: u32,
+    ) -> Result<bool, StoreError> {
+        Ok(sequence <= self.received.ignored_sequence
+            || RECEIVED_MESSAGES.contains(transaction, &(self.id, sequence))?)
     }
 
-    fn insert_range(&mut self, mut range: ReceivedRange) {
-        if let Some(index) = self.ranges.iter().position(|lower| range.follows(lower)) {
-            range.gap = None;
-            if self.ranges[index].last_message.sequence + 1 == range.first_sequence {
-                let ReceivedRange { first_sequence, id_checksum, gap, .. } = self.ranges.remove(index);
-                range = ReceivedRange { first_sequence, id_checksum: id_checksum ^ range.id_checksum, gap, ..range };
+    /// Returns whether `reference` has arrived, or a message with its sequence number whose id is unknown.
+    pub(crate) fn has_received_message(
+        &self,
+        transaction: &mut dyn Transaction,
+        reference: MessageReference,
+    ) -> Result<bool, StoreError> {
+        let messages = self.list_received_messages(transaction, reference.sequence)?;
+        Ok(messages.iter().any(|message| message.id.is_none_or(|id| id == reference.id)))
+    }
+
+    /// Adds the message `id`, which was sealed by `sealed_by` and expires at `expiry`. The caller then calls [`Self::update_ranges`].
+    pub(crate) fn insert_received_message(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        id: MessageId,
+        header: &ConversationHeader,
+        sealed_by: Timestamp,
+        expiry: Timestamp,
+    ) -> Result<(), StoreError> {
+        let (sequence, mut messages) = (header.sequence, self.list_received_messages(transaction, header.sequence)?);
+        if messages.iter().any(|message| message.id == Some(id)) {
+            return Ok(());
+        }
+        let mut range = ReceivedRange::from_message(MessageReference { sequence, id }, header.previous, expiry);
+        range.record_saved_messages(header.saved_sequence, sealed_by);
+        let successors = self.list_received_messages(transaction, sequence.saturating_add(1))?;
+        let mut is_fork = !messages.is_empty()
+            || (successors.iter().filter_map(|successor| successor.previous))
+                .any(|previous| previous.sequence == sequence && previous.id != id);
+        if let Some(previous) = range.previous {
+            let predecessors = self.list_received_messages(transaction, previous.sequence)?;
+            is_fork |= predecessors.iter().any(|message| message.id.is_some_and(|id| id != previous.id));
+        }
+        let log = &mut self.received;
+        if is_fork {
+            (log.has_fork, log.ignored_sequence) = (true, log.ignored_sequence.min(sequence.saturating_sub(1)));
+        }
+        log.highest_sequence = log.highest_sequence.max(sequence);
+        log.new_ranges.push(range);
+        messages.truncate(MAX_BRANCH_COUNT - 1);
+        messages.push(ReceivedMessage { id: Some(id), previous: range.previous });
+        RECEIVED_MESSAGES.put(transaction, &(self.id, sequence), &messages)
+    }
+
+    fn load_ranges(&self, transaction: &mut dyn Transaction) -> Result<RangeSet, StoreError> {
+        let ranges = RECEIVED_RANGES.get(transaction, &self.id)?.unwrap_or_default();
+        let (mut set, log) = (RangeSet { conversation_id: self.id, ranges }, &self.received);
+        log.new_ranges.iter().try_for_each(|range| set.insert_range(transaction, *range))?;
+        if let Some(statement) = if log.has_fork { log.latest_statement } else { log.highest_statement } {
+            set.ranges
+                .iter_mut()
+                .for_each(|range| range.record_saved_messages(statement.saved_sequence, statement.time));
+        }
+        Ok(set)
+    }
+
+    fn store_ranges(&mut self, transaction: &mut dyn Transaction, mut set: RangeSet) -> Result<(), StoreError> {
+        for forgotten_range in set.ranges.drain(..set.ranges.len().saturating_sub(MAX_RANGE_COUNT)) {
+            self.received.ignore_messages(forgotten_range.last_message.sequence);
+        }
+        let gaps = set.list_gaps(self.received.ignored_sequence).into_iter();
+        let unreported_gaps = gaps.filter(|(_, gap, sequences)| {
+            gap.reported_from.is_none() || gap.list_unreported_sequences(sequences.clone()).next().is_some()
+        });
+        match unreported_gaps.map(|(_, gap, _)| gap.deadline).min() {
+            Some(deadline) => GAP_DEADLINES.put(transaction, &self.id, &deadline)?,
+            None => _ = GAP_DEADLINES.delete(transaction, &self.id)?,
+        }
+        (self.received.new_ranges, self.received.stored_range_count) = (Vec::new(), set.ranges.len());
+        RECEIVED_RANGES.put(transaction, &self.id, &set.ranges)
+    }
+
+    /// Applies the changes of the log to the stored ranges and the gap deadline. Many ranges are rewritten only once per
+    /// batch, or by the next complete poll. The caller then saves the conversation.
+    pub(crate) fn update_ranges(&mut self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        let log = &self.received;
+        if log.stored_range_count > MAX_UNBATCHED_RANGE_COUNT && log.new_ranges.len().pow(2) < log.stored_range_count {
+            return GAP_DEADLINES.put(transaction, &self.id, &Timestamp(0));
+        }
+        let set = self.load_ranges(transaction)?;
+        self.store_ranges(transaction, set)
+    }
+
+    /// Moves the received messages of `other`, which has the same sender, to this conversation.
+    pub(crate) fn merge_received_log(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        other: &mut Self,
+    ) -> Result<(), StoreError> {
+        let (other_set, other_log) = (other.load_ranges(transaction)?, std::mem::take(&mut other.received));
+        for ((id, sequence), other_messages) in RECEIVED_MESSAGES.list(transaction)? {
+            if id == other.id {
+                let mut messages = self.list_received_messages(transaction, sequence)?;
+                messages.retain(|message| other_messages.iter().all(|other| other.id != message.id));
+                messages.extend(other_messages);
+                self.received.has_fork |= messages.len() > 1;
+                RECEIVED_MESSAGES.put(transaction, &(self.id, sequence), &messages)?;
             }
         }
-        if let Some(index) = self.ranges.iter().position(|upper| upper.follows(&range)) {
-            self.ranges[index].gap = None;
-            if range.last_message.sequence + 1 == self.ranges[index].first_sequence {
-                let ReceivedRange { last_message, id_checksum, .. } = self.ranges.remove(index);
-                range = ReceivedRange { last_message, id_checksum: id_checksum ^ range.id_checksum, ..range };
-            }
+        delete_received_records(transaction, |id| id == other.id)?;
+        let log = &mut self.received;
+        log.ignore_messages(other_log.ignored_sequence);
+        if log.is_empty() {
+            log.mark_untracked_messages(other_log.untracked_sequence);
         }
-        self.ranges.push(range);
-        if self.ranges.len() > MAX_RANGE_COUNT {
-            let forgotten_range = self.ranges.remove(0);
-            self.ignore_messages(forgotten_range.last_message.sequence);
-        }
+        log.has_fork |= other_log.has_fork;
+        log.highest_sequence = log.highest_sequence.max(other_log.highest_sequence);
+        other_log
+            .highest_statement
+            .into_iter()
+            .chain(other_log.latest_statement)
+            .for_each(|statement| log.record_statement(statement));
+        log.new_ranges.extend(other_set.ranges);
+        self.update_ranges(transaction)
     }
 
-    /// Records that the sender's messages up to `saved_sequence` were saved by `time`.
-    pub(crate) fn record_saved_messages(&mut self, saved_sequence: u32, time: Timestamp) {
-        let gaps = self.ranges.iter_mut().filter_map(|range| range.gap.as_mut());
-        for gap in gaps.filter(|gap| gap.last_message.sequence <= saved_sequence) {
-            gap.deadline = gap.deadline.min(time);
-        }
+    /// Forgets the received messages, for a sender with an unrelated numbering.
+    pub(crate) fn restart_received_log(&mut self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        self.record_untracked_messages(transaction)?;
+        self.received = ReceivedLog { generation: self.received.generation.wrapping_add(1), ..ReceivedLog::default() };
+        delete_received_records(transaction, |id| id == self.id)
     }
 
-    /// Returns the sequence numbers of `gap`. The last one counts even if a message of another branch has it.
-    fn get_sequences(&self, gap: &Gap) -> RangeInclusive<u32> {
-        let last_sequence = gap.last_message.sequence;
-        let lower_ranges = self.ranges.iter().filter(|range| range.first_sequence <= last_sequence);
-        let received_sequence = lower_ranges.map(|range| range.last_message.sequence).max().unwrap_or(0);
-        let lower_bound = received_sequence.min(last_sequence.saturating_sub(1)).max(self.ignored_sequence);
-        lower_bound.max(last_sequence.saturating_sub(MAX_GAP_LENGTH)).saturating_add(1)..=last_sequence
+    /// Records that no conversation will list the messages that this one has received or ignored.
+    pub(super) fn record_untracked_messages(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        record_untracked_sequence(transaction, self.received.highest_sequence.max(self.received.ignored_sequence))
     }
 
-    fn list_unreported_sequences(&self, gap: Gap) -> impl Iterator<Item = u32> + use<> {
-        self.get_sequences(&gap).filter(move |&sequence| gap.reported_from.is_none_or(|first| sequence < first))
-    }
-
-    /// Returns the earliest deadline of a gap with unreported messages.
-    pub(crate) fn get_gap_deadline(&self) -> Option<Timestamp> {
-        let is_unreported =
-            |gap: &Gap| gap.reported_from.is_none() || self.list_unreported_sequences(*gap).next().is_some();
-        self.ranges.iter().filter_map(|range| range.gap).filter(is_unreported).map(|gap| gap.deadline).min()
-    }
-
-    /// Records a complete poll from `start_time`. Returns the newly missing messages of each gap.
+    /// Records a complete poll from `start_time` of the conversation's `mailbox_ids`. Returns the newly missing messages of each gap.
     ///
     /// While `has_pending_envelopes`, a message of a gap may still be rebuilt, so it is reported only after its expiry.
     pub(crate) fn record_complete_poll(
         &mut self,
+        transaction: &mut dyn Transaction,
+        mailbox_ids: &[MailboxId],
         start_time: Timestamp,
         has_pending_envelopes: bool,
-    ) -> Vec<GapReport> {
-        let mut reports = Vec::new();
-        for index in 0..self.ranges.len() {
-            let Some(mut gap) = self.ranges[index].gap.filter(|gap| gap.deadline <= start_time) else { continue };
+    ) -> Result<Vec<GapReport>, StoreError> {
+        let (mut set, mut reports) = (self.load_ranges(transaction)?, Vec::new());
+        insert_withdrawals(transaction, &mut set, mailbox_ids)?;
+        for (index, mut gap, sequences) in set.list_gaps(self.received.ignored_sequence) {
+            if gap.deadline > start_time {
+                continue;
+            }
             gap.is_searched = true;
             if !has_pending_envelopes || gap.expiry <= start_time {
                 let get_id = |sequence| (sequence == gap.last_message.sequence).then_some(gap.last_message.id);
-                let is_reportable = |&sequence: &u32| sequence > self.untracked_sequence || get_id(sequence).is_some();
-                let missing_ids = self.list_unreported_sequences(gap).filter(is_reportable).map(get_id).collect();
+                let is_reportable =
+                    |&sequence: &u32| sequence > self.received.untracked_sequence || get_id(sequence).is_some();
+                let first_sequence = *sequences.start();
+                let missing_ids = gap.list_unreported_sequences(sequences).filter(is_reportable).map(get_id).collect();
                 reports.push(GapReport { last_id: gap.last_message.id, missing_ids });
-                let first_sequence = *self.get_sequences(&gap).start();
                 gap.reported_from = Some(gap.reported_from.map_or(first_sequence, |first| first.min(first_sequence)));
             }
-            self.ranges[index].gap = Some(gap);
+            set.ranges[index].gap = Some(gap);
         }
-        reports
+        self.store_ranges(transaction, set).map(|()| reports)
     }
 
     /// Returns the acknowledgements for the header of the next message to the sender.
-    pub(crate) fn list_acknowledged_ranges(&self) -> Vec<AcknowledgedRange> {
-        let build_range = |range: &ReceivedRange| {
-            let first_missing = range.gap.filter(|gap| gap.is_searched).and_then(|gap| self.get_sequences(&gap).next());
-            let missing_count = first_missing.map_or(0, |sequence| range.first_sequence - sequence);
-            AcknowledgedRange {
-                first_sequence: range.first_sequence,
-                last_sequence: range.last_message.sequence,
-                id_checksum: range.id_checksum,
-                missing_count: missing_count.try_into().unwrap_or(u8::MAX),
-            }
-        };
-        self.ranges.iter().rev().take(MAX_ACKNOWLEDGED_RANGE_COUNT).map(build_range).collect()
+    pub(crate) fn list_acknowledged_ranges(
+        &self,
+        transaction: &mut dyn Transaction,
+    ) -> Result<Vec<AcknowledgedRange>, StoreError> {
+        self.load_ranges(transaction)?.list_acknowledgements(transaction, self.received.ignored_sequence)
     }
 }
 
-impl ReceivedRange {
-    fn follows(&self, other: &Self) -> bool {
-        self.gap.is_some_and(|gap| gap.last_message == other.last_message)
+/// Adds a range for each withdrawn message that ends a gap of `set`.
+fn insert_withdrawals(
+    transaction: &mut dyn Transaction,
+    set: &mut RangeSet,
+    mailbox_ids: &[MailboxId],
+) -> Result<(), StoreError> {
+    let mut gaps = Vec::from_iter(set.ranges.iter().filter_map(|range| range.gap));
+    while let Some(Gap { last_message, expiry, .. }) = gaps.pop() {
+        for mailbox_id in mailbox_ids {
+            if let Some(previous) = WITHDRAWALS.get(transaction, &(*mailbox_id, last_message))?
+                && set.ranges.iter().any(|range| range.gap.is_some_and(|gap| gap.last_message == last_message))
+            {
+                let range = ReceivedRange::from_message(last_message, previous, expiry);
+                gaps.extend(range.gap);
+                set.insert_range(transaction, ReceivedRange { is_withdrawal: true, ..range })?;
+            }
+        }
     }
+    Ok(())
+}
+
+/// Deletes the messages, ranges and gap deadlines of the conversations that satisfy `predicate`.
+pub(super) fn delete_received_records(
+    transaction: &mut dyn Transaction,
+    predicate: impl Fn(ConversationId) -> bool,
+) -> Result<(), StoreError> {
+    RECEIVED_MESSAGES.delete_matching(transaction, |(id, _), _| predicate(*id))?;
+    RECEIVED_RANGES.delete_matching(transaction, |id, _| predicate(*id))?;
+    GAP_DEADLINES.delete_matching(transaction, |id, _| predicate(*id)).map(drop)
 }

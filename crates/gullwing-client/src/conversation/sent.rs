@@ -34,22 +34,34 @@ pub(crate) struct Position {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SentLog {
     /// At least the sequence number of `last_message`.
-    highest_sequence: u32,
-    last_message: Option<MessageReference>,
-    /// The messages that have never been saved.
-    pending_sequences: BTreeSet<u32>,
+    pub highest_sequence: u32,
+    pub last_message: Option<MessageReference>,
+    /// The messages that have never been saved, and the withdrawn ones whose notice has not been.
+    pub pending_sequences: BTreeSet<u32>,
+    /// Those of `pending_sequences` that a sealed message which has left the outbox names as its predecessor.
+    pub named_sequences: BTreeSet<u32>,
+    /// The messages that were confirmed and then reported as missing.
+    pub revoked_sequences: BTreeSet<u32>,
     /// The messages up to here were written to another mailbox of the contact. A missing one is not sent again
     /// automatically, because whoever took over the contact could then request it.
-    key_change_sequence: u32,
+    pub key_change_sequence: u32,
+    /// The messages up to here were written to a link that the user has replaced.
+    pub replacement_sequence: u32,
     /// The latest confirmation that was queued.
     pub confirmation_id: Option<MessageId>,
+    /// An earlier confirmation, which was already due when that one was queued.
+    pub overdue_confirmation_id: Option<MessageId>,
 }
 
 impl SentLog {
-    /// Unless the contact's former mailbox authorized the change, the new one is not told of earlier messages.
+    /// Unless the contact's former mailbox authorized the change, the new one is told only of pending messages.
     pub(crate) fn record_key_change(&mut self, is_move: bool) {
         self.key_change_sequence = self.highest_sequence;
-        self.last_message.take_if(|_| !is_move);
+        if !is_move {
+            self.replacement_sequence = self.highest_sequence;
+            self.last_message.take_if(|last| !self.pending_sequences.contains(&last.sequence));
+            self.named_sequences.clear();
+        }
     }
 
     /// Numbers later messages above those of `other`, which has the same recipient.
@@ -61,8 +73,21 @@ impl SentLog {
         sequence <= self.key_change_sequence
     }
 
-    pub(crate) fn record_save(&mut self, sequence: u32) {
-        self.pending_sequences.remove(&sequence);
+    pub(crate) fn precedes_replacement(&self, sequence: u32) -> bool {
+        sequence <= self.replacement_sequence
+    }
+
+    /// Records that the message or the notice of a withdrawal at `position` is saved.
+    pub(crate) fn record_save(&mut self, position: Position) {
+        self.pending_sequences.remove(&position.sequence);
+        self.named_sequences.remove(&position.sequence);
+        self.record_seal(position);
+    }
+
+    /// Records that the contact may learn of the predecessor of `position`.
+    fn record_seal(&mut self, position: Position) {
+        let sequence = position.previous.map(|previous| previous.sequence);
+        self.named_sequences.extend(sequence.filter(|sequence| self.pending_sequences.contains(sequence)));
     }
 
     /// Returns the sequence number up to which every message is saved.
@@ -75,7 +100,12 @@ impl SentLog {
 #[derive(Default)]
 pub(crate) struct AcknowledgedMessages {
     pub newly_confirmed_ids: Vec<MessageId>,
+    /// The unconfirmed messages to send again.
     pub missing_ids: Vec<MessageId>,
+    /// The confirmed messages in a gap, each with the highest sequence number of the range above it.
+    pub lost_messages: Vec<(MessageReference, u32)>,
+    /// The highest sequence number that the header proves to have arrived.
+    pub highest_sequence: u32,
 }
 
 impl Conversation {
@@ -103,46 +133,90 @@ impl Conversation {
         Ok(Position { conversation_id: self.id, sequence, previous })
     }
 
-    /// Takes the unsaved message at `position` out of the chain, so that the contact does not miss it. Returns the
-    /// next pending message, whose predecessor the caller must correct.
+    /// Returns the first pending message after `sequence`.
+    pub(crate) fn find_next_pending_message(
+        &self,
+        transaction: &mut dyn Transaction,
+        sequence: u32,
+    ) -> Result<Option<MessageId>, StoreError> {
+        let Some(&sequence) = self.sent.pending_sequences.range(sequence + 1..).next() else { return Ok(None) };
+        Ok(SENT_MESSAGES.get(transaction, &(self.id, sequence))?.map(|message| message.id))
+    }
+
+    /// Takes the pending message at `position` out of the chain. Returns whether the contact needs a notice of that,
+    /// because a sealed message names it. The number of a message that `is_sealed` is not used again: it may arrive.
     pub(crate) fn remove_message(
         &mut self,
         transaction: &mut dyn Transaction,
         position: Position,
-    ) -> Result<Option<MessageId>, StoreError> {
+        is_sealed: bool,
+    ) -> Result<bool, StoreError> {
         let sent = &mut self.sent;
-        sent.pending_sequences.remove(&position.sequence);
+        let needs_notice = sent.named_sequences.remove(&position.sequence);
         if sent.last_message.is_some_and(|last| last.sequence == position.sequence) {
             sent.last_message = position.previous;
         }
-        if sent.highest_sequence == position.sequence && !sent.precedes_key_change(position.sequence) {
+        if is_sealed || needs_notice {
+            sent.record_seal(position);
+        } else if sent.highest_sequence == position.sequence && !sent.precedes_key_change(position.sequence) {
             sent.highest_sequence -= 1;
             SENT_MESSAGES.delete(transaction, &(self.id, position.sequence))?;
         }
-        let Some(&sequence) = sent.pending_sequences.range(position.sequence..).next() else { return Ok(None) };
-        Ok(SENT_MESSAGES.get(transaction, &(self.id, sequence))?.map(|message| message.id))
+        if !needs_notice {
+            sent.pending_sequences.remove(&position.sequence);
+        }
+        Ok(needs_notice)
     }
 
     /// Records the `ranges` that the contact has received. A range of another branch of the chain confirms nothing.
+    /// Its gap counts unless the ranges may be about another conversation, as they are if this one `is_merged`.
     pub(crate) fn apply_acknowledgements(
         &mut self,
         transaction: &mut dyn Transaction,
         ranges: &[AcknowledgedRange],
+        is_merged: bool,
     ) -> Result<AcknowledgedMessages, StoreError> {
         let mut messages = AcknowledgedMessages::default();
+        let (mut verified_ranges, mut other_ranges) = (Vec::<&AcknowledgedRange>::new(), Vec::new());
         for range in ranges.iter().filter(|range| (1..=range.last_sequence).contains(&range.first_sequence)) {
             // After a rollback of this store, later messages are numbered above those that it has forgotten.
             self.sent.highest_sequence = self.sent.highest_sequence.max(range.last_sequence.min(MAX_ADOPTED_SEQUENCE));
-            if self.compute_checksum(transaction, range)? != Some(range.id_checksum) {
+            if verified_ranges.iter().any(|longer| {
+                longer.first_sequence == range.first_sequence && longer.last_sequence >= range.last_sequence
+            }) {
                 continue;
             }
-            self.confirm_range(transaction, range, &mut messages.newly_confirmed_ids)?;
-            let missing_sequences =
-                range.first_sequence.saturating_sub(range.missing_count.into())..range.first_sequence;
-            for sequence in missing_sequences.filter(|&sequence| !self.sent.precedes_key_change(sequence)) {
-                messages.missing_ids.extend(SENT_MESSAGES.get(transaction, &(self.id, sequence))?.map(|sent| sent.id));
+            if self.compute_checksum(transaction, range)? == Some(range.id_checksum) {
+                self.confirm_range(transaction, range, &mut messages.newly_confirmed_ids)?;
+                messages.highest_sequence = messages.highest_sequence.max(range.last_sequence);
+                verified_ranges.push(range);
+            } else if !is_merged {
+                other_ranges.push(range);
             }
         }
+        let is_in_other_branch = |sequence| {
+            other_ranges.iter().any(|range| (range.first_sequence..=range.last_sequence).contains(&sequence))
+        };
+        for (index, range) in
+            verified_ranges.iter().chain(&other_ranges).enumerate().filter(|(_, range)| range.missing_count > 0)
+        {
+            let first_missing = range.first_sequence.saturating_sub(range.missing_count.into());
+            // The contact cannot tell how far below its gap the messages that it has are of another branch.
+            for sequence in (range.first_sequence.saturating_sub(u8::MAX.into())..range.first_sequence).rev() {
+                let message = SENT_MESSAGES.get(transaction, &(self.id, sequence))?;
+                let is_confirmed = message.as_ref().is_some_and(|message| message.confirmed_from.is_some());
+                if sequence < first_missing && (is_confirmed || !is_in_other_branch(sequence)) {
+                    break;
+                }
+                let Some(SentMessage { id, .. }) = message else { continue };
+                if !is_confirmed && !self.sent.precedes_key_change(sequence) {
+                    messages.missing_ids.push(id);
+                } else if is_confirmed && index < verified_ranges.len() && !self.sent.precedes_replacement(sequence) {
+                    messages.lost_messages.push((MessageReference { sequence, id }, range.last_sequence));
+                }
+            }
+        }
+        messages.missing_ids.reverse();
         Ok(messages)
     }
 
@@ -159,7 +233,7 @@ impl Conversation {
     }
 
     fn confirm_range(
-        &self,
+        &mut self,
         transaction: &mut dyn Transaction,
         range: &AcknowledgedRange,
         newly_confirmed_ids: &mut Vec<MessageId>,
@@ -175,6 +249,11 @@ impl Conversation {
             sequence = message.confirmed_from.unwrap_or(sequence) - 1;
         }
         newly_confirmed_ids[start_index..].reverse();
+        let revoked_sequences = self.sent.revoked_sequences.range(range.first_sequence..=range.last_sequence);
+        for sequence in Vec::from_iter(revoked_sequences.copied()) {
+            self.sent.revoked_sequences.remove(&sequence);
+            newly_confirmed_ids.extend(SENT_MESSAGES.get(transaction, &(self.id, sequence))?.map(|message| message.id));
+        }
         Ok(())
     }
 }

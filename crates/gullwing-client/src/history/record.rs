@@ -6,8 +6,10 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::{DeliveryState, Message, MessageDirection, SenderOrder};
+use crate::Delivery;
 use crate::contacts::{CONTACTS, ContactId};
 use crate::conversation::Position;
+use crate::delivery_reports::CONFIRMATIONS;
 use crate::store::{StoreError, Table, Transaction};
 
 /// The direction is part of the key, because a message to oneself appears twice.
@@ -30,7 +32,7 @@ pub(crate) struct HistoryRecord {
 /// What has become of a sent message.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutgoingState {
-    /// Needed to send the message again under its id. Erased on confirmation, because it identifies the envelopes.
+    /// Needed to send the message again under its id. It identifies the envelopes, so that of a confirmed message is erased at its expiry.
     pub seed: Option<MessageSeed>,
     /// Absent if the message has failed, or was saved by version 1.
     pub position: Option<Position>,
@@ -47,6 +49,8 @@ impl OutgoingState {
     pub(crate) fn get_delivery_state(&self, oldest_epoch: Epoch) -> DeliveryState {
         match self.last_save {
             _ if self.is_confirmed => DeliveryState::Confirmed,
+            // Version 1 did not number its messages, so their expiry without a confirmation says nothing.
+            _ if self.seed.is_none() => DeliveryState::Unconfirmed,
             Some((epoch, _)) if epoch < oldest_epoch => DeliveryState::Expired,
             _ => DeliveryState::Unconfirmed,
         }
@@ -83,11 +87,25 @@ impl HistoryRecord {
             let state = OUTGOING_STATES.get(transaction, &message.id)?.unwrap_or_default();
             message.is_pending = state.last_save.is_none() && state.position.is_some();
             message.is_failed = state.last_save.is_none() && state.position.is_none();
-            message.delivery = Some(state.get_delivery_state(oldest_epoch));
+            let is_revoked = !state.is_confirmed && CONFIRMATIONS.contains(transaction, &message.id)?;
+            message.delivery =
+                Some(if is_revoked { DeliveryState::Missing } else { state.get_delivery_state(oldest_epoch) });
             message.list = state.list;
         }
         Ok(message)
     }
+}
+
+/// Returns the position of the received message `id`, unless it has been deleted.
+pub(crate) fn find_order(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<SenderOrder>, StoreError> {
+    Ok(HISTORY.get(transaction, &(MessageDirection::Incoming, id))?.and_then(|record| record.order))
+}
+
+/// Returns the received message `id` without its envelopes, unless it has been deleted.
+pub(crate) fn find_delivery(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Delivery>, StoreError> {
+    let message = find_message(transaction, (MessageDirection::Incoming, id), Epoch::default())?;
+    let order = find_order(transaction, id)?;
+    Ok(message.zip(order).map(|(message, order)| Delivery { message, envelope_ids: Vec::new(), order }))
 }
 
 /// Returns the message with `key`, unless it has been deleted.

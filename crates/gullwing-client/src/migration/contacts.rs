@@ -15,7 +15,7 @@ use crate::contacts::{
     deserialize_stored_link, store_proof,
 };
 use crate::conversation::{Conversation, ConversationId};
-use crate::history::{HISTORY, HistoryRecord, MessageDirection, SenderOrder};
+use crate::history::{HISTORY, HistoryRecord, MessageDirection, SenderOrder, StreamId};
 use crate::incoming::{PARTIAL_MESSAGES, PartialKey, PartialMessage, insert_recovered_message, is_message_delivered};
 use crate::mailboxes::{MAILBOXES, MailboxId};
 use crate::store::{StoreError, Table, Transaction};
@@ -164,7 +164,10 @@ fn migrate_partial_messages(transaction: &mut dyn Transaction, calendar: &Calend
             shares.sort_by_key(|(contact, _)| !contact.is_stranger);
             let (contact, timestamp) = (&shares[0].0, calendar.get_start(joined.newest_epoch));
             let mailbox = MAILBOXES.get(transaction, &mailbox_id)?.map(|mailbox| mailbox.name).unwrap_or_default();
-            let order = Some(SenderOrder::from_timestamp(contact.get_conversation_id_at(mailbox_id), timestamp));
+            // Its sequence number is unknown, so it gets the stream that no numbered message has.
+            let conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox_id))?;
+            let stream_id = StreamId::new(conversation.id, None);
+            let order = Some(SenderOrder { stream_id, ..SenderOrder::new(&conversation, id, None, timestamp) });
             let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order };
             insert_recovered_message(transaction, id, &record, &joined.join_parts().1)?;
             continue;

@@ -16,7 +16,7 @@ use super::{
     withdraw_message,
 };
 use crate::contacts::{CONTACTS, ContactRecord, Endpoint};
-use crate::conversation::Conversation;
+use crate::conversation::{Conversation, Position};
 use crate::delivery_reports::AWAITED_CONFIRMATIONS;
 use crate::event_log::append_events;
 use crate::history::{BODIES, HISTORY, MessageDirection, OUTGOING_STATES};
@@ -33,6 +33,7 @@ const MIN_TIMESTAMP_CORRECTION: Duration = Duration::from_secs(1);
 struct PreparedMessage {
     id: MessageId,
     parts: Vec<MessagePart>,
+    position: Position,
     written_at: Option<ClockReadings>,
     contact: ContactRecord,
     endpoint: Endpoint,
@@ -43,7 +44,9 @@ struct PreparedMessage {
 impl PreparedMessage {
     fn is_queued(&self, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
         let message = find_queued_message(transaction, self.id)?;
-        Ok(message.is_some_and(|(_, contact)| contact.link.keys == self.contact.link.keys))
+        Ok(message.is_some_and(|(record, contact)| {
+            contact.link.keys == self.contact.link.keys && record.position.previous == self.position.previous
+        }))
     }
 }
 
@@ -141,7 +144,11 @@ impl Client {
             return Err(ClientError::ContactWithoutMailbox(contact.name));
         };
         let previous_sender = previous_sender.map_or(Ok(None), |id| MAILBOX_SECRETS.get(transaction, &id))?;
-        let conversation = Conversation::load(transaction, record.position.conversation_id)?;
+        let mut conversation = Conversation::load(transaction, record.position.conversation_id)?;
+        if let Payload::Withdrawal { .. } = record.payload {
+            // Whoever reads this header has the notice, so its own number does not limit `saved_sequence`.
+            conversation.sent.record_save(record.position);
+        }
         let state = OUTGOING_STATES.get(transaction, &id)?.unwrap_or_default();
         let header = ConversationHeader {
             sequence: record.position.sequence,
@@ -149,17 +156,29 @@ impl Client {
             saved_sequence: conversation.sent.get_saved_sequence(),
             move_count,
             requests_confirmation: state.requests_confirmation,
-            acknowledged_ranges: conversation.received.list_acknowledged_ranges(),
+            acknowledged_ranges: conversation.list_acknowledged_ranges(transaction)?,
         };
         let key = (MessageDirection::Outgoing, id);
         let (kind, sent_at, body) = match HISTORY.get(transaction, &key)?.zip(BODIES.get(transaction, &key)?) {
             Some((entry, body)) => (MessageKind::Content, entry.timestamp, body),
-            None => (MessageKind::Control, self.router().now(), Vec::new()),
+            None => match record.payload {
+                Payload::Withdrawal { id } => (MessageKind::Control, self.router().now(), id.0.to_vec()),
+                _ => (MessageKind::Control, self.router().now(), Vec::new()),
+            },
         };
         let mut parts = split_message(record.seed, kind, sent_at, &body, self.parameters().coding)?;
         parts.iter_mut().for_each(|part| part.header = Some(header.clone()));
         let written_at = record.get_clock_readings();
-        Ok(Some(PreparedMessage { id, parts, written_at, contact, endpoint, sender, previous_sender }))
+        Ok(Some(PreparedMessage {
+            id,
+            parts,
+            position: record.position,
+            written_at,
+            contact,
+            endpoint,
+            sender,
+            previous_sender,
+        }))
     }
 
     /// Pays with the identity's own tokens, or else with exactly as many as needed from the voucher in the link.
@@ -256,6 +275,11 @@ impl Client {
     ) -> Result<(), StoreError> {
         let Some(record) = OUTBOX.get(transaction, &id)? else { return Ok(()) };
         dequeue_message(transaction, id)?;
+        if record.position.sequence > 0 {
+            let mut conversation = Conversation::load(transaction, record.position.conversation_id)?;
+            conversation.sent.record_save(record.position);
+            conversation.save(transaction)?;
+        }
         let Some(mut state) = OUTGOING_STATES.get(transaction, &id)? else {
             return complete_retirements(transaction, &self.parameters().calendar, self.router().now());
         };
@@ -271,8 +295,6 @@ impl Client {
                 HISTORY.put(transaction, &key, &entry)?;
             }
         }
-        let mut conversation = Conversation::load(transaction, record.position.conversation_id)?;
-        conversation.sent.record_save(record.position.sequence);
-        conversation.save(transaction)
+        Ok(())
     }
 }

@@ -14,7 +14,7 @@ use crate::store::{StoreError, Transaction};
 use crate::{Client, receive};
 
 /// Bounds the tokens that a contact can make a sender spend by reporting one message as missing.
-const MAX_AUTOMATIC_RESEND_COUNT: u8 = 3;
+pub(crate) const MAX_AUTOMATIC_RESEND_COUNT: u8 = 3;
 
 /// Returns a random delay, below `limit`, for a reaction to a delivery. Without one their timing would relate the two.
 pub(super) fn draw_reaction_delay(client: &Client, limit: Duration) -> Duration {
@@ -80,15 +80,23 @@ pub(crate) fn queue_confirmation(
     if contact.is_stranger || !endpoint.is_accepted {
         return Ok(());
     }
-    if let Some(id) = conversation.sent.confirmation_id {
-        if OUTBOX.get(transaction, &id)?.is_some_and(|record| !client.get_send_delay(&record).is_zero()) {
+    let record = build_control_record(client, &endpoint, endpoint.count_moves(), conversation);
+    if let Some(id) = conversation.sent.confirmation_id
+        && let Some(queued_record) = OUTBOX.get(transaction, &id)?
+    {
+        let overdue_id = conversation.sent.overdue_confirmation_id;
+        if queued_record.payload != record.payload {
+            withdraw_message(transaction, id)?;
+        } else if !client.get_send_delay(&queued_record).is_zero() {
             return Ok(());
+        } else if overdue_id.map_or(Ok(false), |id| OUTBOX.contains(transaction, &id))? {
+            withdraw_message(transaction, id)?;
+        } else {
+            // Its header may be sealed already. It stays, because each poll could otherwise postpone all confirmations.
+            conversation.sent.overdue_confirmation_id = Some(id);
         }
-        withdraw_message(transaction, id)?;
     }
-    let due_at = Some(draw_due_time(client));
-    let record =
-        OutboxRecord { due_at, ..build_control_record(client, &endpoint, endpoint.count_moves(), conversation) };
+    let record = OutboxRecord { due_at: Some(draw_due_time(client)), ..record };
     conversation.sent.confirmation_id = Some(record.seed.derive_id());
     record.save(transaction)
 }

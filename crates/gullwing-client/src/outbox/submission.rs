@@ -16,6 +16,7 @@ use super::{
 use crate::client::compute_deadline;
 use crate::contacts::{CONTACTS, ContactRecord, find_contact};
 use crate::conversation::Conversation;
+use crate::delivery_reports::CONFIRMATIONS;
 use crate::history::{HISTORY, HistoryRecord, MessageDirection, OUTGOING_STATES, OutgoingState};
 use crate::lists::find_recipients;
 use crate::mailboxes::MAILBOXES;
@@ -237,14 +238,14 @@ impl Client {
         if let Some(record) = OUTBOX.get(transaction, &id)? {
             return Ok(OutboxRecord { due_at: None, ..record }.save(transaction)?);
         }
-        let seed = state.seed.ok_or(match state.is_confirmed {
-            true => ClientError::ConfirmedMessage(id),
-            false => ClientError::MessageWithoutSeed(id),
-        })?;
+        if state.is_confirmed {
+            return Err(ClientError::ConfirmedMessage(id));
+        }
+        let seed = state.seed.ok_or(ClientError::MessageWithoutSeed(id))?;
         self.check_recipient(transaction, &contact)?;
         let mut conversation = Conversation::load(transaction, contact.get_conversation_id())?;
         let position = match state.position.filter(|position| position.conversation_id == conversation.id) {
-            Some(position) if !conversation.sent.precedes_key_change(position.sequence) => position,
+            Some(position) if !conversation.sent.precedes_replacement(position.sequence) => position,
             _ => conversation.append_message(transaction, id)?,
         };
         conversation.save(transaction)?;
@@ -260,6 +261,7 @@ impl Client {
             contact.save(transaction)?;
         }
         state.position = Some(position);
+        CONFIRMATIONS.delete(transaction, &id)?;
         OUTGOING_STATES.put(transaction, &id, &state)?;
         let payload = Payload::Content { written_at: state.last_save.is_none().then(|| self.read_clocks()) };
         Ok(OutboxRecord { seed, position, due_at: None, payload }.save(transaction)?)

@@ -17,7 +17,7 @@ use crate::client::compute_deadline;
 use crate::event::{Event, PendingMessage};
 use crate::mailboxes::MAILBOXES;
 use crate::store::StoreError;
-use crate::{Client, ClientError, incoming, sort_deliveries};
+use crate::{Client, ClientError, incoming};
 
 impl Client {
     /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once. The event handler
@@ -32,7 +32,7 @@ impl Client {
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
         let deadline = compute_deadline(timeout);
-        let mut reception = std::pin::pin!(maybe_done(self.receive_messages(mode, timeout)));
+        let mut reception = std::pin::pin!(maybe_done(self.receive_and_search_gaps(mode, timeout)));
         // A waiting notice of a move must redirect the pending messages before they go to the former mailbox.
         timeout_at(compute_deadline(timeout / 2), &mut reception).await.ok();
         let outbox_timeout = deadline.saturating_duration_since(Instant::now());
@@ -48,7 +48,7 @@ impl Client {
         if let Err(error) = self.log_released_deliveries() {
             tracing::warn!(%error, "a delivery was not added to the event log yet");
         }
-        sort_deliveries(&mut report.delivered);
+        self.refresh_deliveries(&mut report.delivered);
         Ok(report)
     }
 
@@ -86,7 +86,7 @@ impl Client {
         if report.is_complete {
             // No backlog is left, even if a follower's visit still waits for a relay.
             let mut deliveries = self.receive_state().deliveries.take_deliveries();
-            sort_deliveries(&mut deliveries);
+            self.refresh_deliveries(&mut deliveries);
             self.emit_events(deliveries.into_iter().map(Event::Delivered));
             self.record_complete_poll(mode, start_time, &mut report)?;
         } else {

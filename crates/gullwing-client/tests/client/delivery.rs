@@ -15,7 +15,7 @@ pub fn list_delivery_states(user: &User) -> Vec<DeliveryState> {
 }
 
 /// Saves `text` for Bob, and destroys all stored fragments.
-async fn lose_text(network: &TestNetwork, sender: &User, text: &str) -> MessageId {
+pub async fn lose_text(network: &TestNetwork, sender: &User, text: &str) -> MessageId {
     sender.save_text("bob", text).await;
     network.lock().nodes.fragments.clear();
     sender.list_history(None).unwrap().pop().unwrap().id

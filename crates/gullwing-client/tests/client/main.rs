@@ -6,6 +6,7 @@ mod catch_up;
 mod compact;
 mod connectivity;
 mod contacts;
+mod conversation_logs;
 mod cover;
 mod delivery;
 mod device;

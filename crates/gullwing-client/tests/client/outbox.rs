@@ -13,7 +13,7 @@ use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
 const SHORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Makes Bob's storage relays silent, except for `answering_count` of them.
-async fn silence_storage_relays(network: &TestNetwork, alice: &User, bob: &User, answering_count: usize) {
+pub async fn silence_storage_relays(network: &TestNetwork, alice: &User, bob: &User, answering_count: usize) {
     let holders = alice.save_text("bob", "first").await;
     assert_eq!(bob.receive_texts(Full).await, ["first"]);
     let directory = network.lock().nodes.directory.clone();

@@ -36,7 +36,7 @@ pub struct AcknowledgedRange {
 /// A message's position in its conversation, and what its sender has received there.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ConversationHeader {
-    /// The sequence number, or 0 for a control message.
+    /// The sequence number, or 0 for a control message that withdraws none.
     pub sequence: u32,
     /// The latest content message that was written before this one.
     pub previous: Option<MessageReference>,

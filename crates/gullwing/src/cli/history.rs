@@ -84,5 +84,6 @@ pub(super) fn describe_delivery(state: DeliveryState) -> &'static str {
         DeliveryState::Unconfirmed => "unconfirmed",
         DeliveryState::Confirmed => "confirmed",
         DeliveryState::Expired => "expired without a confirmation",
+        DeliveryState::Missing => "confirmed, then reported missing: make sure who has the device before you resend it",
     }
 }

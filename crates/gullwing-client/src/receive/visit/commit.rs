@@ -7,7 +7,6 @@ use itertools::Itertools as _;
 
 use super::Visit;
 use crate::event::{Delivery, Event};
-use crate::history::sort_deliveries;
 use crate::receive::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
 use crate::receive::assembler::Assembler;
 use crate::receive::inbox::commit_assembly;
@@ -83,7 +82,7 @@ impl Visit<'_> {
     fn emit_deliveries(&self, deliveries: Vec<Delivery>, ends_listing: bool) {
         let queue = &self.client.receive_state().deliveries;
         let mut deliveries = queue.add_deliveries(self.plan.address.mailbox_id, deliveries, ends_listing);
-        sort_deliveries(&mut deliveries);
+        self.client.refresh_deliveries(&mut deliveries);
         self.client.emit_events(deliveries.into_iter().map(Event::Delivered));
     }
 

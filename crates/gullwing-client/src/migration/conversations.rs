@@ -1,0 +1,150 @@
+//! The conversion of conversation logs, and of the order of received messages, from version 2.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::message::{MessageId, MessageReference};
+use gullwing_protocol::time::{Calendar, Timestamp};
+
+use crate::contacts::ContactId;
+use crate::conversation::{
+    Conversation, ConversationId, Gap, RECEIVED_MESSAGES, ReceivedLog, ReceivedMessage, ReceivedRange, SentLog,
+};
+use crate::event_log::remove_logged_orders;
+use crate::history::{HISTORY, HistoryKey, HistoryRecord, SenderOrder, StreamId};
+use crate::outbox::OUTBOX;
+use crate::store::{StoreError, Table, Transaction};
+
+pub(super) const CONVERSATIONS_V2: Table<ConversationId, (ConversationId, SentLogV2, ReceivedLogV2)> =
+    Table::new("conversations");
+/// Converted in place, which keeps the order of the records.
+const HISTORY_V2: Table<HistoryKey, HistoryV2> = Table::new(HISTORY.name());
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct SentLogV2 {
+    highest_sequence: u32,
+    last_message: Option<MessageReference>,
+    pending_sequences: BTreeSet<u32>,
+    key_change_sequence: u32,
+    confirmation_id: Option<MessageId>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct ReceivedLogV2 {
+    ranges: Vec<RangeV2>,
+    ignored_sequence: u32,
+    untracked_sequence: u32,
+    generation: u32,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RangeV2 {
+    first_sequence: u32,
+    last_message: MessageReference,
+    id_checksum: u64,
+    gap: Option<Gap>,
+    is_superseded: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct HistoryV2 {
+    contact_id: ContactId,
+    mailbox: String,
+    timestamp: Timestamp,
+    /// The number is a sequence number, or the timestamp of a version 1 message.
+    order: Option<(StreamId, u64)>,
+}
+
+pub(super) fn migrate_conversation_tables(transaction: &mut dyn Transaction, _: &Calendar) -> Result<(), StoreError> {
+    let conversations = CONVERSATIONS_V2.list_values(transaction)?;
+    let ids = migrate_history(transaction, conversations.iter().map(|(id, ..)| *id))?;
+    let outbox = OUTBOX.list_values(transaction)?;
+    for (id, mut sent, received) in conversations {
+        // A failed resend did not release its number.
+        sent.pending_sequences.retain(|sequence| {
+            outbox.iter().any(|record| record.position.conversation_id == id && record.position.sequence == *sequence)
+        });
+        let stream_id = StreamId::new(id, Some(received.generation));
+        for range in &received.ranges {
+            let find_message = |sequence| match sequence == range.last_message.sequence {
+                true => Some(range.last_message),
+                false if range.is_superseded => None,
+                false => ids.get(&(stream_id, sequence)).map(|&id| MessageReference { sequence, id }),
+            };
+            let mut previous = range.gap.map(|gap| gap.last_message);
+            for sequence in range.first_sequence..=range.last_message.sequence {
+                let mut messages = RECEIVED_MESSAGES.get(transaction, &(id, sequence))?.unwrap_or_default();
+                messages.push(ReceivedMessage { id: find_message(sequence).map(|message| message.id), previous });
+                RECEIVED_MESSAGES.put(transaction, &(id, sequence), &messages)?;
+                previous = find_message(sequence);
+            }
+        }
+        let mut conversation =
+            Conversation { id, sent: convert_sent_log(sent), received: convert_received_log(received) };
+        conversation.update_ranges(transaction)?;
+        conversation.save(transaction)?;
+    }
+    remove_logged_orders(transaction)?;
+    super::clear_tables(transaction, &[CONVERSATIONS_V2.name()])
+}
+
+fn convert_sent_log(log: SentLogV2) -> SentLog {
+    // Version 2 did not record which pending messages a saved one has named.
+    let may_be_named = |sequence: &u32| {
+        log.last_message.is_some_and(|last| last.sequence > *sequence)
+            && !log.pending_sequences.contains(&(sequence + 1))
+    };
+    SentLog {
+        highest_sequence: log.highest_sequence,
+        last_message: log.last_message,
+        named_sequences: log.pending_sequences.iter().copied().filter(may_be_named).collect(),
+        pending_sequences: log.pending_sequences,
+        key_change_sequence: log.key_change_sequence,
+        replacement_sequence: log.key_change_sequence,
+        confirmation_id: log.confirmation_id,
+        ..SentLog::default()
+    }
+}
+
+fn convert_received_log(log: ReceivedLogV2) -> ReceivedLog {
+    let convert_range = |RangeV2 { first_sequence, last_message, id_checksum, gap, .. }| {
+        let previous = gap.map(|gap| gap.last_message);
+        ReceivedRange { first_sequence, last_message, id_checksum, previous, gap, is_withdrawal: false }
+    };
+    let ranges = log.ranges.into_iter().map(convert_range).collect();
+    ReceivedLog::from_ranges(ranges, log.ignored_sequence, log.untracked_sequence, log.generation)
+}
+
+/// Returns the ids of the numbered messages, by stream and sequence number.
+fn migrate_history(
+    transaction: &mut dyn Transaction,
+    conversation_ids: impl Iterator<Item = ConversationId>,
+) -> Result<BTreeMap<(StreamId, u32), MessageId>, StoreError> {
+    // Version 1 messages had a stream of their own.
+    let first_streams =
+        BTreeMap::from_iter(conversation_ids.map(|id| (StreamId::new(id, None), StreamId::new(id, Some(0)))));
+    let records = HISTORY_V2.list(transaction)?;
+    let mut ids = BTreeMap::new();
+    for ((_, id), record) in &records {
+        ids.extend(record.order.and_then(|(stream_id, number)| Some(((stream_id, number.try_into().ok()?), *id))));
+    }
+    for (key @ (_, id), HistoryV2 { contact_id, mailbox, timestamp, order }) in records {
+        let convert_order = |(stream_id, number): (StreamId, u64)| {
+            let sequence = number.try_into().unwrap_or(0);
+            let previous = ids.range((stream_id, 0)..(stream_id, sequence)).next_back();
+            SenderOrder {
+                stream_id: first_streams.get(&stream_id).copied().unwrap_or(stream_id),
+                message: MessageReference { sequence, id },
+                previous_id: previous.map(|(_, id)| *id),
+                written_at: timestamp,
+                follows_fork: false,
+            }
+        };
+        HISTORY.put(
+            transaction,
+            &key,
+            &HistoryRecord { contact_id, mailbox, timestamp, order: order.map(convert_order) },
+        )?;
+    }
+    Ok(ids)
+}

@@ -1,0 +1,400 @@
+//! The order, confirmations and missing reports of a conversation after restores, withdrawals and key changes.
+
+use std::time::Duration;
+
+use gullwing_client::DeliveryState::{Confirmed, Missing, Unconfirmed};
+use gullwing_client::PollMode::{Full, Routine};
+use gullwing_client::{ClientError, Event, HistoryQuery, MessageId, SendStatus};
+use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom as _;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::time::sleep;
+
+use crate::contacts::move_alice;
+use crate::delivery::{list_delivery_states, lose_text, request_confirmation};
+use crate::identity::store_part;
+use crate::moves::{deliver_envelopes, flush_outbox, take_envelopes};
+use crate::network::{DAY, HOUR, TestNetwork};
+use crate::outbox::silence_storage_relays;
+use crate::user::{TIMEOUT, User, create_mutual_contacts};
+
+const SCENARIO_COUNT: u64 = 16;
+const ACTION_COUNT: u64 = 12;
+const ORDER_COUNT: u64 = 3;
+
+fn get_last_id(user: &User) -> MessageId {
+    user.list_history(None).unwrap().pop().unwrap().id
+}
+
+async fn list_missing_ids(user: &User) -> Vec<Option<MessageId>> {
+    user.run_poll(Full).await.missing.into_iter().map(|message| message.id).collect()
+}
+
+/// Lets Alice receive a reply, and send what it makes her repeat.
+async fn exchange_reply(alice: &User, bob: &User) {
+    bob.save_text("alice", "reply").await;
+    alice.mint_tokens(9);
+    alice.run_poll(Full).await;
+    sleep(HOUR).await;
+    alice.run_poll(Full).await;
+}
+
+/// Bob writes, withdraws, moves, and is restored from backups. Copies of Alice fetch the envelopes in random orders.
+async fn check_scenario(seed: u64) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (network, alice, mut bob) = create_mutual_contacts();
+    let (mut backups, mut texts, has_moves) = (vec![bob.copy_identity(10)], Vec::new(), seed.is_multiple_of(4));
+    for index in 0..ACTION_COUNT {
+        match rng.random_range(0..6) {
+            0 | 1 if has_moves => _ = move_alice(&bob, &index.to_string()).await,
+            0 => backups.push(bob.copy_identity(20 + index)),
+            1 => bob = backups[rng.random_range(0..backups.len())].copy_identity(40 + index),
+            2 => {
+                let id = bob.enqueue_message("alice", b"withdrawn").unwrap();
+                texts.push(format!("after withdrawal {index}"));
+                bob.save_text("alice", texts.last().unwrap()).await;
+                bob.delete_message(id).unwrap();
+                flush_outbox(&bob).await;
+            }
+            _ => {}
+        }
+        if rng.random_ratio(3, 4) {
+            texts.push(index.to_string());
+            bob.save_text("alice", texts.last().unwrap()).await;
+        }
+        sleep(Duration::from_secs(5)).await;
+    }
+    let mut envelopes = take_envelopes(&network);
+    for order_index in 0..ORDER_COUNT {
+        let (recipient, sender) = (alice.copy_identity(100 + order_index), bob.copy_identity(200 + order_index));
+        let (events, context) = (recipient.record_events(), format!("seed={seed}, order={order_index}"));
+        envelopes.shuffle(&mut rng);
+        // An envelope that cannot be rebuilt yet defers every report until the last one has arrived.
+        let (last_envelope, other_envelopes) = envelopes.split_last().unwrap();
+        let mut partial_envelope = last_envelope.clone();
+        partial_envelope.values_mut().filter(|fragments| !fragments.is_empty()).skip(1).for_each(Vec::clear);
+        for envelope in other_envelopes {
+            let mut fragments = envelope.clone();
+            partial_envelope
+                .iter()
+                .for_each(|(relay, partial)| fragments.entry(*relay).or_default().extend(partial.clone()));
+            deliver_envelopes(&network, &recipient, &[fragments]).await;
+        }
+        deliver_envelopes(&network, &recipient, std::slice::from_ref(last_envelope)).await;
+        assert_eq!(recipient.list_received_texts(), texts, "{context}");
+        assert!(!events.try_iter().any(|event| matches!(event, Event::Missing(_))), "{context}");
+        recipient.save_text("bob", "reply").await;
+        sender.run_poll(Full).await;
+        let states = list_delivery_states(&sender);
+        assert!(states.iter().all(|state| *state == Confirmed), "{context}: {states:?}");
+        assert!(sender.list_outbox().unwrap().is_empty(), "{context}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_arrival_order_gives_the_same_history_reports_and_confirmations() {
+    for seed in 0..SCENARIO_COUNT {
+        check_scenario(seed).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_confirms_a_backlog_that_had_more_than_1024_gaps() {
+    const MESSAGE_COUNT: usize = 2200;
+    let (network, alice, bob) = create_mutual_contacts();
+    let ids = Vec::from_iter((0..MESSAGE_COUNT).map(|_| alice.enqueue_message("bob", b"text").unwrap()));
+    alice.mint_tokens(MESSAGE_COUNT);
+    for first_index in [1, 0] {
+        for id in ids[first_index..].iter().step_by(2) {
+            assert_eq!(alice.transmit_message(*id, TIMEOUT).await.unwrap().status, SendStatus::Saved);
+        }
+        let report = bob.run_poll(Full).await;
+        assert_eq!((report.delivered.len(), report.missing.len()), (MESSAGE_COUNT / 2, 0));
+        network.lock().nodes.fragments.clear();
+    }
+    exchange_reply(&alice, &bob).await;
+    assert_eq!(list_delivery_states(&alice).iter().filter(|state| **state == Confirmed).count(), MESSAGE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_sender_is_confirmed_at_once_or_after_its_next_message() {
+    for (forgotten_count, expected_state) in [(1, Confirmed), (40, Confirmed), (70, Unconfirmed)] {
+        let (_network, alice, bob) = create_mutual_contacts();
+        alice.save_text("bob", "in the backup").await;
+        let restored = alice.copy_identity(3);
+        for _ in 0..forgotten_count {
+            alice.save_text("bob", "forgotten").await;
+        }
+        bob.run_poll(Full).await;
+        exchange_reply(&restored, &bob).await;
+        assert_eq!(list_delivery_states(&restored), [expected_state]);
+        restored.save_text("bob", "after the restore").await;
+        bob.run_poll(Full).await;
+        exchange_reply(&restored, &bob).await;
+        assert_eq!(list_delivery_states(&restored), [Confirmed; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_sender_repeats_the_gap_below_a_message_that_it_has_forgotten() {
+    let (network, alice, bob) = create_mutual_contacts();
+    for text in ["1", "2", "3"] {
+        lose_text(&network, &alice, text).await;
+    }
+    let restored = alice.copy_identity(3);
+    alice.save_text("bob", "4").await;
+    assert_eq!(list_missing_ids(&bob).await.len(), 3);
+    exchange_reply(&restored, &bob).await;
+    assert_eq!(bob.receive_texts(Full).await, ["1", "2", "3"]);
+}
+
+/// The recipient's envelopes are the same for any number of lost messages from 1 to 3, so it can report only one.
+#[tokio::test(start_paused = true)]
+async fn one_reply_brings_back_all_lost_messages_that_reuse_sequence_numbers() {
+    for lost_count in 1..=3 {
+        let (network, alice, bob) = create_mutual_contacts();
+        let mut backups = Vec::new();
+        for index in 0..3 {
+            backups.push(alice.copy_identity(3 + index));
+            alice.save_text("bob", "earlier").await;
+        }
+        bob.run_poll(Full).await;
+        let restored = &backups[3 - lost_count];
+        for _ in 0..lost_count {
+            lose_text(&network, restored, "lost").await;
+        }
+        let last_id = get_last_id(restored);
+        restored.save_text("bob", "next").await;
+        assert_eq!(list_missing_ids(&bob).await, [Some(last_id)]);
+        exchange_reply(restored, &bob).await;
+        assert_eq!(restored.count_tokens().unwrap(), 9 - lost_count);
+        let report = bob.run_poll(Full).await;
+        assert_eq!((report.delivered.len(), report.missing.len()), (lost_count, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_confirmed_message_that_is_reported_missing_is_repeated_only_on_request() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    let restored = bob.copy_identity(3);
+    alice.save_text("bob", "first").await;
+    let id = get_last_id(&alice);
+    bob.run_poll(Full).await;
+    exchange_reply(&alice, &bob).await;
+    alice.save_text("bob", "second").await;
+    assert_eq!(list_missing_ids(&restored).await, [Some(id)]);
+
+    let events = alice.record_events();
+    for _ in 0..2 {
+        exchange_reply(&alice, &restored).await;
+        assert!(restored.receive_texts(Full).await.is_empty());
+    }
+    assert_eq!(list_delivery_states(&alice), [Missing, Confirmed]);
+    let is_report = |event: &Event| matches!(event, Event::DeliveryChanged(message) if message.id == id);
+    assert_eq!(events.try_iter().filter(is_report).count(), 1);
+    alice.resend_message(id, TIMEOUT).await.unwrap();
+    assert_eq!(restored.receive_texts(Full).await, ["first"]);
+    exchange_reply(&alice, &restored).await;
+    assert_eq!(list_delivery_states(&alice), [Confirmed; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_confirmation_outlasts_an_older_report_and_is_final_after_the_retention() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let id = lose_text(&network, &alice, "first").await;
+    alice.save_text("bob", "second").await;
+    assert_eq!(list_missing_ids(&bob).await, [Some(id)]);
+    bob.save_text("alice", "delayed report").await;
+    let delayed_report = take_envelopes(&network);
+    alice.mint_tokens(1);
+    alice.resend_message(id, TIMEOUT).await.unwrap();
+    bob.run_poll(Full).await;
+    exchange_reply(&alice, &bob).await;
+    deliver_envelopes(&network, &alice, &delayed_report).await;
+    assert_eq!(list_delivery_states(&alice), [Confirmed; 2]);
+
+    let count_seeds = || alice.store.read(|transaction| transaction.count_records("confirmations")).unwrap();
+    assert_eq!(count_seeds(), 2);
+    sleep(9 * DAY).await;
+    network.publish_directory(&[]);
+    alice.run_poll(Full).await;
+    assert_eq!(count_seeds(), 0);
+    assert_eq!(list_delivery_states(&alice), [Confirmed; 2]);
+    assert!(matches!(alice.resend_message(id, TIMEOUT).await, Err(ClientError::ConfirmedMessage(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_is_saved_during_a_poll_is_not_missing() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let ids = ["1", "2"].map(|text| alice.enqueue_message("bob", text.as_bytes()).unwrap());
+    sleep(HOUR).await;
+    alice.mint_tokens(2);
+    alice.transmit_message(ids[0], TIMEOUT).await.unwrap();
+    let first_envelope = take_envelopes(&network);
+    alice.transmit_message(ids[1], TIMEOUT).await.unwrap();
+    // One poll gets only the second message, as when both are saved after the holders of the first have answered.
+    let events = bob.record_events();
+    assert_eq!(bob.receive_texts(Routine).await, ["2"]);
+    deliver_envelopes(&network, &bob, &first_envelope).await;
+    assert_eq!(bob.list_received_texts(), ["1", "2"]);
+    assert!(!events.try_iter().any(|event| matches!(event, Event::Missing(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_1_messages_precede_numbered_ones() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let (time, coding) = (network.get_time(), network.genesis.parameters.coding);
+    alice.save_text("bob", "3").await;
+    bob.run_poll(Full).await;
+    for index in [2, 1] {
+        let (seed, sent_at) = (MessageSeed([index; 16]), time + Duration::from_millis(index.into()));
+        let parts = split_message(seed, MessageKind::Content, sent_at, index.to_string().as_bytes(), coding);
+        store_part(&network, &alice, &bob, "default", &parts.unwrap()[0], 5);
+        bob.run_poll(Full).await;
+    }
+    assert_eq!(bob.list_received_texts(), ["1", "2", "3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_withdrawn_message_is_neither_missing_nor_confirmed() {
+    for is_blocked in [false, true] {
+        let (network, alice, bob) = create_mutual_contacts();
+        let lost_id = lose_text(&network, &alice, "lost").await;
+        let id = alice.enqueue_message("bob", b"withdrawn").unwrap();
+        let restored = alice.copy_identity(3);
+        alice.save_text("bob", "second").await;
+        if is_blocked {
+            alice.block_contact("bob").unwrap();
+            assert!(alice.list_outbox().unwrap().is_empty());
+            alice.unblock_contact("bob").unwrap();
+        } else {
+            alice.delete_message(id).unwrap();
+        }
+        alice.save_text("bob", "third").await;
+        assert_eq!(list_missing_ids(&bob).await, []);
+        flush_outbox(&alice).await;
+        assert_eq!(list_missing_ids(&bob).await, [Some(lost_id)]);
+        exchange_reply(&alice, &bob).await;
+        assert_eq!(bob.receive_texts(Full).await, ["lost"]);
+
+        bob.save_text("alice", "reply").await;
+        restored.run_poll(Full).await;
+        assert_eq!(list_delivery_states(&restored), [Confirmed, Unconfirmed]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_pending_message_that_arrives_blocks_no_confirmation() {
+    let (network, alice, bob) = create_mutual_contacts();
+    silence_storage_relays(&network, &alice, &bob, 4).await;
+    alice.mint_tokens(1);
+    let report = alice.send("bob", b"deleted", TIMEOUT).await.unwrap();
+    assert_eq!((report.status, report.relays.len()), (SendStatus::Pending, 4));
+    alice.delete_message(report.id).unwrap();
+    network.set_silent_relays(&[]);
+    alice.save_text("bob", "last").await;
+    assert_eq!(bob.receive_texts(Full).await, ["deleted", "last"]);
+    exchange_reply(&alice, &bob).await;
+    assert_eq!(list_delivery_states(&alice), [Confirmed; 2]);
+}
+
+/// Returns Alice and Bob, after Bob has moved Alice to another mailbox and lost her three messages.
+async fn lose_texts_before_move() -> (TestNetwork, User, User, MessageId) {
+    let (network, alice, bob) = create_mutual_contacts();
+    for text in ["1", "2", "3"] {
+        lose_text(&network, &alice, text).await;
+    }
+    let id = get_last_id(&alice);
+    move_alice(&bob, "new").await;
+    alice.run_poll(Full).await;
+    (network, alice, bob, id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_after_a_move_hides_no_missing_message() {
+    let (_network, alice, bob, id) = lose_texts_before_move().await;
+    alice.mint_tokens(1);
+    alice.resend_message(id, TIMEOUT).await.unwrap();
+    assert_eq!(list_missing_ids(&bob).await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_resend_after_a_key_change_delays_no_missing_report() {
+    for is_replaced in [false, true] {
+        let (network, alice, mut bob, id) = lose_texts_before_move().await;
+        if is_replaced {
+            bob = User::new(&network, 3);
+            alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+        }
+        alice.resend_message(id, TIMEOUT).await.unwrap_err();
+        let lost_id = lose_text(&network, &alice, "lost").await;
+        alice.save_text("bob", "last").await;
+        assert!(list_missing_ids(&bob).await.contains(&Some(lost_id)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_owner_of_a_new_link_misses_no_message_to_the_replaced_one() {
+    let (network, alice, _) = create_mutual_contacts();
+    lose_text(&network, &alice, "to the replaced link").await;
+    alice.enqueue_message("bob", b"1").unwrap();
+    lose_text(&network, &alice, "also to the replaced link").await;
+    alice.enqueue_message("bob", b"2").unwrap();
+    let bob = User::new(&network, 3);
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    flush_outbox(&alice).await;
+    alice.save_text("bob", "3").await;
+    assert_eq!(list_missing_ids(&bob).await, []);
+    assert_eq!(bob.list_received_texts(), ["1", "2", "3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_request_does_not_postpone_an_overdue_confirmation() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    bob.mint_tokens(9);
+    for _ in 0..2 {
+        request_confirmation(&alice, "bob").await;
+        bob.poll(Full, Duration::from_secs(30)).await.unwrap();
+        sleep(HOUR).await;
+    }
+    alice.run_poll(Full).await;
+    assert_eq!(list_delivery_states(&alice), [Confirmed; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_reports_a_backlog_across_two_moves_under_its_senders_name() {
+    for _ in 0..8 {
+        let (_network, alice, bob) = create_mutual_contacts();
+        bob.save_text("alice", "0").await;
+        move_alice(&bob, "second").await;
+        move_alice(&bob, "third").await;
+        for text in ["1", "2", "3", "4"] {
+            bob.save_text("alice", text).await;
+        }
+        let messages = alice.run_poll(Full).await.delivered.into_iter().map(|delivery| delivery.message);
+        let (names, bodies): (Vec<_>, Vec<_>) = messages.map(|message| (message.contact, message.body)).unzip();
+        assert_eq!((names, bodies.concat()), (vec!["bob".to_owned(); 5], b"01234".to_vec()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_pages_of_a_history_with_a_message_to_oneself_have_every_entry() {
+    let (_network, alice, _) = create_mutual_contacts();
+    alice.add_contact("self", &alice.get_link(None).unwrap()).unwrap();
+    for contact in ["bob", "self", "bob", "bob"] {
+        alice.save_text(contact, "text").await;
+    }
+    alice.run_poll(Full).await;
+    let history = alice.list_history(None).unwrap();
+    assert_eq!(history.len(), 5);
+    for limit in 1..=4 {
+        let mut messages: Vec<gullwing_client::Message> = Vec::new();
+        for _ in 0..history.len() {
+            let query =
+                HistoryQuery { contact: None, before: messages.first().map(|first| first.id), limit: Some(limit) };
+            messages.splice(..0, alice.query_history(&query).unwrap());
+        }
+        assert_eq!(messages, history, "limit={limit}");
+    }
+}
