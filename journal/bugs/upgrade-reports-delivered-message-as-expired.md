@@ -1,9 +1,7 @@
 # upgrade-reports-delivered-message-as-expired
 
-Found by a model tester. Line numbers are those of 5404910.
-
-- Promises: C10, O18. Medium severity, plain use: it applies to the whole sent history of 0.1.0.
-- Actual: a message that was delivered under 0.1.0 shows `expired`, although its recipient has replied since the upgrade.
-- Cause: `migrate_history` (client/src/migration.rs) gives it a delivery state but no position, so no reply can confirm it.
-
-Open: no fix was attempted. It has no test yet.
+- Found by: a model tester.
+- Symptom: A message that was delivered under 0.1.0 showed `expired`, although its recipient had replied since the upgrade.
+- Cause: It has no sequence number, so no reply can confirm it.
+- Fix: It stays `unconfirmed`. Version 0.1.0 recorded nothing from which a confirmation could be proven.
+- Test: `a_message_that_version_1_saved_does_not_expire`.

@@ -148,3 +148,93 @@ fn migrate_history(
     }
     Ok(ids)
 }
+
+#[cfg(test)]
+mod tests {
+    use gullwing_protocol::hash::encode_value;
+    use gullwing_protocol::message::ConversationHeader;
+    use gullwing_protocol::time::Epoch;
+
+    use super::*;
+    use crate::history::{DeliveryState, MessageDirection, OUTGOING_STATES, sort_messages};
+    use crate::mailboxes::MailboxId;
+    use crate::migration::{HISTORY_V1, HistoryV1, RECORD_VERSION, migrate_records};
+    use crate::store::{AccessMode, MemoryStore, Store as _};
+
+    const ID: ConversationId = ConversationId { contact_id: ContactId([1; 32]), first_mailbox: MailboxId([2; 32]) };
+
+    fn build_reference(sequence: u8) -> MessageReference {
+        MessageReference { sequence: sequence.into(), id: MessageId([1 << sequence; 16]) }
+    }
+
+    fn compute_checksum(sequences: impl Iterator<Item = u8>) -> u64 {
+        sequences.fold(0, |checksum, sequence| checksum ^ build_reference(sequence).id.get_checksum_term())
+    }
+
+    #[test]
+    fn a_version_2_log_is_ordered_and_split_like_a_new_one() -> Result<(), StoreError> {
+        let store = MemoryStore::default();
+        let transaction = &mut *store.begin_transaction(AccessMode::Write)?;
+        RECORD_VERSION.put(transaction, &(), &2)?;
+        let (last_message, id_checksum) = (build_reference(3), compute_checksum(1..=3));
+        let range = RangeV2 { first_sequence: 1, last_message, id_checksum, gap: None, is_superseded: false };
+        let received = ReceivedLogV2 { ranges: vec![range], ignored_sequence: 0, untracked_sequence: 0, generation: 0 };
+        let sent = SentLogV2 {
+            highest_sequence: 2,
+            last_message: None,
+            pending_sequences: [1].into(),
+            key_change_sequence: 0,
+            confirmation_id: None,
+        };
+        CONVERSATIONS_V2.put(transaction, &ID, &(ID, sent, received))?;
+        for sequence in [3, 1, 0, 2] {
+            let order = match sequence {
+                0 => (StreamId::new(ID, None), 1 << 40),
+                _ => (StreamId::new(ID, Some(0)), sequence.into()),
+            };
+            let record = HistoryV2 {
+                contact_id: ID.contact_id,
+                mailbox: String::new(),
+                timestamp: Timestamp(0),
+                order: Some(order),
+            };
+            HISTORY_V2.put(transaction, &(MessageDirection::Incoming, build_reference(sequence).id), &record)?;
+        }
+        transaction.put_record("event_log", &encode_value(&1u64), &encode_value(&(0u8, last_message.id, [0u8; 16])))?;
+        migrate_records(transaction, &Calendar::new(Timestamp(0), 86_400_000))?;
+
+        assert_eq!(*transaction.list_records("event_log", 1)?[0].1, encode_value(&(0u8, last_message.id)));
+        let mut records = HISTORY.list(transaction)?;
+        sort_messages(&mut records, |(_, record)| record.order);
+        assert!(records.iter().map(|((_, id), _)| *id).eq((0..=3).map(|sequence| build_reference(sequence).id)));
+        let mut conversation = Conversation::load(transaction, ID)?;
+        assert_eq!(conversation.sent.get_saved_sequence(), 2);
+        let header = ConversationHeader { sequence: 2, previous: Some(build_reference(1)), ..Default::default() };
+        conversation.insert_received_message(
+            transaction,
+            build_reference(7).id,
+            &header,
+            Timestamp(0),
+            Timestamp(0),
+        )?;
+        let ranges = conversation.list_acknowledged_ranges(transaction)?.into_iter();
+        assert_eq!(
+            Vec::from_iter(ranges.take(3).map(|range| (range.first_sequence, range.last_sequence, range.id_checksum))),
+            [(1, 1, compute_checksum(1..=1)), (2, 2, compute_checksum(7..=7)), (2, 3, compute_checksum(2..=3))]
+        );
+        Ok(())
+    }
+
+    #[test]
+    fn a_message_that_version_1_saved_does_not_expire() -> Result<(), StoreError> {
+        let (store, id) = (MemoryStore::default(), build_reference(1).id);
+        let transaction = &mut *store.begin_transaction(AccessMode::Write)?;
+        let record =
+            HistoryV1 { contact_id: ID.contact_id, mailbox: String::new(), timestamp: Timestamp(0), body: Vec::new() };
+        HISTORY_V1.put(transaction, &(MessageDirection::Outgoing, id), &record)?;
+        migrate_records(transaction, &Calendar::new(Timestamp(0), 86_400_000))?;
+        let state = OUTGOING_STATES.get(transaction, &id)?.map(|state| state.get_delivery_state(Epoch(100)));
+        assert_eq!(state, Some(DeliveryState::Unconfirmed));
+        Ok(())
+    }
+}
