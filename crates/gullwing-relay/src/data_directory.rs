@@ -136,12 +136,21 @@ pub async fn run_relay(data_directory: &Path, host: Host, shutdown: Cancellation
     run_node(inputs, shutdown).await
 }
 
-/// Replaces the cached directory by the one beside the network file, if that is newer.
+/// Replaces the cached directory by the one beside the network file, if that is newer. A missing cache is created
+/// before the first record, because it binds `state/` to the network.
 async fn import_bootstrap_directory(data_directory: &Path, inputs: &RelayInputs) -> Result<(), RelayError> {
+    let cached_version = load_directory(&inputs.genesis, &*inputs.disk)?.version();
     let directory = read_bootstrap_directory(&data_directory.join(NETWORK_FILE_NAME), &inputs.genesis)?;
-    if directory.version() > 0 && directory.version() > load_directory(&inputs.genesis, &*inputs.disk)?.version() {
+    let write_cache = async || {
         gullwing_runtime::disk::replace_file(&*inputs.disk, DIRECTORY_FILE_NAME, &encode_directory_cache(&directory))
-            .await?;
+            .await
+    };
+    if directory.version() > cached_version {
+        write_cache().await?;
+    } else if !inputs.disk.list_files()?.iter().any(|name| name == DIRECTORY_FILE_NAME)
+        && let Err(error) = write_cache().await
+    {
+        tracing::warn!(%error, "cannot cache the directory");
     }
     Ok(())
 }

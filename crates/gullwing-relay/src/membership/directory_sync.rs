@@ -23,7 +23,8 @@ const WRITE_BYTES_PER_SECOND: usize = 4096;
 /// The length of a file, about 400 relays, up to which every change is written at once.
 const MAX_UNTHROTTLED_FILE_LENGTH: usize = 64 << 10;
 
-/// Returns the cached directory, or the genesis directory if there is no valid one. Fails on a newer file format.
+/// Returns the cached directory, or the genesis directory if there is no valid one. Fails on a newer file format, and
+/// on an intact directory of another network, whose calendar and ledger would expire everything on `disk`.
 pub fn load_directory(genesis: &Genesis, disk: &dyn Disk) -> io::Result<Arc<DirectoryView>> {
     if !disk.list_files()?.iter().any(|name| name == DIRECTORY_FILE_NAME) {
         return Ok(DirectoryView::from_genesis(genesis));
@@ -31,6 +32,10 @@ pub fn load_directory(genesis: &Genesis, disk: &dyn Disk) -> io::Result<Arc<Dire
     let read_cache = || DirectoryView::decode_file(genesis, verify_checksum(&read_file(disk, DIRECTORY_FILE_NAME)?)?);
     read_cache().or_else(|error| match error {
         DirectoryError::UnsupportedFormat(_) => Err(io::Error::other(error)),
+        DirectoryError::Certificate(_) => Err(io::Error::other(
+            "state/ belongs to another network than network.toml describes: copy the right network.toml again, or \
+             remove state/ to join the other network",
+        )),
         _ => {
             tracing::warn!(%error, "ignoring the cached directory");
             Ok(DirectoryView::from_genesis(genesis))
