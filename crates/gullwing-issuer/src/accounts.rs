@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::genesis::NetworkId;
 use gullwing_protocol::time::Epoch;
 use serde::Serialize;
 
@@ -19,6 +20,9 @@ const WRITTEN_OFF_ID: VoucherId = VoucherId([0xff; 32]);
 /// A hash of a blinded token under a secret key, so that a requester cannot search for a collision.
 pub(crate) type TokenDigest = u64;
 
+/// A random value that identifies one start of the issuer.
+pub(crate) type RunId = [u8; 8];
+
 /// One change of the [`Accounts`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Change {
@@ -32,6 +36,14 @@ pub(crate) enum Change {
     Loss { token_count: u64 },
     /// The sponsor accepts that vouchers draw the lost debits again.
     WriteOff,
+    /// The unspent `token_count` of a revoked voucher is debited, so that the checkpoint covers the revocation.
+    Revocation { voucher_id: VoucherId, token_count: u64 },
+    /// The issuer has started.
+    Start { run_id: RunId },
+    /// The ledger holds a checkpoint of the current run.
+    Confirmation,
+    /// The network has admitted the issuer.
+    Admission { network_id: NetworkId },
 }
 
 /// The totals of one key.
@@ -48,7 +60,7 @@ impl KeyUsage {
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct KeyAccount {
+pub(crate) struct KeyAccount {
     usage: KeyUsage,
     /// The current and the previous generation.
     recent_digests: [BTreeSet<TokenDigest>; 2],
@@ -60,9 +72,23 @@ struct KeyAccount {
 pub(crate) struct Accounts {
     spent_counts: BTreeMap<VoucherId, u64>,
     keys: BTreeMap<Epoch, KeyAccount>,
+    /// The runs since the last [`Change::Confirmation`], oldest first, each with the number of its debits.
+    unconfirmed_runs: Vec<(RunId, u64)>,
+    pub(crate) network_id: Option<NetworkId>,
     /// The sum of `spent_counts`.
     #[borsh(skip)]
     debited_count: u64,
+}
+
+/// The layout of [`Accounts`] in version 1 of the journal.
+pub(crate) type AccountsV1 = (BTreeMap<VoucherId, u64>, BTreeMap<Epoch, KeyAccount>);
+
+impl From<AccountsV1> for Accounts {
+    fn from((spent_counts, keys): AccountsV1) -> Self {
+        let mut accounts = Self { spent_counts, keys, ..Self::default() };
+        accounts.sum_spent_counts();
+        accounts
+    }
 }
 
 impl Accounts {
@@ -76,10 +102,17 @@ impl Accounts {
         }
     }
 
+    fn add_current_debits(&mut self, voucher_id: VoucherId, token_count: u64) {
+        self.add_debits(voucher_id, token_count);
+        if let Some((_, debit_count)) = self.unconfirmed_runs.last_mut() {
+            *debit_count = debit_count.saturating_add(token_count);
+        }
+    }
+
     pub(crate) fn apply_change(&mut self, change: &Change) {
         match change {
             Change::Debit { voucher_id, epoch, digests } => {
-                self.add_debits(*voucher_id, digests.len() as u64);
+                self.add_current_debits(*voucher_id, digests.len() as u64);
                 let KeyAccount { usage, recent_digests: [current, previous] } = self.keys.entry(*epoch).or_default();
                 usage.signed_token_count += digests.len() as u64;
                 if current.len() >= RETRY_GENERATION_SIZE {
@@ -103,7 +136,21 @@ impl Accounts {
                 self.debited_count -= lost_count;
                 self.add_debits(WRITTEN_OFF_ID, lost_count);
             }
+            Change::Revocation { voucher_id, token_count } => self.add_current_debits(*voucher_id, *token_count),
+            Change::Start { run_id } => self.unconfirmed_runs.push((*run_id, 0)),
+            Change::Confirmation => self.unconfirmed_runs.clear(),
+            Change::Admission { network_id } => self.network_id = Some(*network_id),
         }
+    }
+
+    pub(crate) fn is_run_confirmed(&self) -> bool {
+        self.unconfirmed_runs.is_empty()
+    }
+
+    /// Returns the number of debits that a checkpoint of `run_id` can include: all but those of later runs.
+    pub(crate) fn count_debits_through(&self, run_id: RunId) -> u64 {
+        let later_runs = self.unconfirmed_runs.iter().rev().take_while(|(id, _)| *id != run_id);
+        later_runs.fold(self.debited_count, |count, (_, debit_count)| count.saturating_sub(*debit_count))
     }
 
     /// Returns the number of tokens that were ever debited.
@@ -130,5 +177,39 @@ impl Accounts {
 
     pub(crate) fn list_usage(&self) -> BTreeMap<Epoch, KeyUsage> {
         self.keys.iter().map(|(epoch, key)| (*epoch, key.usage)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record_debits(accounts: &mut Accounts, digests: std::ops::Range<u64>) {
+        let (voucher_id, digests) = (VoucherId([1; 32]), digests.collect());
+        accounts.apply_change(&Change::Debit { voucher_id, epoch: Epoch(0), digests });
+    }
+
+    #[test]
+    fn compares_a_checkpoint_only_with_the_debits_of_its_own_and_earlier_runs() {
+        let accounts = &mut Accounts::default();
+        for (run_number, digests) in [(1, 0..1), (2, 10..20), (3, 100..200)] {
+            accounts.apply_change(&Change::Start { run_id: [run_number; 8] });
+            record_debits(accounts, digests);
+            if run_number == 1 {
+                accounts.apply_change(&Change::Confirmation);
+            }
+        }
+        assert_eq!([1, 2, 3, 9].map(|run_number| accounts.count_debits_through([run_number; 8])), [1, 11, 111, 1]);
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "a late retry is debited again")]
+    fn recognizes_a_retry_after_two_generations_of_other_tokens() {
+        let (accounts, size) = (&mut Accounts::default(), RETRY_GENERATION_SIZE as u64);
+        for digests in [0..size, size..2 * size, 2 * size..2 * size + 1] {
+            record_debits(accounts, digests);
+        }
+        assert!(accounts.is_debited(Epoch(0), 0), "a late retry is debited again");
     }
 }

@@ -8,15 +8,21 @@ use gullwing_ledger::transaction::IssuerCheckpoint;
 use gullwing_protocol::hash::{compute_hash, encode_value};
 use gullwing_protocol::signature::SigningKey;
 
+use crate::accounts::RunId;
+
+pub(crate) fn get_run_id(checkpoint: &IssuerCheckpoint) -> RunId {
+    *checkpoint.0.first_chunk().expect("a checkpoint starts with a run id")
+}
+
 /// Seals the checkpoints of one run. A nonce is the run's random id followed by a counter.
 pub(crate) struct CheckpointCipher {
     key: LessSafeKey,
-    run_id: [u8; 8],
+    run_id: RunId,
     sealed_count: u32,
 }
 
 impl CheckpointCipher {
-    pub(crate) fn new(identity: &SigningKey, run_id: [u8; 8]) -> Self {
+    pub(crate) fn new(identity: &SigningKey, run_id: RunId) -> Self {
         let key = compute_hash("gullwing/v1/issuer-checkpoint-key", &*identity.to_seed());
         let key = UnboundKey::new(&CHACHA20_POLY1305, &key).expect("the key has 32 bytes");
         Self { key: LessSafeKey::new(key), run_id, sealed_count: 0 }
@@ -37,6 +43,6 @@ impl CheckpointCipher {
     }
 
     pub(crate) fn is_from_this_run(&self, checkpoint: &IssuerCheckpoint) -> bool {
-        checkpoint.0.starts_with(&self.run_id)
+        get_run_id(checkpoint) == self.run_id
     }
 }

@@ -27,6 +27,14 @@ impl From<&VoucherSecret> for VoucherId {
 pub trait Credentials: Send + Sync + 'static {
     /// Returns the number of tokens that the voucher was created with, if it exists.
     fn find_quota(&self, voucher_id: &VoucherId) -> Result<Option<u64>, IssuerError>;
+    /// Returns the revoked vouchers that may not be in the journal yet, each with its quota.
+    fn list_revocations(&self) -> Result<Vec<(VoucherId, u64)>, IssuerError> {
+        Ok(Vec::new())
+    }
+    /// Removes a result of [`Self::list_revocations`].
+    fn remove_revocation(&self, _voucher_id: &VoucherId) -> Result<(), IssuerError> {
+        Ok(())
+    }
     /// Returns the key of `epoch`, if it exists.
     fn find_signer(&self, epoch: Epoch) -> Result<Option<Arc<TokenSigner>>, IssuerError>;
     /// Returns the key of `epoch`, durably creating it if it does not exist.

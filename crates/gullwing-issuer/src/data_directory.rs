@@ -16,12 +16,12 @@ use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, WithPath as _};
 use gullwing_transport::onion::build_descriptor;
 use serde::{Deserialize, Serialize};
 
-use crate::accounts::Change;
-use crate::journal::{self, Journal};
+use crate::journal;
 use crate::{Credentials, IssuerConfig, IssuerError, VoucherId};
 
 const KEY_DIRECTORY_NAME: &str = "token-keys";
 const VOUCHER_DIRECTORY_NAME: &str = "vouchers";
+const REVOCATION_DIRECTORY_NAME: &str = "revoked";
 const VOUCHER_FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +36,20 @@ fn get_key_path(data_directory: &Path, epoch: Epoch) -> PathBuf {
 
 fn get_voucher_path(data_directory: &Path, voucher_id: &VoucherId) -> PathBuf {
     data_directory.join(VOUCHER_DIRECTORY_NAME).join(format!("{voucher_id}.toml"))
+}
+
+fn get_revocation_directory(data_directory: &Path) -> PathBuf {
+    data_directory.join(VOUCHER_DIRECTORY_NAME).join(REVOCATION_DIRECTORY_NAME)
+}
+
+fn read_quota(path: &Path) -> Result<Option<u64>, FileError> {
+    match ignore_error(files::read_toml(path), ErrorKind::NotFound)? {
+        None => Ok(None),
+        Some(VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count }) => Ok(Some(token_count)),
+        Some(VoucherFile { format_version, .. }) => {
+            Err(FileError::invalid(path, format!("format_version={format_version}, expected {VOUCHER_FORMAT_VERSION}")))
+        }
+    }
 }
 
 /// Turns an error of `kind` into `None`.
@@ -95,7 +109,18 @@ pub fn create_voucher(data_directory: &Path, token_count: u64) -> Result<Voucher
 
 /// Makes `voucher` unknown to the issuer. Tokens that were already issued stay valid.
 pub fn revoke_voucher(data_directory: &Path, voucher: &Voucher) -> Result<(), IssuerError> {
-    let path = get_voucher_path(data_directory, &(&voucher.secret).into());
+    let voucher_id = VoucherId::from(&voucher.secret);
+    let (path, directory) = (get_voucher_path(data_directory, &voucher_id), get_revocation_directory(data_directory));
+    // A full disk or a damaged file must not prevent the revocation.
+    let record_revocation = || {
+        let Some(token_count) = read_quota(&path)? else { return Ok(()) };
+        files::create_private_directory(&directory)?;
+        let file = VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count };
+        files::write_toml(&directory.join(voucher_id.to_string()), &file)
+    };
+    if let Err(error) = record_revocation() {
+        tracing::warn!(%error, "cannot record the revocation, so a restore from an earlier copy undoes it");
+    }
     ignore_error(files::remove_file(&path), ErrorKind::NotFound)?.ok_or(IssuerError::UnknownVoucher)
 }
 
@@ -112,18 +137,6 @@ pub(crate) fn open_journal_disk(data_directory: &Path) -> Result<Arc<SystemDisk>
     Ok(Arc::new(disk))
 }
 
-/// Lets vouchers draw again the tokens whose debits the stopped issuer in `data_directory` has lost. Returns their
-/// number.
-pub async fn write_off_lost_debits(data_directory: &Path) -> Result<u64, IssuerError> {
-    describe_issuer(data_directory)?;
-    let _lock = files::lock_directory(data_directory)?;
-    let journal = Journal::open(open_journal_disk(data_directory)?).map_err(IssuerError::Journal)?;
-    let lost_count = journal.lock_state().accounts().get_lost_count();
-    journal.lock_state().record_change(Change::WriteOff);
-    journal.commit_changes().await.map_err(IssuerError::Journal)?;
-    Ok(lost_count)
-}
-
 /// The production [`Credentials`].
 pub(crate) struct CredentialFiles {
     pub(crate) data_directory: PathBuf,
@@ -132,16 +145,24 @@ pub(crate) struct CredentialFiles {
 #[async_trait]
 impl Credentials for CredentialFiles {
     fn find_quota(&self, voucher_id: &VoucherId) -> Result<Option<u64>, IssuerError> {
-        let path = get_voucher_path(&self.data_directory, voucher_id);
-        match ignore_error(files::read_toml(&path), ErrorKind::NotFound)? {
-            None => Ok(None),
-            Some(VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count }) => Ok(Some(token_count)),
-            Some(VoucherFile { format_version, .. }) => Err(FileError::invalid(
-                &path,
-                format!("format_version={format_version}, expected {VOUCHER_FORMAT_VERSION}"),
-            )
-            .into()),
+        Ok(read_quota(&get_voucher_path(&self.data_directory, voucher_id))?)
+    }
+
+    fn list_revocations(&self) -> Result<Vec<(VoucherId, u64)>, IssuerError> {
+        let (directory, mut revocations) = (get_revocation_directory(&self.data_directory), Vec::new());
+        for entry in
+            ignore_error(directory.read_dir().with_path(&directory), ErrorKind::NotFound)?.into_iter().flatten()
+        {
+            let entry = entry.with_path(&directory)?;
+            if let Ok(voucher_id) = entry.file_name().to_string_lossy().parse() {
+                revocations.extend(read_quota(&entry.path())?.map(|quota| (voucher_id, quota)));
+            }
         }
+        Ok(revocations)
+    }
+
+    fn remove_revocation(&self, voucher_id: &VoucherId) -> Result<(), IssuerError> {
+        Ok(files::remove_file(&get_revocation_directory(&self.data_directory).join(voucher_id.to_string()))?)
     }
 
     fn find_signer(&self, epoch: Epoch) -> Result<Option<Arc<TokenSigner>>, IssuerError> {

@@ -20,6 +20,14 @@ pub enum IssuerError {
     /// A setting is invalid.
     #[error(transparent)]
     Config(#[from] ConfigError),
+    /// The network file is not the one with which the accounts were recorded.
+    #[error(
+        "vouchers/accounts belongs to another network than network.toml describes: copy the right network.toml again"
+    )]
+    WrongNetwork,
+    /// The accounts could not be compared with the ledger's checkpoint.
+    #[error("cannot compare vouchers/accounts with the ledger: {0}")]
+    Checkpoint(String),
     /// The voucher to revoke does not exist.
     #[error("the voucher is already revoked, or belongs to another issuer")]
     UnknownVoucher,

@@ -13,8 +13,8 @@ use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
 use tokio::time::{Duration, Instant, sleep};
 
 use crate::IssuerError;
-use crate::accounts::KeyUsage;
-use crate::checkpoint::CheckpointCipher;
+use crate::accounts::{Change, KeyUsage};
+use crate::checkpoint::{CheckpointCipher, get_run_id};
 use crate::service::Service;
 
 /// How often local usage is compared with the escrow.
@@ -23,6 +23,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const REFRESH_PERIOD: u32 = 2;
 /// If the ledger still fails this long after the start, issuance continues from the recorded reserve.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_CHECKPOINT_ATTEMPT_COUNT: usize = 3;
 /// Keys are published one epoch and this long ahead, so that short epochs leave time for a directory version.
 const PUBLICATION_MARGIN: Duration = Duration::from_secs(6);
 /// A key's reserve is at most this fraction of the balance, because an unused reserve is forfeited.
@@ -85,15 +86,45 @@ impl EscrowWorker {
         }
     }
 
-    /// Submits the needed transactions, and returns how many more tokens the balance can escrow.
-    async fn fund_keys(&mut self) -> Result<u64, EscrowError> {
+    /// Compares the accounts with the ledger, and returns the issuer's state and its next checkpoint.
+    async fn prepare_checkpoint(&mut self) -> Result<(IssuerReport, Action), EscrowError> {
         let report = self.read_ledger().await?;
-        let token_cost = self.service.get_token_cost();
+        if let Err(error) = self.service.debit_revocations().await {
+            tracing::warn!(%error, "cannot record the revoked vouchers");
+        }
         let debited_count = self.service.journal.lock_state().accounts().debited_count();
         // The count must be durable first, or a crash would look like the return of an old copy.
         self.service.journal.commit_changes().await.map_err(IssuerError::Journal)?;
-        let checkpoint = self.cipher.seal_count(debited_count);
-        let mut actions = vec![Action::Checkpoint { previous: report.checkpoint, checkpoint }];
+        let action =
+            Action::Checkpoint { previous: report.checkpoint, checkpoint: self.cipher.seal_count(debited_count) };
+        Ok((report, action))
+    }
+
+    /// Compares the accounts with the ledger and renews the checkpoint, without funding a key.
+    pub(crate) async fn publish_checkpoint(&mut self) -> Result<(), IssuerError> {
+        let mut last_failure = String::new();
+        // The first response may be stale, and a faulty validator can drop a submission.
+        for _ in 0..MAX_CHECKPOINT_ATTEMPT_COUNT {
+            let attempt = async {
+                let (_, action) = self.prepare_checkpoint().await?;
+                self.submit_action(action).await?;
+                self.read_ledger().await
+            };
+            last_failure = match attempt.await {
+                Ok(_) if self.service.caught_up.initialized() => return Ok(()),
+                Ok(_) => "the ledger does not show the new checkpoint".to_owned(),
+                Err(error @ EscrowError::Ledger(LedgerError::Rejected(_))) => error.to_string(),
+                Err(error) => return Err(IssuerError::Checkpoint(error.to_string())),
+            };
+        }
+        Err(IssuerError::Checkpoint(last_failure))
+    }
+
+    /// Submits the needed transactions, and returns how many more tokens the balance can escrow.
+    async fn fund_keys(&mut self) -> Result<u64, EscrowError> {
+        let (report, checkpoint) = self.prepare_checkpoint().await?;
+        let token_cost = self.service.get_token_cost();
+        let mut actions = vec![checkpoint];
         if report.node != self.node {
             actions.push(Action::UpdateNode { node: self.node.clone(), sequence: report.next_sequence });
         }
@@ -123,6 +154,12 @@ impl EscrowWorker {
             .find(|issuer| issuer.node.id == self.node.id)
             .cloned()
             .ok_or(EscrowError::NotAdmitted)?;
+        if self.service.journal.lock_state().accounts().network_id.is_none() {
+            self.service
+                .journal
+                .lock_state()
+                .record_change(Change::Admission { network_id: *self.ledger.network_id() });
+        }
         let list_keys = || summary.settlements.iter().filter(|key| key.issuer == report.index);
         for key in list_keys() {
             self.service.record_escrow(key.key_id, key.epoch, key.escrow)?;
@@ -132,9 +169,15 @@ impl EscrowWorker {
             Some(checkpoint) if self.cipher.is_from_this_run(&checkpoint) => {
                 self.service
                     .limit_escrows(|epoch| list_keys().find(|key| key.epoch == epoch).map_or(0, |key| key.escrow));
+                if !self.service.journal.lock_state().accounts().is_run_confirmed() {
+                    self.service.journal.lock_state().record_change(Change::Confirmation);
+                }
                 let _ = self.service.caught_up.set(());
             }
-            Some(checkpoint) => self.service.record_earlier_debits(self.cipher.open_count(checkpoint).unwrap_or(0)),
+            Some(checkpoint) => {
+                let debited_count = self.cipher.open_count(checkpoint).unwrap_or(0);
+                self.service.record_earlier_debits(get_run_id(&checkpoint), debited_count);
+            }
             None => {}
         }
         self.service.metrics.suspended.set(report.is_suspended.into());
@@ -150,6 +193,9 @@ impl EscrowWorker {
     fn plan_top_ups(&self, mut affordable_count: u64) -> Vec<(Epoch, u64)> {
         let (calendar, now) = (&self.service.genesis.parameters.calendar, self.service.clock.now());
         let (current_epoch, last_epoch) = (calendar.get_epoch(now), calendar.get_epoch(now + PUBLICATION_MARGIN) + 1);
+        // The ledger accepts no second key for an epoch.
+        let lost_epochs = (current_epoch.0.saturating_sub(1)..=last_epoch.0).map(Epoch);
+        let lost_epochs: Vec<_> = lost_epochs.filter(|&epoch| self.service.is_key_lost(epoch)).collect();
         let state = self.service.journal.lock_state();
         let get_usage = |epoch| state.accounts().get_usage(epoch);
         let previous_epoch =
@@ -167,7 +213,8 @@ impl EscrowWorker {
             affordable_count -= added_count;
             (added_count > 0).then_some((epoch, usage.escrowed_token_count + added_count))
         };
-        requested_epochs.iter().copied().chain(other_epochs).filter_map(plan_top_up).collect()
+        let epochs = requested_epochs.iter().copied().chain(other_epochs);
+        epochs.filter(|epoch| !lost_epochs.contains(epoch)).filter_map(plan_top_up).collect()
     }
 }
 

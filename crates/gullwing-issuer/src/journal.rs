@@ -13,11 +13,11 @@ use gullwing_protocol::hash::{compute_hash, encode_value};
 use gullwing_runtime::disk::{Disk, File, read_file, replace_file};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::accounts::{Accounts, Change};
+use crate::accounts::{Accounts, AccountsV1, Change};
 
 pub(crate) const FILE_NAME: &str = "accounts";
 const MAGIC: [u8; 8] = *b"GWISSUER";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const CHECKSUM_LABEL: &str = "gullwing/v1/issuer-journal";
 /// The file is rewritten when its changes exceed the snapshot's length by this many bytes.
 const COMPACTION_SLACK: u64 = 1 << 20;
@@ -30,9 +30,15 @@ pub(crate) struct JournalState {
     accounts: Accounts,
     unwritten_changes: Vec<Change>,
     change_count: u64,
+    /// The reason that the last write failed, if it did.
+    write_error: Option<String>,
 }
 
 impl JournalState {
+    pub(crate) fn write_error(&self) -> Option<&str> {
+        self.write_error.as_deref()
+    }
+
     pub(crate) fn accounts(&self) -> &Accounts {
         &self.accounts
     }
@@ -95,10 +101,12 @@ impl Journal {
                 state.change_count,
             )
         };
-        writer.open_file = Some(match open_file {
-            Some(open_file) => append_bytes(open_file, &frame).await?,
-            None => self.write_snapshot(&frame).await?,
-        });
+        let result = match open_file {
+            Some(open_file) => append_bytes(open_file, &frame).await,
+            None => self.write_snapshot(&frame).await,
+        };
+        self.state.lock().write_error = result.as_ref().err().map(ToString::to_string);
+        writer.open_file = Some(result?);
         writer.durable_change_count = change_count;
         Ok(())
     }
@@ -134,14 +142,15 @@ fn decode_frame<T: BorshDeserialize>(bytes: &mut &[u8]) -> Option<T> {
 fn decode_file(mut bytes: &[u8]) -> io::Result<Accounts> {
     let build_error = |reason: String| io::Error::new(io::ErrorKind::InvalidData, format!("{FILE_NAME}: {reason}"));
     let build_damage_error = || build_error("the file is damaged: restore it from a backup, or remove it".into());
-    match <([u8; 8], u32)>::deserialize(&mut bytes) {
-        Ok((MAGIC, FORMAT_VERSION)) => {}
+    let snapshot = match <([u8; 8], u32)>::deserialize(&mut bytes) {
+        Ok((MAGIC, 1)) => decode_frame::<AccountsV1>(&mut bytes).map(Accounts::from),
+        Ok((MAGIC, FORMAT_VERSION)) => decode_frame(&mut bytes),
         Ok((MAGIC, version)) => {
             return Err(build_error(format!("format version {version}, expected {FORMAT_VERSION}: upgrade Gullwing")));
         }
-        _ => return Err(build_damage_error()),
-    }
-    let mut accounts: Accounts = decode_frame(&mut bytes).ok_or_else(build_damage_error)?;
+        _ => None,
+    };
+    let mut accounts = snapshot.ok_or_else(build_damage_error)?;
     while let Some(changes) = decode_frame::<Vec<Change>>(&mut bytes) {
         changes.iter().for_each(|change| accounts.apply_change(change));
     }

@@ -20,7 +20,6 @@ pub use self::config::IssuerConfig;
 pub use self::credentials::{Credentials, VoucherId};
 pub use self::data_directory::{
     create_token_key, create_voucher, describe_issuer, init_issuer, load_token_signer, revoke_voucher,
-    write_off_lost_debits,
 };
 pub use self::error::IssuerError;
-pub use self::node::{IssuerInputs, run_issuer, run_node};
+pub use self::node::{IssuerInputs, publish_revocations, run_issuer, run_node, write_off_lost_debits};

@@ -1,6 +1,6 @@
 //! The issuer's health, metrics and status. None of them names a voucher.
 
-use gullwing_protocol::request::Refusal;
+use gullwing_protocol::request::{MAX_TOKENS_PER_REQUEST, Refusal};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::is_token_valid;
@@ -37,7 +37,8 @@ impl Metrics {
 pub(crate) fn describe_loss(lost_count: u64) -> String {
     format!(
         "vouchers/accounts lacks the debits of {lost_count} tokens, so that many are withheld from every voucher: stop \
-         the issuer, then restore the newest copy of that file or run `gullwing issuer write-off`"
+         the issuer, then restore the newest copy of that file, or repeat any `gullwing issuer revoke` since the \
+         copy and run `gullwing issuer write-off`"
     )
 }
 
@@ -79,6 +80,9 @@ impl Service {
 impl Monitor for Service {
     fn check_health(&self) -> Result<(), String> {
         let Status { epoch, keys, lost_debit_count, .. } = self.get_status();
+        if let Some(error) = self.journal.lock_state().write_error() {
+            return Err(format!("cannot write vouchers/accounts: {error}"));
+        }
         if !self.caught_up.initialized() {
             return Err("comparing the spent quotas with the ledger".into());
         }
@@ -88,9 +92,19 @@ impl Monitor for Service {
         if lost_debit_count > 0 {
             return Err(describe_loss(lost_debit_count));
         }
-        match keys.iter().rfind(|key| is_token_valid(key.epoch, epoch, &self.genesis.parameters)) {
+        let is_valid = |key_epoch: &Epoch| is_token_valid(*key_epoch, epoch, &self.genesis.parameters);
+        // Clients ask only for the newest valid key.
+        let epochs =
+            self.list_published_keys().into_iter().map(|key| key.epoch).chain(keys.iter().map(|key| key.epoch));
+        if let Some(key_epoch) = epochs.filter(is_valid).max().filter(|&key_epoch| self.is_key_lost(key_epoch)) {
+            return Err(format!(
+                "token-keys/ lacks the published key of epoch {key_epoch}: restore that file, or wait for the next key"
+            ));
+        }
+        match keys.iter().rfind(|key| is_valid(&key.epoch)) {
             None => Err(format!("no escrowed token key is valid in epoch {epoch}")),
-            Some(key) if key.usage.count_available_tokens() == 0 => {
+            // A client repeats a refused batch before it asks for fewer tokens.
+            Some(key) if key.usage.count_available_tokens() < MAX_TOKENS_PER_REQUEST as u64 => {
                 Err(format!("the escrow of the key of epoch {} is exhausted", key.epoch))
             }
             Some(_) => Ok(()),

@@ -1,5 +1,6 @@
-//! Starts an issuer's tasks.
+//! Starts an issuer's tasks, and runs the commands that need the ledger.
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::accounts::Change;
 use crate::checkpoint::CheckpointCipher;
 use crate::data_directory::{CredentialFiles, open_journal_disk};
 use crate::escrow::EscrowWorker;
@@ -53,16 +55,13 @@ pub struct IssuerInputs {
     pub monitoring_listener: Option<TcpListener>,
 }
 
-/// Runs the issuer in `data_directory` until `shutdown` is cancelled.
-pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: CancellationToken) -> Result<(), IssuerError> {
-    let _lock = files::lock_directory(data_directory)?;
+/// Reads the files in `data_directory`, which the caller has locked.
+fn open_issuer(data_directory: &Path, host: Host) -> Result<(Arc<Service>, IssuerInputs), IssuerError> {
     let identity = files::read_identity(data_directory)?;
     let config: IssuerConfig = files::read_toml(&data_directory.join(files::CONFIG_FILE_NAME))?;
     let network_path = data_directory.join(files::NETWORK_FILE_NAME);
-    let genesis = files::read_genesis(&network_path)?;
-    let listener = bind_listener(&config.metrics_address).await.map_err(IssuerError::Listen)?;
     let inputs = IssuerInputs {
-        genesis: Arc::new(genesis),
+        genesis: Arc::new(files::read_genesis(&network_path)?),
         network: Arc::new(TlsNetwork::for_node(host.sockets, &identity)),
         identity,
         config,
@@ -70,10 +69,61 @@ pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: Cancellatio
         disk: open_journal_disk(data_directory)?,
         credentials: Arc::new(CredentialFiles { data_directory: data_directory.to_owned() }),
         rng: rand::make_rng(),
-        monitoring_listener: Some(listener),
+        monitoring_listener: None,
     };
     let service = Arc::new(Service::open(&inputs)?);
     service.directory.send_replace(read_bootstrap_directory(&network_path, &inputs.genesis)?);
+    Ok((service, inputs))
+}
+
+/// Starts a run in the journal, and returns the worker that publishes its checkpoints.
+fn start_run(service: &Arc<Service>, inputs: &mut IssuerInputs) -> EscrowWorker {
+    let ledger = LedgerClient::new(Arc::clone(&inputs.genesis), Arc::clone(&inputs.network), &mut inputs.rng);
+    ledger.adopt_directory(&service.directory.borrow());
+    let run_id = inputs.rng.random();
+    service.journal.lock_state().record_change(Change::Start { run_id });
+    EscrowWorker {
+        service: Arc::clone(service),
+        ledger,
+        node: build_descriptor(&inputs.identity, &inputs.config.advertised_address),
+        reserve_token_count: inputs.config.reserve_token_count,
+        cipher: CheckpointCipher::new(&inputs.identity, run_id),
+    }
+}
+
+/// Lets vouchers draw again the tokens whose debits the stopped issuer in `data_directory` has lost. Returns their
+/// number. If the ledger cannot be read, it writes off the loss that an earlier run found, and fails without one.
+pub async fn write_off_lost_debits(data_directory: &Path, host: Host) -> Result<u64, IssuerError> {
+    let _lock = files::lock_directory(data_directory)?;
+    let (service, mut inputs) = open_issuer(data_directory, host)?;
+    let result = start_run(&service, &mut inputs).publish_checkpoint().await;
+    let lost_count = service.journal.lock_state().accounts().get_lost_count();
+    if lost_count == 0 {
+        result?;
+    }
+    service.journal.lock_state().record_change(Change::WriteOff);
+    service.journal.commit_changes().await.map_err(IssuerError::Journal)?;
+    Ok(lost_count)
+}
+
+/// Adds the revocations in `data_directory` to the ledger's checkpoint, unless the issuer is running and so does that
+/// itself.
+pub async fn publish_revocations(data_directory: &Path, host: Host) -> Result<(), IssuerError> {
+    let _lock = match files::lock_directory(data_directory) {
+        Err(error) if error.cause.kind() == ErrorKind::WouldBlock => return Ok(()),
+        result => result?,
+    };
+    let (service, mut inputs) = open_issuer(data_directory, host)?;
+    start_run(&service, &mut inputs).publish_checkpoint().await
+}
+
+/// Runs the issuer in `data_directory` until `shutdown` is cancelled.
+pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: CancellationToken) -> Result<(), IssuerError> {
+    let _lock = files::lock_directory(data_directory)?;
+    let (service, mut inputs) = open_issuer(data_directory, host)?;
+    inputs.monitoring_listener =
+        Some(bind_listener(&inputs.config.metrics_address).await.map_err(IssuerError::Listen)?);
+    let network_path = data_directory.join(files::NETWORK_FILE_NAME);
     let _writer =
         AbortOnDropHandle::new(tokio::spawn(maintain_bootstrap_directory(network_path, service.directory.subscribe())));
     run_service(service, inputs, shutdown).await
@@ -95,15 +145,8 @@ async fn run_service(
 
     let (directory_sender, directory) = (service.directory.clone(), service.directory.subscribe());
     let retry_delay = get_heartbeat_interval(&inputs.genesis.parameters);
-    let ledger = LedgerClient::new(inputs.genesis, inputs.network, &mut inputs.rng);
-    ledger.adopt_directory(&directory.borrow());
-    let escrow_worker = EscrowWorker {
-        service: Arc::clone(&service),
-        ledger: ledger.clone(),
-        node: build_descriptor(&inputs.identity, &inputs.config.advertised_address),
-        reserve_token_count: inputs.config.reserve_token_count,
-        cipher: CheckpointCipher::new(&inputs.identity, inputs.rng.random()),
-    };
+    let escrow_worker = start_run(&service, &mut inputs);
+    let ledger = escrow_worker.ledger.clone();
     let mut tasks = JoinSet::new();
     tasks.spawn(escrow_worker.run());
     tasks.spawn(serve_links(Arc::clone(&service), links, directory, inputs.rng));

@@ -9,7 +9,7 @@ use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::request::{MAX_TOKENS_PER_REQUEST, Refusal, Request, Response};
 use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::{Epoch, Timestamp};
-use gullwing_protocol::token::{BlindedToken, IssuerKeyId};
+use gullwing_protocol::token::{BlindedToken, IssuerKey, IssuerKeyId};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::ledger_health::LedgerMetrics;
@@ -17,10 +17,13 @@ use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use tokio::sync::{Semaphore, SetOnce, watch};
 
-use crate::accounts::{Change, TokenDigest};
+use crate::accounts::{Change, RunId, TokenDigest};
 use crate::journal::Journal;
 use crate::monitor::{Metrics, describe_loss};
 use crate::{Credentials, IssuerError, IssuerInputs, VoucherId};
+
+/// The most tokens that one revocation debits, so that unlimited vouchers do not saturate the checkpoint.
+const MAX_REVOKED_COUNT: u64 = 1 << 44;
 
 /// The state that an issuer's tasks share.
 pub(crate) struct Service {
@@ -59,6 +62,15 @@ impl Service {
             signers: RwLock::default(),
             signing_permits: Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers()),
         };
+        if service
+            .journal
+            .lock_state()
+            .accounts()
+            .network_id
+            .is_some_and(|id| id != inputs.genesis.compute_network_id())
+        {
+            return Err(IssuerError::WrongNetwork);
+        }
         let recorded_usage = service.journal.lock_state().accounts().list_usage();
         for epoch in recorded_usage.into_keys() {
             service.load_signer(epoch)?;
@@ -109,10 +121,41 @@ impl Service {
         }
     }
 
-    /// Records the debits that the journal lacks, given that earlier runs made at least `debited_count`.
-    pub(crate) fn record_earlier_debits(&self, debited_count: u64) {
+    /// Returns whether the directory lists a key for `epoch` whose private half is absent.
+    pub(crate) fn is_key_lost(&self, epoch: Epoch) -> bool {
+        self.list_published_keys().iter().filter(|key| key.epoch == epoch).any(|key| {
+            let key_id = key.compute_id();
+            // The directory can list a new key before `record_escrow` has loaded it.
+            let is_stored = |signer: Arc<TokenSigner>| signer.public_key() == key;
+            !self.signers.read().contains_key(&key_id)
+                && !self.credentials.find_signer(epoch).is_ok_and(|signer| signer.is_some_and(is_stored))
+        })
+    }
+
+    /// Returns this issuer's keys in the newest known directory, oldest first.
+    pub(crate) fn list_published_keys(&self) -> Vec<IssuerKey> {
+        let view = self.directory.borrow();
+        let entry = view.directory().issuers.iter().find(|issuer| issuer.node.id.0 == self.identity.public_key());
+        entry.map(|entry| entry.keys.clone()).unwrap_or_default()
+    }
+
+    /// Durably debits what each revoked voucher has left.
+    pub(crate) async fn debit_revocations(&self) -> Result<(), IssuerError> {
+        let revocations = self.credentials.list_revocations()?;
+        for &(voucher_id, quota) in &revocations {
+            let mut state = self.journal.lock_state();
+            let token_count =
+                quota.min(MAX_REVOKED_COUNT).saturating_sub(state.accounts().get_spent_count(&voucher_id));
+            state.record_change(Change::Revocation { voucher_id, token_count });
+        }
+        self.journal.commit_changes().await.map_err(IssuerError::Journal)?;
+        revocations.iter().try_for_each(|(voucher_id, _)| self.credentials.remove_revocation(voucher_id))
+    }
+
+    /// Records the debits that the journal lacks, given a checkpoint of `debited_count` from the earlier run `run_id`.
+    pub(crate) fn record_earlier_debits(&self, run_id: RunId, debited_count: u64) {
         let mut state = self.journal.lock_state();
-        let known_count = state.accounts().debited_count() - self.metrics.issued_tokens.get();
+        let known_count = state.accounts().count_debits_through(run_id);
         if debited_count > known_count {
             state.record_change(Change::Loss { token_count: debited_count - known_count });
             tracing::warn!("{}", describe_loss(state.accounts().get_lost_count()));

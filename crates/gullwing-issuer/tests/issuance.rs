@@ -6,8 +6,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_issuer::{
-    Credentials, IssuerError, IssuerInputs, VoucherId, create_token_key, create_voucher, init_issuer, revoke_voucher,
-    run_issuer, run_node,
+    Credentials, IssuerConfig, IssuerError, IssuerInputs, VoucherId, create_token_key, create_voucher, init_issuer,
+    revoke_voucher, run_issuer, run_node,
 };
 use gullwing_ledger::executor::SerialExecutor;
 use gullwing_ledger::report::Query;
@@ -34,6 +34,7 @@ use gullwing_transport::onion::{ClientChannel, DestinationLayer};
 use gullwing_transport::tls::TlsNetwork;
 use gullwing_validator::{ProbeInputs, Sequencer, ServiceInputs, SoloKey};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -129,6 +130,17 @@ impl TestIssuer {
             Cell::FromDestination { tag: CircuitTag(1), layer: Ok(layer) } => channel.open_response(&layer).unwrap().1,
             cell => panic!("unexpected cell {cell:?}"),
         }
+    }
+
+    /// Returns the HTTP response of a monitoring page, or an empty string if the issuer does not listen yet.
+    async fn fetch_page(&self, path: &str) -> String {
+        let config: IssuerConfig = read_toml(&self.directory.path().join(CONFIG_FILE_NAME)).unwrap();
+        let mut response = String::new();
+        if let Ok(mut stream) = tokio::net::TcpStream::connect(config.metrics_address).await {
+            let _ = stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await;
+            let _ = stream.read_to_string(&mut response).await;
+        }
+        response
     }
 
     /// Verifies each signature, and returns the remaining quota.
@@ -247,6 +259,18 @@ async fn funds_its_signed_tokens_again_after_the_ledger_loses_their_escrow() {
             }) {
                 sleep(Duration::from_millis(50)).await;
             }
+            // With over half of its reserve of 64 tokens recorded, only the loss can cause the next run's top-up.
+            let is_reserve_full = |key: &serde_json::Value| {
+                key["epoch"] == CURRENT_EPOCH.0 && key["escrowed_token_count"].as_u64() > Some(100 + 32)
+            };
+            loop {
+                let response = issuer.fetch_page("/status").await;
+                let status = serde_json::from_str::<serde_json::Value>(response.split_once("\r\n\r\n").unwrap().1);
+                if status.unwrap()["keys"].as_array().unwrap().iter().any(is_reserve_full) {
+                    break;
+                }
+                sleep(Duration::from_millis(50)).await;
+            }
         };
         tokio::select! {
             result = sequencer.run(inputs) => panic!("the sequencer stopped: {result:?}"),
@@ -258,6 +282,42 @@ async fn funds_its_signed_tokens_again_after_the_ledger_loses_their_escrow() {
             sleep(Duration::from_millis(10)).await;
         }
     }
+}
+
+#[tokio::test]
+async fn is_unhealthy_while_it_cannot_write_or_has_no_escrow_for_a_batch() {
+    let issuer = TestIssuer::new();
+    let (voucher, tokens) = (issuer.create_voucher(100), issuer.blind_tokens(ESCROWED_TOKEN_COUNT as usize - 1));
+    // The first commit writes this file.
+    let temporary_path = issuer.directory.path().join("vouchers/accounts.new");
+    std::fs::create_dir(&temporary_path).unwrap();
+    let _node = issuer.start_node();
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[..4]).await, Err(Refusal::Overloaded));
+    assert!(issuer.fetch_page("/health").await.contains("cannot write vouchers/accounts"));
+
+    std::fs::remove_dir(temporary_path).unwrap();
+    for batch in tokens.chunks(4) {
+        issuer.redeem_voucher(voucher, batch).await.unwrap();
+        assert_eq!(issuer.fetch_page("/health").await.contains("200 OK"), batch.len() == 4);
+    }
+    assert!(issuer.fetch_page("/health").await.contains("is exhausted"));
+}
+
+/// A known issue: neither the copy nor the ledger has a trace of the debits since the last checkpoint.
+#[tokio::test]
+#[should_panic(expected = "the spent voucher paid again")]
+async fn keeps_a_voucher_spent_after_a_restore_that_precedes_the_next_checkpoint() {
+    let issuer = TestIssuer::new();
+    let (voucher, tokens, node) = (issuer.create_voucher(5), issuer.blind_tokens(9), issuer.start_node());
+    let path = issuer.directory.path().join("vouchers/accounts");
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[..1]).await, Ok(4));
+    let copy = std::fs::read(&path).unwrap();
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[1..5]).await, Ok(0));
+    node.abort();
+    assert!(node.await.unwrap_err().is_cancelled());
+    std::fs::write(path, copy).unwrap();
+    let _node = issuer.start_node();
+    assert!(issuer.redeem_voucher(voucher, &tokens[5..]).await.is_err(), "the spent voucher paid again");
 }
 
 struct EmptyCredentials;

@@ -50,10 +50,11 @@ async fn committed_debits_survive_cancellation_disk_errors_and_power_loss() {
 fn opens_the_sample_file_and_rejects_a_newer_version() {
     let accounts = decode_file(SAMPLE_FILE).unwrap();
     assert_eq!(accounts.get_spent_count(&VOUCHER_ID), 3);
+    assert_eq!(accounts.debited_count(), 3);
     assert_eq!([0, 1, 2, 3].map(|digest| accounts.is_debited(Epoch(3), digest)), [true, true, true, false]);
     let mut bytes = SAMPLE_FILE.to_vec();
-    bytes[MAGIC.len()] = 2;
-    assert!(decode_file(&bytes).err().unwrap().to_string().contains("format version 2"));
+    bytes[MAGIC.len()] = 3;
+    assert!(decode_file(&bytes).err().unwrap().to_string().contains("format version 3"));
 }
 
 proptest! {

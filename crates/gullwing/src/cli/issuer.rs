@@ -1,6 +1,8 @@
 //! The `issuer` commands.
 
-use gullwing_issuer::{create_voucher, init_issuer, revoke_voucher, run_issuer, write_off_lost_debits};
+use gullwing_issuer::{
+    create_voucher, init_issuer, publish_revocations, revoke_voucher, run_issuer, write_off_lost_debits,
+};
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_transport::host::Host;
 use serde_json::json;
@@ -57,9 +59,16 @@ pub(super) fn run_issuer_command(context: &Context, command: IssuerCommand) -> a
             let voucher = create_voucher(data_directory, token_count)?;
             context.output.print_record(&json!({"voucher": voucher, "token_count": token_count}), voucher)?;
         }
-        IssuerCommand::Revoke { code } => revoke_voucher(data_directory, &code.parse()?)?,
+        IssuerCommand::Revoke { code } => {
+            revoke_voucher(data_directory, &code.parse()?)?;
+            if let Err(error) = block_on(async { Ok(publish_revocations(data_directory, context.build_host()).await?) })
+            {
+                tracing::warn!(%error, "the voucher is revoked, but until the issuer runs, a restore can undo that");
+            }
+        }
         IssuerCommand::WriteOff => {
-            let token_count = block_on(async { Ok(write_off_lost_debits(data_directory).await?) })?;
+            let token_count =
+                block_on(async { Ok(write_off_lost_debits(data_directory, context.build_host()).await?) })?;
             let text = format!("Wrote off the debits of {token_count} tokens. No voucher has tokens withheld.");
             context.output.print_record(&json!({"token_count": token_count}), text)?;
         }

@@ -21,6 +21,18 @@ fn redeem_voucher(client: &TestClient, voucher: &str) -> u64 {
     })
 }
 
+/// Returns the issuer's `/status` once it listens.
+fn fetch_status(network: &TestNetwork) -> String {
+    let url = network.get_node(network.list_ids(Role::Issuer)[0]).metrics_url.replace("/metrics", "/status");
+    wait_until("the issuer has started", || fetch_text(&url).is_ok());
+    fetch_text(&url).unwrap()
+}
+
+fn wait_for_fault(network: &TestNetwork, expected_text: &str) {
+    let issuer = network.get_node(network.list_ids(Role::Issuer)[0]);
+    wait_until(expected_text, || issuer.check_health().is_err_and(|error| error.to_string().contains(expected_text)));
+}
+
 /// Waits until the ledger has a checkpoint that the issuer sealed after this call.
 fn wait_for_checkpoint(network: &TestNetwork) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -129,7 +141,6 @@ fn publishes_new_keys_after_losing_the_token_key_directory() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked voucher drew tokens")]
 fn keeps_a_voucher_revoked_after_a_restore() {
     let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
     let (issuer, voucher) = (network.list_ids(Role::Issuer), network.create_voucher(1_000));
@@ -139,9 +150,22 @@ fn keeps_a_voucher_revoked_after_a_restore() {
     let output = build_command().arg("--data-dir").arg(&directory).args(["issuer", "revoke", &voucher]).output();
     assert!(output.unwrap().status.success());
     fs::remove_dir_all(&directory).and_then(|()| fs::rename(&copy, &directory)).unwrap();
+    network.spawn_nodes(&issuer);
+    wait_until("the issuer has read the ledger", || !fetch_status(&network).contains(r#""balance":0,"#));
+    let client = network.create_client_with_options("alice", &["--voucher", &voucher]);
+    client.add_contact(&network.create_client_with_options("bob", &[]));
+    let output = client.get_output(&["send", "bob", "text", "--timeout", "3"]);
+    assert!(!output.status.success(), "the revoked voucher drew tokens");
+    wait_for_fault(&network, "lacks the debits of 1000 tokens");
+
+    network.kill_nodes(&issuer);
+    for arguments in [&["revoke", &voucher][..], &["write-off"]] {
+        let output = build_command().arg("--data-dir").arg(&directory).arg("issuer").args(arguments).output();
+        assert!(output.unwrap().status.success());
+    }
     network.restart_nodes(&issuer);
-    let client = network.create_client_with_options("alice", &[]);
     assert_eq!(redeem_voucher(&client, &voucher), 0, "the revoked voucher drew tokens");
+    assert!(redeem_voucher(&client, &network.create_voucher(8)) > 0);
 }
 
 #[test]
@@ -177,10 +201,58 @@ fn restore_accounts_after_debits() -> (TestNetwork, u64) {
 }
 
 #[test]
-#[should_panic(expected = "write-off missed the lost debits")]
 fn writes_off_lost_debits_directly_after_a_restore() {
     let (network, debit_count) = restore_accounts_after_debits();
     let directory = &network.get_node(network.list_ids(Role::Issuer)[0]).node.data_directory;
     let output = build_command().arg("--data-dir").arg(directory).args(["--json", "issuer", "write-off"]).output();
     assert_eq!(parse_records(&output.unwrap(), 0)[0]["token_count"], debit_count, "write-off missed the lost debits");
+}
+
+#[test]
+fn reports_lost_debits_after_it_signed_and_restarted_without_validators() {
+    let (mut network, debit_count) = restore_accounts_after_debits();
+    let (issuer, validators) = (network.list_ids(Role::Issuer), network.list_ids(Role::Validator));
+    network.kill_nodes(&validators);
+    network.restart_nodes(&issuer);
+    let client = network.create_client_with_options("bob", &[]);
+    assert_eq!(redeem_voucher(&client, &network.create_voucher(1_000)), debit_count);
+    network.kill_nodes(&issuer);
+    network.restart_nodes(&validators);
+    network.spawn_nodes(&issuer);
+    wait_for_fault(&network, &format!("lacks the debits of {debit_count} tokens"));
+}
+
+#[test]
+fn is_unhealthy_without_the_private_half_of_the_current_key() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let issuer = network.list_ids(Role::Issuer);
+    let key_directory = network.get_node(issuer[0]).node.data_directory.join("token-keys");
+    network.kill_nodes(&issuer);
+    fs::remove_dir_all(key_directory).unwrap();
+    network.spawn_nodes(&issuer);
+    wait_for_fault(&network, "lacks the published key");
+}
+
+#[test]
+fn a_relay_and_an_issuer_refuse_the_file_of_another_network() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let (alice, bob) = network.create_contacts();
+    let (holder, issuer) = (alice.send_text("bob", "text")[0], network.list_ids(Role::Issuer)[0]);
+    wait_until("the issuer has read the ledger", || !fetch_status(&network).contains(r#""balance":0,"#));
+    let mut other_genesis = network.genesis.clone();
+    other_genesis.treasury += 1;
+    other_genesis.directory.relays[0].node.address = "127.0.0.1:1".to_owned();
+    for (id, role) in [(holder, "relay"), (issuer, "issuer")] {
+        network.kill_nodes(&[id]);
+        let directory = network.get_node(id).node.data_directory.clone();
+        fs::remove_file(directory.join("network.directory")).ok();
+        fs::write(directory.join("network.toml"), other_genesis.to_toml()).unwrap();
+        network.spawn_nodes(&[id]);
+        network.wait_for_exit(id);
+        let log = fs::read_to_string(directory.join("node.log")).unwrap();
+        assert!(log.contains("belongs to another network"), "{role}: {log}");
+        fs::write(directory.join("network.toml"), network.genesis.to_toml()).unwrap();
+        network.restart_nodes(&[id]);
+    }
+    assert_eq!(bob.receive_texts(), ["text"]);
 }
