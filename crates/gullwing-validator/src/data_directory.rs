@@ -98,10 +98,10 @@ impl StateDirectory {
     }
 
     pub(crate) fn open_term(&self, number: ChainNumber) -> Result<TermDirectory, FileError> {
-        let directory = match (number.term, number.restart_count) {
+        let directory = match (number.term, number.restart_number) {
             (0, 0) => self.0.clone(),
             (term, 0) => self.0.join(format!("{TERM_PREFIX}{term}")),
-            (term, restart_count) => self.0.join(format!("{TERM_PREFIX}{term}{RESTART_INFIX}{restart_count}")),
+            (term, restart_number) => self.0.join(format!("{TERM_PREFIX}{term}{RESTART_INFIX}{restart_number}")),
         };
         files::create_private_directory(&directory)?;
         let consensus_directory = directory.join(CONSENSUS_DIRECTORY_NAME);
@@ -114,8 +114,8 @@ impl StateDirectory {
             CONSENSUS_DIRECTORY_NAME | SNAPSHOT_FILE_NAME => Some(ChainNumber::default()),
             _ => {
                 let numbers = name.strip_prefix(TERM_PREFIX)?;
-                let (term, restart_count) = numbers.split_once(RESTART_INFIX).unwrap_or((numbers, "0"));
-                Some(ChainNumber { restart_count: restart_count.parse().ok()?, term: term.parse().ok()? })
+                let (term, restart_number) = numbers.split_once(RESTART_INFIX).unwrap_or((numbers, "0"));
+                Some(ChainNumber { restart_number: restart_number.parse().ok()?, term: term.parse().ok()? })
             }
         };
         for entry in self.0.read_dir().with_path(&self.0)? {

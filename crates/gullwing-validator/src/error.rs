@@ -34,6 +34,11 @@ pub enum ValidatorError {
         "height={height} is not on this validator's chain: expected {min_height} to {max_height}, as its /status shows"
     )]
     RestartHeightOutOfRange { height: u64, min_height: u64, max_height: u64 },
+    #[error(
+        "height={height} is below {signed_height}, from which this validator has already signed a restart that another \
+         may have completed: expected at least that height"
+    )]
+    RestartAlreadySigned { height: u64, signed_height: u64 },
     #[error("share_count={share_count} is not a quorum of one committee")]
     InsufficientShares { share_count: usize },
     #[error(transparent)]

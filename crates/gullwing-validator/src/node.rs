@@ -152,7 +152,7 @@ impl Node {
         let (number, height, has_key_share) = (term.membership.term, term.first_height, key_share.is_some());
         tracing::info!(
             term = number,
-            restart_count = term.number.restart_count,
+            restart_number = term.number.restart_number,
             height,
             validator_count = term.membership.members.len(),
             has_key_share,
@@ -185,15 +185,15 @@ impl Node {
             *self.service.ledger.write().await = Ledger::new(&self.service.inputs.genesis);
         }
         let header = handover.map(|handover| handover.certificate.header);
-        let (restart_count, height) =
-            (header.map_or(0, |header| header.restart_count), self.service.ledger.read().await.height());
+        let (restart_number, height) =
+            (header.map_or(0, |header| header.restart_number), self.service.ledger.read().await.height());
         let forget_lost_blocks = |record: &mut WatermarkRecord| {
-            if restart_count > record.restart_count {
-                *record = WatermarkRecord { height, restart_height: None, restart_count };
+            if restart_number > record.restart_number {
+                *record = WatermarkRecord { height, restart_height: None, restart_number };
             }
         };
         self.watermark.lock().update_record(forget_lost_blocks).with_path(&self.data_directory)?;
-        let commitment = RestartCommitment::load_file(&self.data_directory, restart_count)?;
+        let commitment = RestartCommitment::load_file(&self.data_directory, restart_number)?;
         let term = Term::new(Arc::clone(&self.service), header, Arc::clone(&self.watermark), commitment).await;
         if !term.membership.is_member(&self.service.get_id()) {
             self.service.certified_state.send_replace(None);

@@ -27,7 +27,7 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
 
 pub(super) fn list_samples() -> Vec<Vec<u8>> {
     let (header, directory) =
-        (HandoverHeader::new(ChainNumber { restart_count: 1, term: 1 }, true, STATE), tempfile::tempdir().unwrap());
+        (HandoverHeader::new(ChainNumber { restart_number: 1, term: 1 }, true, STATE), tempfile::tempdir().unwrap());
     let message = header.to_statement().compute_message(&NETWORK_ID);
     let signature = GroupSignature(sign_with_shares(std::slice::from_ref(&KEY_SHARE), message).unwrap());
     let handover = Handover::new(HandoverCertificate { header, signature }, Bytes::from_static(STATE)).unwrap();

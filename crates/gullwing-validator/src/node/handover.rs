@@ -15,13 +15,13 @@ use gullwing_runtime::files::{self, FileError, WithPath as _};
 /// Outside `state/`, so that a key share always comes with a state of its term.
 const FILE_NAME: &str = "handover";
 const FILE_PREFIX: [u8; 21] = *b"gullwing-handover-v2:";
-/// Version 1 has a header without `restart_count` and `is_restart`.
+/// Version 1 has a header without `restart_number` and `is_restart`.
 const VERSION_1_PREFIX: [u8; 21] = *b"gullwing-handover-v1:";
 
 /// The position of a chain among those of one network. A restart supersedes every term of the lost history.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ChainNumber {
-    pub(crate) restart_count: u64,
+    pub(crate) restart_number: u64,
     pub(crate) term: u64,
 }
 
@@ -31,25 +31,26 @@ pub(super) struct HandoverHeader {
     pub(super) term: u64,
     pub(super) length: u64,
     pub(super) hash: [u8; 32],
-    /// The number of restarts up to and including this handover.
-    pub(super) restart_count: u64,
+    /// 0 before the first restart. Each restart adds one more than its height, so of two restarts of one chain, the
+    /// one that keeps more blocks supersedes the other.
+    pub(super) restart_number: u64,
     /// Whether the chain continues a term from an older state, and so starts with a restart block.
     pub(super) is_restart: bool,
 }
 
 impl HandoverHeader {
-    pub(super) fn new(ChainNumber { restart_count, term }: ChainNumber, is_restart: bool, state: &[u8]) -> Self {
+    pub(super) fn new(ChainNumber { restart_number, term }: ChainNumber, is_restart: bool, state: &[u8]) -> Self {
         Self {
             term,
             length: state.len() as u64,
             hash: compute_hash("gullwing/v1/handover", state),
-            restart_count,
+            restart_number,
             is_restart,
         }
     }
 
     pub(super) fn get_chain_number(self) -> ChainNumber {
-        ChainNumber { restart_count: self.restart_count, term: self.term }
+        ChainNumber { restart_number: self.restart_number, term: self.term }
     }
 
     pub(super) fn matches_state(self, state: &[u8]) -> bool {
@@ -58,7 +59,7 @@ impl HandoverHeader {
 
     /// Before the first restart, it is the id that version 1 used.
     pub(super) fn compute_chain_id(self) -> [u8; 32] {
-        if self.restart_count == 0 && !self.is_restart {
+        if self.restart_number == 0 && !self.is_restart {
             self.hash
         } else {
             compute_hash("gullwing/v2/handover", &self)
@@ -110,7 +111,7 @@ impl Handover {
                 Some((&FILE_PREFIX, content)) => borsh::from_slice(content)?,
                 Some((&VERSION_1_PREFIX, content)) => {
                     let (term, length, hash, signature, state) = borsh::from_slice(content)?;
-                    let header = HandoverHeader { term, length, hash, restart_count: 0, is_restart: false };
+                    let header = HandoverHeader { term, length, hash, restart_number: 0, is_restart: false };
                     (HandoverCertificate { header, signature }, state)
                 }
                 _ => return Err(io::Error::other("unsupported handover format")),

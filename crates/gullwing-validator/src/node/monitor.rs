@@ -18,7 +18,7 @@ impl Node {
         } else if term.committee.get().is_none() {
             Some(format!("no key share of term {number}: waiting for a resharing"))
         } else if term.commitment.is_some() || watermark.restart_height == Some(status.applied_height) {
-            let height = term.commitment.as_ref().map_or(status.applied_height, |commitment| commitment.height);
+            let height = watermark.restart_height.max(term.commitment.as_ref().map(|commitment| commitment.height))?;
             Some(format!("waiting for a quorum to restart the ledger from height {height}"))
         } else if status.finalized_height < watermark.height {
             let (height, watermark) = (status.applied_height, watermark.height);

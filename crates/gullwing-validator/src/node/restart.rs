@@ -3,7 +3,8 @@
 //! A validator whose operator has requested a restart stays on its chain without voting, and *offers* its state to
 //! the others. The request lapses if later blocks arrive. Once a quorum offers one state, the validator durably
 //! *commits* to it, and only then signs it as a handover. A committed validator does not vote on the old chain, so a
-//! certified handover proves that the old chain has no quorum left.
+//! certified handover proves that the old chain has no quorum left. A repeated request can only move the commitment to
+//! a greater height, whose handover supersedes the earlier one.
 
 use std::io;
 use std::path::Path;
@@ -44,8 +45,8 @@ pub(super) struct RestartCommitment {
 }
 
 impl RestartCommitment {
-    /// Returns the stored commitment, or removes it if it is for one of the first `restart_count` restarts.
-    pub(super) fn load_file(data_directory: &Path, restart_count: u64) -> Result<Option<Self>, FileError> {
+    /// Returns the stored commitment, or removes it if the chain with `restart_number` fulfils or supersedes it.
+    pub(super) fn load_file(data_directory: &Path, restart_number: u64) -> Result<Option<Self>, FileError> {
         let path = data_directory.join(FILE_NAME);
         if !path.try_exists().with_path(&path)? {
             return Ok(None);
@@ -54,7 +55,7 @@ impl RestartCommitment {
         let commitment = (bytes.strip_prefix(&FILE_PREFIX).and_then(|content| Self::try_from_slice(content).ok()))
             .filter(|commitment| commitment.header.matches_state(&commitment.state))
             .ok_or_else(|| FileError::invalid(&path, "the file is damaged or has a newer format"))?;
-        if commitment.header.restart_count <= restart_count {
+        if commitment.header.restart_number <= restart_number {
             return files::remove_file(&path).map(|()| None);
         }
         Ok(Some(commitment))
@@ -80,20 +81,19 @@ pub fn prepare_restart(data_directory: &Path, height: u64) -> Result<u64, Valida
     if !(min_height..=max_height).contains(&height) {
         return Err(ValidatorError::RestartHeightOutOfRange { height, min_height, max_height });
     }
-    watermark.update_record(|record| record.restart_height = Some(height)).with_path(data_directory)?;
-    if RestartCommitment::load_file(data_directory, record.restart_count)?
-        .is_some_and(|commitment| commitment.height != height)
-    {
-        files::remove_file(&data_directory.join(FILE_NAME))?;
+    let commitment = RestartCommitment::load_file(data_directory, record.restart_number)?;
+    if let Some(commitment) = commitment.filter(|commitment| commitment.height > height) {
+        return Err(ValidatorError::RestartAlreadySigned { height, signed_height: commitment.height });
     }
+    watermark.update_record(|record| record.restart_height = Some(height)).with_path(data_directory)?;
     Ok(max_height - height)
 }
 
 impl Node {
     /// Returns once a quorum offers the state that the operator has named, and the commitment to it is durable.
     pub(super) async fn commit_to_restart(&self, term: &Term) -> Result<(), FileError> {
-        let mut previous_header = None;
-        while self.watermark.lock().get_record().restart_height.is_some() {
+        let (mut previous_header, committed) = (None, term.commitment.as_ref());
+        while self.watermark.lock().get_record().restart_height > committed.map(|commitment| commitment.height) {
             let commitment = self.build_commitment(term).await;
             let header = commitment.as_ref().map(|commitment| commitment.header);
             let offer = header.filter(|_| header == previous_header);
@@ -109,7 +109,7 @@ impl Node {
             }
             sleep(POLL_INTERVAL).await;
         }
-        *self.restart_offer.lock() = None;
+        *self.restart_offer.lock() = committed.map(|commitment| commitment.header);
         future::pending().await
     }
 
@@ -119,8 +119,8 @@ impl Node {
         let can_sign = term.get_status().has_replayed && ledger.membership().term == term.number.term;
         let height = record.restart_height.filter(|height| can_sign && *height == ledger.height())?;
         let state = Bytes::from(ledger.encode_snapshot());
-        let header =
-            HandoverHeader::new(ChainNumber { restart_count: record.restart_count + 1, ..term.number }, true, &state);
+        let restart_number = record.restart_number + 1 + height;
+        let header = HandoverHeader::new(ChainNumber { restart_number, ..term.number }, true, &state);
         Some(RestartCommitment { header, height, committed_at: self.service.inputs.clock.now(), state })
     }
 
@@ -134,17 +134,23 @@ impl Node {
         equal_offers.take(required_count).count().await == required_count
     }
 
-    /// Returns the handover of the restart. Returns `None` if a quorum has continued without this validator instead,
-    /// and so will not sign that handover.
+    /// Returns the handover of the restart, or of a later term of the old chain. Returns `None` if the commitment has
+    /// moved, or if a quorum has continued without this validator and so will not sign that handover.
     pub(super) async fn certify_restart(
         &self,
         term: &Term,
         commitment: &RestartCommitment,
     ) -> Result<Option<Handover>, FileError> {
         let RestartCommitment { header, committed_at, state, .. } = commitment;
-        *self.restart_offer.lock() = Some(*header);
-        let last_lost_chain = ChainNumber { restart_count: header.restart_count - 1, term: u64::MAX };
+        let last_lost_chain = ChainNumber { restart_number: header.restart_number - 1, term: u64::MAX };
+        // The restart from a greater height may need the state of a later term.
+        let fetch_later_term = async {
+            let handover = self.fetch_handover(term.number).await;
+            Some(handover).filter(|handover| handover.certificate.header.restart_number == term.number.restart_number)
+        };
         tokio::select! {
+            result = self.commit_to_restart(term) => return result.map(|()| None),
+            Some(handover) = fetch_later_term => return Ok(Some(handover)),
             handover = term.sign_handover(*header, state.clone()) => return Ok(Some(handover)),
             handover = self.fetch_handover(last_lost_chain) => return Ok(Some(handover)),
             () = self.wait_for_certified_time(*committed_at + 2 * MAX_CLOCK_LEAD) => {}

@@ -70,7 +70,7 @@ impl Term {
             first_height: ledger.height(),
             chain_id: header.map_or(service.network_id.0, HandoverHeader::compute_chain_id),
             number,
-            predates_version_3: number.restart_count == 0 && ledger.get_rules() < Rules::V3,
+            predates_version_3: number.restart_number == 0 && ledger.get_rules() < Rules::V3,
             is_restart: header.is_some_and(|header| header.is_restart),
             restart_directory: SetOnce::new(),
             commitment,
@@ -173,10 +173,12 @@ impl Application for Term {
     async fn has_lost_blocks(&self) -> bool {
         let height = self.service.ledger.read().await.height();
         let record = self.watermark.lock().get_record();
-        (self.number.restart_count, height) < (record.restart_count, record.height)
-            || record.restart_height == Some(height)
+        // A request that is repeated after the handover must not withhold a vote for the restart block.
+        let awaits_restart_block = self.is_restart && height == self.first_height;
+        (self.number.restart_number, height) < (record.restart_number, record.height)
+            || (record.restart_height == Some(height) && !awaits_restart_block)
             || self.commitment.is_some()
-            || (self.is_restart && height == self.first_height && !self.restart_directory.initialized())
+            || (awaits_restart_block && !self.restart_directory.initialized())
     }
 
     fn handle_message(&self, message: Bytes) {

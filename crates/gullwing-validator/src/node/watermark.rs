@@ -11,7 +11,7 @@ use gullwing_runtime::files::{self, FileError, WithPath as _};
 
 const FILE_NAME: &str = "watermark";
 const PREFIX: &str = "gullwing-watermark-v2";
-/// Version 1 has no `restart_count`, which is then 0.
+/// Version 1 has no `restart_number`, which is then 0.
 const VERSION_1_PREFIX: &str = "gullwing-watermark-v1";
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -20,8 +20,8 @@ pub(super) struct WatermarkRecord {
     pub(super) height: u64,
     /// The height from which the operator restarts the ledger, until the ledger has restarted or continued.
     pub(super) restart_height: Option<u64>,
-    /// The validator votes on no chain with fewer restarts.
-    pub(super) restart_count: u64,
+    /// The validator votes on no chain with a lower restart number.
+    pub(super) restart_number: u64,
 }
 
 pub(super) struct Watermark {
@@ -30,19 +30,19 @@ pub(super) struct Watermark {
 }
 
 /// The record has a fixed length below one sector, so it is overwritten atomically.
-fn format_record(WatermarkRecord { height, restart_height, restart_count }: WatermarkRecord) -> String {
+fn format_record(WatermarkRecord { height, restart_height, restart_number }: WatermarkRecord) -> String {
     let restart_height = restart_height.map_or("-".to_owned(), |height| height.to_string());
-    format!("{PREFIX} {height:20} {restart_height:>20} {restart_count:20}\n")
+    format!("{PREFIX} {height:20} {restart_height:>20} {restart_number:20}\n")
 }
 
 fn parse_record(text: &str) -> Option<WatermarkRecord> {
-    let (height, restart_height, restart_count) = match text.split_whitespace().collect::<Vec<_>>()[..] {
-        [PREFIX, height, restart_height, restart_count] => (height, restart_height, restart_count),
+    let (height, restart_height, restart_number) = match text.split_whitespace().collect::<Vec<_>>()[..] {
+        [PREFIX, height, restart_height, restart_number] => (height, restart_height, restart_number),
         [VERSION_1_PREFIX, height, restart_height] => (height, restart_height, "0"),
         _ => return None,
     };
     let restart_height = if restart_height == "-" { None } else { Some(restart_height.parse().ok()?) };
-    Some(WatermarkRecord { height: height.parse().ok()?, restart_height, restart_count: restart_count.parse().ok()? })
+    Some(WatermarkRecord { height: height.parse().ok()?, restart_height, restart_number: restart_number.parse().ok()? })
 }
 
 impl Watermark {
@@ -54,8 +54,8 @@ impl Watermark {
             .and_then(|exists| exists.then(|| std::fs::read_to_string(&path)).transpose())
             .with_path(&path)?;
         let record = text.as_deref().map_or(Some(WatermarkRecord::default()), parse_record);
-        let record =
-            record.ok_or_else(|| FileError::invalid(&path, format!("expected {PREFIX}, two heights and a count")))?;
+        let record = record
+            .ok_or_else(|| FileError::invalid(&path, format!("expected {PREFIX}, two heights and a restart number")))?;
         if text != Some(format_record(record)) {
             files::replace_file(&path, format_record(record).as_bytes())?;
         }
@@ -86,8 +86,8 @@ mod tests {
     fn migrates_a_version_1_file() {
         let directory = tempfile::tempdir().unwrap();
         std::fs::write(directory.path().join(FILE_NAME), format!("gullwing-watermark-v1 {:20} {:20}\n", 9, 7)).unwrap();
-        Watermark::open(directory.path()).unwrap().update_record(|record| record.restart_count += 1).unwrap();
-        let expected = WatermarkRecord { height: 9, restart_height: Some(7), restart_count: 1 };
+        Watermark::open(directory.path()).unwrap().update_record(|record| record.restart_number += 1).unwrap();
+        let expected = WatermarkRecord { height: 9, restart_height: Some(7), restart_number: 1 };
         assert_eq!(Watermark::open(directory.path()).unwrap().get_record(), expected);
     }
 }

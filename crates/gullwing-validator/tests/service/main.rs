@@ -10,7 +10,7 @@ use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::genesis::{
     FoundingRelay, Genesis, GenesisPlan, GroupKey, Parameters, ValidatorEntry, build_genesis,
 };
-use gullwing_protocol::signature::{AccountId, NodeId};
+use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::Calendar;
 use gullwing_transport::host::Host;
 
@@ -18,6 +18,10 @@ use gullwing_transport::host::Host;
 fn allocate_address() -> String {
     let host = std::net::Ipv4Addr::new(127, 2, rand::random(), rand::random_range(1..255));
     std::net::TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
+}
+
+fn derive_test_account() -> AccountId {
+    AccountId(SigningKey::from_seed(&[7; 32]).public_key())
 }
 
 /// Returns a genesis whose relays never run.

@@ -1,7 +1,7 @@
 //! The restart of the ledger after the loss of a quorum's `state/`.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -9,7 +9,6 @@ use futures::future::join_all;
 use gullwing_ledger::report::{Query, StateSummary};
 use gullwing_ledger::transaction::{Decision, Proposal};
 use gullwing_protocol::hash::{compute_hash, encode_value};
-use gullwing_protocol::signature::AccountId;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_validator::{cast_vote, prepare_restart};
@@ -19,6 +18,7 @@ use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::sleep;
 
 use crate::committee::{ALL, TestCommittee, wait_until};
+use crate::derive_test_account;
 
 const LOST_BLOCKS: &str = "waiting for blocks that this validator has lost";
 
@@ -28,7 +28,7 @@ fn copy_directory(source: &Path, target: &Path) {
 
 impl TestCommittee {
     async fn grant_unit(&self, voter_indexes: &[usize], nonce: u64) {
-        let proposal = Proposal { nonce, decision: Decision::Grant { account: AccountId([7; 32]), amount: 1 } };
+        let proposal = Proposal { nonce, decision: Decision::Grant { account: derive_test_account(), amount: 1 } };
         for &index in voter_indexes {
             cast_vote(self.validators[index].path(), Host::default(), proposal.clone()).await.unwrap();
         }
@@ -43,6 +43,15 @@ impl TestCommittee {
         }
         assert!(summaries.iter().all(|summary| Some(summary.supply) == self.genesis.compute_supply()));
         summaries.pop().unwrap()
+    }
+
+    /// Commits a stopped validator to a restart from height 0, and returns the path of that commitment.
+    fn write_genesis_commitment(&self, index: usize) -> PathBuf {
+        let state = gullwing_ledger::Ledger::new(&self.genesis).encode_snapshot();
+        let header = (0_u64, state.len() as u64, compute_hash("gullwing/v1/handover", &state[..]), 1_u64, true);
+        let (path, committed_at) = (self.get_path(index, "restart"), Host::default().clock.now());
+        fs::write(&path, encode_value(&(*b"gullwing-restart-v1:", header, 0_u64, committed_at, state))).unwrap();
+        path
     }
 
     fn erase_states(&self, indexes: &[usize]) {
@@ -172,10 +181,7 @@ async fn the_requests_of_a_minority_lapse_when_a_complete_copy_returns() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_validator_that_alone_committed_to_a_restart_votes_again_once_the_others_continue() {
     let mut committee = TestCommittee::new().await;
-    let state = gullwing_ledger::Ledger::new(&committee.genesis).encode_snapshot();
-    let header = (0_u64, state.len() as u64, compute_hash("gullwing/v1/handover", &state[..]), 1_u64, true);
-    let (path, committed_at) = (committee.get_path(0, "restart"), Host::default().clock.now());
-    fs::write(&path, encode_value(&(*b"gullwing-restart-v1:", header, 0_u64, committed_at, state))).unwrap();
+    let path = committee.write_genesis_commitment(0);
     committee.start_validators(&ALL[..3]);
     committee.wait_for_health(&ALL[..1], "waiting for a quorum to restart the ledger").await;
     assert_eq!(committee.wait_for_common_height(&ALL[..3], 0).await, 0, "a committed validator voted");
@@ -224,6 +230,58 @@ async fn a_bare_quorum_restarts_from_a_copy_whose_blocks_are_newer_than_its_othe
     committee.start_validators(quorum);
     let height = committee.wait_for_common_height(quorum, 1).await;
     committee.request_restart(quorum, height).await;
+    committee.wait_for_block(quorum).await;
+    committee.stop_validators(quorum).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restart_from_a_greater_height_supersedes_one_that_only_an_absent_validator_completed() {
+    let (mut committee, backups) = (TestCommittee::start_with_lost_states().await, tempfile::tempdir().unwrap());
+    committee.stop_validators(ALL).await;
+    for &index in &ALL[1..] {
+        committee.write_genesis_commitment(index);
+        copy_directory(committee.validators[index].path(), &backups.path().join(index.to_string()));
+    }
+    committee.start_validators(&ALL[1..]);
+    committee.wait_for_field(&ALL[3..], "height", 1).await;
+    committee.stop_validators(ALL).await;
+    // Validators 1 and 2 return as if they had crashed before they saved the handover.
+    for index in [1, 2] {
+        fs::remove_dir_all(committee.validators[index].path()).unwrap();
+        copy_directory(&backups.path().join(index.to_string()), committee.validators[index].path());
+    }
+    committee.start_validators(&ALL[..3]);
+    let height = committee.wait_for_common_height(&ALL[..3], 1).await;
+    committee.request_restart(&ALL[..3], height).await;
+    committee.wait_for_block(&ALL[..3]).await;
+
+    committee.start_validators(&ALL[3..]);
+    committee.wait_for_block(&[3, 0, 1, 2]).await;
+    assert_eq!(committee.fetch_summary().await.treasury, committee.genesis.treasury - 1, "blocks were undone");
+    committee.stop_validators(ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_request_that_is_repeated_after_the_handover_does_not_stop_a_bare_quorum() {
+    let (mut committee, backups) = (TestCommittee::new().await, tempfile::tempdir().unwrap());
+    let quorum = &ALL[..3];
+    for &index in quorum {
+        committee.write_genesis_commitment(index);
+    }
+    committee.start_validators(quorum);
+    wait_until("the handover is saved", async || committee.get_path(0, "handover").exists()).await;
+    copy_directory(&committee.get_path(0, "handover"), backups.path());
+    committee.stop_validators(quorum).await;
+    // Each validator returns as if it had stopped directly after the handover.
+    committee.erase_states(quorum);
+    for &index in quorum {
+        fs::remove_file(committee.get_path(index, "watermark")).unwrap();
+        copy_directory(&backups.path().join("handover"), committee.validators[index].path());
+    }
+    committee.start_validators(&quorum[..1]);
+    committee.wait_for_health(&quorum[..1], "quorum").await;
+    committee.request_restart(&quorum[..1], 0).await;
+    committee.start_validators(&quorum[1..]);
     committee.wait_for_block(quorum).await;
     committee.stop_validators(quorum).await;
 }
