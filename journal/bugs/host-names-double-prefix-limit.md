@@ -8,4 +8,5 @@ Found by a model tester. Line numbers are those of 5404910.
 - Cause: the ledger counts only literal addresses (ledger/src/state/limits.rs, `check_prefix`), and validators exempt those
   (validator/src/reachability/table.rs, `check_prefix`).
 
-Open: no fix was attempted. It has no test yet.
+Fix: a literal address is exempt only in a prefix without host names, which the ledger has counted whole. Test:
+`counts_host_names_against_a_literal_address`.

@@ -10,4 +10,7 @@ Found by a model tester. Line numbers are those of 5404910.
 - Cause: validator/src/reachability/table.rs:141 exempts a relay only if it has the validator's vote at its first probe.
 - Same code: a relay of 0.1.0 that is upgraded later than the validators, although CHANGELOG.md says that registered relays stay.
 
-Open: no fix was attempted. It has no test yet.
+Fix: a founder at its founding address is exempt at its first probe. Test: `accepts_an_unlisted_founder_in_a_full_prefix`.
+
+A later relay of 0.1.0 whose host name resolves into a full prefix is still refused once it was unlisted. Exempting every relay that was
+ever listed would let a host name move into a full prefix at each restart of a validator.

@@ -104,7 +104,8 @@ impl Service {
         let ledger = Ledger::new(&inputs.genesis);
         let (forwarded_transactions, mut forwarded_queue) = mpsc::channel(FORWARDED_QUEUE_LENGTH);
         let (checkpoints, checkpoint_queue) = mpsc::channel(CHECKPOINT_QUEUE_LENGTH);
-        let mut relays = RelayTable::new(&inputs.genesis.parameters);
+        let founders = inputs.genesis.directory.relays.iter().map(|relay| &relay.node);
+        let mut relays = RelayTable::new(&inputs.genesis.parameters, founders);
         relays.update_registrations(ledger.list_attestations(&NodeId(inputs.identity.public_key())));
         let mut registry = Registry::with_prefix("gullwing_validator");
         let service = Arc::new(Self {

@@ -50,6 +50,7 @@ impl Observation {
 
 pub(crate) struct RelayTable {
     relays: BTreeMap<NodeId, Observation>,
+    founding_addresses: BTreeMap<NodeId, String>,
     /// The relays that this validator could not dial since it last reached any.
     unreached_relays: BTreeSet<NodeId>,
     heartbeat_interval: Duration,
@@ -60,12 +61,13 @@ pub(crate) struct RelayTable {
 }
 
 impl RelayTable {
-    pub(crate) fn new(parameters: &Parameters) -> Self {
+    pub(crate) fn new<'a>(parameters: &Parameters, founders: impl IntoIterator<Item = &'a NodeDescriptor>) -> Self {
         let heartbeat_interval = get_heartbeat_interval(parameters);
         let silence_timeout = MIN_SILENCE_TIMEOUT.max(heartbeat_interval * MAX_FAILURE_COUNT);
         let now = Instant::now();
         Self {
             relays: BTreeMap::new(),
+            founding_addresses: founders.into_iter().map(|node| (node.id, node.address.clone())).collect(),
             unreached_relays: BTreeSet::new(),
             heartbeat_interval,
             silence_timeout,
@@ -165,15 +167,17 @@ impl RelayTable {
         self.unreached_relays.insert(*relay) || self.unreached_relays.len() == 1
     }
 
-    /// Keeps a host name from moving `relay` into a full `prefix`. The ledger has checked a literal address, and a
-    /// relay that this validator voted for before its start stays where it is.
+    /// Keeps `relay` from entering a full `prefix`. The ledger has checked a prefix that has only literal addresses. A
+    /// founder at its founding address, and a relay that this validator voted for before its start, stay where they are.
     fn check_prefix(&self, relay: &NodeId, prefix: Option<AddressPrefix>) -> Result<(), RelayFault> {
+        let occupants = self.relays.values().filter(|other| other.prefix == Some(prefix));
+        let is_literal = |observation: &Observation| AddressPrefix::from_address(&observation.address) == prefix;
         let is_exempt = prefix.is_none()
             || self.relays.get(relay).is_none_or(|observation| {
-                observation.prefix.map_or(observation.is_attested, |known| known == prefix)
-                    || AddressPrefix::from_address(&observation.address) == prefix
+                let is_founder = self.founding_addresses.get(relay) == Some(&observation.address);
+                observation.prefix.map_or(observation.is_attested || is_founder, |known| known == prefix)
+                    || (is_literal(observation) && occupants.clone().all(is_literal))
             });
-        let occupants = self.relays.values().filter(|other| other.prefix == Some(prefix));
         if is_exempt || occupants.count() < MAX_RELAYS_PER_PREFIX { Ok(()) } else { Err(RelayFault::PrefixFull) }
     }
 
@@ -227,7 +231,7 @@ mod tests {
     const OTHER: NodeId = NodeId([2; 32]);
 
     fn build_table(is_subject_attested: bool) -> RelayTable {
-        let mut table = RelayTable::new(&Parameters::new(Calendar::new(Timestamp(0), 86_400_000)));
+        let mut table = RelayTable::new(&Parameters::new(Calendar::new(Timestamp(0), 86_400_000)), []);
         let nodes =
             [SUBJECT, OTHER].map(|id| NodeDescriptor { id, onion_key: OnionKey([0; 32]), address: id.to_string() });
         table.update_registrations(nodes.iter().zip([is_subject_attested, true]));
@@ -312,6 +316,33 @@ mod tests {
             }
             assert_eq!(nodes.iter().filter(|node| table.is_responsive(&node.id)).count(), expected_count);
         }
+    }
+
+    /// Probes 8 unlisted relays with host names and then 4 with `last_host`, all in one prefix. Returns how many pass.
+    fn count_accepted_relays(last_host: &str, are_founders: bool) -> usize {
+        let nodes = Vec::from_iter((0..12).map(|byte| NodeDescriptor {
+            id: NodeId([byte; 32]),
+            onion_key: OnionKey([0; 32]),
+            address: format!("{}:{}", if byte < 8 { "a.example" } else { last_host }, byte + 1),
+        }));
+        let parameters = Parameters::new(Calendar::new(Timestamp(0), 86_400_000));
+        let mut table = RelayTable::new(&parameters, nodes.iter().filter(|_| are_founders));
+        table.update_registrations(nodes.iter().map(|node| (node, false)));
+        for node in &nodes {
+            table.record_heartbeat(&node.id);
+            table.record_probe(&node.id, &node.address, Ok(AddressPrefix::from_address("[2001:db8::1]:1")));
+        }
+        nodes.iter().filter(|node| table.is_responsive(&node.id)).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn counts_host_names_against_a_literal_address() {
+        assert_eq!(count_accepted_relays("[2001:db8::1]", false), MAX_RELAYS_PER_PREFIX);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn accepts_an_unlisted_founder_in_a_full_prefix() {
+        assert_eq!(count_accepted_relays("b.example", true), 12);
     }
 
     #[tokio::test(start_paused = true)]
