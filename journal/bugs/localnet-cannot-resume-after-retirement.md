@@ -10,4 +10,5 @@ Found by a model tester. Line numbers are those of 5404910.
 - Cause: crates/gullwing/src/localnet.rs:125 and 145 require every founding node to run and be healthy, and else stop all within 300 s.
 - Same code: a suspended issuer or a removed validator.
 
-Open: no fix was attempted. It has no test yet.
+Fix: the start does not wait for a node that the ledger shows as retired, suspended or removed, and a relay may exit with 0. Test:
+`resumes_without_a_retired_relay_an_ejected_relay_and_a_suspended_issuer`.

@@ -9,4 +9,5 @@ Found by a model tester. Line numbers are those of 5404910.
 - Runs: 3 of 3. The control holds.
 - Cause: the children outlive their parent (crates/gullwing/src/localnet.rs:65), and line 134 checks them only after a failed `/health`.
 
-Open: no fix was attempted. It has no test yet.
+Fix: the start fails, before it changes `nodes.json`, if a node's data directory is locked. Test:
+`refuses_to_start_while_a_node_of_an_earlier_start_runs`.

@@ -8,4 +8,5 @@ Found by a model tester. Line numbers are those of 5404910.
 - Runs: 3 of 3. The control (3 days) holds.
 - Cause: crates/gullwing/src/localnet.rs:125 waits for the issuer's escrow, and not for the directory version that lists the key.
 
-Open: no fix was attempted. It has no test yet.
+Fix: `ready` waits until every relay has a directory that lists a valid key. Test:
+`is_ready_after_the_expiry_of_every_token_key_only_once_the_relays_list_a_new_one`.

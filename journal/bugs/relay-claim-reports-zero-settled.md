@@ -7,4 +7,5 @@ Found by a model tester. Line numbers are those of 5404910.
   does so while no validator answers, beside a `last_error`.
 - Cause: the default `ClaimsStatus` is printed if there is no report (relay/src/claims/worker.rs:152, claims.rs `finish_claims`).
 
-Open: no fix was attempted. It has no test yet.
+Fix: `relay claim` always reads the ledger, and fails if it cannot. For a relay that the ledger no longer has, `settled_credit` is `null`
+and the text points to the operator's account. Test: `relay_claim_reports_no_settled_credit_that_it_has_not_read`.

@@ -61,7 +61,9 @@ pub async fn finish_claims(mut context: ClaimsContext) {
     let sender = watch::Sender::new(Arc::clone(&context.directory.borrow()));
     context.directory = sender.subscribe();
     let (ledger, store) = (context.ledger.clone(), Arc::clone(&context.store));
+    ledger.adopt_directory(&sender.borrow());
     let mut worker = ClaimWorker::new(context);
+    worker.request_pass();
     let settle_receipts = async {
         loop {
             worker.run_step().await;

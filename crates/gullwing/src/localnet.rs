@@ -1,5 +1,6 @@
 //! A network whose nodes are child processes of this one.
 
+mod readiness;
 mod setup;
 
 use std::fs::File;
@@ -7,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{Context as _, bail};
 use futures::future::join_all;
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::files::{DirectoryLock, WithPath as _, create_private_directory, lock_directory, replace_file};
@@ -16,9 +17,10 @@ use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::readiness::Readiness;
 pub use self::setup::LocalNetworkOptions;
 use crate::monitoring_client::fetch_text;
-use crate::provision::ProvisionedNode;
+use crate::provision::{ProvisionedNode, Role};
 
 /// The list of [`LocalNode`]s in a network's directory.
 pub const NODES_FILE_NAME: &str = "nodes.json";
@@ -85,6 +87,7 @@ fn write_nodes(directory: &Path, nodes: &[LocalNode]) -> anyhow::Result<()> {
 
 /// A running network. Dropping it kills its processes.
 pub struct LocalNetwork {
+    directory: PathBuf,
     nodes: Vec<LocalNode>,
     processes: Vec<Child>,
     _lock: DirectoryLock,
@@ -98,7 +101,6 @@ impl LocalNetwork {
         let lock = lock_directory(directory)?;
         let mut nodes = setup::open_or_create_network(directory, options).await?;
         let program = std::env::current_exe().context("cannot locate this executable")?;
-        let mut processes = Vec::new();
         for local in &mut nodes {
             // The directory may have been moved or copied since the last start.
             let node = &mut local.node;
@@ -110,10 +112,13 @@ impl LocalNetwork {
                 node.role.as_str().into(),
                 "run".into(),
             ];
-            processes.push(local.spawn_process()?);
+            // The nodes outlive a `localnet start` that is killed.
+            lock_directory(&local.node.data_directory)
+                .with_context(|| format!("stop the nodes of the earlier start, whose pids are in {NODES_FILE_NAME}"))?;
         }
+        let processes = nodes.iter_mut().map(LocalNode::spawn_process).collect::<anyhow::Result<_>>()?;
         write_nodes(directory, &nodes)?;
-        Ok(Self { nodes, processes, _lock: lock })
+        Ok(Self { directory: directory.clone(), nodes, processes, _lock: lock })
     }
 
     /// Returns the nodes.
@@ -121,30 +126,29 @@ impl LocalNetwork {
         &self.nodes
     }
 
-    /// Waits until every node is healthy. Fails if one exits.
+    /// Waits until every node that still belongs to the network is healthy, and clients can obtain tokens. Fails if a
+    /// node fails.
     pub async fn wait_until_ready(&mut self) -> anyhow::Result<()> {
-        let deadline = Instant::now() + START_TIMEOUT;
-        let mut ready_count = 0;
-        while let Some(node) = self.nodes.get(ready_count).cloned() {
-            let data_directory = node.node.data_directory.clone();
-            let Err(error) = tokio::task::spawn_blocking(move || node.check_health()).await? else {
-                ready_count += 1;
-                continue;
-            };
-            self.ensure_all_running()?;
-            ensure!(
-                Instant::now() < deadline,
-                "{} is not ready after {START_TIMEOUT:?}: {error:#}",
-                data_directory.display()
-            );
-            sleep(HEALTH_POLL_INTERVAL).await;
+        let readiness = Readiness::open(&self.directory)?;
+        let (nodes, deadline) = (self.nodes.clone(), Instant::now() + START_TIMEOUT);
+        let watch_processes = async {
+            loop {
+                self.ensure_no_failure()?;
+                sleep(HEALTH_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            result = watch_processes => result,
+            result = readiness.wait_for_nodes(&nodes, deadline) => result,
         }
-        Ok(())
     }
 
-    fn ensure_all_running(&mut self) -> anyhow::Result<()> {
+    /// A relay that has retired exits with 0.
+    fn ensure_no_failure(&mut self) -> anyhow::Result<()> {
         for (local, process) in self.nodes.iter().zip(&mut self.processes) {
-            if let Some(status) = process.try_wait()? {
+            if let Some(status) =
+                process.try_wait()?.filter(|status| !status.success() || local.node.role != Role::Relay)
+            {
                 bail!("{} ended with {status}: {}", local.node.data_directory.display(), local.read_last_log_line());
             }
         }

@@ -31,6 +31,9 @@ pub struct ClaimsStatus {
     pub pending_credit: u64,
     /// The units that the relay's claims have earned.
     pub settled_credit: u64,
+    /// Whether the ledger had no record of the relay at the latest pass, so that `settled_credit` is unknown.
+    #[serde(skip)]
+    pub is_unregistered: bool,
     /// The reason that the latest pass failed, if it did.
     pub last_error: Option<String>,
 }

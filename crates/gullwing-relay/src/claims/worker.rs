@@ -75,6 +75,11 @@ impl ClaimWorker {
         }
     }
 
+    /// Makes the next step read the ledger, even without a directory.
+    pub(super) fn request_pass(&mut self) {
+        (self.next_pass_at, self.retry_delay) = (Some(Timestamp::default()), Some(MIN_RETRY_DELAY));
+    }
+
     /// Waits for a new directory version, or for the retry delay.
     pub(super) async fn wait_for_work(&mut self) {
         let delay = self.retry_delay.unwrap_or(MAX_RETRY_DELAY).mul_f64(self.context.rng.random_range(0.5..1.0));
@@ -149,6 +154,7 @@ impl ClaimWorker {
     /// A failure for one key does not hold back the others.
     async fn run_pass(&mut self) -> Result<Progress, ClaimError> {
         let answer = self.context.ledger.query_state(Query::Relays(KeyPrefix::from_key(self.id.0))).await?;
+        self.context.status.send_modify(|status| status.is_unregistered = answer.relays.is_empty());
         if let Some(report) = answer.relays.first() {
             self.context.status.send_modify(|status| {
                 for claim in report.claims.iter().filter(|claim| !status.claims.contains(claim)) {

@@ -13,7 +13,7 @@ use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::NETWORK_FILE_NAME;
 use gullwing_transport::host::Host;
 use indicatif::HumanBytes;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 
@@ -73,7 +73,14 @@ pub(super) fn run_relay_command(context: &Context, command: RelayCommand) -> any
         }
         RelayCommand::Claim => {
             let status = block_on(wait_for_settlement(data_directory))?;
-            context.output.print_record(&status, format_claims(&status).join("\n"))?;
+            let (mut record, mut text) = (json!(status), format_claims(&status).join("\n"));
+            if status.is_unregistered {
+                record["settled_credit"] = Value::Null;
+                text = "Nothing is left to claim, and the ledger has no record of this relay. Any bond and credit are \
+                        in its operator's account, which `gullwing ledger balances` shows."
+                    .to_owned();
+            }
+            context.output.print_record(&record, text)?;
         }
         RelayCommand::Retire => {
             request_retirement(data_directory)?;
@@ -103,7 +110,11 @@ async fn wait_for_settlement(data_directory: &Path) -> anyhow::Result<ClaimsStat
         }
     };
     tokio::join!(claim_receipts(inputs, sender), report_progress).0?;
-    Ok(status.borrow().clone())
+    let status = status.borrow().clone();
+    if let Some(error) = &status.last_error {
+        anyhow::bail!("no receipt is left to claim, but the settled credit is unknown: {error}");
+    }
+    Ok(status)
 }
 
 fn format_status(status: &RelayStatus) -> String {

@@ -2,6 +2,7 @@
 
 use gullwing::provision::Role;
 use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::signature::NodeId;
 
 use crate::harness::{TestNetwork, assert_error, build_command, parse_records, read_ledger, wait_until};
 
@@ -65,4 +66,61 @@ fn relay_claim_imports_the_network_directory_while_the_metrics_port_is_in_use() 
     let output = build_command().arg("--data-dir").arg(&data_directory).args(["--json", "relay", "claim"]).output();
     assert_eq!(parse_records(&output.unwrap(), 0)[0]["pending_credit"], 0);
     assert!(cache_path.exists(), "network.directory was not imported");
+}
+
+fn run_node_command(network: &TestNetwork, id: NodeId, arguments: &[&str]) -> std::process::Output {
+    let data_directory = &network.get_node(id).node.data_directory;
+    build_command().arg("--data-dir").arg(data_directory).arg("--json").args(arguments).output().unwrap()
+}
+
+#[test]
+fn resumes_without_a_retired_relay_an_ejected_relay_and_a_suspended_issuer() {
+    let mut network = TestNetwork::start(&["--relays", "36", "--epoch-seconds", "1200"]);
+    let (alice, bob) = network.create_contacts();
+    alice.send_text("bob", "hello");
+    let (relays, issuer) = (network.list_ids(Role::Relay), network.list_ids(Role::Issuer)[0].to_string());
+    parse_records(&run_node_command(&network, relays[0], &["relay", "retire"]), 0);
+    for &id in &network.list_ids(Role::Validator)[..3] {
+        parse_records(&run_node_command(&network, id, &["validator", "eject-relay", &relays[1].to_string()]), 0);
+        parse_records(&run_node_command(&network, id, &["validator", "suspend-issuer", &issuer, "--nonce", "1"]), 0);
+    }
+    network.wait_for_exit(relays[0]);
+    network.stop();
+    network.resume();
+    wait_until("the message arrives", || bob.receive_texts_in_outage() == ["hello"]);
+}
+
+#[test]
+fn refuses_to_start_while_a_node_of_an_earlier_start_runs() {
+    let mut network = TestNetwork::start(&[]);
+    network.stop();
+    let nodes_path = network.path().join("nodes.json");
+    let nodes = std::fs::read(&nodes_path).unwrap();
+    let _lock = gullwing_runtime::files::lock_directory(&network.nodes[0].node.data_directory).unwrap();
+    let output = build_command().args(["localnet", "start", "--dir"]).arg(network.path()).output();
+    assert_error(&output.unwrap(), "stop the nodes of the earlier start");
+    assert_eq!(std::fs::read(nodes_path).unwrap(), nodes);
+}
+
+#[test]
+fn is_ready_after_the_expiry_of_every_token_key_only_once_the_relays_list_a_new_one() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "2"]);
+    network.stop();
+    network.wait_for_epoch(network.get_epoch() + network.genesis.parameters.token_lifetime_epochs + 8);
+    network.resume();
+    network.create_client("alice");
+}
+
+#[test]
+fn relay_claim_reports_no_settled_credit_that_it_has_not_read() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let directory = network.path().join("unregistered");
+    let run_command = |arguments: &[&str]| {
+        build_command().arg("--data-dir").arg(&directory).args(["--json", "relay"]).args(arguments).output().unwrap()
+    };
+    parse_records(&run_command(&["init", "--advertise", "127.0.0.1:1"]), 0);
+    std::fs::copy(network.get_network_file(), directory.join("network.toml")).unwrap();
+    assert_eq!(parse_records(&run_command(&["claim"]), 0)[0].get("settled_credit"), Some(&serde_json::Value::Null));
+    network.stop();
+    assert_error(&run_command(&["claim"]), "the settled credit is unknown");
 }
