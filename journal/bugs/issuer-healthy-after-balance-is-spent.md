@@ -8,4 +8,5 @@ Found by a model tester. Line numbers are those of 5404910.
 - Cause: the issuer refuses a batch of 4 as `Overloaded`, and the client repeats it before any smaller request
   (client/src/tokens/redemption.rs, `fetch_quota`). issuer/src/monitor.rs reports only a count of exactly 0.
 
-Open: no fix was attempted. It has no test yet.
+Fix: `/health` fails once the escrow is below one batch of 4. Up to 3 tokens of escrow stay unused. Test:
+`is_unhealthy_while_it_cannot_write_or_has_no_escrow_for_a_batch`.

@@ -11,4 +11,7 @@ Found by a model tester. Line numbers are those of 5404910.
 - Cause: issuer/src/service.rs:95 records no published key whose private half is absent, so issuer/src/monitor.rs:91 checks an older
   key. Clients ask only for the newest (client/src/tokens/redemption.rs, `select_key`), although the older keys have escrow.
 
-Open: no fix was attempted. It has no test yet.
+Fix: `/health` checks the private half of the key that clients select, and the issuer no longer tries to publish a second key for that
+epoch. The outage itself stays. A client that fell back to an older key on the issuer's word would let the issuer mark that client's tokens.
+
+Test: `is_unhealthy_without_the_private_half_of_the_current_key`.

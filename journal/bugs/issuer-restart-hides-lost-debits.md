@@ -8,4 +8,9 @@ Found by a model tester. Line numbers are those of 5404910.
 - Runs: 2 of 2. The control (no second restart) reports 50.
 - Cause: issuer/src/service.rs:104 subtracts only this process's debits, which it takes from a metric.
 
-Open: no fix was attempted. It has no test yet.
+Fix: the journal (now version 2) lists each run and its debits until the ledger shows a checkpoint of the current one. A checkpoint is
+compared with the debits of its own and earlier runs. One counter of unconfirmed debits would report a false loss after a crash between a
+checkpoint and its confirmation.
+
+Tests: `reports_lost_debits_after_it_signed_and_restarted_without_validators`,
+`compares_a_checkpoint_only_with_the_debits_of_its_own_and_earlier_runs`.

@@ -6,4 +6,9 @@ Found by a model tester. Line numbers are those of 5404910.
 - Actual: after a restore from a copy that precedes `issuer revoke`, the code draws tokens again, and `/health` is 200.
 - Cause: a revocation only removes a file (issuer/src/data_directory.rs:96). The checkpoint counts only debits.
 
-Open: no fix was attempted. Expected-to-fail test: `keeps_a_voucher_revoked_after_a_restore`.
+Fix: a revocation debits what the voucher has left, so the checkpoint covers it. After a restore those tokens are withheld and reported like
+any lost debit, until the sponsor revokes the code again and writes them off. `issuer revoke` publishes the checkpoint itself if the issuer
+is stopped.
+
+Cost: until then they are withheld from every voucher. A write-off without the repeated revocation revives the code. Test:
+`keeps_a_voucher_revoked_after_a_restore`.

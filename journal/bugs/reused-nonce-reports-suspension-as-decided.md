@@ -6,4 +6,7 @@ Found by a model tester. Line numbers are those of 5404910.
 - Actual: a second `suspend-issuer` with the used nonce prints "The proposal is decided.", and the issuer is not suspended.
 - Cause: `cast_vote` (validator/src/administration.rs) reports an earlier decision like a new one.
 
-Open: no fix was attempted. Expected-to-fail test: `reports_no_decision_for_a_suspension_with_a_used_nonce`.
+Fix: the ledger rejects a vote for a decided suspension, resumption, mirror list or relay limit whose effect a later decision has replaced.
+A late vote for a decision that still holds succeeds as before. A repeated `grant` says that it was paid before.
+
+Tests: `reports_no_decision_for_a_suspension_with_a_used_nonce`, `refuses_a_vote_for_a_decision_that_a_later_one_has_replaced`.

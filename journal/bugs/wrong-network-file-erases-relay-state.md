@@ -11,4 +11,9 @@ Found by a model tester. Line numbers are those of 5404910.
 - From the code only: it also closes that calendar's epochs durably (store/slot_store.rs:82), so it will refuse their puts in its own network.
   An issuer's `remove_expired_keys` has the same mistake.
 
-Open: no fix was attempted. It has no test yet.
+Fix: a cached directory that matches its checksum but not the network file ends the start, and the cache is created before the first record.
+A separate marker file was rejected, because the states of earlier releases lack it. An issuer records the network that admitted it in its
+journal. A validator already checks its share and `state/format.toml`, and a client keeps the genesis in its store.
+
+Cost: a relay that moves to another network must remove `state/`. One whose cache is also damaged is not protected. Test:
+`a_relay_and_an_issuer_refuse_the_file_of_another_network`.

@@ -75,6 +75,10 @@ pub enum Rejection {
     ResharingTooSoon,
     #[error("the decision names more than {MAX_MIRROR_COUNT} mirrors")]
     TooManyMirrors,
+    #[error("invalid id {0}: it is not an Ed25519 public key, so compare it with its owner's description")]
+    InvalidId(String),
+    #[error("this proposal was decided before, and a later decision has replaced it: vote with another nonce")]
+    UsedNonce,
 }
 
 /// Returns `rejection` unless `condition` holds.

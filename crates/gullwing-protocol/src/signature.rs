@@ -80,6 +80,12 @@ impl fmt::Debug for SigningKey {
     }
 }
 
+/// Returns whether some [`SigningKey`] can have `public_key`. Of all mistyped keys, 15 in 16 fail this check.
+pub fn is_public_key(public_key: &[u8; 32]) -> bool {
+    let key = ed25519_dalek::VerifyingKey::from_bytes(public_key);
+    key.is_ok_and(|key| !key.is_weak() && key.to_edwards().is_torsion_free())
+}
+
 /// Verifies a signature made by [`SigningKey::sign_value`].
 pub fn verify_signature(
     public_key: &[u8; 32],

@@ -60,6 +60,11 @@ impl Administrator {
         Ok(self.fetch_committee().await?.membership)
     }
 
+    /// Returns whether `proposal` is among the recent decisions.
+    pub async fn is_recently_decided(&self, proposal: &Proposal) -> Result<bool, ValidatorError> {
+        Ok(self.fetch_committee().await?.recently_decided.contains(&proposal.compute_id()))
+    }
+
     async fn submit_action(&self, action: Action) -> Result<(), LedgerError> {
         self.ledger.submit_transaction(&Transaction::sign(action, &self.identity, self.ledger.network_id())).await
     }
@@ -67,6 +72,12 @@ impl Administrator {
     /// Votes for `proposal`, which takes effect once a quorum has.
     pub async fn cast_vote(&self, proposal: Proposal) -> Result<VoteOutcome, ValidatorError> {
         let (id, voter) = (proposal.compute_id(), NodeId(self.identity.public_key()));
+        if let Decision::SetMirrors(mirrors) = &proposal.decision {
+            let membership = self.fetch_membership().await?;
+            if let Some(mirror) = mirrors.iter().find(|mirror| !membership.is_member(&mirror.id)) {
+                return Err(ValidatorError::NotMember(mirror.id));
+            }
+        }
         let mut submission_count = 0;
         // A faulty validator can acknowledge a vote and drop it. Each submission starts with another validator.
         loop {

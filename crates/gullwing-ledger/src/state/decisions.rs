@@ -1,18 +1,43 @@
 //! The precondition and the effect of each decision of a quorum.
 
 use gullwing_protocol::directory::{IssuerIndex, validate_address};
+use gullwing_protocol::signature::{NodeId, is_public_key};
 
 use super::State;
 use super::accounts::require_balance;
 use super::actions::CHECKED;
 use crate::rejection::{Rejection, require_condition};
+use crate::rules::Rules;
 use crate::transaction::{Decision, MAX_MIRROR_COUNT};
 
 impl State {
+    fn check_id(&self, id: NodeId) -> Result<(), Rejection> {
+        require_condition(self.rules < Rules::V3 || is_public_key(&id.0), Rejection::InvalidId(id.to_string()))
+    }
+
+    /// Returns whether a later decision has replaced the effect of the decided `decision`.
+    pub(super) fn is_superseded(&self, decision: &Decision) -> bool {
+        let is_suspended = |id| self.find_issuer(id).is_some_and(|index| self.suspended_issuers.contains(&index));
+        match decision {
+            Decision::SuspendIssuer(id) => !is_suspended(id),
+            Decision::ResumeIssuer(id) => is_suspended(id),
+            Decision::SetMirrors(mirrors) => self.mirrors != *mirrors,
+            Decision::SetRelayLimit { operator, relay_count } => self.limits.get_relay_limit(*operator) != *relay_count,
+            Decision::AdmitIssuer(_)
+            | Decision::Grant { .. }
+            | Decision::EjectRelay(_)
+            | Decision::ChangeCommittee(_)
+            | Decision::Restart => false,
+        }
+    }
+
     pub(super) fn check_decision(&self, decision: &Decision) -> Result<(), Rejection> {
         match decision {
-            Decision::AdmitIssuer(node) => self.check_new_node(node),
-            Decision::Grant { amount, .. } => require_balance(self.accounts.treasury, *amount),
+            Decision::AdmitIssuer(node) => self.check_id(node.id).and_then(|()| self.check_new_node(node)),
+            Decision::Grant { account, amount } => {
+                self.check_id(NodeId(account.0))?;
+                require_balance(self.accounts.treasury, *amount)
+            }
             Decision::SuspendIssuer(id) | Decision::ResumeIssuer(id) => {
                 self.find_issuer(id).map(drop).ok_or(Rejection::UnknownIssuer)
             }

@@ -31,7 +31,12 @@ pub(super) struct ProposalLog {
 
 impl State {
     pub(super) fn check_vote(&self, signer: &NodeId, proposal: &Proposal) -> Result<(), Rejection> {
-        self.committee.check_vote(signer, &proposal.compute_id())?;
+        let id = proposal.compute_id();
+        require_condition(
+            !(self.committee.is_decided(&id) && self.is_superseded(&proposal.decision)),
+            Rejection::UsedNonce,
+        )?;
+        self.committee.check_vote(signer, &id)?;
         require_condition(
             !self.has_lapsed(proposal),
             Rejection::InvalidCommittee("another change was decided first".into()),

@@ -26,6 +26,10 @@ pub(super) struct Limits {
 }
 
 impl Limits {
+    pub(super) fn get_relay_limit(&self, operator: AccountId) -> u32 {
+        self.relay_limits.get(&operator).copied().unwrap_or(DEFAULT_RELAY_LIMIT)
+    }
+
     pub(super) fn set_relay_limit(&mut self, operator: AccountId, relay_count: u32) {
         self.relay_limits.insert(operator, relay_count);
     }
@@ -36,7 +40,7 @@ impl Limits {
         operator: AccountId,
         node: &NodeDescriptor,
     ) -> Result<(), Rejection> {
-        let limit = self.relay_limits.get(&operator).copied().unwrap_or(DEFAULT_RELAY_LIMIT);
+        let limit = self.get_relay_limit(operator);
         let relay_count = count_relays(registry, |relay| relay.operator == operator);
         require_condition(relay_count < limit as usize, Rejection::OperatorLimit { limit })?;
         check_prefix(registry, node)

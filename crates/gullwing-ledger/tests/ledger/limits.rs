@@ -1,9 +1,11 @@
 //! What one operator, relay or issuer cannot do, and what a quorum can do about it.
 
-use gullwing_ledger::Rejection;
+use gullwing_ledger::executor::SerialExecutor;
 use gullwing_ledger::report::{ClaimState, RelayState};
 use gullwing_ledger::transaction::{Action, Decision, IssuerCheckpoint, MAX_MIRROR_COUNT, Proposal};
+use gullwing_ledger::{Rejection, Rules};
 use gullwing_protocol::directory::{DirectoryView, Mirror, NodeDescriptor, OnionKey};
+use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token_signer::TokenSigner;
 
@@ -146,4 +148,38 @@ fn refuses_too_many_mirrors_and_a_mirror_without_a_port() {
     assert_eq!(vote_for_mirrors("a.example:1", MAX_MIRROR_COUNT + 1), Err(Rejection::TooManyMirrors));
     assert!(matches!(vote_for_mirrors("a.example", 1), Err(Rejection::InvalidAddress(_))));
     assert_eq!(vote_for_mirrors("a.example:1", MAX_MIRROR_COUNT), Ok(()));
+}
+
+#[test]
+fn refuses_a_grant_or_an_issuer_whose_id_is_no_key_from_version_3() {
+    // The first is not on the curve, and the second is outside the group of the keys.
+    for id in [[7; 32], [1; 32]] {
+        let node = NodeDescriptor { id: NodeId(id), ..Party::Issuer(1).describe_node() };
+        for decision in [Decision::Grant { account: AccountId(id), amount: 1 }, Decision::AdmitIssuer(node)] {
+            let (mut network, vote) = (Network::new(build_plan(24)), Action::Vote(Proposal { nonce: 0, decision }));
+            let stored_votes = [network.sign_action(Party::Validator(0), vote.clone())];
+            let now = network.ledger.timestamp();
+            assert_eq!(network.ledger.apply_block_with_rules(Rules::V2, now, &stored_votes, &SerialExecutor), [Ok(())]);
+            assert!(matches!(network.apply_action(Party::Validator(1), vote), Err(Rejection::InvalidId(_))));
+        }
+    }
+}
+
+#[test]
+fn refuses_a_vote_for_a_decision_that_a_later_one_has_replaced() {
+    let (issuer, operator) = (Party::Issuer(0).derive_id(), Party::Operator(0).derive_account());
+    let mirror = Mirror { id: Party::Validator(0).derive_id(), address: "a.example:1".into() };
+    for decisions in [
+        [Decision::SuspendIssuer(issuer), Decision::ResumeIssuer(issuer)],
+        [Decision::ResumeIssuer(issuer), Decision::SuspendIssuer(issuer)],
+        [vec![mirror], Vec::new()].map(Decision::SetMirrors),
+        [1, 2].map(|relay_count| Decision::SetRelayLimit { operator, relay_count }),
+    ] {
+        let mut network = Network::new(build_plan(24));
+        let vote = Action::Vote(Proposal { nonce: network.ledger.height(), decision: decisions[0].clone() });
+        for (decision, expected) in decisions.into_iter().zip([Rejection::AlreadyApplied, Rejection::UsedNonce]) {
+            network.approve_decision(decision);
+            assert_eq!(network.apply_action(Party::Validator(3), vote.clone()), Err(expected));
+        }
+    }
 }

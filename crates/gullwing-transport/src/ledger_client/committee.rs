@@ -25,6 +25,8 @@ const MAX_QUERIED_RELAY_COUNT: usize = 64;
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// A search ends once this many relays have answered without naming another committee.
 const SUFFICIENT_RESPONSE_COUNT: usize = 6;
+/// Covers a resolver that waits for two silent name servers, and leaves time to ask other relays.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -113,7 +115,7 @@ impl KnownCommittee {
     }
 
     async fn query_relay(&self, network: &dyn Network, base: &DirectoryView, relay: &NodeDescriptor) -> io::Result<()> {
-        network.prefetch_address(&relay.address).await?;
+        timeout(LOOKUP_TIMEOUT, network.prefetch_address(&relay.address)).await??;
         let link = timeout(CONNECT_TIMEOUT, network.connect(relay.id, &relay.address, LinkProtocol::Cells)).await??;
         if let Some((_, update)) = download_from_relay(link, base.version(), base.timestamp()).await? {
             self.adopt_directory(&base.apply_update(&update).map_err(io::Error::other)?);

@@ -16,7 +16,7 @@ use gullwing_ledger::{Ledger, Rejection};
 use gullwing_protocol::directory::{Directory, DirectoryView};
 use gullwing_protocol::genesis::{Genesis, GroupSignature, ValidatorEntry};
 use gullwing_protocol::hash::encode_value;
-use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
+use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
 use gullwing_transport::link::{Link, LinkProtocol, Network as _};
@@ -81,7 +81,10 @@ impl Fixture {
     }
 
     async fn submit_grant(&self, nonce: u64, amount: u64) -> Result<(), LedgerError> {
-        let vote = Action::Vote(Proposal { nonce, decision: Decision::Grant { account: AccountId([7; 32]), amount } });
+        let vote = Action::Vote(Proposal {
+            nonce,
+            decision: Decision::Grant { account: crate::derive_test_account(), amount },
+        });
         self.client.submit_transaction(&Transaction::sign(vote, &get_identity(0), self.client.network_id())).await
     }
 
@@ -179,4 +182,43 @@ async fn fails_over_from_dead_and_lying_validators() {
         let view = fixture.client.fetch_directory(&initial).await.unwrap();
         assert!(view.is_none_or(|view| view.version() < FORGED_VERSION));
     }
+}
+
+/// A network on which no name lookup returns. It counts them.
+#[derive(Clone, Default)]
+struct SilentResolver(Arc<std::sync::atomic::AtomicUsize>);
+
+#[async_trait::async_trait]
+impl gullwing_transport::link::Network for SilentResolver {
+    async fn prefetch_address(&self, _: &str) -> std::io::Result<()> {
+        self.0.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        std::future::pending().await
+    }
+
+    async fn dial(&self, _: NodeId, _: &str, _: LinkProtocol) -> std::io::Result<gullwing_transport::link::Handshake> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
+
+    fn without_identity(&self) -> Option<Arc<dyn gullwing_transport::link::Network>> {
+        Some(Arc::new(self.clone()))
+    }
+
+    async fn listen(
+        &self,
+        _: &str,
+        _: LinkProtocol,
+        _: Option<gullwing_transport::link::Greeting>,
+    ) -> std::io::Result<futures::stream::BoxStream<'static, Link>> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_passes_over_relays_whose_names_never_resolve() {
+    let (key, address) = (SoloKey::generate(&mut rand::make_rng()), allocate_address());
+    let entry =
+        ValidatorEntry { id: NodeId(get_identity(0).public_key()), consensus_address: address.clone(), address };
+    let (genesis, network) = (build_test_genesis(key.get_group_key(), vec![entry]), SilentResolver::default());
+    LedgerClient::new(Arc::new(genesis), Arc::new(network.clone()), &mut rand::make_rng()).search_directory().await;
+    assert_eq!(network.0.load(std::sync::atomic::Ordering::Relaxed), 16);
 }

@@ -110,7 +110,10 @@ async fn writes_the_fixtures() {
     let (directory, _) = found_single_validator().await;
     let shutdown = CancellationToken::new();
     let grant_units = async |nonce, account_byte, amount| {
-        let decision = Decision::Grant { account: AccountId([account_byte; 32]), amount };
+        let decision = Decision::Grant {
+            account: AccountId(gullwing_protocol::signature::SigningKey::from_seed(&[account_byte; 32]).public_key()),
+            amount,
+        };
         while cast_vote(directory.path(), Host::default(), Proposal { nonce, decision: decision.clone() })
             .await
             .is_err()

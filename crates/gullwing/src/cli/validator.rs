@@ -12,8 +12,7 @@ use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_transport::host::Host;
 use gullwing_validator::{
-    Administrator, ValidatorAddresses, VoteOutcome, cast_vote, init_validator, prepare_restart, run_key_generation,
-    run_validator,
+    Administrator, ValidatorAddresses, VoteOutcome, init_validator, prepare_restart, run_key_generation, run_validator,
 };
 use serde_json::json;
 use tokio::runtime::Builder;
@@ -239,9 +238,13 @@ async fn generate_key(context: &Context, data_directory: &Path, description_path
 
 async fn submit_vote(context: &Context, data_directory: &Path, proposal: Proposal) -> anyhow::Result<()> {
     let progress = show_progress("Submitting the vote");
-    let outcome = cast_vote(data_directory, context.build_host(), proposal).await?;
+    let administrator = Administrator::open(data_directory, context.build_host())?;
+    let is_paid =
+        matches!(proposal.decision, Decision::Grant { .. }) && administrator.is_recently_decided(&proposal).await?;
+    let outcome = administrator.cast_vote(proposal).await?;
     drop(progress);
-    print_outcome(context, outcome, "")
+    let note = if is_paid { "\nIt was paid before this vote. A second payment needs another --nonce." } else { "" };
+    print_outcome(context, outcome, note)
 }
 
 /// Prints `outcome`, followed by `note` in the text form.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use gullwing::monitoring_client::fetch_text;
 use gullwing::provision::Role;
@@ -11,7 +12,7 @@ use gullwing_protocol::directory::DirectoryView;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
 
-use crate::harness::{TestClient, TestNetwork, build_command, parse_records, read_ledger, wait_until};
+use crate::harness::{TestClient, TestNetwork, assert_error, build_command, parse_records, read_ledger, wait_until};
 
 /// Returns the number of tokens that `client` has after an attempt to redeem `voucher`.
 fn redeem_voucher(client: &TestClient, voucher: &str) -> u64 {
@@ -121,6 +122,10 @@ fn a_quorum_sets_and_removes_mirrors() {
         let view = DirectoryView::decode_file(&network.genesis, &std::fs::read(path).unwrap()).unwrap();
         view.list_mirrors().iter().any(|listed| format!("{}@{}", listed.id, listed.address) == mirror)
     };
+    let mut command = build_command();
+    command.arg("--data-dir").arg(&network.get_node(network.list_ids(Role::Validator)[0]).node.data_directory);
+    command.args(["validator", "set-mirrors", &format!("{}@a.invalid:1", "07".repeat(32)), "--nonce", "1"]);
+    assert_error(&command.output().unwrap(), "is not a member");
     vote_with_quorum(&network, &["set-mirrors", &mirror, "--nonce", "1"]);
     wait_until("the directory lists the mirror", is_mirror_listed);
     vote_with_quorum(&network, &["set-mirrors", "--nonce", "1"]);
@@ -152,10 +157,13 @@ fn keeps_a_voucher_revoked_after_a_restore() {
     fs::remove_dir_all(&directory).and_then(|()| fs::rename(&copy, &directory)).unwrap();
     network.spawn_nodes(&issuer);
     wait_until("the issuer has read the ledger", || !fetch_status(&network).contains(r#""balance":0,"#));
-    let client = network.create_client_with_options("alice", &["--voucher", &voucher]);
-    client.add_contact(&network.create_client_with_options("bob", &[]));
-    let output = client.get_output(&["send", "bob", "text", "--timeout", "3"]);
-    assert!(!output.status.success(), "the revoked voucher drew tokens");
+    let client = network.create_client_with_options("alice", &[]);
+    // The client repeats a request for withheld tokens for a minute.
+    let token_count = client.use_library(async |client| {
+        let _ = tokio::time::timeout(Duration::from_secs(5), client.redeem_voucher(&voucher.parse().unwrap())).await;
+        client.count_tokens().unwrap()
+    });
+    assert_eq!(token_count, 0, "the revoked voucher drew tokens");
     wait_for_fault(&network, "lacks the debits of 1000 tokens");
 
     network.kill_nodes(&issuer);
@@ -169,7 +177,6 @@ fn keeps_a_voucher_revoked_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "a vote without effect is reported as decided")]
 fn reports_no_decision_for_a_suspension_with_a_used_nonce() {
     let network = TestNetwork::start(&["--epoch-seconds", "1200"]);
     let issuer = network.list_ids(Role::Issuer)[0].to_string();
@@ -180,6 +187,7 @@ fn reports_no_decision_for_a_suspension_with_a_used_nonce() {
     let output = build_command().arg("--data-dir").arg(directory).arg("validator").args(arguments).output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(!text.contains("The proposal is decided."), "a vote without effect is reported as decided");
+    assert_error(&output, "another nonce");
 }
 
 /// Returns a network whose stopped issuer has accounts that lack one client's checkpointed debits, and their count.

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use super::{ALL, HEALTHY, TestCommittee, copy_directory, edit_config};
 use crate::harness::{assert_error, build_command, parse_records, read_ledger, wait_until};
 
-const ACCOUNT: &str = "0707070707070707070707070707070707070707070707070707070707070707";
+const ACCOUNT: &str = "ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c";
 const KEY_SHARE_FILE_NAME: &str = "key-share.key";
 
 impl TestCommittee {
