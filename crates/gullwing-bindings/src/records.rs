@@ -57,6 +57,8 @@ pub enum DeliveryState {
     Expired,
     /// It was confirmed, and the recipient's device has since reported that it lacks it. Only a resend repeats it.
     Missing,
+    /// It is unconfirmed, and was saved at a mailbox that the contact has since left. Only a resend goes to the new one.
+    FormerMailbox,
 }
 
 /// The class of the error with which a message failed.

@@ -4,6 +4,7 @@ mod attribution;
 mod endpoint;
 mod key_change;
 mod moves;
+mod recent_messages;
 mod record;
 
 use gullwing_protocol::contact_link::ContactLink;
@@ -17,6 +18,7 @@ pub(crate) use self::moves::{
     report_unfollowed_moves, store_proof,
 };
 use self::moves::{PENDING_PROOFS, PROOF_SOURCES, apply_proofs, apply_related_proofs};
+pub(crate) use self::recent_messages::RECENT_MESSAGES;
 pub(crate) use self::record::{
     CONTACTS, CONTACTS_BY_NAME, ContactId, ContactRecord, deserialize_stored_link, find_contact, find_owner,
 };

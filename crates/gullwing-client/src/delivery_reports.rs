@@ -8,23 +8,27 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
-use crate::contacts::{CONTACTS, Endpoint, UNREVIEWED_MAILBOXES, report_unfollowed_moves};
+use crate::contacts::{CONTACTS, ContactId, Endpoint, UNREVIEWED_MAILBOXES, report_unfollowed_moves};
 use crate::conversation::{AcknowledgedMessages, Conversation, GAP_DEADLINES};
 use crate::event_log::append_events;
-use crate::history::{MessageDirection, OUTGOING_STATES, OutgoingState, find_message};
+use crate::history::{MessageDirection, OUTGOING_STATES, OutgoingState, find_message, list_contact_records};
 use crate::incoming::{RECOVERED_IDS, is_message_delivered, record_missing_id, take_recovered_messages};
 use crate::mailboxes::{PENDING_RETIREMENTS, complete_retirements};
 use crate::migration::AWAITS_VERSION_1_MESSAGES;
-use crate::outbox::{MAX_AUTOMATIC_RESEND_COUNT, OUTBOX, queue_resend, withdraw_message};
+use crate::outbox::{MAX_AUTOMATIC_RESEND_COUNT, OUTBOX, queue_resend, repeat_notices_after_moves, withdraw_message};
 use crate::status::LAST_COMPLETE_POLL;
 use crate::store::{StoreError, Table, Transaction};
-use crate::{Client, Event, MissingMessage, PollMode, PollReport};
+use crate::{Client, DeliveryState, Event, MissingMessage, PollMode, PollReport};
 
 /// The epoch in which each unconfirmed message that requested a confirmation was last saved.
 pub(crate) const AWAITED_CONFIRMATIONS: Table<MessageId, Epoch> = Table::new("awaited_confirmations");
 /// The confirmed messages that still have their seed, also after a report that they are missing. Each has the highest
 /// sequence number that its confirmation acknowledged.
 pub(crate) const CONFIRMATIONS: Table<MessageId, u32> = Table::new("confirmations");
+/// The messages that were unconfirmed when their recipient left the mailbox of their last save.
+pub(crate) const FORMER_MAILBOX_SAVES: Table<MessageId, ()> = Table::new("former_mailbox_saves");
+/// Those that the next complete poll reports, unless it finds their confirmation.
+const UNREPORTED_SAVES: Table<MessageId, ()> = Table::new("unreported_saves");
 
 /// How often a following client looks for gaps. Pushes that overtook each other fill a gap much sooner.
 const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -111,6 +115,24 @@ pub(crate) fn erase_expired_seeds(transaction: &mut dyn Transaction, oldest_epoc
     Ok(())
 }
 
+/// Records that the contact `contact_id` has left the mailbox at which its unconfirmed messages were saved.
+pub(crate) fn record_former_mailbox_saves(
+    transaction: &mut dyn Transaction,
+    contact_id: ContactId,
+) -> Result<(), StoreError> {
+    for ((_, id), _) in list_contact_records(transaction, contact_id)? {
+        if OUTGOING_STATES
+            .get(transaction, &id)?
+            .is_some_and(|state| state.last_save.is_some() && state.seed.is_some() && !state.is_confirmed)
+            && !FORMER_MAILBOX_SAVES.contains(transaction, &id)?
+        {
+            FORMER_MAILBOX_SAVES.put(transaction, &id, &())?;
+            UNREPORTED_SAVES.put(transaction, &id, &())?;
+        }
+    }
+    Ok(())
+}
+
 fn take_delivery_event(
     transaction: &mut dyn Transaction,
     id: MessageId,
@@ -157,6 +179,7 @@ fn count_waiting_records(transaction: &mut dyn Transaction) -> Result<usize, Sto
         PENDING_RETIREMENTS.name(),
         UNREVIEWED_MAILBOXES.name(),
         RECOVERED_IDS.name(),
+        UNREPORTED_SAVES.name(),
         AWAITS_VERSION_1_MESSAGES.name(),
     ];
     tables.into_iter().map(|table| transaction.count_records(table)).sum()
@@ -183,6 +206,12 @@ impl Client {
             report.missing.extend(messages.iter().cloned());
             let mut events: Vec<_> = messages.into_iter().map(Event::Missing).collect();
             events.extend(report_unfollowed_moves(transaction)?);
+            repeat_notices_after_moves(self, transaction, &events)?;
+            for id in UNREPORTED_SAVES.delete_matching(transaction, |_, _| true)? {
+                let message = find_message(transaction, (MessageDirection::Outgoing, id), oldest_epoch)?;
+                let message = message.filter(|message| message.delivery == Some(DeliveryState::FormerMailbox));
+                events.extend(message.map(Event::DeliveryChanged));
+            }
             AWAITS_VERSION_1_MESSAGES.delete(transaction, &())?;
             for delivery in take_recovered_messages(transaction)? {
                 report.delivered.push(delivery.clone());

@@ -58,7 +58,9 @@ pub enum ClientError {
     #[error("mailbox {0:?} is the only one in use: create another before retiring it")]
     LastMailbox(String),
     /// Writing from another mailbox would reveal that mailbox to the contact, so the caller must choose one.
-    #[error("the mailbox of contact {0:?} is retired: move the contact to another mailbox")]
+    #[error(
+        "the mailbox of contact {0:?} is retired: move the contact to another mailbox, or, if the retired one is erased, add the contact again with another mailbox"
+    )]
     ContactWithoutMailbox(String),
     /// Neither the history nor the outbox has this message.
     #[error("unknown message {0}")]

@@ -16,8 +16,8 @@ pub(crate) use self::order::{SenderOrder, StreamId, sort_messages};
 pub(crate) use self::record::{
     BODIES, HISTORY, HistoryKey, HistoryRecord, OUTGOING_STATES, OutgoingState, find_delivery, find_message, find_order,
 };
-use crate::contacts::{CONTACTS, ContactId, find_contact};
-use crate::delivery_reports::CONFIRMATIONS;
+use crate::contacts::{CONTACTS, ContactId, RECENT_MESSAGES, find_contact};
+use crate::delivery_reports::{CONFIRMATIONS, FORMER_MAILBOX_SAVES};
 use crate::event_log::delete_save_events;
 use crate::incoming::{PARTIAL_MESSAGES, delete_partial_messages};
 use crate::outbox::{erase_request_hashes, withdraw_message};
@@ -25,7 +25,7 @@ use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError, Delivery};
 
 pub(crate) const BACKUP_TABLES: &[&str] =
-    &[HISTORY.name(), BODIES.name(), OUTGOING_STATES.name(), CONFIRMATIONS.name()];
+    &[HISTORY.name(), BODIES.name(), OUTGOING_STATES.name(), CONFIRMATIONS.name(), FORMER_MAILBOX_SAVES.name()];
 
 /// Whether a message was received or sent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -50,6 +50,9 @@ pub enum DeliveryState {
     /// It was confirmed, and the recipient's device has since reported that it lacks it, as after a restore. A thief of
     /// that device could do the same, so only [`Client::resend_message`] sends it again.
     Missing,
+    /// It is unconfirmed, and was saved at a mailbox that the contact has since left, so it may never arrive. The new keys
+    /// may be a thief's, so only [`Client::resend_message`] sends it to them.
+    FormerMailbox,
 }
 
 /// An entry of the history.
@@ -167,6 +170,9 @@ fn delete_entry(transaction: &mut dyn Transaction, key @ (direction, id): Histor
         was_queued = withdraw_message(transaction, id)?;
         OUTGOING_STATES.delete(transaction, &id)?;
         CONFIRMATIONS.delete(transaction, &id)?;
+        FORMER_MAILBOX_SAVES.delete(transaction, &id)?;
+    } else {
+        RECENT_MESSAGES.delete(transaction, &id)?;
     }
     BODIES.delete(transaction, &key)?;
     Ok(HISTORY.delete(transaction, &key)? || was_queued)
@@ -182,7 +188,7 @@ fn erase_send_records(
     erase_request_hashes(transaction, client.router().get_current_epoch())
 }
 
-fn list_contact_records(
+pub(crate) fn list_contact_records(
     transaction: &mut dyn Transaction,
     contact_id: ContactId,
 ) -> Result<Vec<(HistoryKey, HistoryRecord)>, StoreError> {

@@ -13,14 +13,14 @@ pub(crate) use self::reassembly::{
     PARTIAL_MESSAGES, PartialKey, PartialMessage, delete_partial_messages, list_pending_messages,
 };
 use crate::Client;
-use crate::contacts::{Arrival, ContactRecord, FORMER_MAILBOXES, Sender, delete_proofs, find_owner};
+use crate::contacts::{Arrival, ContactRecord, FORMER_MAILBOXES, RECENT_MESSAGES, Sender, delete_proofs, find_owner};
 use crate::conversation::{Conversation, SaveStatement, WITHDRAWALS, record_untracked_sequence};
 use crate::delivery_reports::{erase_expired_seeds, record_acknowledgements};
 use crate::event::{Delivery, Event, MissingMessage};
 use crate::event_log::append_events;
 use crate::history::{HistoryRecord, MessageDirection, SenderOrder, find_delivery};
 use crate::mailboxes::{MailboxId, MailboxRecord};
-use crate::outbox::{delete_expired_submissions, queue_confirmation};
+use crate::outbox::{delete_expired_submissions, queue_confirmation, repeat_notices_after_moves};
 use crate::store::{StoreError, Table, Transaction};
 
 /// Never deleted, because a sender may seal a pending message again in any later epoch.
@@ -54,9 +54,9 @@ pub(crate) fn accept_envelope(
     envelope_id: EnvelopeId,
 ) -> Result<Vec<Event>, StoreError> {
     let (part, mut events) = (&envelope.part, Vec::new());
-    let (expiry, written_at) =
-        (client.parameters().calendar.get_expiry(epoch), part.sent_at.min(client.router().now()));
-    let arrival = Arrival { envelope, mailbox_id: mailbox.id, epoch, expiry, written_at };
+    let (expiry, received_at) = (client.parameters().calendar.get_expiry(epoch), client.router().now());
+    let written_at = part.sent_at.min(received_at);
+    let arrival = Arrival { envelope, mailbox_id: mailbox.id, epoch, expiry, written_at, received_at };
     let (id, is_content) = (part.seed.derive_id(), part.kind == MessageKind::Content);
     let is_new_content = is_content && !DELIVERED_IDS.contains(transaction, &id)?;
     arrival.apply_moves(transaction, &mut events)?;
@@ -91,6 +91,7 @@ pub(crate) fn accept_envelope(
             if is_blocked || !is_new_content {
                 record_untracked_sequence(transaction, part.header.as_ref().map_or(0, |header| header.sequence))?;
             }
+            repeat_notices_after_moves(client, transaction, &events)?;
             return append_events(client, transaction, events);
         }
     };
@@ -104,8 +105,9 @@ pub(crate) fn accept_envelope(
         if delivered_id.is_some()
             || (message.is_some() && !conversation.has_received_message(transaction, reference)?)
         {
-            let has_changed_keys =
-                header.move_count > 0 || FORMER_MAILBOXES.contains(transaction, &MailboxId::from(&envelope.sender))?;
+            let has_changed_keys = header.move_count > 0
+                || envelope.previous_sender.is_some()
+                || FORMER_MAILBOXES.contains(transaction, &MailboxId::from(&envelope.sender))?;
             conversation.initialize_received_log(transaction, header.sequence, has_changed_keys)?;
             conversation.insert_received_message(transaction, id, header, sealed_by, expiry)?;
             if let Some(previous) = header.previous
@@ -120,7 +122,10 @@ pub(crate) fn accept_envelope(
             let saved_sequence = header.saved_sequence;
             conversation.received.record_statement(SaveStatement { saved_sequence, time: sealed_by, written_at });
             if envelope.sender == contact.link.keys {
-                events.extend(apply_header(client, transaction, &contact, &mut conversation, reference, header)?);
+                events.extend(apply_header(client, transaction, &contact, &mut conversation, header)?);
+            }
+            if header.requests_confirmation && conversation.has_received_message(transaction, reference)? {
+                queue_confirmation(client, transaction, &contact, &mut conversation)?;
             }
         }
         conversation.update_ranges(transaction)?;
@@ -136,7 +141,9 @@ pub(crate) fn accept_envelope(
             envelope_ids,
             order,
         }));
+        arrival.attribute_predecessors(transaction)?;
     }
+    repeat_notices_after_moves(client, transaction, &events)?;
     append_events(client, transaction, events)
 }
 
@@ -175,13 +182,12 @@ pub(crate) fn take_recovered_messages(transaction: &mut dyn Transaction) -> Resu
     ids.into_iter().filter_map(|id| find_delivery(transaction, id).transpose()).collect()
 }
 
-/// Applies the acknowledgements and requests of the `header` of `message`. Returns the events of sent messages.
+/// Applies the acknowledgements of `header`. Returns the events of sent messages.
 fn apply_header(
     client: &Client,
     transaction: &mut dyn Transaction,
     contact: &ContactRecord,
     conversation: &mut Conversation,
-    message: MessageReference,
     header: &ConversationHeader,
 ) -> Result<Vec<Event>, StoreError> {
     let (endpoint, ranges) = (contact.get_conversation_endpoint(conversation.id), &header.acknowledged_ranges);
@@ -192,9 +198,6 @@ fn apply_header(
         let messages = merged_conversation.apply_acknowledgements(transaction, ranges, true)?;
         events.extend(record_acknowledgements(client, transaction, &mut merged_conversation, &endpoint, messages)?);
         merged_conversation.save(transaction)?;
-    }
-    if header.requests_confirmation && conversation.has_received_message(transaction, message)? {
-        queue_confirmation(client, transaction, contact, conversation)?;
     }
     Ok(events)
 }
@@ -211,6 +214,9 @@ pub(crate) fn delete_expired_records(
     oldest_epoch: Epoch,
 ) -> Result<Vec<MissingMessage>, StoreError> {
     delete_proofs(transaction, |_, proof| proof.departure.epoch < oldest_epoch)?;
+    let calendar = &client.parameters().calendar;
+    RECENT_MESSAGES
+        .delete_matching(transaction, |_, recent| calendar.get_epoch(recent.received_at) + 1 < oldest_epoch)?;
     delete_expired_submissions(transaction, oldest_epoch)?;
     erase_expired_seeds(transaction, oldest_epoch)?;
     let mut messages = Vec::new();

@@ -17,6 +17,7 @@ use rand::rngs::StdRng;
 pub use self::retirement::Retirement;
 use self::retirement::has_pending_notice;
 pub(crate) use self::retirement::{PENDING_RETIREMENTS, complete_retirements};
+use crate::contacts::CONTACTS;
 use crate::names::{normalize_name, parse_name};
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError};
@@ -125,7 +126,19 @@ pub(crate) fn find_mailbox_in_use(
 /// Erases the keys that open only envelopes older than `oldest_epoch`, and retired mailboxes with no later epoch.
 pub(crate) fn erase_expired_keys(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
     let is_expired = |_: &_, mailbox: &MailboxRecord| mailbox.last_epoch.is_some_and(|epoch| epoch < oldest_epoch);
-    for id in MAILBOXES.delete_matching(transaction, is_expired)? {
+    let erased_ids = MAILBOXES.delete_matching(transaction, is_expired)?;
+    let remaining_ids = Vec::from_iter(MAILBOXES.list(transaction)?.into_iter().map(|(id, _)| id));
+    for mut contact in CONTACTS.list_values(transaction)? {
+        let mut has_changed = false;
+        for endpoint in &mut contact.endpoints {
+            has_changed |=
+                endpoint.retain_sender_keys(transaction, &contact.link.keys, |id| !remaining_ids.contains(id))?;
+        }
+        if has_changed {
+            contact.save(transaction)?;
+        }
+    }
+    for id in erased_ids {
         MAILBOX_SECRETS.delete(transaction, &id)?;
     }
     for (id, mut secrets) in MAILBOX_SECRETS.list(transaction)? {

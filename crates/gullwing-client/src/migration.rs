@@ -175,7 +175,9 @@ fn migrate_contacts(transaction: &mut dyn Transaction) -> Result<(), StoreError>
                 local_mailbox: contact.local_mailbox,
                 move_count: 0,
                 last_sequence: 0,
+                last_id: None,
                 epoch: Epoch(0),
+                announced_at: Timestamp(u64::MAX),
                 version_1_time: (contact.moved_from == Some(mailbox_id)).then_some(contact.moved_at),
             };
             FORMER_MAILBOXES.put(transaction, &mailbox_id, &FormerMailbox::new(contact_id, Some(departure)))?;

@@ -47,6 +47,6 @@ mod poll;
 mod round;
 
 pub(crate) use self::deferral::get_max_delay;
-pub(crate) use self::inbox::BACKUP_TABLES;
+pub(crate) use self::inbox::{BACKUP_TABLES, forget_parts};
 pub(crate) use self::progress::clear_final_responses;
 pub use self::report::{PollMode, PollReport};

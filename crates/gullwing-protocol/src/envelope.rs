@@ -1,5 +1,6 @@
 //! Sealing a message part into n fragments, and opening it from any k.
 
+mod authenticator;
 mod plaintext;
 
 use std::collections::BTreeMap;
@@ -7,6 +8,7 @@ use std::collections::BTreeMap;
 use borsh::BorshDeserialize as _;
 use rand::CryptoRng;
 
+pub use self::authenticator::{Authenticator, SenderKey};
 use self::plaintext::{Content, MAX_HEADER_LENGTH, decode_plaintext, encode_plaintext};
 use crate::coding::{CodingError, complete_shards, validate_coding};
 use crate::compact::CompactFragment;
@@ -41,9 +43,9 @@ pub struct SealInput<'a> {
     /// The placement group of that address.
     pub group: PlacementGroup,
     /// The mailbox that authenticates the sender and receives replies.
-    pub sender: &'a MailboxSecret,
+    pub sender: &'a dyn Authenticator,
     /// The mailbox by which the recipient knew the sender, if the sender has moved.
-    pub previous_sender: Option<&'a MailboxSecret>,
+    pub previous_sender: Option<&'a dyn Authenticator>,
     /// The short-lived key of `sender`.
     pub advertised_key: Option<AdvertisedKey>,
     /// The destination mailbox.

@@ -1,5 +1,7 @@
 //! Which contact sent an envelope, and what its header changes about that contact.
 
+use std::cmp::Reverse;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::message::{ConversationHeader, MessageId};
@@ -10,6 +12,7 @@ use super::moves::{
     Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, apply_proofs, apply_related_proofs, find_former_owner,
     store_proof,
 };
+use super::recent_messages::record_recent_message;
 use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, delete_contact, find_owner, list_contacts_at};
 use crate::conversation::Conversation;
 use crate::event::Event;
@@ -30,6 +33,7 @@ pub(crate) struct Arrival<'a> {
     pub expiry: Timestamp,
     /// The sender's timestamp, unless that is in the future.
     pub written_at: Timestamp,
+    pub received_at: Timestamp,
 }
 
 /// The result of [`Arrival::identify_sender`].
@@ -44,14 +48,25 @@ pub(crate) enum Sender {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct UnattributedMessage {
     id: MessageId,
-    header: Option<ConversationHeader>,
-    mailbox_id: MailboxId,
+    pub header: Option<ConversationHeader>,
+    pub mailbox_id: MailboxId,
     epoch: Epoch,
     expiry: Timestamp,
     written_at: Timestamp,
 }
 
 impl UnattributedMessage {
+    /// Returns the departures of `former` that decide about this message, which are none until its conversation has had
+    /// a proof. Returns `None` if it was sealed after all of them.
+    pub(super) fn list_departures(&self, contact: &ContactRecord, former: &FormerMailbox) -> Option<Vec<Departure>> {
+        let conversation_id = contact.get_conversation_id_at(self.mailbox_id);
+        let departures = former.departures.iter().copied();
+        let departures =
+            departures.filter(|departure| contact.get_conversation_id_at(departure.local_mailbox) == conversation_id);
+        let is_early = former.departures.iter().any(|departure| self.epoch <= departure.epoch);
+        is_early.then(|| departures.max_set_by_key(|departure| departure.move_count))
+    }
+
     /// Returns whether `contact` wrote the message before it left `former`, or `None` if no proof has said so yet.
     fn precedes_departure(
         &self,
@@ -59,21 +74,48 @@ impl UnattributedMessage {
         contact: &ContactRecord,
         former: &FormerMailbox,
     ) -> Result<Option<bool>, StoreError> {
-        let Some(header) = &self.header else {
+        let Some(&ConversationHeader { sequence, .. }) = self.header.as_ref() else {
             return Ok(Some(!former.departures.is_empty() && AWAITS_VERSION_1_MESSAGES.contains(transaction, &())?));
         };
-        if former.departures.iter().all(|departure| departure.epoch < self.epoch) {
+        let Some(departures) = self.list_departures(contact, former) else { return Ok(Some(false)) };
+        let Some(departure) = departures.iter().min_by_key(|departure| departure.last_sequence) else {
+            return Ok(None);
+        };
+        let conversation = Conversation::load(transaction, contact.get_conversation_id_at(self.mailbox_id))?;
+        if !(1..=departure.last_sequence).contains(&sequence)
+            || conversation.has_received_sequence(transaction, sequence)?
+        {
             return Ok(Some(false));
         }
-        let conversation = Conversation::load(transaction, contact.get_conversation_id_at(self.mailbox_id))?;
-        let is_in_conversation =
-            |departure: &&Departure| contact.get_conversation_id_at(departure.local_mailbox) == conversation.id;
-        let departures =
-            former.departures.iter().filter(is_in_conversation).max_set_by_key(|departure| departure.move_count);
-        let is_unused = !conversation.has_received_sequence(transaction, header.sequence)?;
-        let is_outstanding =
-            |departure: &Departure| is_unused && (1..=departure.last_sequence).contains(&header.sequence);
-        Ok(departures.into_iter().map(is_outstanding).min())
+        let mut named_ids = conversation.list_named_ids(transaction, sequence)?;
+        named_ids.extend(departure.last_id.filter(|_| departure.last_sequence == sequence));
+        // A number that is merely absent is not outstanding if a removed conversation may have had it.
+        let is_outstanding = named_ids.contains(&self.id)
+            || (named_ids.is_empty() && !conversation.may_be_untracked(transaction, sequence)?);
+        Ok(is_outstanding.then_some(true))
+    }
+
+    /// Gives the history entry `record` of this message to `contact`, which the caller saves.
+    pub(super) fn assign_to_contact(
+        &self,
+        transaction: &mut dyn Transaction,
+        record: HistoryRecord,
+        contact: &mut ContactRecord,
+    ) -> Result<(), StoreError> {
+        contact.record_message(self.mailbox_id, self.written_at);
+        let mut conversation = Conversation::load(transaction, contact.get_conversation_id_at(self.mailbox_id))?;
+        if let Some(header) = &self.header {
+            conversation.initialize_received_log(transaction, header.sequence, true)?;
+            conversation.insert_received_message(transaction, self.id, header, self.expiry, self.expiry)?;
+            conversation.update_ranges(transaction)?;
+            conversation.save(transaction)?;
+        }
+        let order = Some(SenderOrder::new(&conversation, self.id, self.header.as_ref(), self.written_at));
+        HISTORY.put(
+            transaction,
+            &(MessageDirection::Incoming, self.id),
+            &HistoryRecord { contact_id: contact.id, order, ..record },
+        )
     }
 }
 
@@ -83,25 +125,20 @@ pub(super) fn attribute_outstanding_messages(
     mut contact: ContactRecord,
     former: &mut FormerMailbox,
 ) -> Result<(), StoreError> {
-    let mut stranger = None;
-    for message in std::mem::take(&mut former.unattributed_messages) {
+    let (mut messages, mut stranger) = (std::mem::take(&mut former.unattributed_messages), None);
+    // Each message names the one before it.
+    messages.sort_by_key(|message| Reverse(message.header.as_ref().map(|header| header.sequence)));
+    for message in messages {
         let Some(precedes_departure) = message.precedes_departure(transaction, &contact, former)? else {
             former.unattributed_messages.push(message);
             continue;
         };
-        let key = (MessageDirection::Incoming, message.id);
         if precedes_departure
-            && let Some((record, header)) = HISTORY.get(transaction, &key)?.zip(message.header)
+            && let Some(record) = HISTORY.get(transaction, &(MessageDirection::Incoming, message.id))?
             && let Some(owner) = CONTACTS.get(transaction, &record.contact_id)?.filter(|owner| owner.is_stranger)
         {
-            contact.record_message(message.mailbox_id, message.written_at);
-            let mut conversation = Conversation::load(transaction, contact.get_conversation_id_at(message.mailbox_id))?;
-            conversation.insert_received_message(transaction, message.id, &header, message.expiry, message.expiry)?;
-            conversation.update_ranges(transaction)?;
-            conversation.save(transaction)?;
-            let order = SenderOrder::new(&conversation, message.id, Some(&header), message.written_at);
-            HISTORY.put(transaction, &key, &HistoryRecord { contact_id: contact.id, order: Some(order), ..record })?;
-            stranger = Some(owner);
+            message.assign_to_contact(transaction, record, &mut contact)?;
+            stranger = Some(owner).filter(|owner| owner.id != contact.id);
         }
     }
     let Some(stranger) = stranger else { return Ok(()) };
@@ -120,8 +157,8 @@ impl Arrival<'_> {
         self.envelope.previous_sender.as_ref().filter(|keys| **keys != self.envelope.sender).map(MailboxId::from)
     }
 
-    fn describe_message(self, id: MessageId) -> UnattributedMessage {
-        let Self { mailbox_id, epoch, expiry, written_at, envelope } = self;
+    pub(super) fn describe_message(self, id: MessageId) -> UnattributedMessage {
+        let Self { mailbox_id, epoch, expiry, written_at, envelope, .. } = self;
         let header =
             envelope.part.header.clone().map(|header| ConversationHeader { acknowledged_ranges: Vec::new(), ..header });
         UnattributedMessage { id, header, mailbox_id, epoch, expiry, written_at }
@@ -133,13 +170,18 @@ impl Arrival<'_> {
         transaction: &mut dyn Transaction,
         events: &mut Vec<Event>,
     ) -> Result<(), StoreError> {
-        if let Some(previous_id) = self.get_previous_sender_id() {
-            let header = self.envelope.part.header.as_ref();
+        let header = self.envelope.part.header.as_ref();
+        // A message that was written before the move has no move count, and does not say which was the last.
+        if let Some(previous_id) = self.get_previous_sender_id()
+            && header.is_none_or(|header| header.move_count > 0)
+        {
             let departure = Departure {
                 local_mailbox: self.mailbox_id,
                 move_count: header.map_or(0, |header| header.move_count),
                 last_sequence: header.and_then(|header| header.previous).map_or(0, |previous| previous.sequence),
+                last_id: header.and_then(|header| header.previous).map(|previous| previous.id),
                 epoch: self.epoch,
+                announced_at: self.written_at,
                 version_1_time: header.is_none().then_some(self.envelope.part.sent_at),
             };
             store_proof(transaction, previous_id, MoveProof { keys: self.envelope.sender, departure })?;
@@ -200,6 +242,7 @@ impl Arrival<'_> {
         if let Some(id) = delivered_id {
             contact.record_message(self.mailbox_id, self.written_at);
             self.record_unattributed_message(transaction, id)?;
+            record_recent_message(transaction, self, &contact, id)?;
         }
         if self.envelope.sender == contact.link.keys
             && contact
@@ -224,6 +267,18 @@ impl Arrival<'_> {
             Some(contact) => Ok(contact),
             None => Ok(find_owner(transaction, contact.get_mailbox_id())?.unwrap_or(contact)),
         }
+    }
+
+    /// Attributes the earlier messages from a former mailbox that the envelope's stored message vouches for.
+    pub(crate) fn attribute_predecessors(self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        let Some((contact, mut former)) = find_former_owner(transaction, self.get_sender_id())? else { return Ok(()) };
+        let previous = self.envelope.part.header.as_ref().and_then(|header| header.previous);
+        if previous.is_none_or(|previous| former.unattributed_messages.iter().all(|message| message.id != previous.id))
+        {
+            return Ok(());
+        }
+        attribute_outstanding_messages(transaction, contact, &mut former)?;
+        FORMER_MAILBOXES.put(transaction, &self.get_sender_id(), &former)
     }
 
     fn record_unattributed_message(self, transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {

@@ -1,12 +1,15 @@
 //! The local side of each conversation with a contact.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::envelope::{Authenticator as _, SenderKey};
 use gullwing_protocol::key_chain::AdvertisedKey;
+use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::{ContactId, ContactRecord};
 use crate::conversation::ConversationId;
-use crate::mailboxes::MailboxId;
+use crate::mailboxes::{MAILBOX_SECRETS, MailboxId};
+use crate::store::{StoreError, Transaction};
 
 /// The local mailboxes that a contact knows to have one owner. Endpoints share nothing that the contact can observe.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -28,6 +31,8 @@ pub(crate) struct Endpoint {
     pub advertised_key: Option<AdvertisedKey>,
     /// When the contact wrote its latest message here. The user's choice of this endpoint also advances it.
     pub last_written_at: Timestamp,
+    /// The keys of the erased mailboxes that the proofs of unacknowledged moves need.
+    pub retained_keys: Vec<SenderKey>,
 }
 
 impl Endpoint {
@@ -42,6 +47,7 @@ impl Endpoint {
             is_accepted: false,
             advertised_key: None,
             last_written_at: Timestamp(0),
+            retained_keys: Vec::new(),
         }
     }
 
@@ -57,6 +63,35 @@ impl Endpoint {
     /// Returns whether the contact may still write to `mailbox_id`. In an earlier mailbox, its thief can forge senders.
     pub(crate) fn expects_envelopes_at(&self, mailbox_id: MailboxId) -> bool {
         self.mailboxes[self.acknowledged_index..].contains(&mailbox_id)
+    }
+
+    /// Returns the key with which the local `mailbox_id` writes to `recipient`, unless it is erased.
+    pub(crate) fn find_sender_key(
+        &self,
+        transaction: &mut dyn Transaction,
+        mailbox_id: MailboxId,
+        recipient: &MailboxKeys,
+    ) -> Result<Option<SenderKey>, StoreError> {
+        let is_match = |key: &&SenderKey| key.recipient == *recipient && MailboxId::from(&key.sender) == mailbox_id;
+        Ok(match MAILBOX_SECRETS.get(transaction, &mailbox_id)? {
+            Some(secrets) => Some(secrets.secret.derive_sender_key(recipient)),
+            None => self.retained_keys.iter().find(is_match).cloned(),
+        })
+    }
+
+    /// Retains the keys of those unacknowledged mailboxes that `is_erased` selects, before their secrets are deleted.
+    /// Deletes the keys that no proof needs any more. Returns whether there were or are any.
+    pub(crate) fn retain_sender_keys(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        recipient: &MailboxKeys,
+        is_erased: impl Fn(&MailboxId) -> bool,
+    ) -> Result<bool, StoreError> {
+        let mut keys = Vec::new();
+        for id in self.mailboxes[self.acknowledged_index..self.count_moves()].iter().filter(|id| is_erased(id)) {
+            keys.extend(self.find_sender_key(transaction, *id, recipient)?);
+        }
+        Ok(!std::mem::replace(&mut self.retained_keys, keys).is_empty() || !self.retained_keys.is_empty())
     }
 
     pub(crate) fn list_conversation_ids(&self) -> impl Iterator<Item = ConversationId> {

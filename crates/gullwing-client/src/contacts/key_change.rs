@@ -7,8 +7,9 @@ use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::mailbox::MailboxKeys;
 
 use super::moves::{Departure, FORMER_MAILBOXES, FormerMailbox, PENDING_PROOFS, find_move_target};
-use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, Endpoint, delete_contact};
+use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, Endpoint, delete_contact, list_contacts_at};
 use crate::conversation::{Conversation, ConversationId, reassign_conversation};
+use crate::delivery_reports::record_former_mailbox_saves;
 use crate::event::{ContactChange, ContactChangeReason, Event};
 use crate::history::{StreamId, reassign_history};
 use crate::lists::replace_list_member;
@@ -40,6 +41,7 @@ impl ContactRecord {
                 PENDING_PROOFS.delete(transaction, &mailbox_id)?;
             }
         }
+        record_former_mailbox_saves(transaction, self.id)?;
         self.unindex_mailbox(transaction)?;
         self.link.keys = keys;
         self.release_replaced_link(transaction)?;
@@ -164,6 +166,16 @@ impl ContactRecord {
         self.is_blocked |= self.is_stranger && stranger.is_blocked;
         if self.is_blocked {
             withdraw_contact_messages(transaction, self.id)?;
+            // What these write is discarded from now on, because the block covers the contact's former mailboxes.
+            for id in &stranger.former_mailboxes {
+                for other in list_contacts_at(transaction, *id)?
+                    .into_iter()
+                    .filter(|other| other.is_stranger && other.id != self.id)
+                {
+                    withdraw_contact_messages(transaction, other.id)?;
+                    Self { is_blocked: true, ..other }.save(transaction)?;
+                }
+            }
         }
         reassign_history(transaction, stranger.id, self.id, &stream_ids)?;
         replace_list_member(transaction, stranger.id, Some(self.id))?;

@@ -2,9 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::mailbox::MailboxKeys;
+use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::attribution::{UnattributedMessage, attribute_outstanding_messages};
+use super::recent_messages::reattribute_later_messages;
 use super::{BLOCKED_MAILBOXES, CONTACTS, ContactId, ContactRecord, find_owner, list_contacts_at};
 use crate::event::{ContactChange, ContactChangeReason, Event};
 use crate::mailboxes::{MAILBOXES, MailboxId};
@@ -39,7 +41,11 @@ pub(crate) struct Departure {
     pub move_count: u8,
     /// The last message that was written before the move.
     pub last_sequence: u32,
+    /// Its id, unless a released version stored the move.
+    pub last_id: Option<MessageId>,
     pub epoch: Epoch,
+    /// When the earliest proof was written. The maximum if a released version stored the move.
+    pub announced_at: Timestamp,
     /// The time of a version 1 notice. That version proves consecutive moves from one mailbox, and the latest counts.
     pub version_1_time: Option<Timestamp>,
 }
@@ -49,7 +55,10 @@ impl Departure {
     fn merge(&mut self, other: &Self) -> bool {
         let is_same_move = (self.local_mailbox, self.move_count) == (other.local_mailbox, other.move_count);
         if is_same_move {
-            self.last_sequence = self.last_sequence.min(other.last_sequence);
+            if other.last_sequence < self.last_sequence {
+                (self.last_sequence, self.last_id) = (other.last_sequence, other.last_id);
+            }
+            self.announced_at = self.announced_at.min(other.announced_at);
             self.epoch = self.epoch.min(other.epoch);
             self.version_1_time = self.version_1_time.max(other.version_1_time);
         }
@@ -236,6 +245,9 @@ impl MoveProof {
         for mut contact in contacts.into_iter().filter(|_| is_followed) {
             contact.replace_keys(transaction, self.keys, Some(self.departure), events)?;
         }
+        if is_followed {
+            reattribute_later_messages(transaction, source_id)?;
+        }
         Ok(is_followed)
     }
 
@@ -290,6 +302,7 @@ impl MoveProof {
         }
         if former.departures != known_departures {
             FORMER_MAILBOXES.put(transaction, &source_id, &former)?;
+            reattribute_later_messages(transaction, source_id)?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use gullwing_protocol::message::{AcknowledgedRange, ConversationHeader, MessageI
 use gullwing_protocol::time::Timestamp;
 
 use super::ranges::{Gap, GapReport, RangeSet, ReceivedRange};
-use super::{Conversation, ConversationId, GAP_DEADLINES, record_untracked_sequence};
+use super::{Conversation, ConversationId, GAP_DEADLINES, get_untracked_sequence, record_untracked_sequence};
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
 
@@ -139,6 +139,27 @@ impl Conversation {
     ) -> Result<bool, StoreError> {
         Ok(sequence <= self.received.ignored_sequence
             || RECEIVED_MESSAGES.contains(transaction, &(self.id, sequence))?)
+    }
+
+    /// Returns whether the message with `sequence` may have arrived in a conversation that no longer exists.
+    pub(crate) fn may_be_untracked(
+        &self,
+        transaction: &mut dyn Transaction,
+        sequence: u32,
+    ) -> Result<bool, StoreError> {
+        Ok((self.received.is_empty() || sequence <= self.received.untracked_sequence)
+            && sequence <= get_untracked_sequence(transaction)?)
+    }
+
+    /// Returns the ids by which the received successors name the message with `sequence`.
+    pub(crate) fn list_named_ids(
+        &self,
+        transaction: &mut dyn Transaction,
+        sequence: u32,
+    ) -> Result<Vec<MessageId>, StoreError> {
+        let successors = self.list_received_messages(transaction, sequence.saturating_add(1))?.into_iter();
+        let references = successors.filter_map(|successor| successor.previous);
+        Ok(references.filter(|previous| previous.sequence == sequence).map(|previous| previous.id).collect())
     }
 
     /// Returns whether `reference` has arrived, or a message with its sequence number whose id is unknown.

@@ -9,7 +9,7 @@ use super::{DeliveryState, Message, MessageDirection, SenderOrder};
 use crate::Delivery;
 use crate::contacts::{CONTACTS, ContactId};
 use crate::conversation::Position;
-use crate::delivery_reports::CONFIRMATIONS;
+use crate::delivery_reports::{CONFIRMATIONS, FORMER_MAILBOX_SAVES};
 use crate::store::{StoreError, Table, Transaction};
 
 /// The direction is part of the key, because a message to oneself appears twice.
@@ -88,8 +88,13 @@ impl HistoryRecord {
             message.is_pending = state.last_save.is_none() && state.position.is_some();
             message.is_failed = state.last_save.is_none() && state.position.is_none();
             let is_revoked = !state.is_confirmed && CONFIRMATIONS.contains(transaction, &message.id)?;
-            message.delivery =
-                Some(if is_revoked { DeliveryState::Missing } else { state.get_delivery_state(oldest_epoch) });
+            message.delivery = Some(match state.get_delivery_state(oldest_epoch) {
+                _ if is_revoked => DeliveryState::Missing,
+                DeliveryState::Unconfirmed if FORMER_MAILBOX_SAVES.contains(transaction, &message.id)? => {
+                    DeliveryState::FormerMailbox
+                }
+                delivery => delivery,
+            });
             message.list = state.list;
         }
         Ok(message)

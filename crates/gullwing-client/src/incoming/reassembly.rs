@@ -12,6 +12,7 @@ use super::is_message_delivered;
 use crate::contacts::{Arrival, ContactRecord, find_owner};
 use crate::event::PendingMessage;
 use crate::mailboxes::{MAILBOXES, MailboxId};
+use crate::receive::forget_parts;
 use crate::store::{StoreError, Table, Transaction};
 
 pub(crate) const PARTIAL_MESSAGES: Table<PartialKey, PartialMessage> = Table::new("partial_messages_v3");
@@ -66,16 +67,19 @@ pub(super) fn add_part(
     Ok(Some(partial))
 }
 
-/// Erases the parts from the mailboxes that `contact` owns.
+/// Erases the parts from the mailboxes that `contact` owns. A message that is saved later still arrives.
 pub(crate) fn delete_partial_messages(
     transaction: &mut dyn Transaction,
     contact: &ContactRecord,
 ) -> Result<(), StoreError> {
-    for (key, _) in PARTIAL_MESSAGES.list(transaction)? {
+    for (key, partial) in PARTIAL_MESSAGES.list(transaction)? {
         if find_owner(transaction, key.sender_id)?.is_some_and(|owner| owner.id == contact.id)
             || (contact.has_had_mailbox(key.sender_id) && is_message_delivered(transaction, key.id)?)
         {
             PARTIAL_MESSAGES.delete(transaction, &key)?;
+            if !is_message_delivered(transaction, key.id)? {
+                forget_parts(transaction, &partial.parts.values().map(|(id, _)| *id).collect())?;
+            }
         }
     }
     Ok(())

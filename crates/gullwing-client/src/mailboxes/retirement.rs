@@ -63,6 +63,9 @@ impl Client {
             if contact.is_blocked {
                 return Err(ClientError::BlockedContact(contact.name));
             }
+            if !MAILBOXES.contains(transaction, &contact.get_reply_mailbox())? {
+                return Err(ClientError::ContactWithoutMailbox(contact.name));
+            }
             let index = contact.get_reply_index();
             Ok(self.announce_move(transaction, &mut contact, index, mailbox_id)?)
         })

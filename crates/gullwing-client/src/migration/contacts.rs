@@ -7,7 +7,7 @@ use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::key_chain::AdvertisedKey;
 use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::message::MessageId;
-use gullwing_protocol::time::{Calendar, Epoch};
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use itertools::Itertools as _;
 
 use crate::contacts::{
@@ -64,7 +64,15 @@ struct DepartureV2 {
 impl DepartureV2 {
     fn convert(self, local_mailbox: MailboxId) -> Departure {
         let last_sequence = self.last_sequence.unwrap_or(0);
-        Departure { local_mailbox, move_count: self.move_count, last_sequence, epoch: self.epoch, version_1_time: None }
+        Departure {
+            local_mailbox,
+            move_count: self.move_count,
+            last_sequence,
+            last_id: None,
+            epoch: self.epoch,
+            announced_at: Timestamp(u64::MAX),
+            version_1_time: None,
+        }
     }
 }
 

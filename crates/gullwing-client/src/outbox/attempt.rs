@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use gullwing_protocol::envelope::{SealError, SealInput, seal_envelope};
+use gullwing_protocol::envelope::{SealError, SealInput, SenderKey, seal_envelope};
 use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart, split_message};
 use gullwing_protocol::placement::compute_placement_group;
@@ -17,10 +18,10 @@ use super::{
 };
 use crate::contacts::{CONTACTS, ContactRecord, Endpoint};
 use crate::conversation::{Conversation, Position};
-use crate::delivery_reports::AWAITED_CONFIRMATIONS;
+use crate::delivery_reports::{AWAITED_CONFIRMATIONS, FORMER_MAILBOX_SAVES};
 use crate::event_log::append_events;
 use crate::history::{BODIES, HISTORY, MessageDirection, OUTGOING_STATES};
-use crate::mailboxes::{MAILBOX_SECRETS, MailboxId, MailboxSecrets, complete_retirements};
+use crate::mailboxes::{MAILBOX_SECRETS, MailboxId, complete_retirements};
 use crate::send::{OutgoingMessage, Saved, SendError};
 use crate::store::{StoreError, Transaction};
 use crate::tokens::TokenError;
@@ -37,8 +38,10 @@ struct PreparedMessage {
     written_at: Option<ClockReadings>,
     contact: ContactRecord,
     endpoint: Endpoint,
-    sender: MailboxSecrets,
-    previous_sender: Option<MailboxSecrets>,
+    sender: SenderKey,
+    previous_sender: Option<SenderKey>,
+    /// Absent if the sender is erased, and only proves a move.
+    key_chain: Option<KeyChain>,
 }
 
 impl PreparedMessage {
@@ -88,9 +91,9 @@ impl OutboxRecord {
         if let Payload::Control { sender, previous_sender, move_count } = self.payload {
             return (sender, previous_sender, move_count);
         }
-        // The recipient takes the predecessor of a message with a proof for the last one before the move.
+        // The recipient takes the predecessor of a message with a move count for the last one before that move.
         let (sender, previous_sender, move_count) = endpoint.get_senders(endpoint.count_moves());
-        (sender, previous_sender.filter(|_| self.position.sequence > endpoint.move_sequence), move_count)
+        (sender, previous_sender, if self.position.sequence > endpoint.move_sequence { move_count } else { 0 })
     }
 
     fn get_clock_readings(&self) -> Option<ClockReadings> {
@@ -140,10 +143,12 @@ impl Client {
         let Some((record, contact)) = find_queued_message(transaction, id)? else { return Ok(None) };
         let endpoint = contact.get_conversation_endpoint(record.position.conversation_id);
         let (sender, previous_sender, move_count) = record.select_senders(&endpoint);
-        let Some(sender) = MAILBOX_SECRETS.get(transaction, &sender)? else {
+        let key_chain = MAILBOX_SECRETS.get(transaction, &sender)?.map(|secrets| secrets.key_chain);
+        let Some(sender) = endpoint.find_sender_key(transaction, sender, &contact.link.keys)? else {
             return Err(ClientError::ContactWithoutMailbox(contact.name));
         };
-        let previous_sender = previous_sender.map_or(Ok(None), |id| MAILBOX_SECRETS.get(transaction, &id))?;
+        let previous_sender =
+            previous_sender.map_or(Ok(None), |id| endpoint.find_sender_key(transaction, id, &contact.link.keys))?;
         let mut conversation = Conversation::load(transaction, record.position.conversation_id)?;
         if let Payload::Withdrawal { .. } = record.payload {
             // Whoever reads this header has the notice, so its own number does not limit `saved_sequence`.
@@ -178,6 +183,7 @@ impl Client {
             endpoint,
             sender,
             previous_sender,
+            key_chain,
         }))
     }
 
@@ -188,13 +194,12 @@ impl Client {
         record_progress: &(dyn Fn() + Sync),
     ) -> Result<Saved, SendError> {
         let seal = |epoch, tokens: &[SpendableToken]| self.seal_envelopes(message, epoch, tokens);
-        let guard_half = message.sender.secret.derive_guard_half(&message.contact.link.keys);
         let outgoing = OutgoingMessage {
             id: message.id,
             envelope_count: message.parts.len(),
             recipient: &message.contact.link.keys,
             is_queued: &|transaction| message.is_queued(transaction),
-            guard_half,
+            guard_half: message.sender.guard_half,
             seal: &seal,
             record_progress,
         };
@@ -231,7 +236,7 @@ impl Client {
         let recipient = &message.contact.link.keys;
         let group =
             compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
-        let advertised_key = message.sender.key_chain.advertise_key(epoch);
+        let advertised_key = message.key_chain.as_ref().and_then(|key_chain| key_chain.advertise_key(epoch));
         let sent_at = self.correct_timestamp(message.parts[0].sent_at, message.written_at);
         let seal_part = |(part, token): (&MessagePart, _)| {
             // An acknowledged proof is repeated, for a contact that restores a backup, where it displaces nothing.
@@ -242,8 +247,8 @@ impl Client {
                 coding: parameters.coding,
                 epoch,
                 group,
-                sender: &message.sender.secret,
-                previous_sender: message.previous_sender.as_ref().filter(|_| has_proof).map(|secrets| &secrets.secret),
+                sender: &message.sender,
+                previous_sender: message.previous_sender.as_ref().filter(|_| has_proof).map(|key| key as _),
                 advertised_key,
                 recipient,
                 recipient_key: message.endpoint.advertised_key,
@@ -285,6 +290,7 @@ impl Client {
         };
         (state.position, state.last_save) = (Some(record.position), Some((epoch, relays.clone())));
         OUTGOING_STATES.put(transaction, &id, &state)?;
+        FORMER_MAILBOX_SAVES.delete(transaction, &id)?;
         if state.requests_confirmation && !state.is_confirmed {
             AWAITED_CONFIRMATIONS.put(transaction, &id, &epoch)?;
         }

@@ -7,11 +7,11 @@ use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 
 use super::{OUTBOX, OutboxRecord, Payload, withdraw_message};
-use crate::contacts::{ContactRecord, Endpoint};
+use crate::contacts::{CONTACTS, CONTACTS_BY_NAME, ContactRecord, Endpoint};
 use crate::conversation::Conversation;
 use crate::history::OUTGOING_STATES;
 use crate::store::{StoreError, Transaction};
-use crate::{Client, receive};
+use crate::{Client, ContactChangeReason, Event, receive};
 
 /// Bounds the tokens that a contact can make a sender spend by reporting one message as missing.
 pub(crate) const MAX_AUTOMATIC_RESEND_COUNT: u8 = 3;
@@ -53,11 +53,43 @@ pub(crate) fn queue_move_notices(
     let (epoch, latest_index) = (client.router().get_current_epoch(), endpoint.count_moves());
     let is_repeat_due = std::mem::replace(&mut endpoint.notice_epoch, epoch) != epoch;
     let earlier_indexes = (endpoint.acknowledged_index + 1..latest_index).filter(|_| is_repeat_due);
+    queue_notices(client, transaction, endpoint, earlier_indexes.chain(includes_latest.then_some(latest_index)), None)
+}
+
+/// Repeats the unacknowledged notices to each contact that has moved according to `events`. They were saved at a mailbox
+/// that the contact may no longer read, so it would keep writing to a lost phone.
+pub(crate) fn repeat_notices_after_moves(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    events: &[Event],
+) -> Result<(), StoreError> {
+    for event in events {
+        if let Event::ContactChanged(change) = event
+            && change.reason == ContactChangeReason::Moved
+            && let Some(contact) = CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, &change.name)?
+        {
+            // A notice from another endpoint would show that two mailboxes have one owner.
+            let endpoint = contact.get_reply_endpoint();
+            let indexes = endpoint.acknowledged_index + 1..=endpoint.count_moves();
+            queue_notices(client, transaction, endpoint, indexes, Some(draw_due_time(client)))?;
+        }
+    }
+    Ok(())
+}
+
+/// Queues the notices of the moves of `endpoint` to its mailboxes with `indexes`, unless they are queued.
+fn queue_notices(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    endpoint: &Endpoint,
+    indexes: impl Iterator<Item = usize>,
+    due_at: Option<Timestamp>,
+) -> Result<(), StoreError> {
     let conversation = Conversation::load(transaction, endpoint.conversation_id)?;
-    for index in earlier_indexes.chain(includes_latest.then_some(latest_index)) {
-        let notice = build_control_record(client, endpoint, index, &conversation);
+    for index in indexes {
+        let notice = OutboxRecord { due_at, ..build_control_record(client, endpoint, index, &conversation) };
         let is_same_notice = |record: &OutboxRecord| {
-            record.due_at.is_none()
+            (record.due_at.is_none() || due_at.is_some())
                 && record.position.conversation_id == conversation.id
                 && record.payload == notice.payload
         };

@@ -173,6 +173,19 @@ pub(super) fn discard_seals(
     Ok(())
 }
 
+/// Makes the next poll open the parts `ids` again, whose bodies are erased, if the relays still have them.
+pub(crate) fn forget_parts(transaction: &mut dyn Transaction, ids: &BTreeSet<EnvelopeId>) -> Result<(), StoreError> {
+    for (id, address) in withheld_parts::take_parts(transaction, ids)? {
+        ENVELOPES.delete(transaction, &id)?;
+        if let Some(mut progress) = PROGRESS.get(transaction, &address)? {
+            progress.final_relays.clear();
+            progress.last_full_poll = None;
+            PROGRESS.put(transaction, &address, &progress)?;
+        }
+    }
+    Ok(())
+}
+
 /// Returns whether the envelope `id` has been opened or discarded.
 pub(super) fn is_envelope_committed(transaction: &mut dyn Transaction, id: EnvelopeId) -> Result<bool, StoreError> {
     ENVELOPES.contains(transaction, &id)

@@ -65,6 +65,22 @@ pub(super) fn is_withheld(transaction: &mut dyn Transaction, id: EnvelopeId) -> 
     WITHHELD_ENVELOPES.contains(transaction, &id)
 }
 
+/// Forgets those of the parts `ids` that are withheld, with their acknowledgements. Returns them with their addresses.
+pub(super) fn take_parts(
+    transaction: &mut dyn Transaction,
+    ids: &BTreeSet<EnvelopeId>,
+) -> Result<Vec<(EnvelopeId, AddressId)>, StoreError> {
+    let mut parts = WITHHELD_ENVELOPES.list(transaction)?;
+    parts.retain(|(id, _)| ids.contains(id));
+    for (id, address) in &parts {
+        WITHHELD_ENVELOPES.delete(transaction, id)?;
+        LISTING_CURSORS.delete(transaction, address)?;
+    }
+    ACKNOWLEDGEMENTS.delete_matching(transaction, |_, entry| parts.iter().any(|(id, _)| *id == entry.envelope_id))?;
+    LONG_MESSAGES.delete_matching(transaction, |_, message| message.part_indexes.keys().any(|id| ids.contains(id)))?;
+    Ok(parts)
+}
+
 /// Stops withholding the parts at `address`, where no further envelope can be found. A saved seal has all its parts at
 /// one address, so they belong to none.
 pub(super) fn release_parts(transaction: &mut dyn Transaction, address: AddressId) -> Result<(), StoreError> {

@@ -60,3 +60,21 @@ async fn acknowledges_the_parts_of_an_abandoned_seal_once_its_epoch_is_closed() 
     }
     assert_acknowledged(&network, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_is_saved_after_the_erasure_of_its_first_part_arrives() {
+    for removes_contact in [false, true] {
+        let (network, alice, bob) = create_conversation();
+        bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+        let coding = network.genesis.parameters.coding;
+        let text = "x".repeat(2 * coding.body_capacity());
+        let (seed, time) = (MessageSeed([1; 16]), network.get_time());
+        let parts = split_message(seed, MessageKind::Content, time, text.as_bytes(), coding).unwrap();
+        store_part(&network, &alice, &bob, "default", &parts[0], 5);
+        assert_eq!(bob.run_poll(Full).await.pending.len(), 1);
+        if removes_contact { bob.remove_contact("alice") } else { bob.delete_conversation("alice").map(drop) }.unwrap();
+        store_part(&network, &alice, &bob, "default", &parts[1], 5);
+        assert!(bob.receive_texts(Routine).await == [text], "removes_contact={removes_contact}");
+        assert_acknowledged(&network, 2);
+    }
+}

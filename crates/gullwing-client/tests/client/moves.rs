@@ -3,19 +3,20 @@
 use std::collections::BTreeMap;
 
 use gullwing_client::ContactChangeReason::{Conflict, Moved};
-use gullwing_client::DeliveryState::{Confirmed, Unconfirmed};
+use gullwing_client::DeliveryState::{Confirmed, FormerMailbox, Unconfirmed};
 use gullwing_client::PollMode::Full;
-use gullwing_client::{Contact, ContactLink, Retirement};
+use gullwing_client::{Contact, ContactLink, Event, Retirement};
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::{EnvelopeId, Fragment};
 use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
-use itertools::Itertools as _;
+use gullwing_protocol::token_signer::TokenSigner;
+use itertools::{Itertools as _, iproduct};
 use tokio::time::sleep;
 
 use crate::contacts::{list_changes, move_alice};
 use crate::delivery::{list_delivery_states, request_confirmation};
 use crate::identity::{receive_message, store_part};
-use crate::network::{DAY, HOUR, TestNetwork};
+use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
 
 /// The fragments of one envelope, by relay.
@@ -62,6 +63,13 @@ pub async fn retire_mailbox(user: &User, mailbox: &str, successor: &str) -> Cont
     user.retire_mailbox(mailbox, Some(successor), Retirement::Immediate).unwrap();
     flush_outbox(user).await;
     link
+}
+
+/// Waits until the automatic messages of `user` are due, and lets a poll send them.
+async fn send_delayed_messages(user: &User) {
+    user.mint_tokens(user.list_outbox().unwrap().len());
+    sleep(HOUR).await;
+    user.run_poll(Full).await;
 }
 
 pub async fn flush_outbox(user: &User) {
@@ -364,7 +372,6 @@ async fn a_retirement_under_a_slow_clock_keeps_the_waiting_messages() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the move cannot be proved")]
 async fn refuses_a_move_from_an_erased_mailbox() {
     let (network, _alice, bob) = create_mutual_contacts();
     bob.create_mailbox("new").unwrap();
@@ -378,15 +385,152 @@ async fn refuses_a_move_from_an_erased_mailbox() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sender is not told")]
 async fn reports_a_message_that_was_saved_at_a_mailbox_that_its_contact_has_left() {
     let (_network, alice, bob) = create_mutual_contacts();
+    alice.save_text("bob", "received").await;
+    bob.run_poll(Full).await;
     retire_mailbox(&bob, "default", "new").await;
     sleep(2 * DAY).await;
     alice.save_text("bob", "too late").await;
+    let events = alice.record_events();
+    alice.run_poll(Full).await;
     alice.run_poll(Full).await;
     assert!(bob.receive_texts(Full).await.is_empty());
-    assert_ne!(list_delivery_states(&alice), [Unconfirmed], "the sender is not told");
+    assert_ne!(list_delivery_states(&alice)[1], Unconfirmed, "the sender is not told");
+    let get_state = |event| if let Event::DeliveryChanged(message) = event { message.delivery } else { None };
+    assert_eq!(Vec::from_iter(events.try_iter().filter_map(get_state)), [Confirmed, FormerMailbox]);
+    assert!(alice.list_outbox().unwrap().is_empty());
+
+    alice.mint_tokens(1);
+    alice.resend_message(alice.list_history(None).unwrap()[1].id, TIMEOUT).await.unwrap();
+    assert_eq!(list_delivery_states(&alice), [Confirmed, Unconfirmed]);
+    assert_eq!(bob.receive_texts(Full).await, ["too late"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_follows_moves_from_mailboxes_that_were_erased_during_its_absence() {
+    for mailboxes in [&["default", "new"][..], &["default", "second", "new"]] {
+        let (network, alice, bob) = create_mutual_contacts();
+        for (mailbox, successor) in mailboxes.iter().tuple_windows() {
+            retire_mailbox(&bob, mailbox, successor).await;
+        }
+        for _ in 0..2 {
+            bob.run_poll(Full).await;
+            sleep(11 * DAY).await;
+            network.publish_directory(&[]);
+            take_envelopes(&network);
+        }
+        bob.run_poll(Full).await;
+        assert_eq!(bob.list_mailboxes().unwrap().len(), 1);
+        let key = include_bytes!("../../../gullwing-protocol/tests/message_path/test-issuer-key.der");
+        let signer = TokenSigner::from_pkcs8(FIRST_EPOCH + 22, key).unwrap();
+        network.publish_version(|directory| {
+            directory.issuers[0].keys.push(signer.public_key().clone());
+            directory.issuers[0].updated_at = directory.timestamp;
+        });
+        for user in [&alice, &bob] {
+            user.run_poll(Full).await;
+            user.import_tokens((0..4).map(|_| signer.mint_token(&mut rand::rng())).collect()).unwrap();
+        }
+        bob.save_text("alice", "hello").await;
+        flush_outbox(&bob).await;
+        alice.run_poll(Full).await;
+        assert_eq!(find_sender(&alice, "hello").unwrap(), "bob", "mailboxes={mailboxes:?}");
+        alice.save_text("bob", "reply").await;
+        assert_eq!(bob.receive_texts(Full).await, ["reply"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_the_lost_phone_wrote_after_the_move_is_a_strangers_in_every_order() {
+    for (delay, reuses_sequence, is_notice_first) in
+        iproduct!([HOUR / 60, DAY / 2 + HOUR / 60], [false, true], [false, true])
+    {
+        let (network, alice, lost_phone) = create_mutual_contacts();
+        let early_copy = lost_phone.copy_identity(4);
+        lost_phone.save_text("alice", "received").await;
+        alice.run_poll(Full).await;
+        lost_phone.save_text("alice", "outstanding").await;
+        let mut batches = vec![take_envelopes(&network)];
+        let restored = lost_phone.copy_identity(3);
+        retire_mailbox(&restored, "default", "new").await;
+        batches.push(take_envelopes(&network));
+        sleep(delay).await;
+        network.publish_directory(&[]);
+        if reuses_sequence { &early_copy } else { &lost_phone }.save_text("alice", "forged").await;
+        batches.push(take_envelopes(&network));
+        if !is_notice_first {
+            batches.swap(1, 2);
+        }
+        deliver_envelopes(&network, &alice, &batches.concat()).await;
+        let case = format!("delay={delay:?} reuses_sequence={reuses_sequence} is_notice_first={is_notice_first}");
+        assert!(find_sender(&alice, "forged").unwrap().starts_with("stranger-"), "{case}");
+        assert_eq!(["received", "outstanding"].map(|text| find_sender(&alice, text).unwrap()), ["bob"; 2], "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_phone_cannot_use_the_numbers_of_a_removed_conversation() {
+    for order in (0..3).permutations(3) {
+        let (network, alice, bob) = create_mutual_contacts();
+        let (thief, link) = (bob.copy_identity(3), bob.get_link(None).unwrap());
+        for text in ["1", "2"] {
+            bob.save_text("alice", text).await;
+        }
+        alice.run_poll(Full).await;
+        alice.remove_contact("bob").unwrap();
+        alice.add_contact("bob", &link).unwrap();
+        let mut envelopes = Vec::new();
+        for (sender, text) in [(&bob, "3"), (&bob, "4"), (&thief, "forged")] {
+            sender.save_text("alice", text).await;
+            envelopes.extend(take_envelopes(&network));
+        }
+        retire_mailbox(&bob, "default", "new").await;
+        alice.run_poll(Full).await;
+        deliver_envelopes(&network, &alice, &Vec::from_iter(order.iter().map(|index| envelopes[*index].clone()))).await;
+        assert!(find_sender(&alice, "forged").unwrap().starts_with("stranger-"), "order={order:?}");
+        assert_eq!(["3", "4"].map(|text| find_sender(&alice, text).unwrap()), ["bob"; 2], "order={order:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_blocked_contacts_earlier_message_is_discarded_before_the_notice_of_its_move() {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.block_contact("bob").unwrap();
+    bob.save_text("alice", "abuse").await;
+    move_alice(&bob, "new").await;
+    take_envelopes(&network);
+    bob.mint_tokens(1);
+    bob.resend_message(bob.list_history(None).unwrap()[0].id, TIMEOUT).await.unwrap();
+    assert_eq!(alice.receive_texts(Full).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirms_a_message_that_is_opened_after_the_notice_of_its_senders_move() {
+    let (network, alice, bob) = create_mutual_contacts();
+    request_confirmation(&bob, "alice").await;
+    let envelopes = take_envelopes(&network);
+    move_alice(&bob, "new").await;
+    alice.run_poll(Full).await;
+    deliver_envelopes(&network, &alice, &envelopes).await;
+    send_delayed_messages(&alice).await;
+    bob.run_poll(Full).await;
+    assert_eq!(list_delivery_states(&bob), [Confirmed]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_a_notice_that_was_saved_at_a_mailbox_that_its_contact_has_left() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    retire_mailbox(&bob, "default", "new").await;
+    sleep(2 * DAY).await;
+    let link = retire_mailbox(&alice, "default", "new").await;
+    alice.run_poll(Full).await;
+    send_delayed_messages(&alice).await;
+    bob.run_poll(Full).await;
+    assert_eq!(get_contact(&bob, "alice").link, link);
+    send_delayed_messages(&bob).await;
+    alice.run_poll(Full).await;
+    assert!(alice.list_outbox().unwrap().is_empty());
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,6 +13,7 @@ use aws_lc_rs::hmac;
 use borsh::{BorshDeserialize, BorshSerialize};
 use subtle::ConstantTimeEq as _;
 
+use super::authenticator::derive_mac_key;
 use super::{OpenError, SealInput};
 use crate::encryption::SEAL_OVERHEAD;
 use crate::genesis::Coding;
@@ -20,6 +21,7 @@ use crate::hash::{compute_hash, encode_value};
 use crate::key_chain::AdvertisedKey;
 use crate::mailbox::{MailboxKeys, MailboxSecret};
 use crate::message::MessagePart;
+use crate::secret::Secret;
 use crate::verification::check_condition;
 
 type Mac = [u8; 16];
@@ -92,24 +94,25 @@ impl BorshSerialize for UnprefixedBytes<'_> {
     }
 }
 
-fn compute_mac(local: &MailboxSecret, remote: &MailboxKeys, digest: &[u8; 32]) -> Mac {
-    let shared_secret = local.compute_shared_secret(remote);
-    let key = hmac::Key::new(hmac::HMAC_SHA256, shared_secret.derive_secret("gullwing/v1/sender-mac-key").as_bytes());
+fn compute_mac(key: &Secret, digest: &[u8; 32]) -> Mac {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, key.as_bytes());
     *hmac::sign(&key, digest).as_ref().first_chunk().expect("HMAC-SHA256 yields 32 bytes")
 }
 
 pub(super) fn encode_plaintext(input: &SealInput<'_>, info: &[u8; 32]) -> Vec<u8> {
     let plaintext_length = input.coding.envelope_length() - SEAL_OVERHEAD;
+    let sender_key = input.sender.derive_sender_key(input.recipient);
+    let previous_key = input.previous_sender.map(|mailbox| mailbox.derive_sender_key(input.recipient));
     let mut content = Content {
-        sender: *input.sender.keys(),
-        previous_sender: input.previous_sender.map(|mailbox| *mailbox.keys()),
+        sender: sender_key.sender,
+        previous_sender: previous_key.as_ref().map(|key| key.sender),
         advertised_key: input.advertised_key,
         part: input.part.clone(),
     };
     content.truncate_to_length(plaintext_length - size_of::<[Mac; 2]>());
     let digest = content.compute_digest(info, input.recipient);
-    let macs = [Some(input.sender), input.previous_sender]
-        .map(|mailbox| mailbox.map(|mailbox| compute_mac(mailbox, input.recipient, &digest)).unwrap_or_default());
+    let macs = [Some(sender_key), previous_key]
+        .map(|key| key.map(|key| compute_mac(&key.mac_key, &digest)).unwrap_or_default());
     let mut plaintext = encode_value(&(macs, content));
     plaintext.resize(plaintext_length, 0);
     plaintext
@@ -130,7 +133,10 @@ pub(super) fn decode_plaintext(
     check_condition(content.part.is_valid(coding) && !has_unusable_key, OpenError::Malformed)?;
     let digest = content.compute_digest(info, recipient.keys());
     for (sender, mac) in std::iter::once(&content.sender).chain(&content.previous_sender).zip(macs) {
-        check_condition(compute_mac(recipient, sender, &digest).ct_eq(&mac).into(), OpenError::SenderForged)?;
+        check_condition(
+            compute_mac(&derive_mac_key(recipient, sender), &digest).ct_eq(&mac).into(),
+            OpenError::SenderForged,
+        )?;
     }
     Ok(content)
 }
@@ -159,7 +165,8 @@ mod tests {
 
     fn encode_as(author: &MailboxSecret, content: &Content, recipient: &MailboxSecret) -> Vec<u8> {
         encode_value(&(
-            [compute_mac(author, recipient.keys(), &content.compute_digest(&INFO, recipient.keys())); 2],
+            [compute_mac(&derive_mac_key(author, recipient.keys()), &content.compute_digest(&INFO, recipient.keys()));
+                2],
             content,
         ))
     }

@@ -85,5 +85,8 @@ pub(super) fn describe_delivery(state: DeliveryState) -> &'static str {
         DeliveryState::Confirmed => "confirmed",
         DeliveryState::Expired => "expired without a confirmation",
         DeliveryState::Missing => "confirmed, then reported missing: make sure who has the device before you resend it",
+        DeliveryState::FormerMailbox => {
+            "unconfirmed at a mailbox that the contact has left: verify the contact and resend it"
+        }
     }
 }

@@ -6,10 +6,12 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::ensure;
-use gullwing_client::{Client, Event, MessageId, MissingMessage, OverlapWait, PendingMessage, PollMode, PollReport};
+use gullwing_client::{
+    Client, ClientError, ErrorKind, Event, MessageId, MissingMessage, OverlapWait, PendingMessage, PollMode, PollReport,
+};
 use gullwing_protocol::time::Timestamp;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::contacts::print_contact_change;
@@ -23,6 +25,8 @@ use crate::records::{build_missing_record, build_pending_record};
 
 /// The longest time for which messages are withheld, so that they are printed in order.
 const MAX_SORTING_DELAY: Duration = Duration::from_secs(8);
+/// The pause before a follower prints again, after its store was locked or its disk full.
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ReceiveArguments {
@@ -47,12 +51,11 @@ pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArgume
         client,
         events,
         unprinted_events: Vec::new(),
+        has_printed_earlier_events: false,
         output: context.output,
         shutdown: watch_termination_signals()?,
     };
     watch_hangup_signal(&printer.shutdown)?;
-    // An earlier command may have failed before it printed these.
-    printer.print_retained_events(|_| true)?;
     let result = if arguments.follow {
         printer.follow_mailboxes().await.map(|()| ExitCode::SUCCESS)
     } else {
@@ -64,10 +67,16 @@ pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArgume
     result
 }
 
+fn is_store_error(error: &anyhow::Error) -> bool {
+    error.downcast_ref().map(ClientError::kind) == Some(ErrorKind::Storage)
+}
+
 struct MessagePrinter {
     client: Client,
     events: UnboundedReceiver<Event>,
     unprinted_events: Vec<Event>,
+    /// Whether it has printed what an earlier command that failed did not.
+    has_printed_earlier_events: bool,
     output: Output,
     shutdown: CancellationToken,
 }
@@ -75,6 +84,7 @@ struct MessagePrinter {
 impl MessagePrinter {
     /// Repeats a full poll while a backlog outlasts `timeout`.
     async fn poll_mailboxes(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<ExitCode> {
+        self.print_events()?;
         loop {
             let Some(report) = self.run_poll(mode, timeout).await? else {
                 self.print_events()?;
@@ -143,29 +153,36 @@ impl MessagePrinter {
         let client = self.client.clone();
         let mut follow = std::pin::pin!(client.follow());
         loop {
+            let result = self.print_events();
+            let should_retry = result.as_ref().is_err_and(is_store_error);
+            match result {
+                Err(error) if should_retry => tracing::warn!(%error, "printing waits until the store accepts writes"),
+                result => result?.iter().try_for_each(|pending| self.print_pending(pending))?,
+            }
             tokio::select! {
                 Err(error) = &mut follow => return Err(error.into()),
                 () = self.shutdown.cancelled() => return Ok(()),
-                _ = self.events.recv_many(&mut self.unprinted_events, usize::MAX) => {
-                    self.print_events()?.iter().try_for_each(|pending| self.print_pending(pending))?;
-                }
+                () = sleep(STORE_RETRY_DELAY), if should_retry => {}
+                _ = self.events.recv_many(&mut self.unprinted_events, usize::MAX) => {}
             }
         }
     }
 
-    /// Prints the messages of the queued events, oldest first. Returns the pending ones.
+    /// Prints the messages of the queued events, oldest first. Returns the pending ones. After an error they stay queued.
     fn print_events(&mut self) -> anyhow::Result<Vec<PendingMessage>> {
         self.unprinted_events.extend(std::iter::from_fn(|| self.events.try_recv().ok()));
         let (mut released_ids, mut pending_messages, mut other_events) = (BTreeSet::new(), Vec::new(), Vec::new());
-        for event in self.unprinted_events.drain(..) {
+        for event in &self.unprinted_events {
             match event {
                 Event::Delivered(delivery) => _ = released_ids.insert(delivery.message.id),
-                Event::Pending(pending) => pending_messages.push(pending),
+                Event::Pending(pending) => pending_messages.push(pending.clone()),
                 _ => other_events.push(event),
             }
         }
-        self.print_retained_events(|id| released_ids.contains(id))?;
-        other_events.iter().for_each(print_diagnostic);
+        self.print_retained_events(|id| !self.has_printed_earlier_events || released_ids.contains(id))?;
+        self.has_printed_earlier_events = true;
+        other_events.into_iter().for_each(print_diagnostic);
+        self.unprinted_events.clear();
         Ok(pending_messages)
     }
 

@@ -2,10 +2,12 @@
 
 use std::io::{BufRead as _, BufReader};
 use std::process::Stdio;
+use std::time::Duration;
 
+use gullwing_client::store::{SqliteStore, Store, StoreError, Transaction};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::TestNetwork;
+use crate::harness::{PASSPHRASE, TestNetwork};
 
 fn create_closed_pipe() -> Stdio {
     std::io::pipe().unwrap().1.into()
@@ -43,4 +45,28 @@ fn the_next_receive_prints_what_a_failed_one_did_not() {
         assert_eq!(printed_count + bob.receive_texts().len(), expected_count, "signal={signal:?}");
     }
     assert!(bob.receive_texts().is_empty());
+}
+
+#[test]
+fn a_follower_prints_its_backlog_after_a_writer_has_outlasted_the_lock_timeout() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    (0..2).for_each(|_| _ = alice.send_text("bob", &"\u{1}".repeat(15_000)));
+    bob.build_command(&["receive"]).stdout(create_closed_pipe()).status().unwrap();
+    let store: Box<dyn Store> = Box::new(SqliteStore::open(&bob.data_directory, PASSPHRASE).unwrap());
+    let mut process = bob.build_command(&["receive", "--follow"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut stdout = BufReader::with_capacity(1, process.stdout.take().unwrap());
+    stdout.fill_buf().unwrap();
+    let mut lines = stdout.lines().map(Result::unwrap).filter(|line| line.contains("delivered"));
+    let hold_lock = |_: &mut dyn Transaction| {
+        assert!(lines.next().is_some());
+        std::thread::sleep(Duration::from_secs(25));
+        Ok::<_, StoreError>(())
+    };
+    store.write(hold_lock).unwrap();
+    let second_line = lines.next();
+    let exit_status = process.try_wait().unwrap();
+    process.kill().unwrap();
+    process.wait().unwrap();
+    assert!(second_line.is_some() && exit_status.is_none(), "exit_status={exit_status:?}");
 }

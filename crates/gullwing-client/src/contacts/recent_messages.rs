@@ -1,0 +1,84 @@
+//! The messages that may have overtaken the notice of their sender's move. A thief's must lose the contact's name.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::mailbox::MailboxKeys;
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::time::Timestamp;
+
+use super::attribution::UnattributedMessage;
+use super::moves::find_former_owner;
+use super::{Arrival, ContactRecord, list_contacts_at};
+use crate::conversation::Conversation;
+use crate::history::{HISTORY, MessageDirection};
+use crate::mailboxes::MailboxId;
+use crate::store::{StoreError, Table, Transaction};
+
+/// The messages of the history that were received while a notice that was written earlier can still arrive.
+pub(crate) const RECENT_MESSAGES: Table<MessageId, RecentMessage> = Table::new("recent_messages");
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct RecentMessage {
+    #[borsh(deserialize_with = "MailboxKeys::deserialize_trusted")]
+    sender: MailboxKeys,
+    message: UnattributedMessage,
+    /// Whether another message had arrived with its sequence number.
+    reuses_sequence: bool,
+    pub received_at: Timestamp,
+}
+
+/// Records that `arrival` completes the message `id` of `contact`, before the conversation has it.
+pub(super) fn record_recent_message(
+    transaction: &mut dyn Transaction,
+    arrival: Arrival<'_>,
+    contact: &ContactRecord,
+    id: MessageId,
+) -> Result<(), StoreError> {
+    let Some(header) = &arrival.envelope.part.header else { return Ok(()) };
+    let conversation = Conversation::load(transaction, contact.get_conversation_id_at(arrival.mailbox_id))?;
+    let recent = RecentMessage {
+        sender: arrival.envelope.sender,
+        message: arrival.describe_message(id),
+        reuses_sequence: conversation.has_received_sequence(transaction, header.sequence)?,
+        received_at: arrival.received_at,
+    };
+    RECENT_MESSAGES.put(transaction, &id, &recent)
+}
+
+/// Gives a stranger the messages from `source_id` that were received after its owner announced a move, and that do not
+/// precede that move.
+pub(super) fn reattribute_later_messages(
+    transaction: &mut dyn Transaction,
+    source_id: MailboxId,
+) -> Result<(), StoreError> {
+    // An unblocked stranger at that mailbox would defeat the block.
+    let owner = find_former_owner(transaction, source_id)?.filter(|(contact, _)| !contact.is_blocked);
+    let Some((contact, former)) = owner else { return Ok(()) };
+    let Some(announced_at) = former.departures.iter().map(|departure| departure.announced_at).min() else {
+        return Ok(());
+    };
+    for (id, RecentMessage { sender, message, reuses_sequence, received_at }) in RECENT_MESSAGES.list(transaction)? {
+        if received_at < announced_at || MailboxId::from(&sender) != source_id {
+            continue;
+        }
+        let sequence = message.header.as_ref().map_or(0, |header| header.sequence);
+        let follows_move = message.list_departures(&contact, &former).is_none_or(|departures| {
+            departures.iter().any(|departure| {
+                reuses_sequence
+                    || sequence > departure.last_sequence
+                    || (sequence == departure.last_sequence && departure.last_id.is_some_and(|last_id| last_id != id))
+            })
+        });
+        if follows_move
+            && let Some(record) = HISTORY.get(transaction, &(MessageDirection::Incoming, id))?
+            && record.contact_id == contact.id
+        {
+            let mut owner = match list_contacts_at(transaction, source_id)?.pop() {
+                Some(owner) => owner,
+                None => ContactRecord::insert_stranger(transaction, sender, message.mailbox_id)?,
+            };
+            message.assign_to_contact(transaction, record, &mut owner)?;
+            owner.save(transaction)?;
+        }
+    }
+    Ok(())
+}
