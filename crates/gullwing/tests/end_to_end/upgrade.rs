@@ -1,4 +1,4 @@
-//! A network and clients that version 0.1.0 wrote. `../fixtures/write-network` has their history.
+//! Networks and clients that released versions wrote. The scripts in `../fixtures` have their histories.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use gullwing_runtime::clock::{Clock as _, SystemClock};
 use serde_json::Value;
+use tempfile::TempDir;
 
 use crate::harness::{TestClient, TestNetwork, build_command, parse_records, read_ledger, wait_until};
 
@@ -21,9 +22,8 @@ fn advance_clocks(offset_file: &Path, duration_s: i64) {
 }
 
 /// Runs the current test again, in a process whose clock continues from the moment at which the network stopped.
-fn rerun_at_stop_time() {
-    let directory = tempfile::tempdir().unwrap();
-    extract_network(directory.path());
+fn rerun_at_stop_time(fixture_name: &str) {
+    let directory = extract_network(fixture_name);
     let stop_time_s: i64 = std::fs::read_to_string(directory.path().join("stop-time")).unwrap().trim().parse().unwrap();
     let offset_file = directory.path().join("clock-offset");
     advance_clocks(&offset_file, stop_time_s + 10 - SystemClock.now().0.cast_signed() / 1000);
@@ -35,9 +35,15 @@ fn rerun_at_stop_time() {
     assert!(output.status.success() && text.contains("1 passed"), "{text}");
 }
 
-fn extract_network(directory: &Path) {
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/network-v1.tar.gz");
-    assert!(Command::new("tar").args(["-xzf", archive, "-C"]).arg(directory).status().unwrap().success());
+fn extract_network(fixture_name: &str) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = format!("{}/tests/fixtures/{fixture_name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(directory.path()).status().unwrap().success());
+    directory
+}
+
+fn get_client(network: &TestNetwork, name: &str) -> TestClient {
+    TestClient { name: name.to_owned(), data_directory: network.path().join(format!("client-{name}")) }
 }
 
 /// Returns the claims, or none while the validators' clocks lag behind a step.
@@ -55,15 +61,10 @@ fn sum_field(records: &[Value], field: &str) -> u64 {
 #[ignore = "needs Debian's libfaketime"]
 fn a_released_network_carries_on_and_settles() {
     let Some(offset_file) = std::env::var_os(OFFSET_FILE_VARIABLE).map(PathBuf::from) else {
-        return rerun_at_stop_time();
+        return rerun_at_stop_time("network-v1");
     };
-    let directory = tempfile::tempdir().unwrap();
-    extract_network(directory.path());
-    let network = TestNetwork::start_in(directory, &[]);
-    let [alice, bob] = ["alice", "bob"].map(|name| TestClient {
-        name: name.to_owned(),
-        data_directory: network.path().join(format!("client-{name}")),
-    });
+    let network = TestNetwork::start_in(extract_network("network-v1"), &[]);
+    let [alice, bob] = ["alice", "bob"].map(|name| get_client(&network, name));
 
     assert_eq!(alice.receive_texts(), ["waiting reply"]);
     alice.send_text("bob", "sent with an old token");
@@ -85,16 +86,71 @@ fn a_released_network_carries_on_and_settles() {
     wait_until("every fragment is erased", || network.sum_relay_metric("stored_fragments") == 0);
 
     advance_clocks(&offset_file, 13 * 24 * HOUR_S);
+    // Ten envelopes were delivered, one of them before the upgrade.
+    assert_eq!(settle_claims(&network, &offset_file), 50);
+}
+
+/// Advances the clocks until every claim is paid, and returns the number of their receipts.
+fn settle_claims(network: &TestNetwork, offset_file: &Path) -> u64 {
     let mut claims = Vec::<Value>::new();
     wait_until("every claim is paid", || {
-        advance_clocks(&offset_file, 3 * HOUR_S);
+        advance_clocks(offset_file, 3 * HOUR_S);
         std::thread::sleep(Duration::from_secs(1));
-        claims = list_claims(&network).iter().map(|claim| claim["state"].clone()).collect();
+        claims = list_claims(network).iter().map(|claim| claim["state"].clone()).collect();
         !claims.is_empty() && claims.iter().all(|claim| claim["name"] == "paid")
     });
-    // Ten envelopes were delivered, one of them before the upgrade.
-    assert_eq!(sum_field(&claims, "unique_leaf_count"), 50);
     assert!(sum_field(&claims, "credit") > 0);
     let balances = read_ledger(&network.get_network_file(), &["balances"]);
     assert_eq!(Some(sum_field(&balances, "balance")), network.genesis.compute_supply());
+    sum_field(&claims, "unique_leaf_count")
+}
+
+fn check_used_network(fixture_name: &str) {
+    let Some(offset_file) = std::env::var_os(OFFSET_FILE_VARIABLE).map(PathBuf::from) else {
+        return rerun_at_stop_time(fixture_name);
+    };
+    let network = TestNetwork::start_in(extract_network(fixture_name), &[]);
+    let [alice, carol, bob, restored] = ["alice", "carol", "bob", "restored"].map(|name| get_client(&network, name));
+    let list_messages = |client: &TestClient| {
+        let records = client.run_command(&["history"]).into_iter().filter(|record| record["status"] == "delivered");
+        let describe =
+            |record: Value| ["from", "mailbox", "text"].map(|field| record[field].as_str().unwrap().to_owned());
+        let mut messages = Vec::from_iter(records.map(describe));
+        messages.sort();
+        messages
+    };
+    restored.run_command(&["restore", network.path().join("backup-bob").to_str().unwrap()]);
+    assert_eq!(restored.run_command(&["history"]), bob.run_command(&["history"]));
+    assert_eq!(restored.run_command(&["contact", "list"]), bob.run_command(&["contact", "list"]));
+
+    assert_eq!(alice.receive_texts(), ["waiting reply"]);
+    carol.receive_texts();
+    carol.send_text("bob", "sent after the move");
+    restored.receive_texts();
+    let expected_messages = [
+        ["alice", "default", "claimed before the upgrade"],
+        ["alice", "new", "in the outbox"],
+        ["alice", "new", &"long".repeat(1000)],
+        ["carol", "default", "sent to the retired mailbox"],
+        ["carol", "new", "sent after the move"],
+    ];
+    assert_eq!(list_messages(&restored), expected_messages);
+    restored.send_text("alice", "last reply");
+    alice.receive_texts();
+    assert_eq!(list_messages(&alice), [["bob", "default", "last reply"], ["bob", "default", "waiting reply"]]);
+    wait_until("every fragment is erased", || network.sum_relay_metric("stored_fragments") == 0);
+    // The claims that were open at the upgrade are those of the first message.
+    assert_eq!(settle_claims(&network, &offset_file), 5);
+}
+
+#[test]
+#[ignore = "needs Debian's libfaketime"]
+fn a_used_network_of_version_0_1_0_keeps_its_moves_backups_and_open_claims() {
+    check_used_network("used-network-v1");
+}
+
+#[test]
+#[ignore = "needs Debian's libfaketime"]
+fn a_used_network_of_version_0_2_0_keeps_its_moves_backups_and_open_claims() {
+    check_used_network("used-network-v2");
 }
