@@ -17,3 +17,4 @@ turned up.
 Two leads of a model tester were checked by reading: an undecided restart could expire a claim window, or reuse a beacon round. Both needed
 blocks before the deciding vote. A restart's chain now starts with the restart block, which skips the rounds and takes no time from a
 window.
+Test: `a_restart_takes_no_time_from_a_claim_window`.

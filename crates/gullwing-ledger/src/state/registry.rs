@@ -131,6 +131,9 @@ impl Registry {
             if entry.is_active() {
                 relay.reachable_votes = (0..).take(validator_count).collect();
             }
+            if entry.has_handed_over() {
+                relay.retired_at = relay.retired_at.or(entry.activity_changes.last().copied());
+            }
             self.assignments.insert(entry.operator, (entry.class, entry.guard_half));
             self.next_index = self.next_index.max(entry.index.0 + 1);
         }

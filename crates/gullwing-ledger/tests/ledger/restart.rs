@@ -2,15 +2,16 @@
 
 use std::sync::LazyLock;
 
-use gullwing_ledger::report::Query;
-use gullwing_ledger::transaction::Decision;
+use gullwing_ledger::report::{Query, RelayState};
+use gullwing_ledger::transaction::{Action, Decision};
 use gullwing_protocol::directory::PlacementGroup;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token_signer::TokenSigner;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
-use crate::network::{HOUR, MINUTE, Network, Party, build_plan};
+use crate::network::{EPOCH, HOUR, MINUTE, Network, Party, build_plan};
+use crate::receipts::Settlement;
 
 /// One key per issuer. The genesis has neither.
 static LATER_SIGNERS: LazyLock<[TokenSigner; 2]> = LazyLock::new(|| [Epoch(2); 2].map(TokenSigner::generate));
@@ -84,4 +85,27 @@ fn a_restart_from_any_backup_keeps_placements_keys_and_supply_and_repeats_no_num
         assert!(rounds.is_sorted_by(|first, second| first < second), "seed={seed}: {rounds:?}");
         assert_eq!(network.ledger.directory().directory().relays.len(), relay_count as usize, "seed={seed}");
     }
+}
+
+#[test]
+fn a_restart_keeps_a_completed_retirement_and_returns_the_bond() {
+    let (mut network, relay) = (Network::new(build_plan(25)), Party::Relay(0));
+    let mut lost = network.clone();
+    lost.apply_action(relay, Action::RetireRelay { relay: relay.derive_id() }).unwrap();
+    lost.apply_action(relay, Action::CompleteHandOver).unwrap();
+    lost.advance_time(MINUTE);
+    network.ledger.apply_restart_block(lost.ledger.timestamp(), Some(lost.ledger.directory().directory()));
+    assert_eq!(network.query_relay(relay).state, RelayState::Retired);
+    (0..25 * 8).for_each(|_| network.advance_time(EPOCH / 8));
+    assert_eq!(network.sum_balances([Party::Operator(0)]), network.genesis.parameters.relay_bond);
+}
+
+#[test]
+fn a_restart_takes_no_time_from_a_claim_window() {
+    let mut settlement = Settlement::new(500, 0, 0);
+    settlement.open_claim_window();
+    let network = &mut settlement.network;
+    let settlements = network.query_state(Query::Summary).summary.settlements;
+    network.ledger.apply_restart_block(network.ledger.timestamp() + EPOCH * 7, None);
+    assert_eq!(network.query_state(Query::Summary).summary.settlements, settlements);
 }

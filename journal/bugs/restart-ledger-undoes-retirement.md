@@ -1,0 +1,7 @@
+# restart-ledger-undoes-retirement
+
+Found by a model tester, at 949caa0. After a restart from before a relay's retirement, the relay was `inactive` and its bond never returned.
+The restart block imported the relay's directory entry, but only a running relay submits its retirement.
+
+An imported entry that shows a completed hand-over now retires the relay. A retirement under 0.2.0 left no such mark, so that relay must run
+once more. Test: `a_restart_keeps_a_completed_retirement_and_returns_the_bond`.
