@@ -14,7 +14,7 @@ use itertools::Itertools as _;
 pub(crate) use self::attribution::{Arrival, Sender};
 pub(crate) use self::endpoint::Endpoint;
 pub(crate) use self::moves::{
-    Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, UNREVIEWED_MAILBOXES, delete_proofs,
+    Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, delete_proofs,
     report_unfollowed_moves, store_proof,
 };
 use self::moves::{PENDING_PROOFS, PROOF_SOURCES, apply_proofs, apply_related_proofs};

@@ -11,7 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::Timestamp;
 
 pub(crate) use self::ranges::{Gap, ReceivedRange};
-pub(crate) use self::received::{RECEIVED_MESSAGES, ReceivedLog, ReceivedMessage, SaveStatement, WITHDRAWALS};
+pub(crate) use self::received::{
+    RECEIVED_MESSAGES, ReceivedLog, ReceivedMessage, SaveStatement, WITHDRAWALS, find_received_message,
+};
 use self::received::{RECEIVED_RANGES, delete_received_records};
 pub(crate) use self::sent::{AcknowledgedMessages, Position, SentLog};
 use crate::contacts::ContactId;

@@ -8,7 +8,9 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
-use crate::contacts::{CONTACTS, ContactId, Endpoint, UNREVIEWED_MAILBOXES, report_unfollowed_moves};
+use crate::contacts::{
+    CONTACTS, ContactId, Endpoint, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, report_unfollowed_moves,
+};
 use crate::conversation::{AcknowledgedMessages, Conversation, GAP_DEADLINES};
 use crate::event_log::append_events;
 use crate::history::{MessageDirection, OUTGOING_STATES, OutgoingState, find_message, list_contact_records};
@@ -178,6 +180,7 @@ fn count_waiting_records(transaction: &mut dyn Transaction) -> Result<usize, Sto
     let tables = [
         PENDING_RETIREMENTS.name(),
         UNREVIEWED_MAILBOXES.name(),
+        RECENT_DEPARTURES.name(),
         RECOVERED_IDS.name(),
         UNREPORTED_SAVES.name(),
         AWAITS_VERSION_1_MESSAGES.name(),

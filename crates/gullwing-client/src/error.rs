@@ -62,6 +62,9 @@ pub enum ClientError {
         "the mailbox of contact {0:?} is retired: move the contact to another mailbox, or, if the retired one is erased, add the contact again with another mailbox"
     )]
     ContactWithoutMailbox(String),
+    /// The message was written for keys that two parties now claim to have replaced.
+    #[error("two parties claim to be contact {0:?}: verify the contact, and add its link again")]
+    ConflictingContact(String),
     /// Neither the history nor the outbox has this message.
     #[error("unknown message {0}")]
     UnknownMessage(MessageId),
@@ -146,6 +149,7 @@ impl ClientError {
             | Self::RetiredMailbox(_)
             | Self::LastMailbox(_)
             | Self::ContactWithoutMailbox(_)
+            | Self::ConflictingContact(_)
             | Self::ConfirmedMessage(_)
             | Self::MessageWithoutSeed(_) => ErrorKind::InvalidState,
             Self::UnknownContact(_)

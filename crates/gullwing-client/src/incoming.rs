@@ -141,7 +141,7 @@ pub(crate) fn accept_envelope(
             envelope_ids,
             order,
         }));
-        arrival.attribute_predecessors(transaction)?;
+        arrival.attribute_predecessors(transaction, &contact.former_mailboxes)?;
     }
     repeat_notices_after_moves(client, transaction, &events)?;
     append_events(client, transaction, events)

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::envelope::OpenedEnvelope;
-use gullwing_protocol::message::{ConversationHeader, MessageId};
+use gullwing_protocol::message::{ConversationHeader, MessageId, MessageReference};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use itertools::Itertools as _;
 
@@ -14,9 +14,10 @@ use super::moves::{
 };
 use super::recent_messages::record_recent_message;
 use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, delete_contact, find_owner, list_contacts_at};
-use crate::conversation::Conversation;
+use crate::conversation::{Conversation, find_received_message};
 use crate::event::Event;
 use crate::history::{HISTORY, HistoryRecord, MessageDirection, SenderOrder};
+use crate::incoming::is_message_delivered;
 use crate::mailboxes::MailboxId;
 use crate::migration::AWAITS_VERSION_1_MESSAGES;
 use crate::store::{StoreError, Transaction};
@@ -55,6 +56,24 @@ pub(super) struct UnattributedMessage {
     written_at: Timestamp,
 }
 
+impl Departure {
+    /// Returns whether the received messages form a chain from this departure's last message back to `reference`.
+    pub(super) fn vouches_for(
+        &self,
+        transaction: &mut dyn Transaction,
+        conversation: &Conversation,
+        reference: MessageReference,
+    ) -> Result<bool, StoreError> {
+        let mut current = self.last_id.map(|id| MessageReference { sequence: self.last_sequence, id });
+        while let Some(later) = current.filter(|later| later.sequence > reference.sequence) {
+            let previous =
+                find_received_message(transaction, conversation.id, later)?.and_then(|message| message.previous);
+            current = previous.filter(|previous| previous.sequence < later.sequence);
+        }
+        Ok(current == Some(reference))
+    }
+}
+
 impl UnattributedMessage {
     /// Returns the departures of `former` that decide about this message, which are none until its conversation has had
     /// a proof. Returns `None` if it was sealed after all of them.
@@ -82,17 +101,17 @@ impl UnattributedMessage {
             return Ok(None);
         };
         let conversation = Conversation::load(transaction, contact.get_conversation_id_at(self.mailbox_id))?;
-        if !(1..=departure.last_sequence).contains(&sequence)
-            || conversation.has_received_sequence(transaction, sequence)?
-        {
+        if !(1..=departure.last_sequence).contains(&sequence) {
             return Ok(Some(false));
         }
         let mut named_ids = conversation.list_named_ids(transaction, sequence)?;
         named_ids.extend(departure.last_id.filter(|_| departure.last_sequence == sequence));
         // A number that is merely absent is not outstanding if a removed conversation may have had it.
-        let is_outstanding = named_ids.contains(&self.id)
-            || (named_ids.is_empty() && !conversation.may_be_untracked(transaction, sequence)?);
-        Ok(is_outstanding.then_some(true))
+        let fills_gap = !conversation.has_received_sequence(transaction, sequence)?
+            && (named_ids.contains(&self.id)
+                || (named_ids.is_empty() && !conversation.may_be_untracked(transaction, sequence)?));
+        let reference = MessageReference { sequence, id: self.id };
+        Ok((fills_gap || departure.vouches_for(transaction, &conversation, reference)?).then_some(true))
     }
 
     /// Gives the history entry `record` of this message to `contact`, which the caller saves.
@@ -205,7 +224,8 @@ impl Arrival<'_> {
         if let Some((contact, former)) = find_former_owner(transaction, sender_id)? {
             let message = self.describe_message(self.envelope.part.seed.derive_id());
             if (contact.is_blocked && owner.as_ref().is_none_or(|owner| owner.is_stranger))
-                || message.precedes_departure(transaction, &contact, &former)? == Some(true)
+                || (message.precedes_departure(transaction, &contact, &former)? == Some(true)
+                    && !is_message_delivered(transaction, message.id)?)
             {
                 return Ok(Sender::Contact(contact.into()));
             }
@@ -269,16 +289,23 @@ impl Arrival<'_> {
         }
     }
 
-    /// Attributes the earlier messages from a former mailbox that the envelope's stored message vouches for.
-    pub(crate) fn attribute_predecessors(self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        let Some((contact, mut former)) = find_former_owner(transaction, self.get_sender_id())? else { return Ok(()) };
-        let previous = self.envelope.part.header.as_ref().and_then(|header| header.previous);
-        if previous.is_none_or(|previous| former.unattributed_messages.iter().all(|message| message.id != previous.id))
-        {
-            return Ok(());
+    /// Attributes the earlier messages from the `former_ids` of the sender that its stored message vouches for.
+    pub(crate) fn attribute_predecessors(
+        self,
+        transaction: &mut dyn Transaction,
+        former_ids: &[MailboxId],
+    ) -> Result<(), StoreError> {
+        let sequence = self.envelope.part.header.as_ref().map_or(0, |header| header.sequence);
+        for id in former_ids.iter().rev() {
+            if let Some((contact, mut former)) = find_former_owner(transaction, *id)?
+                && !former.unattributed_messages.is_empty()
+                && former.departures.iter().any(|departure| sequence <= departure.last_sequence)
+            {
+                attribute_outstanding_messages(transaction, contact, &mut former)?;
+                FORMER_MAILBOXES.put(transaction, id, &former)?;
+            }
         }
-        attribute_outstanding_messages(transaction, contact, &mut former)?;
-        FORMER_MAILBOXES.put(transaction, &self.get_sender_id(), &former)
+        Ok(())
     }
 
     fn record_unattributed_message(self, transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {

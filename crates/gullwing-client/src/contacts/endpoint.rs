@@ -31,7 +31,7 @@ pub(crate) struct Endpoint {
     pub advertised_key: Option<AdvertisedKey>,
     /// When the contact wrote its latest message here. The user's choice of this endpoint also advances it.
     pub last_written_at: Timestamp,
-    /// The keys of the erased mailboxes that the proofs of unacknowledged moves need.
+    /// The keys of the erased mailboxes that the proofs of moves still need.
     pub retained_keys: Vec<SenderKey>,
 }
 
@@ -79,7 +79,7 @@ impl Endpoint {
         })
     }
 
-    /// Retains the keys of those unacknowledged mailboxes that `is_erased` selects, before their secrets are deleted.
+    /// Retains the keys of those former mailboxes that `is_erased` selects, before their secrets are deleted.
     /// Deletes the keys that no proof needs any more. Returns whether there were or are any.
     pub(crate) fn retain_sender_keys(
         &mut self,
@@ -88,7 +88,9 @@ impl Endpoint {
         is_erased: impl Fn(&MailboxId) -> bool,
     ) -> Result<bool, StoreError> {
         let mut keys = Vec::new();
-        for id in self.mailboxes[self.acknowledged_index..self.count_moves()].iter().filter(|id| is_erased(id)) {
+        // The latest proof is repeated even after its acknowledgement, for a contact that restores a backup.
+        let first_index = self.acknowledged_index.min(self.count_moves().saturating_sub(1));
+        for id in self.mailboxes[first_index..self.count_moves()].iter().filter(|id| is_erased(id)) {
             keys.extend(self.find_sender_key(transaction, *id, recipient)?);
         }
         Ok(!std::mem::replace(&mut self.retained_keys, keys).is_empty() || !self.retained_keys.is_empty())

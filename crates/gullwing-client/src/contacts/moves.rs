@@ -19,6 +19,8 @@ pub(crate) const PENDING_PROOFS: Table<MailboxId, Vec<MoveProof>> = Table::new("
 pub(super) const PROOF_SOURCES: Table<MailboxId, Vec<MailboxId>> = Table::new("proof_sources");
 /// The current mailboxes of contacts that have a pending proof, which the next complete poll reports.
 pub(crate) const UNREVIEWED_MAILBOXES: Table<MailboxId, ()> = Table::new("unreviewed_mailboxes");
+/// The mailboxes that contacts have left since the last complete poll. An earlier move from one may still be waiting.
+pub(crate) const RECENT_DEPARTURES: Table<MailboxId, ()> = Table::new("recent_departures");
 /// The mailboxes that contacts have left. Their secrets may be stolen, so they authorize no further move.
 pub(crate) const FORMER_MAILBOXES: Table<MailboxId, FormerMailbox> = Table::new("former_mailboxes_v3");
 
@@ -183,11 +185,12 @@ pub(crate) fn delete_proofs(
 /// Reports, after a complete poll, the moves that were announced only outside a contact's conversation.
 pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
     let mut events = Vec::new();
+    RECENT_DEPARTURES.delete_matching(transaction, |_, _| true)?;
     while let Some((source_id, ())) = UNREVIEWED_MAILBOXES.list_first(transaction, 1)?.pop() {
         apply_proofs(transaction, source_id, &mut events)?;
         UNREVIEWED_MAILBOXES.delete(transaction, &source_id)?;
         for proof in PENDING_PROOFS.get(transaction, &source_id)?.unwrap_or_default() {
-            if let Some(contact) = find_owner(transaction, source_id)? {
+            if let Some(contact) = find_move_target(transaction, source_id)? {
                 proof.report_conflict(transaction, contact, &mut events)?;
             }
         }
@@ -218,6 +221,22 @@ impl MoveProof {
             Some((contact, former)) if contact.has_had_mailbox(target_id) => {
                 return self.record_repetition(transaction, source_id, contact, former).map(|()| true);
             }
+            Some((contact, former))
+                if RECENT_DEPARTURES.contains(transaction, &source_id)?
+                    && former.departures.iter().all(|departure| self.departure.epoch < departure.epoch)
+                    && self.is_in_conversation(transaction, &contact)? =>
+            {
+                return self.replace_later_move(transaction, source_id, contact, events).map(|()| true);
+            }
+            // The contact may have moved back to this mailbox, with a notice that has not been opened yet.
+            Some((_, former))
+                if former
+                    .departures
+                    .iter()
+                    .any(|departure| departure.move_count.saturating_add(1) < self.departure.move_count) =>
+            {
+                UNREVIEWED_MAILBOXES.put(transaction, &source_id, &())?;
+            }
             Some((contact, _)) => self.report_conflict(transaction, contact, events)?,
             None if contacts.is_empty() => return self.record_earlier_mailbox(transaction, source_id),
             None => {}
@@ -226,15 +245,15 @@ impl MoveProof {
         if list_contacts_at(transaction, target_id)?.iter().any(|contact| contact.has_had_mailbox(source_id)) {
             return Ok(true);
         }
-        // A delayed proof must not undo a later move, and no proof undoes the user's choice.
+        // A delayed proof must not undo a later move, and a repeated one must not undo the user's return to its source.
         if let Some(former) = FORMER_MAILBOXES.get(transaction, &target_id)?
-            && contacts.iter().any(|contact| contact.id == former.contact_id)
+            && let Some(contact) = contacts.iter().find(|contact| contact.id == former.contact_id)
             && former
                 .departures
                 .iter()
                 .map(|departure| departure.move_count)
                 .max()
-                .is_none_or(|count| self.departure.move_count <= count)
+                .map_or(contact.former_mailboxes.contains(&source_id), |count| self.departure.move_count <= count)
         {
             return Ok(true);
         }
@@ -246,9 +265,34 @@ impl MoveProof {
             contact.replace_keys(transaction, self.keys, Some(self.departure), events)?;
         }
         if is_followed {
+            RECENT_DEPARTURES.put(transaction, &source_id, &())?;
             reattribute_later_messages(transaction, source_id)?;
         }
         Ok(is_followed)
+    }
+
+    /// Follows this move in place of a later one from `source_id`, which the same backlog opened first.
+    fn replace_later_move(
+        &self,
+        transaction: &mut dyn Transaction,
+        source_id: MailboxId,
+        mut contact: ContactRecord,
+        events: &mut Vec<Event>,
+    ) -> Result<(), StoreError> {
+        let claimant = Self { keys: contact.link.keys, ..*self };
+        let claimant_index =
+            contact.former_mailboxes.iter().position(|id| *id == source_id).map_or(0, |index| index + 1);
+        let mut claimant_ids = contact.former_mailboxes.split_off(claimant_index);
+        claimant_ids.push(contact.get_mailbox_id());
+        contact.replace_keys(transaction, self.keys, Some(self.departure), events)?;
+        for id in claimant_ids.iter().chain([&source_id]) {
+            FORMER_MAILBOXES.put(transaction, id, &FormerMailbox::new(contact.id, Some(self.departure)))?;
+            reattribute_later_messages(transaction, *id)?;
+        }
+        claimant_ids.iter().try_for_each(|id| FORMER_MAILBOXES.delete(transaction, id).map(drop))?;
+        contact.former_mailboxes.retain(|id| !claimant_ids.contains(id));
+        contact.save(transaction)?;
+        claimant.report_conflict(transaction, contact, events)
     }
 
     /// Returns whether the proof arrived where replies to `contact` come from. A reply that followed another proof
@@ -277,7 +321,10 @@ impl MoveProof {
         contact: &ContactRecord,
         former: &FormerMailbox,
     ) -> Result<bool, StoreError> {
-        let times = former.departures.first().and_then(|first| first.version_1_time).zip(self.departure.version_1_time);
+        // A move that version 1 had not announced or got acknowledged is the first for its upgraded sender.
+        let time =
+            self.departure.version_1_time.or((self.departure.move_count == 1).then_some(self.departure.announced_at));
+        let times = former.departures.first().and_then(|first| first.version_1_time).zip(time);
         Ok(times.is_some_and(|(first_time, time)| first_time < time)
             && contact.link.keys != self.keys
             && AWAITS_VERSION_1_MESSAGES.contains(transaction, &())?)

@@ -2,11 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::mailbox::MailboxKeys;
-use gullwing_protocol::message::MessageId;
+use gullwing_protocol::message::{MessageId, MessageReference};
 use gullwing_protocol::time::Timestamp;
 
 use super::attribution::UnattributedMessage;
-use super::moves::find_former_owner;
+use super::moves::{FORMER_MAILBOXES, find_former_owner};
 use super::{Arrival, ContactRecord, list_contacts_at};
 use crate::conversation::Conversation;
 use crate::history::{HISTORY, MessageDirection};
@@ -52,7 +52,7 @@ pub(super) fn reattribute_later_messages(
 ) -> Result<(), StoreError> {
     // An unblocked stranger at that mailbox would defeat the block.
     let owner = find_former_owner(transaction, source_id)?.filter(|(contact, _)| !contact.is_blocked);
-    let Some((contact, former)) = owner else { return Ok(()) };
+    let Some((contact, mut former)) = owner else { return Ok(()) };
     let Some(announced_at) = former.departures.iter().map(|departure| departure.announced_at).min() else {
         return Ok(());
     };
@@ -61,13 +61,14 @@ pub(super) fn reattribute_later_messages(
             continue;
         }
         let sequence = message.header.as_ref().map_or(0, |header| header.sequence);
-        let follows_move = message.list_departures(&contact, &former).is_none_or(|departures| {
-            departures.iter().any(|departure| {
-                reuses_sequence
-                    || sequence > departure.last_sequence
-                    || (sequence == departure.last_sequence && departure.last_id.is_some_and(|last_id| last_id != id))
-            })
-        });
+        let departures = message.list_departures(&contact, &former);
+        let mut follows_move = departures.is_none();
+        let conversation = Conversation::load(transaction, contact.get_conversation_id_at(message.mailbox_id))?;
+        for departure in departures.into_iter().flatten() {
+            follows_move |= sequence > departure.last_sequence
+                || ((reuses_sequence || sequence == departure.last_sequence)
+                    && !departure.vouches_for(transaction, &conversation, MessageReference { sequence, id })?);
+        }
         if follows_move
             && let Some(record) = HISTORY.get(transaction, &(MessageDirection::Incoming, id))?
             && record.contact_id == contact.id
@@ -78,6 +79,9 @@ pub(super) fn reattribute_later_messages(
             };
             message.assign_to_contact(transaction, record, &mut owner)?;
             owner.save(transaction)?;
+            // A successor that has yet to arrive can still vouch for it.
+            former.unattributed_messages.push(message);
+            FORMER_MAILBOXES.put(transaction, &source_id, &former)?;
         }
     }
     Ok(())

@@ -33,7 +33,7 @@ pub(crate) struct ReceivedMessage {
     pub previous: Option<MessageReference>,
 }
 
-pub(super) fn find_received_message(
+pub(crate) fn find_received_message(
     transaction: &mut dyn Transaction,
     id: ConversationId,
     reference: MessageReference,

@@ -154,6 +154,12 @@ impl Client {
             // Whoever reads this header has the notice, so its own number does not limit `saved_sequence`.
             conversation.sent.record_save(record.position);
         }
+        if matches!(record.payload, Payload::Content { .. })
+            && conversation.sent.precedes_key_change(record.position.sequence)
+            && !contact.claimant_ids.is_empty()
+        {
+            return Err(ClientError::ConflictingContact(contact.name));
+        }
         let state = OUTGOING_STATES.get(transaction, &id)?.unwrap_or_default();
         let header = ConversationHeader {
             sequence: record.position.sequence,

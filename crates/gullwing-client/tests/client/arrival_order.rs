@@ -1,6 +1,6 @@
 //! The property that the order in which envelopes are opened changes no message, link or reply mailbox.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use gullwing_client::PollMode::Full;
 use rand::rngs::StdRng;
@@ -15,8 +15,8 @@ const ACTION_COUNT: u64 = 8;
 const ORDER_COUNT: u64 = 4;
 
 /// Bob writes to one or two mailboxes of Alice, moves and loses his phone. Copies of Alice fetch the envelopes in
-/// random orders. `checks_reused_numbers` also checks the name of a message that has a forgotten one's sequence number.
-async fn check_scenario(seed: u64, checks_reused_numbers: bool) {
+/// random orders.
+async fn check_scenario(seed: u64) {
     let mut rng = StdRng::seed_from_u64(seed);
     let (network, alice, mut bob) = create_mutual_contacts();
     let (is_named, has_tip_line, is_blocked) = (seed & 1 == 0, seed & 2 == 0, seed % 12 == 4 || seed % 12 == 6);
@@ -32,7 +32,6 @@ async fn check_scenario(seed: u64, checks_reused_numbers: bool) {
     // Whether each text is in Bob's last backup. Any other cannot be told from a thief's.
     let mut texts = BTreeMap::from([("first".to_owned(), true)]);
     let (mut bob_mailbox, mut reply_mailbox) = ("default".to_owned(), "default");
-    let mut rolled_back_recipients = BTreeSet::new();
     for index in 0..ACTION_COUNT {
         let (label, action) = (index.to_string(), rng.random_range(0..5));
         let text = if rng.random() { pad_text(&label) } else { label.clone() };
@@ -49,9 +48,7 @@ async fn check_scenario(seed: u64, checks_reused_numbers: bool) {
             }
             _ => {}
         }
-        let reuses_number = action < 3 && rolled_back_recipients.remove(recipient);
-        rolled_back_recipients.extend((action == 3).then_some(recipient));
-        texts.extend((action < 4).then(|| (label.clone(), action < 3 && (checks_reused_numbers || !reuses_number))));
+        texts.extend((action < 4).then(|| (label.clone(), action < 3)));
         if action >= 3 {
             retire_mailbox(&bob, &std::mem::replace(&mut bob_mailbox, label.clone()), &label).await;
         }
@@ -86,14 +83,6 @@ async fn check_scenario(seed: u64, checks_reused_numbers: bool) {
 #[tokio::test(start_paused = true)]
 async fn every_arrival_order_gives_the_same_messages_link_and_reply_mailbox() {
     for seed in 0..SCENARIO_COUNT {
-        check_scenario(seed, false).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "wrong sender")]
-async fn a_message_between_a_restore_and_a_second_move_has_its_senders_name() {
-    for seed in 0..SCENARIO_COUNT {
-        check_scenario(seed, true).await;
+        check_scenario(seed).await;
     }
 }

@@ -17,6 +17,7 @@ use crate::contacts::{list_changes, move_alice};
 use crate::delivery::{list_delivery_states, request_confirmation};
 use crate::identity::{receive_message, store_part};
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
+use crate::storage::StorageFault;
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
 
 /// The fragments of one envelope, by relay.
@@ -409,10 +410,16 @@ async fn reports_a_message_that_was_saved_at_a_mailbox_that_its_contact_has_left
 
 #[tokio::test(start_paused = true)]
 async fn a_contact_follows_moves_from_mailboxes_that_were_erased_during_its_absence() {
-    for mailboxes in [&["default", "new"][..], &["default", "second", "new"]] {
+    let (one_move, two_moves) = (&["default", "new"][..], &["default", "second", "new"][..]);
+    for (mailboxes, is_restored) in [(one_move, false), (two_moves, false), (one_move, true)] {
         let (network, alice, bob) = create_mutual_contacts();
         for (mailbox, successor) in mailboxes.iter().tuple_windows() {
             retire_mailbox(&bob, mailbox, successor).await;
+        }
+        if is_restored {
+            let lost_copy = alice.copy_identity(3);
+            lost_copy.run_poll(Full).await;
+            lost_copy.save_text("bob", "acknowledged").await;
         }
         for _ in 0..2 {
             bob.run_poll(Full).await;
@@ -602,4 +609,76 @@ async fn clearing_the_history_or_removing_the_contact_erases_its_partial_message
         }
         assert_eq!(alice.store.read(|transaction| transaction.count_records("partial_messages_v3")).unwrap(), 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_earlier_of_two_waiting_moves_is_followed_and_the_outbox_waits_for_the_user() {
+    let (network, alice, thief) = create_mutual_contacts();
+    let bob = thief.copy_identity(3);
+    let link = retire_mailbox(&bob, "default", "new").await;
+    let notice = take_envelopes(&network).remove(0);
+    sleep(DAY / 2 + HOUR / 60).await;
+    move_alice(&thief, "stolen").await;
+    thief.save_text("alice", "forged").await;
+    alice.mint_tokens(1);
+    alice.enqueue_message("bob", b"secret").unwrap();
+    // The holders of the earlier notice respond late.
+    network.set_silent_relays(&Vec::from_iter(notice.keys().copied()));
+    let events = alice.record_events();
+    let mut poll = std::pin::pin!(alice.poll(Full, 10 * TIMEOUT));
+    for (relay, fragments) in notice {
+        network.lock().nodes.fragments.entry(relay).or_default().extend(fragments);
+    }
+    while find_sender(&alice, "forged").is_none() {
+        assert!(tokio::time::timeout(TIMEOUT / 1000, &mut poll).await.is_err());
+    }
+    network.set_silent_relays(&[]);
+    assert!(poll.await.unwrap().is_complete);
+
+    assert_eq!(list_changes(&events).last(), Some(&Conflict));
+    assert_eq!(get_contact(&alice, "bob").link, link);
+    assert!(find_sender(&alice, "forged").unwrap().starts_with("stranger-"));
+    assert!(alice.list_outbox().unwrap()[0].pending_reason.is_some());
+    alice.add_contact("bob", &link).unwrap();
+    flush_outbox(&alice).await;
+    assert_eq!(bob.receive_texts(Full).await, ["secret"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_back_and_on_is_no_conflict_in_any_order() {
+    for is_reversed in [false, true] {
+        let (network, alice, bob) = create_mutual_contacts();
+        move_alice(&bob, "second").await;
+        alice.run_poll(Full).await;
+        bob.move_contact("alice", "default").unwrap();
+        flush_outbox(&bob).await;
+        let mut envelopes = take_envelopes(&network);
+        let link = move_alice(&bob, "third").await;
+        envelopes.extend(take_envelopes(&network));
+        if is_reversed {
+            envelopes.reverse();
+        }
+        let events = alice.record_events();
+        // A missing quorum keeps the first poll incomplete, as within one backlog.
+        let members = network.genesis.directory.relays.iter().map(|relay| relay.index);
+        let is_holder = |relay: &RelayIndex| envelopes[0].get(relay).is_some_and(|fragments| !fragments.is_empty());
+        network.set_storage_fault(&Vec::from_iter(members.filter(is_holder)), StorageFault::RefusesAcknowledgements);
+        deliver_envelopes(&network, &alice, &envelopes).await;
+        assert_eq!(get_contact(&alice, "bob").link, link);
+        assert_eq!(list_changes(&events), [Moved; 2], "is_reversed={is_reversed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follows_a_move_to_a_link_that_the_user_once_replaced() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    let (default_link, work_link) = (bob.get_link(None).unwrap(), bob.create_mailbox("work").unwrap());
+    alice.remove_contact("bob").unwrap();
+    for link in [work_link, default_link] {
+        alice.add_contact("bob", &link).unwrap();
+    }
+    bob.retire_mailbox("default", Some("work"), Retirement::Graceful).unwrap();
+    flush_outbox(&bob).await;
+    alice.run_poll(Full).await;
+    assert_eq!(get_contact(&alice, "bob").link, work_link);
 }
