@@ -345,9 +345,9 @@ impl MoveProof {
             && known_departures.len() < MAX_PROOF_COUNT
         {
             former.departures.push(Departure { epoch: first_departure.epoch, ..self.departure });
-            attribute_outstanding_messages(transaction, contact, &mut former)?;
         }
         if former.departures != known_departures {
+            attribute_outstanding_messages(transaction, contact, &mut former)?;
             FORMER_MAILBOXES.put(transaction, &source_id, &former)?;
             reattribute_later_messages(transaction, source_id)?;
         }

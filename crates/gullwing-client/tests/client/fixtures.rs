@@ -4,10 +4,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use gullwing_client::ContactChangeReason::Moved;
 use gullwing_client::PollMode::{Full, Immediate};
 use gullwing_client::store::SqliteStore;
 use gullwing_client::{Client, ClientOptions};
+use gullwing_protocol::message::{ConversationHeader, MessageKind, MessagePart, MessageSeed, split_message};
 
+use crate::contacts::list_changes;
+use crate::identity::{read_stored_keys, store_part_from};
+use crate::moves::get_contact;
 use crate::network::TestNetwork;
 use crate::storage::StorageFault;
 use crate::store::{PASSPHRASE, create_client, restore_backup};
@@ -94,5 +99,28 @@ async fn opens_the_version_2_store_and_backup_and_recovers_a_divided_message() {
         assert_eq!(Vec::from_iter(mailboxes), ["work", "tips", "default"]);
         client.retire_mailbox("default", Some("work"), gullwing_client::Retirement::Graceful).unwrap();
         assert_eq!(Vec::from_iter(client.list_outbox().unwrap().into_iter().map(|entry| entry.contact)), ["carol"]);
+    }
+}
+
+/// Version 1 proves each unacknowledged move from the first mailbox. Its sender may upgrade between two moves.
+#[tokio::test(start_paused = true)]
+async fn follows_the_second_of_two_moves_that_a_version_1_contact_began() {
+    for header in [None, Some(ConversationHeader { move_count: 1, ..ConversationHeader::default() })] {
+        let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
+        fs::copy(get_fixture_path("client-v1.db"), directory.path().join("client.db")).unwrap();
+        let (alice, bob) = (User::new(&network, 1), open_user(&network, directory.path()));
+        let [_, link] = ["second", "third"].map(|name| alice.create_mailbox(name).unwrap());
+        let (secrets, events) = (read_stored_keys(&alice), bob.record_events());
+        let relays = Vec::from_iter(network.genesis.directory.relays.iter().map(|relay| relay.index));
+        // Polls then stay incomplete, as within one backlog.
+        network.set_storage_fault(&relays, StorageFault::RefusesAcknowledgements);
+        for (index, header) in [(1, None), (2, header)] {
+            let (seed, coding) = (MessageSeed([index; 16]), network.genesis.parameters.coding);
+            let part = split_message(seed, MessageKind::Control, network.get_time(), &[], coding).unwrap().remove(0);
+            let senders = (&secrets[usize::from(index)].0, Some(&secrets[0].0));
+            store_part_from(&network, senders, &bob, "second", &MessagePart { header, ..part }, 5);
+            bob.run_poll(Full).await;
+        }
+        assert_eq!((list_changes(&events), get_contact(&bob, "alice").link), (vec![Moved; 2], link));
     }
 }

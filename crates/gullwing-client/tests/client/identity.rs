@@ -66,7 +66,19 @@ pub fn store_part(
     part: &MessagePart,
     fragment_count: usize,
 ) {
-    let (network_id, parameters) = (&sender.network_id(), &network.genesis.parameters);
+    store_part_from(network, (&read_stored_keys(sender)[0].0, None), recipient, mailbox, part, fragment_count);
+}
+
+/// Like [`store_part`], with the secrets of the sender and the previous sender.
+pub fn store_part_from(
+    network: &TestNetwork,
+    (sender, previous_sender): (&MailboxSecret, Option<&MailboxSecret>),
+    recipient: &User,
+    mailbox: &str,
+    part: &MessagePart,
+    fragment_count: usize,
+) {
+    let (network_id, parameters) = (&recipient.network_id(), &network.genesis.parameters);
     let epoch = parameters.calendar.get_epoch(network.get_time());
     let recipient = &recipient.get_link(Some(mailbox)).unwrap().keys;
     let group = compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
@@ -75,8 +87,8 @@ pub fn store_part(
         coding: parameters.coding,
         epoch,
         group,
-        sender: &read_stored_keys(sender)[0].0,
-        previous_sender: None,
+        sender,
+        previous_sender: previous_sender.map(|secret| secret as _),
         advertised_key: None,
         recipient,
         recipient_key: None,
@@ -174,7 +186,7 @@ async fn moves_contacts_through_two_retirements_and_erases_the_retired_mailboxes
 }
 
 /// Returns the keys that someone with the device and its passphrase finds.
-fn read_stored_keys(user: &User) -> Vec<(MailboxSecret, KeyChain)> {
+pub fn read_stored_keys(user: &User) -> Vec<(MailboxSecret, KeyChain)> {
     let records =
         user.store.read::<_, StoreError>(|transaction| transaction.list_records("mailbox_secrets", usize::MAX));
     records.unwrap().iter().map(|(_, value)| borsh::from_slice(value).unwrap()).collect()
