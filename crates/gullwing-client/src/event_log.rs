@@ -12,7 +12,7 @@ use gullwing_protocol::time::Epoch;
 
 pub use self::retention::RetainedEvent;
 use crate::contacts::{CONTACTS, CONTACTS_BY_NAME, ContactId};
-use crate::history::{MessageDirection, find_delivery, find_message, find_order, sort_messages};
+use crate::history::{MessageDirection, OUTGOING_STATES, find_delivery, find_message, find_order, sort_messages};
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError, ContactChange, Event, MissingMessage, SendReport};
 
@@ -140,11 +140,21 @@ pub(crate) fn delete_contact_events(
     ENTRIES.delete_matching(transaction, concerns_contact).map(drop)
 }
 
+/// Deletes the save events of `ids`, and erases the relays from those of control messages, which name no contact.
 pub(crate) fn delete_save_events(
     transaction: &mut dyn Transaction,
     ids: &BTreeSet<MessageId>,
 ) -> Result<(), StoreError> {
-    ENTRIES.delete_matching(transaction, |_, entry| matches!(entry, Entry::Saved(id, _) if ids.contains(id))).map(drop)
+    ENTRIES.delete_matching(transaction, |_, entry| matches!(entry, Entry::Saved(id, _) if ids.contains(id)))?;
+    for (cursor, entry) in ENTRIES.list(transaction)? {
+        if let Entry::Saved(id, relays) = entry
+            && !relays.is_empty()
+            && !OUTGOING_STATES.contains(transaction, &id)?
+        {
+            ENTRIES.put(transaction, &cursor, &Entry::Saved(id, Vec::new()))?;
+        }
+    }
+    Ok(())
 }
 
 impl Client {

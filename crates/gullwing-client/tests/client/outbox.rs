@@ -214,3 +214,16 @@ async fn a_deleted_message_leaves_no_hash_of_its_text_and_no_relays() {
     assert_eq!(guess_text(b"yes").await, guess_text(b"no").await);
     assert_eq!(alice.read_event_log(Some(0), 9).unwrap().events, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_contact_leaves_no_relays_of_its_notices() {
+    let (_network, alice, _bob) = create_conversation();
+    alice.open_event_log().unwrap();
+    crate::moves::retire_mailbox(&alice, "default", "new").await;
+    alice.remove_contact("bob").unwrap();
+    let events = alice.read_event_log(Some(0), 9).unwrap().events;
+    assert!(
+        matches!(&events[..], [(_, gullwing_client::Event::Saved(report))] if report.relays.is_empty()),
+        "{events:?}"
+    );
+}
