@@ -113,6 +113,18 @@ impl Circuit {
         }
     }
 
+    /// Leaves `guard` if its operator is the only untried middle, as in a class that the sample exhausts. If it
+    /// fails as a middle too, no further guard is left for that reason.
+    pub fn release_guard_as_middle(&mut self, guard: RelayIndex, directory: &DirectoryView, now: Instant) {
+        let has_failed = |middle| self.failure_times.keys().any(|hop| matches!(hop, Hop::LastLink(other, _) if *other == middle));
+        let mut untried_middles = self.middles.iter().filter(|&&middle| !has_failed(middle)).peekable();
+        if untried_middles.peek().is_some()
+            && untried_middles.all(|&middle| directory.get_operator(middle) == directory.get_operator(guard))
+        {
+            self.failure_times.insert(Hop::Guard(guard), now);
+        }
+    }
+
     /// Returns the share of a request's timeout that is spent beyond the guard.
     pub fn get_relay_timeout(&self) -> Duration {
         let min_timeout = self.relay_round_trip.smoothed() + self.get_margin();

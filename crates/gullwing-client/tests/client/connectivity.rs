@@ -112,7 +112,6 @@ async fn delivers_although_half_of_the_links_between_relays_are_broken() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no attempt has left")]
 async fn a_send_leaves_five_middles_that_respond_but_reach_too_few_storage_relays() {
     let (route, middles, network) = (find_route().await, find_middles(5).await, TestNetwork::new());
     break_links(&network, &middles, &route.preference_list[4..]);

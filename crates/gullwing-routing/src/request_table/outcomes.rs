@@ -1,5 +1,6 @@
 //! The handling of responses and refusals.
 
+use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::request::Response;
 use gullwing_transport::cell::{Destination, ForwardFailure};
 
@@ -68,13 +69,15 @@ impl RequestTable {
         request.attempts[attempt_index].reservation.release_all();
         if is_exhausted {
             // Up to n - k holders may be down. If more seem to be, the middles may be at fault.
-            let coding = context.directory.parameters().coding;
-            let tolerated_count = usize::from(coding.fragment_count - coding.required_count);
-            if is_from_middle
-                && failure == ForwardFailure::Unreachable
-                && circuit.count_silent_destinations(now) > tolerated_count
-            {
+            let Parameters { coding, preference_list_length, .. } = *context.directory.parameters();
+            let is_unreachable = is_from_middle && failure == ForwardFailure::Unreachable;
+            let silent_count = if is_unreachable { circuit.count_silent_destinations(now) } else { 0 };
+            if silent_count > usize::from(coding.fragment_count - coding.required_count) {
                 circuit.try_grow_middles(context.device_time);
+            }
+            // Another guard learns of the client, so fewer than n relays of the preference list must be left.
+            if silent_count > usize::from(preference_list_length.saturating_sub(coding.fragment_count)) {
+                circuit.release_guard_as_middle(request.attempts[attempt_index].id.path_id.guard, &context.directory, now);
             }
             self.fail_request(request_id, failure.into());
         }
