@@ -1,10 +1,10 @@
-# Congestion outlasts its cause (partly open)
+# Congestion outlasts its cause
 
 A model tester cut a shared link to a tenth for 30 s, and calls still failed two minutes later. A packet capture showed the load:
 half was repeated TCP dials of clients, and most of the rest hellos, dials and probes of relays. Replication was not separated from other cells.
 
 Clients now pace unanswered dials. Relays detect congestion by late acknowledgements, and then limit probes, hellos and dials.
-The cost is up to 4 s for a client, and 8 s for a relay's TCP link, after an outage. Tests: `a_client_whose_dials_time_out_paces_them_and_reconnects_when_the_network_returns` and
+Tests: `a_client_whose_dials_time_out_paces_them_and_reconnects_when_the_network_returns` and
 `repeats_no_probe_within_the_round_trip_time_while_most_peers_acknowledge_late`. Both failed without the fix.
 
 | Successful calls in the last 30 s, one run each | Before | After |
@@ -13,4 +13,28 @@ The cost is up to 4 s for a client, and 8 s for a relay's TCP link, after an out
 | 24 relays, 1.7 Mbit/s, rate drop | not run | 118 of 118 |
 | 60 relays, 2.2 Mbit/s, rollover of a 300 s epoch | 0 of 66 | **0 of 62** |
 
-The last case is open, and has no test. Its queue began before the rollover.
+## The second attempt
+
+The last case's queue began before the rollover: a 300 s epoch also multiplies replication rounds and validators' probes by up to 15.
+A simulated shared queue, with bytes counted by cell type, showed three causes. Each took over when the one before was bounded.
+
+| Queue | What filled it | Fix |
+| --- | --- | --- |
+| Over 10 s | Dials, probes and replication at constant rates per peer. A late success refilled the dial budget | Budgets for all peers together, with growing intervals, that only a timely response refills |
+| 1 to 10 s | Clients that connected, gave up before the response, and repeated. Their pages grew with the backlog | A circuit backs off on a congested link, and probes for the end |
+| 1 to 5 s | Repairs of the envelopes that the congestion had left incomplete | Replication asks four peers per round trip |
+
+Percent of the calls that succeeded in each minute after the trigger, with seed 0. These are the tests in `gullwing-bench/tests/clients/congestion.rs`.
+
+| Topology and trigger | Before | After |
+| --- | --- | --- |
+| 60 relays, one link of 3.1 Mbit/s, all clients call at the daily rollover | 0 for 6 minutes | 9, 52, 89, 100, 100 |
+| 36 relays, one link of 1.75 Mbit/s, a full queue | at most 2 | 0, 11, 49, 98, 100 |
+| 36 relays, five sites of 440 kbit/s, full queues | at most 1 | 1, 50, 76, 94, 100 |
+
+With 64% of those rates, 10 to 64% of the calls already failed before the trigger, and the sixth minute had 87, 47 and 0%. The simulator only
+estimates TCP's retransmissions, and the fleet was not run again.
+
+Two attempts failed. Longer silence timeouts at relays made it worse, because their refusals shed load. Pacing cells at 4 to 20 s did not help,
+because that is the usual poll rate. The cost is up to 20 s for a client, and 24 s for a relay's TCP link, after a long silent outage,
+and slower repair during congestion.

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::circuit_id::CircuitId;
 use crate::clock::ClockReading;
+use crate::congestion::CongestionBackoff;
 use crate::error::RoutingError;
 use crate::guard_link::LinkId;
 use crate::path::{AttemptId, Path, PathId};
@@ -54,6 +55,7 @@ pub(crate) struct Circuit {
     pub failure_times: BTreeMap<Hop, Instant>,
     /// From the guard to a destination and back.
     pub relay_round_trip: RoundTripEstimator,
+    pub congestion: CongestionBackoff,
 }
 
 impl Circuit {
@@ -66,6 +68,7 @@ impl Circuit {
             growth: Growth::default(),
             failure_times: BTreeMap::new(),
             relay_round_trip: RoundTripEstimator::new(Timers::RELAY_ROUND_TRIP),
+            congestion: CongestionBackoff::default(),
         }
     }
 
@@ -116,7 +119,8 @@ impl Circuit {
     /// Leaves `guard` if its operator is the only untried middle, as in a class that the sample exhausts. If it
     /// fails as a middle too, no further guard is left for that reason.
     pub fn release_guard_as_middle(&mut self, guard: RelayIndex, directory: &DirectoryView, now: Instant) {
-        let has_failed = |middle| self.failure_times.keys().any(|hop| matches!(hop, Hop::LastLink(other, _) if *other == middle));
+        let has_failed =
+            |middle| self.failure_times.keys().any(|hop| matches!(hop, Hop::LastLink(other, _) if *other == middle));
         let mut untried_middles = self.middles.iter().filter(|&&middle| !has_failed(middle)).peekable();
         if untried_middles.peek().is_some()
             && untried_middles.all(|&middle| directory.get_operator(middle) == directory.get_operator(guard))

@@ -29,6 +29,8 @@ const MIN_DIAL_COUNT: u64 = 8;
 /// The growth of the budget for those dials: one a minute with the default calendar. An offline device cannot be told
 /// from one whose relays have left, and must not dial them all after each failure.
 const DIALS_PER_EPOCH: u64 = 1440;
+/// Bounds that growth with short epochs, at which the dials would keep a congested network full.
+const MIN_DIAL_INTERVAL_MS: u64 = 4000;
 
 /// Work that needs the network.
 pub(crate) enum Task {
@@ -117,12 +119,18 @@ impl Context {
         };
         // Few relays can have left a recent directory, so its guards are more likely silent because of congestion.
         let max_dial_count = count_dials_since(self.directory.timestamp()).saturating_add(MIN_DIAL_COUNT);
-        let dial_count = count_dials_since(self.dial_budget_start).min(max_dial_count);
+        let dial_count =
+            max_dial_count.min(self.dial_budget_start.0.abs_diff(self.device_time.0) / self.get_dial_interval_ms());
         if self.recovery_task.is_none() && dial_count >= MIN_DIAL_COUNT {
             self.dial_budget_start = self.device_time;
             self.recovery_task =
                 Some((self.start_task)(Task::RecoverDirectory(dial_count.try_into().unwrap_or(usize::MAX))));
         }
+    }
+
+    /// Returns the time in which the dial budget grows by one.
+    fn get_dial_interval_ms(&self) -> u64 {
+        MIN_DIAL_INTERVAL_MS.max(self.calendar().epoch_ms / DIALS_PER_EPOCH)
     }
 
     pub fn is_directory_stale(&self) -> bool {
@@ -134,7 +142,7 @@ impl Context {
     pub fn handle_status(&mut self, status: GuardStatus) {
         self.may_seal_early = !self.is_clock_disputed(&status);
         if !self.is_directory_stale() {
-            let min_budget_ms = (MIN_DIAL_COUNT * self.calendar().epoch_ms).div_ceil(DIALS_PER_EPOCH);
+            let min_budget_ms = MIN_DIAL_COUNT * self.get_dial_interval_ms();
             (self.dial_budget_start, self.recovery_task) =
                 (self.device_time - Duration::from_millis(min_budget_ms), None);
         }

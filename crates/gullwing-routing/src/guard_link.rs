@@ -96,6 +96,8 @@ pub(crate) struct GuardLink {
     /// The relays that the guard's last status reported as silent. They affect only paths through this guard.
     pub silent_relays: Vec<RelayIndex>,
     pub round_trip: RoundTripEstimator,
+    /// That of the handshake or the last probe, including any wait behind responses.
+    last_round_trip: Duration,
     pub window: Window,
     /// `None` over TCP.
     pub loss: Option<LossMonitor>,
@@ -138,6 +140,7 @@ impl GuardLink {
             status: None,
             silent_relays: Vec::new(),
             round_trip: RoundTripEstimator::new(Timers::LINK_ROUND_TRIP),
+            last_round_trip: Duration::ZERO,
             window: Window::new(Timers::LINK_ROUND_TRIP),
             loss: None,
             last_received_at: now,
@@ -198,6 +201,15 @@ impl GuardLink {
         self.opened_at.is_some() && self.get_probe_deadline().is_none_or(|deadline| now < deadline)
     }
 
+    /// Returns whether the guard's last status reported a long queue, or came through one.
+    pub fn is_congested(&self) -> bool {
+        self.reports_long_delay() || self.last_round_trip >= Timers::CONGESTED_ROUND_TRIP
+    }
+
+    pub fn reports_long_delay(&self) -> bool {
+        self.queueing_delay >= Timers::OVERLOAD_QUEUEING_DELAY
+    }
+
     /// Returns whether a cell at `time` is certain to be covered by the admission of the handshake.
     pub fn is_admitted(&self, time: Instant) -> bool {
         self.opened_at.is_some_and(|opened_at| time < opened_at + SESSION_IDLE_TIMEOUT)
@@ -248,6 +260,7 @@ impl GuardLink {
 
     pub fn record_handshake(&mut self, round_trip_time: Duration, loss: Option<LossMonitor>) {
         self.round_trip.add_sample(round_trip_time);
+        self.last_round_trip = round_trip_time;
         match loss {
             Some(_) => (self.transport, self.handshake_started_at) = (Transport::Datagrams, Some(self.started_at)),
             None => self.transport = Transport::Tcp,
@@ -278,6 +291,7 @@ impl GuardLink {
         } else if self.opened_at.is_some() {
             let probe = self.probe_position.take()?;
             self.confirmed_position = self.confirmed_position.max(Some(probe));
+            self.last_round_trip = received_at.instant - probe.sent_at;
             // A status that was queued behind responses, or retransmitted, does not measure the round trip.
             let has_loss =
                 self.loss.as_ref().is_some_and(|loss| loss.has_loss_since(probe.sent_at, received_at.instant));

@@ -7,7 +7,7 @@
 //!
 //! | Modules | Job |
 //! | --- | --- |
-//! | `timers`, `sample`, `overlap`, `refusals`, `window`, `device_network`, `guard_link`, `link_table`, `path`, `circuit` | The parts of the state |
+//! | `timers`, `sample`, `overlap`, `refusals`, `congestion`, `window`, `device_network`, `guard_link`, `link_table`, `path`, `circuit` | The parts of the state |
 //! | `context`, `guard_selection`, `roles` | What all exchanges share, and the choice of a guard and a middle |
 //! | `request`, `retry`, `request_table`, `state` | Requests, and the retry policy |
 //! | `driver`, `router`, `exchange` | The lock, tasks, sleeps and network |
@@ -17,6 +17,7 @@
 mod circuit;
 mod circuit_id;
 mod clock;
+mod congestion;
 mod context;
 mod device_network;
 mod directory;

@@ -204,9 +204,9 @@ impl LinkTable {
     /// Marks link `id` as open, and closes the unused links to the guards in `less_preferred`.
     pub fn handle_open(&mut self, id: LinkId, less_preferred: &[RelayIndex], now: Instant) {
         let Some(link) = self.get_link_mut(id) else { return };
-        let guard = link.guard;
+        let (guard, duration) = (link.guard, now - link.started_at);
         link.opened_at = Some(now);
-        self.dial_pacer.record_outcome(false);
+        self.dial_pacer.record_response(duration);
         self.histories.entry(guard).and_modify(|history| history.failed_at = None);
         self.close_matching(|link| !link.is_selected && less_preferred.contains(&link.guard));
     }
@@ -244,8 +244,10 @@ impl LinkTable {
         } else if lifetime < Timers::MIN_LINK_LIFETIME {
             self.fail_link(id, link.started_at);
         }
-        if let Some(duration) = dial_duration {
-            self.dial_pacer.record_outcome(duration >= Timers::LINK_TIMEOUT / 2);
+        match dial_duration {
+            Some(duration) if duration >= Timers::LINK_TIMEOUT / 2 => self.dial_pacer.record_timeout(),
+            Some(duration) => self.dial_pacer.record_response(duration),
+            None => {}
         }
         self.close_matching(|link| link.id == id);
     }

@@ -190,6 +190,7 @@ impl RequestState {
         now: Instant,
     ) -> SuspectedHop {
         self.transmit_time = Some(now);
+        circuit.congestion.record_outcome(true);
         if !link.is_responsive(now) {
             return SuspectedHop::None;
         }

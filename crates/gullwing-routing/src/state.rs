@@ -117,8 +117,10 @@ impl State {
             }
             Cell::Status { .. } => {
                 self.context.has_changed = true;
-                let link = self.context.links.get_link_mut(link_id);
-                if let Some(status) = link.and_then(|link| link.record_status(cell, received_at)) {
+                if let Some(link) = self.context.links.get_link_mut(link_id)
+                    && let Some(status) = link.record_status(cell, received_at)
+                {
+                    self.context.refusals.record_delay(link, self.context.now);
                     self.context.handle_status(status);
                 }
             }

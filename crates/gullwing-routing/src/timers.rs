@@ -40,6 +40,14 @@ impl Timers {
     pub const FOREGROUND_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(4));
     /// A guard that reports this queueing delay, or a device with this scheduling delay, is overloaded.
     pub const OVERLOAD_QUEUEING_DELAY: Duration = Duration::from_millis(150);
+    /// A link with this round-trip time probably crosses a long queue.
+    pub const CONGESTED_ROUND_TRIP: Duration = Duration::from_secs(1);
+    /// A response that spends this long beyond guards that report a delay has crossed long queues.
+    pub const CONGESTED_RELAY_TIME: Duration = Duration::from_millis(1500);
+    /// The time between the batches of a circuit without a timely response, while its link is congested.
+    pub const CONGESTION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(8), Duration::from_secs(120));
+    /// The time between the probes that find the end of that congestion.
+    pub const CONGESTION_PROBE_INTERVAL: Duration = Duration::from_secs(5);
     /// For how long a guard's report of overload counts.
     pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(30);
     /// The extension of a request's timeout during overload. It is then late because it is queued, and a copy would

@@ -16,5 +16,6 @@ pub mod median_filter;
 pub mod memory_disk;
 pub mod monitoring;
 pub mod ports;
+pub mod retry_pacer;
 pub mod round_trip;
 pub mod store;

@@ -38,6 +38,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::retry_pacer::RetryPacer;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -88,6 +89,7 @@ pub struct DatagramEndpoint {
     deadline: Option<Instant>,
     loss_rate: LossRate,
     congestion: CongestionMonitor,
+    probe_pacer: RetryPacer,
     responsive_peers: Vec<NodeId>,
     handshakes: Handshakes,
     lookups: FuturesUnordered<BoxFuture<'static, (SessionId, io::Result<SocketAddr>)>>,
@@ -112,6 +114,7 @@ impl DatagramEndpoint {
             deadline: None,
             loss_rate: LossRate::default(),
             congestion: CongestionMonitor::default(),
+            probe_pacer: RetryPacer::default(),
             responsive_peers: Vec::new(),
             handshakes: Handshakes::new(identity),
             lookups: FuturesUnordered::new(),
@@ -158,12 +161,15 @@ impl DatagramEndpoint {
     }
 
     /// Asks `relay` for an acknowledgement in each of its sessions, and returns whether one of them carries cells.
-    /// [`Self::drain_responsive_peers`] reports the response. During congestion a session has one probe per round trip.
+    /// [`Self::drain_responsive_peers`] reports the response. During congestion a session has one probe per round trip,
+    /// and all sessions share a [`RetryPacer`].
     pub fn send_probe(&mut self, relay: &NodeId, now: Instant) -> bool {
         let sessions: Vec<_> = self.list_sessions(relay).map(|(id, session)| (id, session.is_usable(now))).collect();
         let min_interval = self.get_congestion_delay(now).unwrap_or_default();
         for &(id, _) in &sessions {
-            if !self.sessions[&id].has_recent_probe(min_interval, now) {
+            let session = &self.sessions[&id];
+            if !session.has_recent_probe(min_interval, now) && self.probe_pacer.admit_retry(session.last_probe_at, now)
+            {
                 self.update_session(id, now, Session::send_probe);
             }
         }

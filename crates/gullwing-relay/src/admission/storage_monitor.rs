@@ -72,6 +72,10 @@ impl StorageMonitor {
             return None;
         }
         self.last_probe_time = Some(now);
+        if self.probes.len() >= SAMPLE_COUNT {
+            // Further probes would only lengthen the queue that delays these.
+            return None;
+        }
         let list_relays = |direction| directory.get_active_relays(OperatorClass { phase: storage_phase, direction });
         let indexes = list_relays(Direction::Send).iter().chain(list_relays(Direction::Receive));
         let is_eligible = |relay: &&RelayEntry| {

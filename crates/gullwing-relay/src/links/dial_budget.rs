@@ -17,8 +17,10 @@ const BLOCKED_LINKS_PER_SECOND: usize = 64;
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
 /// The dials in a row that are abandoned without a response, after which the network may be congested.
 const MAX_ABANDONED_DIAL_COUNT: usize = 8;
-/// The multiple of a dial's cost during congestion. The kernel repeats each dial, and the peer answers every copy.
-const CONGESTION_COST_FACTOR: usize = 8;
+/// The multiple of a dial's cost during congestion, which grows with the abandoned dials. The kernel repeats each dial,
+/// and the peer answers every copy.
+const MIN_CONGESTION_COST_FACTOR: usize = 8;
+const MAX_CONGESTION_COST_FACTOR: usize = BURST_LINK_COUNT / 2;
 
 /// Why a link is needed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,7 +57,8 @@ impl DialBudget {
     /// Returns the tokens that the dial has cost, or `None` if it is not admitted.
     pub(super) fn admit_dial(&mut self, reason: DialReason, now: Instant) -> Option<usize> {
         let cost = if self.is_congested || self.abandoned_dial_count >= MAX_ABANDONED_DIAL_COUNT {
-            BLOCKED_LINKS_PER_SECOND * CONGESTION_COST_FACTOR
+            BLOCKED_LINKS_PER_SECOND
+                * self.abandoned_dial_count.clamp(MIN_CONGESTION_COST_FACTOR, MAX_CONGESTION_COST_FACTOR)
         } else if now < self.last_datagram_time + BLOCKED_TIMEOUT {
             BLOCKED_LINKS_PER_SECOND
         } else {

@@ -34,7 +34,10 @@ impl RequestTable {
         let (set, priority) = (self.circuit_id.guard_set, self.priority);
         let query = LinkQuery { set, priority, started_at, parallel_count: set.get_dial_count(), excluded_guards };
         match context.select_link(&query) {
-            Ok(LinkSelection::Ready(link_id)) => self.transmit_requests(link_id, context),
+            Ok(LinkSelection::Ready(link_id)) => match self.check_congestion(link_id, context) {
+                None => self.transmit_requests(link_id, context),
+                retry_time => return retry_time,
+            },
             Ok(LinkSelection::Waiting(retry_time)) => {
                 self.link_wait_started_at = Some(started_at);
                 return Some(retry_time);
@@ -47,6 +50,18 @@ impl RequestTable {
             }
         }
         None
+    }
+
+    /// Returns when to check again, if the circuit is backing off from the congested link `link_id`.
+    fn check_congestion(&self, link_id: LinkId, Context { now, links, circuits, .. }: &mut Context) -> Option<Instant> {
+        let link = links.get_link_mut(link_id).filter(|link| link.is_congested())?;
+        let resume_time = circuits[self.circuit_id].congestion.get_resume_time(*now)?;
+        let probe_time = link.status.map(|status| status.received_at.instant + Timers::CONGESTION_PROBE_INTERVAL);
+        let check_time = probe_time.filter(|time| time > now).unwrap_or_else(|| {
+            link.send_probe(*now);
+            *now + Timers::CONGESTION_PROBE_INTERVAL
+        });
+        Some(check_time.min(resume_time))
     }
 
     /// Removes the requests that are no longer due from the front of the queue, and returns the first that is.
@@ -122,6 +137,9 @@ impl RequestTable {
                 attempt.expect("a sealed request has an attempt").position = position;
             }
         }
+        if link.is_congested() {
+            context.circuits[self.circuit_id].congestion.record_batch(&mut context.rng, context.now);
+        }
         Ok(())
     }
 
@@ -129,7 +147,7 @@ impl RequestTable {
     /// is out of date.
     fn check_guard_status(&self, link_id: LinkId, context: &mut Context) {
         let Some(link) = context.links.get_link_mut(link_id) else { return };
-        if let Some(status) = link.status.filter(|_| link.queueing_delay >= Timers::OVERLOAD_QUEUEING_DELAY) {
+        if let Some(status) = link.status.filter(|_| link.reports_long_delay()) {
             context.refusals.record_overload(link.set, link.guard, status.received_at.instant);
         }
         let status_age_ms = link.status.map(|status| status.received_at.device_time.0.abs_diff(context.device_time.0));
@@ -173,7 +191,7 @@ impl RequestTable {
             // The guard withholds a long response until the client has proved its address.
             backoff += link.round_trip.smoothed();
         }
-        let is_overloaded = refusals.is_overload_confirmed(link.set, now);
+        let is_overloaded = refusals.is_overload_confirmed(link.set, now) || refusals.is_delay_confirmed(link, now);
         if is_overloaded {
             backoff += rng.random_range(Timers::OVERLOAD_BACKOFF);
         }

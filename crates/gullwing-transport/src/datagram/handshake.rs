@@ -155,7 +155,7 @@ impl Handshakes {
 
     pub(super) fn remove_expired(&mut self, now: Instant) {
         for _ in self.dials.extract_if(.., |_, dial| now >= dial.started_at + HANDSHAKE_TIMEOUT) {
-            self.pacer.record_outcome(true);
+            self.pacer.record_timeout();
         }
         self.accepted.retain(|_, accepted| now < accepted.started_at + HANDSHAKE_TIMEOUT);
     }

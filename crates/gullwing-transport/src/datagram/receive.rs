@@ -112,6 +112,7 @@ impl DatagramEndpoint {
             if let Some(duration) = session.probe_duration.take() {
                 self.congestion.add_sample(peer, duration, now);
             }
+            session.response_time.take().into_iter().for_each(|duration| self.probe_pacer.record_response(duration));
             if cells.is_empty() {
                 self.responsive_peers.push(session.peer);
             }
@@ -135,8 +136,9 @@ impl DatagramEndpoint {
         let Some(session) = dial.finish(id, flight, now) else { return self.fail_dial(dial) };
         self.handshakes.durations.add_sample(now - dial.started_at);
         if self.get_congestion_delay(now).is_none() {
-            self.handshakes.pacer.record_outcome(false);
+            self.handshakes.pacer.record_response(now - dial.started_at);
         }
+        self.probe_pacer.record_response(now - dial.started_at);
         self.insert_session(id, Box::new(session)).reset_backoff(now);
         // The responder completes the handshake with the first data packet.
         if dial.frames.is_empty() {

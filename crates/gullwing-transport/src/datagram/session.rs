@@ -86,7 +86,11 @@ pub(super) struct Session {
     mtu: MtuMonitor,
     /// The number and time of the oldest unacknowledged probe.
     pending_probe: Option<(u32, Instant)>,
-    last_probe_at: Instant,
+    pub last_probe_at: Instant,
+    /// The number and time of the last packet with a probe or cells, until it is acknowledged.
+    last_request: Option<(u32, Instant)>,
+    /// The time that its acknowledgement took, until the endpoint takes it.
+    pub response_time: Option<Duration>,
     /// The round-trip time of a probe, until the endpoint takes it.
     pub probe_duration: Option<Duration>,
 }
@@ -111,6 +115,8 @@ impl Session {
             mtu: MtuMonitor::default(),
             pending_probe: None,
             last_probe_at: now,
+            last_request: None,
+            response_time: None,
             probe_duration: None,
         }
     }
@@ -219,6 +225,9 @@ impl Session {
         if self.cipher.is_exhausted() {
             return;
         }
+        if requests_acknowledgement || !frames.is_empty() {
+            self.last_request = Some((self.cipher.sent_count(), output.now));
+        }
         if !frames.is_empty() {
             self.window.add_packet(self.cipher.sent_count(), output.now);
         }
@@ -310,6 +319,7 @@ impl Session {
         self.suspension.take_if(|(number, _)| *number < acknowledgement.get_end(sent_count));
         let has_arrived = |number: &u32| acknowledgement.has_packet(*number, sent_count) == Some(true);
         self.mtu.apply_acknowledgement(acknowledgement, sent_count);
+        self.response_time = self.last_request.take_if(|(number, _)| has_arrived(number)).map(|(_, time)| now - time);
         let probe = self.pending_probe.take_if(|(number, _)| *number < acknowledgement.get_end(sent_count));
         self.probe_duration = probe.filter(|(number, _)| has_arrived(number)).map(|(_, sent_at)| now - sent_at);
         for packet in self.protected_packets.extract_if(.., |packet| packet.numbers.iter().any(has_arrived)) {

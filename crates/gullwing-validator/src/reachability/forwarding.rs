@@ -7,10 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_protocol::directory::{DirectoryView, OperatorClass, RelayEntry};
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::dial_pacer::DialPacer;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
@@ -38,10 +40,16 @@ pub(crate) async fn test_forwarding(service: Arc<Service>) {
     let draw_time = |period, rng: &mut StdRng| Instant::now() + heartbeat_interval.mul_f64(rng.random_range(period));
     let (mut schedule, mut subjects) = (Schedule::new(), BTreeSet::new());
     let mut trials = JoinSet::<(NodeId, Role, Option<[NodeId; 2]>)>::new();
+    // While no path works the network may be congested, and every trial would be repeated early.
+    let mut pacer = DialPacer::default();
     loop {
         tokio::time::sleep(heartbeat_interval.mul_f64(rng.random_range(0.0..0.25))).await;
         while let Some(Ok((subject, role, working_path))) = trials.try_join_next() {
             subjects.remove(&subject);
+            match working_path {
+                Some(_) => pacer.record_response(Duration::ZERO),
+                None => pacer.record_timeout(),
+            }
             let is_failing = service.relays.lock().get_record(&subject).is_none_or(|record| record.is_failing(role));
             let retry =
                 (subject, role, if is_failing || working_path.is_none() { INCONCLUSIVE_PERIOD } else { RETRY_PERIOD });
@@ -60,9 +68,11 @@ pub(crate) async fn test_forwarding(service: Arc<Service>) {
                 .filter(|&role| times[role as usize] <= Instant::now())
                 .min_by_key(|&role| times[role as usize])
                 && trials.len() < MAX_CONCURRENT_TRIALS
+                && pacer.get_next_dial_time(Instant::now()).is_none()
                 && service.relays.lock().is_responsive(&id)
                 && subjects.insert(id)
             {
+                pacer.record_dial(Instant::now());
                 let (service, view, mut rng) = (Arc::clone(&service), Arc::clone(&view), StdRng::from_rng(&mut rng));
                 trials.spawn(async move { (id, role, service.run_trial(&view, id, role, &mut rng).await) });
             }
