@@ -123,7 +123,6 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
         index_masks.get(envelope).is_some_and(|mask| mask.count_ones() >= conditions.rules.coding.required_count.into())
     };
     let mut messages: Vec<_> = history.messages.iter().zip(deliveries).collect();
-    messages.retain(|(message, _)| !is_pending_at_rollback(message, conditions.timeline));
     messages.sort_by_key(|(message, _)| message.recipient);
     for mailbox in messages.chunk_by(|first, second| first.0.recipient == second.0.recipient) {
         let polls = qualifier.list_online_polls(mailbox[0].0.recipient);
@@ -148,12 +147,6 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
     check_deletion(history, &delivered_envelopes, conditions, &mut verdict);
     let (latencies, range_latencies) = latencies.compute_percentiles();
     Verdict { latencies, range_latencies, ..verdict }
-}
-
-/// Returns whether the sender was rolled back after it began to send `message`, and never reported it as saved.
-fn is_pending_at_rollback(message: &SentMessage, timeline: &Timeline) -> bool {
-    message.save.is_none()
-        && timeline.list_rollbacks(Endpoint::Device(message.sender)).any(|rollback| message.time < rollback.end)
 }
 
 /// Returns whether n distinct relays acknowledged each envelope of `save`.

@@ -35,7 +35,7 @@ impl Rules {
             | Action::FundKey { .. }
             | Action::Claim { .. }
             | Action::Audit(_) => true,
-            Action::CompleteHandOver => return self >= Self::V3,
+            Action::CompleteHandOver | Action::ReportStrandedFragments { .. } => return self >= Self::V3,
             _ => false,
         };
         is_in_version_1 || self >= Self::V2

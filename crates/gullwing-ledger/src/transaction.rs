@@ -159,6 +159,12 @@ pub enum Action {
     },
     /// A retired relay states that other relays hold all that it held. That withdraws its onion key.
     CompleteHandOver,
+    /// A relay states that recent departures have left one of its envelopes with fewer than k indexes. That sets the
+    /// `updated_at` of its entry, and counts as an address change.
+    ReportStrandedFragments {
+        /// Greater than any sequence that the signer has used.
+        sequence: u64,
+    },
 }
 
 impl Action {

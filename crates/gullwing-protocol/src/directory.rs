@@ -167,7 +167,8 @@ pub struct RelayEntry {
     pub guard_half: GuardHalf,
     /// Its input to the draw.
     pub salt: RelaySalt,
-    /// The timestamp of the version that added this entry or last changed its `node`.
+    /// The timestamp of the version that added this entry or last changed its `node`, or that followed the relay's last
+    /// report of stranded fragments.
     pub updated_at: Timestamp,
     /// The ascending timestamps of the versions in which it became active, inactive, active and so on, without
     /// the periods that ended by [`Directory::history_start`]. The relay is active if the count is odd.
@@ -178,6 +179,16 @@ impl RelayEntry {
     /// Returns whether the relay is active in this directory version.
     pub fn is_active(&self) -> bool {
         self.activity_changes.len() % 2 == 1
+    }
+
+    /// Returns since when the relay is inactive, if it is.
+    pub fn get_departure_time(&self) -> Option<Timestamp> {
+        self.activity_changes.last().copied().filter(|_| !self.is_active())
+    }
+
+    /// Returns when the relay may have reported stranded fragments. An address change looks the same.
+    pub fn get_report_time(&self) -> Option<Timestamp> {
+        Some(self.updated_at).filter(|time| self.activity_changes.first().is_some_and(|first| first < time))
     }
 
     /// Returns whether the relay has retired, and has stated that other relays hold all that it held.

@@ -29,20 +29,23 @@ const MAX_CACHED_EPOCHS: usize = 64;
 /// list still among the put candidates.
 const STALE_VERSION_COUNT: u64 = 4;
 
+/// The time within which a departed relay's fragments are assumed to be rebuilt: four times the measured one.
+pub const REPAIR_DURATION: Duration = Duration::from_mins(5);
+
 /// The relays of one placement group in one epoch. Each list is in rank order, best first.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Placement {
     /// The best-ranked active relays, at most one per operator.
     pub preference_list: Vec<RelayIndex>,
     /// The relays that accept puts: those on the preference list at any time while puts are open. It includes a
-    /// relay that would have been on the list but for a recent deactivation, since it may have been partitioned
-    /// from the validators together with senders.
+    /// relay that would have been on the list but for a recent deactivation, or was on it just before, since it may
+    /// have been partitioned from the validators together with senders.
     pub put_candidates: Vec<RelayIndex>,
     /// The relays that may hold fragments: the put candidates, and those on the preference list at any later time
     /// before the epoch expires, unless they have handed their fragments over.
     pub members: Vec<RelayIndex>,
-    /// The members, also after a hand-over, that can be paid. It omits those that were never on the list, and left
-    /// before [`get_history_start`], since the ledger may forget them before the audit.
+    /// The members, also after a hand-over, that can be paid. It omits those whose membership depends on activity before
+    /// [`get_history_start`], which the ledger may forget before the audit, or only on the list at their departure.
     pub paid_members: Vec<RelayIndex>,
 }
 
@@ -61,8 +64,11 @@ pub fn derive_salt(randomness: &[u8], id: &NodeId) -> RelaySalt {
 
 /// Returns the time from which being on a preference list makes a relay a put candidate of `epoch`.
 fn get_candidacy_start(parameters: &Parameters, epoch: Epoch) -> Timestamp {
-    let lag = Duration::from_millis(parameters.directory_interval_ms.saturating_mul(STALE_VERSION_COUNT));
-    parameters.calendar.get_put_opening(epoch) - lag
+    parameters.calendar.get_put_opening(epoch) - get_directory_lag(parameters)
+}
+
+fn get_directory_lag(parameters: &Parameters) -> Duration {
+    Duration::from_millis(parameters.directory_interval_ms.saturating_mul(STALE_VERSION_COUNT))
 }
 
 /// Returns the earliest start of a partition in which a sender can still have a token for `epoch`. An issuer publishes
@@ -135,7 +141,7 @@ impl PlacementCache {
             let draw = self.get_draw(view, epoch);
             (0..view.parameters().group_count)
                 .map(PlacementGroup)
-                .filter(|&group| !draw.is_always_outranked(&relay.salt, group))
+                .filter(draw.build_group_filter(&view.directory().relays, relay))
                 .filter(|&group| self.get_placement(view, epoch, group).members.contains(&index))
                 .collect()
         })

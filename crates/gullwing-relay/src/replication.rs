@@ -23,6 +23,7 @@ mod round;
 mod rpc;
 mod scheduler;
 mod server;
+mod stranding;
 mod tombstones;
 pub mod wire;
 
@@ -34,7 +35,7 @@ use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_runtime::clock::Clock;
 use rand::rngs::StdRng;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::catch_up::CatchUpStatus;
@@ -66,6 +67,8 @@ pub struct ReplicationContext {
     pub metrics: ReplicationMetrics,
     /// Starts the hand-over. From then on the caller must refuse puts.
     pub retirement: CancellationToken,
+    /// Notified when departures that look repaired to a client have left an envelope with fewer than k indexes.
+    pub stranding_detected: Arc<Notify>,
 }
 
 /// Maintains the store and replicates its content. Returns when, after `context.retirement` is cancelled, other

@@ -41,6 +41,7 @@ impl Class {
             | Action::UpdateNode { .. }
             | Action::RetireRelay { .. }
             | Action::CompleteHandOver
+            | Action::ReportStrandedFragments { .. }
             | Action::FundKey { .. }
             | Action::Checkpoint { .. } => Self::Registry,
         }

@@ -8,7 +8,9 @@ use serde::Serialize;
 use super::execution::Execution;
 use super::fault::Fault;
 use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Scenario};
+use super::scenario_extensions::RECOVERY_S;
 use super::settlement::settle_credit;
+use super::storage_checks::check_stored_messages;
 use super::world::{World, run_simulation};
 use crate::checker::{Conditions, Forwarder, Rules, Verdict, check_history};
 use crate::history::Inventory;
@@ -81,6 +83,12 @@ pub(super) fn run_scenario(
         execution.run_steps(&scenario).await?;
         let Verdict { counts, descriptions: mut violations, .. } = check_messages(&scenario, &execution)?;
         violations.extend(list_unsaved_messages(&execution));
+        violations.extend(check_stored_messages(
+            &execution.recorder.lock().history,
+            scenario.plan.parameters.coding,
+            Time::from_seconds(LOAD_S + RECOVERY_S),
+            &execution.world.disks,
+        )?);
         violations.append(&mut execution.recorder.lock().violations);
         let tally = settle_credit(&mut execution, &mut violations).await?;
         violations

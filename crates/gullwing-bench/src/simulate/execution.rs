@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash as _, Hasher as _};
 use std::sync::Arc;
 
 use gullwing_client::{Client, Event, PollMode};
-use gullwing_ledger::report::Query;
+use gullwing_ledger::report::{Query, RelayState};
 use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::signature::NodeId;
 use gullwing_relay::replication::run_replication;
@@ -22,7 +22,7 @@ use super::fault::{DiskState, FaultKind, FaultSchedule, FaultTap, RelayFaults};
 use super::logging::log_packet;
 use super::recorder::{Recorder, RecordingStore};
 use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, REPAIR_DEADLINE_S, Scenario};
-use super::storage_checks::{check_acknowledgements, check_repairs};
+use super::storage_checks::{StorageRelay, check_acknowledgements, check_repairs};
 use super::world::{Backup, SYNC_LATENCY, World};
 use crate::history::{CompletePoll, Digest, SentMessage};
 use crate::node::dishonest_replication::run_dishonest_replication;
@@ -189,17 +189,19 @@ impl Execution {
 
     async fn check_repairs(&self) -> anyhow::Result<()> {
         let relays = self.world.ledger.query_state(Query::Relays(KeyPrefix::ALL)).await?.relays;
-        let find_phase = |machine| {
+        let find_member = |machine| {
             let id = self.world.keys.get_node_id(machine)?;
-            Some((machine, relays.iter().find(|relay| relay.node.id == id)?.class?.phase))
+            let relay = relays.iter().find(|relay| relay.node.id == id)?;
+            let is_retired = relay.state == RelayState::Retired;
+            Some((machine, StorageRelay { phase: relay.class?.phase, operator: relay.operator, is_retired }))
         };
-        let phases = self.world.keys.list_machines().filter_map(find_phase).collect();
+        let storage_relays = self.world.keys.list_machines().filter_map(find_member).collect();
         let (recorder, coding) = (&mut *self.recorder.lock(), self.world.genesis.parameters.coding);
         recorder.violations.extend(check_repairs(
             &recorder.history,
             coding,
             &self.schedule,
-            &phases,
+            &storage_relays,
             &self.world.disks,
         )?);
         Ok(())
@@ -268,6 +270,7 @@ impl Execution {
         let disk = self.world.get_disk(machine);
         match (self.schedule.faults[fault_index].kind, machine) {
             (FaultKind::Rollback, _) => self.take_backup(machine, fault_index),
+            (FaultKind::Retirement, Machine::Relay(index)) => self.world.retire_relay(index),
             (FaultKind::SyncFailure, _) => disk.fail_next_syncs(1),
             (FaultKind::PowerLoss(DiskState::Damaged), _) => damage_files(&disk, &mut self.rng)?,
             (FaultKind::PowerLoss(DiskState::Old | DiskState::Empty), _) => {

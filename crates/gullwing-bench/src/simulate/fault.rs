@@ -64,6 +64,8 @@ pub(super) enum FaultKind {
     SyncFailure,
     /// At the end, the targets restart with the storage that was durable at the start.
     Rollback,
+    /// The targets hand their fragments over and leave for good, so it excuses no loss.
+    Retirement,
     Dishonesty(EventKind),
     ByzantineReplication(ByzantineStrategy),
 }
@@ -113,6 +115,7 @@ impl Fault {
             FaultKind::UnreliableLinks { .. }
             | FaultKind::SlowDisk { .. }
             | FaultKind::FullDisk
+            | FaultKind::Retirement
             | FaultKind::SyncFailure => EventKind::Delay,
             FaultKind::Rollback => EventKind::Rollback,
             FaultKind::Dishonesty(kind) => kind,

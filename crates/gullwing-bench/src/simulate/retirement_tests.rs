@@ -1,4 +1,4 @@
-//! Retirements of some holders of a message during an outage of the others.
+//! Retirements and other departures of the holders of a message.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::Calendar;
 use gullwing_relay::replication::run_replication;
 use gullwing_relay::store::list_stored_tokens;
-use gullwing_testnet::network::Machine;
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use rand::seq::SliceRandom as _;
@@ -58,4 +58,50 @@ async fn run_retirements(seed: u64) {
 #[test]
 fn a_message_survives_retirements_during_an_outage_of_its_other_holders() {
     (0..9).for_each(|seed| run_simulation(seed, run_retirements(seed)));
+}
+
+/// Stops the holders of a message in groups of `group_sizes`, far apart. Returns whether the recipient's poll is
+/// complete, and its number of deliveries.
+async fn poll_after_departures(seed: u64, group_sizes: &[usize], is_repair_blocked: bool) -> (bool, usize) {
+    let calendar = Calendar::new(ORIGIN, 86_400_000);
+    let parameters = Parameters { group_count: 1, directory_interval_ms: 60_000, ..Parameters::new(calendar) };
+    let mut world = World::new(&WorldPlan::new(seed, parameters, 36, 2)).unwrap();
+    world.start_all_machines();
+    let ([sender, recipient], mut rng) = ([0, 1].map(|device| world.get_client(device).unwrap()), world.fork_rng());
+    sender.add_voucher(&world.create_voucher(1)).unwrap();
+    sender.add_contact("recipient", &world.get_link(1)).unwrap();
+    sender.send("recipient", b"text", TIMEOUT).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    let relays = &world.genesis.directory.relays;
+    let phase = calendar.get_epoch(ORIGIN).phase();
+    let machines = relays.iter().filter(|relay| relay.class.phase == phase).map(|relay| Machine::Relay(relay.index.0));
+    let (mut holders, spares): (Vec<_>, Vec<_>) =
+        machines.partition(|&machine| !list_stored_tokens(&world.get_disk(machine)).unwrap().is_empty());
+    let cut_holders = holders.clone();
+    world.network.add_tap(move |route: Route, _: Packet<'_>, transit: &mut Transit| {
+        let is_cut = |first, second| cut_holders.contains(first) && spares.contains(second);
+        if is_repair_blocked && (is_cut(&route.source, &route.destination) || is_cut(&route.destination, &route.source))
+        {
+            transit.copy_count = 0;
+        }
+    });
+    holders.shuffle(&mut rng);
+    for &size in group_sizes {
+        sleep(Duration::from_secs(rng.random_range(330..420))).await;
+        holders.drain(..size).for_each(|machine| world.crash_machine(machine));
+    }
+    assert_eq!(holders, []);
+    // The last holder is still listed after the shorter delay.
+    sleep(Duration::from_secs([5, 420][seed as usize % 2])).await;
+    let report = recipient.poll(PollMode::Full, TIMEOUT).await.unwrap();
+    (report.is_complete, report.delivered.len())
+}
+
+#[test]
+fn a_poll_after_staggered_departures_is_complete_only_if_they_were_repaired() {
+    let cases: [&[usize]; 4] = [&[2, 2, 1], &[2, 2, 1], &[1, 1, 1, 1, 1], &[1, 2, 2]];
+    for (seed, group_sizes) in (0..).zip(cases) {
+        assert_eq!(run_simulation(seed, poll_after_departures(seed, group_sizes, true)), (false, 0), "seed={seed}");
+    }
+    assert_eq!(run_simulation(1, poll_after_departures(1, &[2, 2, 1], false)), (true, 1));
 }

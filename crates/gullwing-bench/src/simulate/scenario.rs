@@ -146,6 +146,7 @@ impl Scenario {
             FaultKind::PowerLoss(DiskState::Intact) => (choose_item(&[1, 4, relay_count], rng), false),
             FaultKind::PowerLoss(_)
             | FaultKind::Rollback
+            | FaultKind::Retirement
             | FaultKind::Dishonesty(_)
             | FaultKind::ByzantineReplication(_) => (3, true),
             FaultKind::FullDisk | FaultKind::SyncFailure | FaultKind::Pause => (8, true),

@@ -11,6 +11,7 @@ use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::{Calendar, Phase};
 use gullwing_testnet::network::Machine;
 use rand::RngExt as _;
+use rand::seq::SliceRandom as _;
 
 use super::fault::{DiskState, Fault, FaultKind, Targets};
 use super::scenario::{DRAIN_S, LOAD_S, ORIGIN, Operation, Scenario, choose_item, draw_range};
@@ -26,6 +27,11 @@ const DEFAULT_EPOCH_MS: u64 = 86_400_000;
 /// From this long after the last fault, a routine poll or a subscription must find every saved message.
 pub(super) const RECOVERY_S: f64 = 120.0;
 
+type Extension = fn(&mut Scenario, &World, &mut ScheduleRng);
+
+/// The first seed that can have retirements and operators with several relays. Tests depend on the earlier scenarios.
+pub(super) const FIRST_MEMBERSHIP_SEED: u64 = 10_000;
+
 impl Scenario {
     /// Adds each extension with a probability of a quarter. One seed in 16 also has default epochs and an unnoticed
     /// outage.
@@ -39,6 +45,8 @@ impl Scenario {
             let list_length = 2 * u32::from(self.plan.parameters.coding.fragment_count);
             self.plan.relay_count = self.plan.relay_count.max(list_length * Phase::COUNT);
         }
+        let membership_rng = &mut derive_rng(self.plan.seed, Stream::Messages, 3);
+        let membership_extension = self.plan_membership_changes(membership_rng);
         let world = World::new(&self.plan)?;
         let extensions = [
             Self::add_rollbacks,
@@ -58,8 +66,81 @@ impl Scenario {
         if has_default_epochs {
             self.add_unnoticed_outage(&world, rng);
         }
+        if let Some(add_extension) = membership_extension {
+            add_extension(self, &world, membership_rng);
+        }
         self.operations.sort_by_key(|(time, ..)| *time);
         Ok(())
+    }
+
+    /// Gives some operators several relays in half of the seeds. Returns one of the extensions with retirements in two
+    /// thirds, and leaves each phase n + 1 operators after them.
+    fn plan_membership_changes(&mut self, rng: &mut ScheduleRng) -> Option<Extension> {
+        if self.plan.seed < FIRST_MEMBERSHIP_SEED {
+            return None;
+        }
+        let extensions: [Option<Extension>; 3] =
+            [None, Some(Self::add_retirements_during_outage), Some(Self::add_partial_polls_between_repairs)];
+        let extension = choose_item(&extensions, rng);
+        if extension.is_some() {
+            let operator_count = 2 * u32::from(self.plan.parameters.coding.fragment_count) + 1;
+            self.plan.relay_count = self.plan.relay_count.max(operator_count * Phase::COUNT);
+        }
+        if rng.random() {
+            self.plan.sibling_count = rng.random_range(3..=12);
+            self.plan.relay_count += self.plan.sibling_count;
+        }
+        extension
+    }
+
+    /// Removes the polls and subscriptions of `recipient` from `time` to the end of the load.
+    fn remove_receptions(&mut self, recipient: u32, time: Time) {
+        self.operations.retain(|(other_time, device, operation)| {
+            *device != recipient
+                || !(time..Time::from_seconds(LOAD_S)).contains(other_time)
+                || matches!(operation, Operation::Send { .. })
+        });
+    }
+
+    /// Retires some holders of an unread message while the others are down.
+    fn add_retirements_during_outage(&mut self, world: &World, rng: &mut ScheduleRng) {
+        let (time, recipient, mut holders) = self.draw_send(world, rng);
+        self.remove_receptions(recipient, time);
+        holders.shuffle(rng);
+        let start = time + Duration::from_secs(3);
+        for holder in holders.split_off(rng.random_range(1..=holders.len())) {
+            self.add_fault(FaultKind::PowerLoss(DiskState::Intact), start..start + draw_uniform(rng, 150.0), holder);
+        }
+        let spread_s = choose_item(&[0.01, 60.0], rng);
+        for holder in holders {
+            let start = start + draw_uniform(rng, spread_s);
+            self.add_fault(FaultKind::Retirement, start..start + Duration::from_secs(1), holder);
+        }
+    }
+
+    /// Retires the holders of a new message one by one. Before each retirement, its recipient polls while the relays
+    /// that probably hold it restart, so that the next holders give their final responses without it.
+    fn add_partial_polls_between_repairs(&mut self, world: &World, rng: &mut ScheduleRng) {
+        let (time, recipient) = (Time::ZERO + draw_uniform(rng, 50.0), rng.random_range(1..self.plan.client_count));
+        self.remove_receptions(recipient, time);
+        self.operations.push((time, 0, Operation::Send { recipient, length: 16 }));
+        let relays = self.list_preferred_relays(world, time, recipient);
+        let fragment_count = usize::from(self.plan.parameters.coding.fragment_count);
+        let step = Duration::from_secs_f64((LOAD_S - 65.0) / fragment_count as f64);
+        for (position, holders) in (0..).zip(relays.windows(fragment_count).take(fragment_count)) {
+            let start = Time::from_seconds(65.0) + step * position;
+            if position == 0 || rng.random() {
+                for holder in holders {
+                    let kind = FaultKind::PowerLoss(DiskState::Intact);
+                    self.add_fault(kind, start..start + Duration::from_secs(10), holder.clone());
+                }
+                let mode = choose_item(&[PollMode::Full, PollMode::Routine], rng);
+                self.operations.push((start + Duration::from_secs(1), recipient, Operation::Poll(mode)));
+                self.operations.push((start + Duration::from_secs(9), recipient, Operation::Suspend));
+            }
+            let start = start + Duration::from_secs(12);
+            self.add_fault(FaultKind::Retirement, start..start + Duration::from_secs(1), holders[0].clone());
+        }
     }
 
     fn add_fault(&mut self, kind: FaultKind, interval: Range<Time>, targets: Targets) {

@@ -117,7 +117,8 @@ fn list_wrong_verdicts(execution: &Execution, receipts: &Receipts, relays: &[Rel
     let (schedule, mut descriptions) = (&execution.schedule, Vec::new());
     for (key_id, held_receipts) in receipts {
         let states: BTreeMap<_, _> = list_claims(relays, key_id).into_iter().collect();
-        for held in held_receipts {
+        // The ledger forgets a retired relay with its last settlement.
+        for held in held_receipts.iter().filter(|held| relays.iter().any(|relay| relay.node.id == held.relay)) {
             let (machine, state) =
                 (Machine::Relay(execution.recorder.lock().relays[&held.relay].index), states.get(&held.relay));
             let has_fault = |kind| {

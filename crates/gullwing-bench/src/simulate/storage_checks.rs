@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::genesis::Coding;
+use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Phase;
 use gullwing_protocol::token::TokenId;
 use gullwing_relay::store::{StoreError, list_stored_manifests};
 use gullwing_testnet::network::Machine;
+use itertools::Itertools as _;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
@@ -14,6 +16,7 @@ use super::fault::{DiskState, FaultKind, FaultSchedule};
 use super::recorder::Recorder;
 use super::world::Disks;
 use crate::history::{Digest, History, Save, SavedEnvelope};
+use crate::time::Time;
 use crate::workload::EventKind;
 
 fn is_delivered(history: &History, save: &Save) -> bool {
@@ -55,20 +58,30 @@ pub(super) fn check_acknowledgements(recorder: &Recorder, schedule: &FaultSchedu
     descriptions
 }
 
+/// A registered relay.
+pub(super) struct StorageRelay {
+    pub(super) phase: Phase,
+    pub(super) operator: AccountId,
+    pub(super) is_retired: bool,
+}
+
 /// Describes each unread envelope that could be repaired, but does not have all n indexes.
 ///
-/// A Byzantine member can withhold one index, and an honest one can have only one. `phases` has each relay's phase.
+/// A Byzantine member can withhold one index, and an honest operator can have only one. A retired relay can help,
+/// but its index must be rebuilt.
 pub(super) fn check_repairs(
     history: &History,
     coding: Coding,
     schedule: &FaultSchedule,
-    phases: &BTreeMap<Machine, Phase>,
+    relays: &BTreeMap<Machine, StorageRelay>,
     disks: &Disks,
 ) -> Result<Vec<String>, StoreError> {
-    let is_byzantine = |machine: &Machine| schedule.get_byzantine_strategy(*machine).is_some();
+    let get_operator = |machine: &Machine| relays.get(machine).map(|relay| relay.operator);
+    let byzantine_machines = relays.keys().filter(|machine| schedule.get_byzantine_strategy(**machine).is_some());
+    let byzantine_operators: BTreeSet<_> = byzantine_machines.map(get_operator).collect();
+    let is_byzantine = |machine: &Machine| byzantine_operators.contains(&get_operator(machine));
+    let is_retired = |machine: &Machine| relays.get(machine).is_some_and(|relay| relay.is_retired);
     let envelopes = list_stored_envelopes(disks)?;
-    let count_honest_indexes =
-        |holders: &[(Machine, u8)]| count_indexes(holders.iter().filter(|(machine, _)| !is_byzantine(machine)));
     let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
         let stored = envelopes.get(&envelope.id)?;
         let holders = &stored.holders;
@@ -76,20 +89,44 @@ pub(super) fn check_repairs(
         let other_envelopes =
             envelopes.iter().filter(|(id, other)| other.token_id == stored.token_id && **id != envelope.id);
         let other_holders: BTreeSet<_> =
-            other_envelopes.flat_map(|(_, other)| &other.holders).map(|(machine, _)| machine).collect();
-        let members = phases
+            other_envelopes.flat_map(|(_, other)| &other.holders).map(|(machine, _)| get_operator(machine)).collect();
+        let members = relays
             .iter()
-            .filter(|(machine, phase)| **phase == envelope.epoch.phase() && !other_holders.contains(machine))
+            .filter(|(_, relay)| relay.phase == envelope.epoch.phase() && !relay.is_retired)
+            .filter(|(_, relay)| !other_holders.contains(&Some(relay.operator)))
+            .unique_by(|(_, relay)| relay.operator)
             .map(|(machine, _)| *machine);
         let (byzantine_members, honest_members): (Vec<_>, Vec<_>) = members.partition(is_byzantine);
         let byzantine_holder_count = holders.iter().filter(|(machine, _)| is_byzantine(machine)).count();
         let withheld_count = byzantine_holder_count.max(byzantine_members.len().min(1));
         let expected_count =
             honest_members.len().min(usize::from(coding.fragment_count).saturating_sub(withheld_count));
-        let is_unrepaired = (coding.required_count.into()..expected_count).contains(&count_honest_indexes(holders));
+        let honest_holders = holders.iter().filter(|(machine, _)| !is_byzantine(machine));
+        let is_unrepaired = count_indexes(honest_holders.clone()) >= coding.required_count.into()
+            && count_indexes(honest_holders.filter(|(machine, _)| !is_retired(machine))) < expected_count;
         is_unrepaired.then(|| format!("unrepaired: {envelope:?}: holders={holders:?}, honest_members={honest_members:?}, byzantine_members={byzantine_members:?}"))
     };
     Ok(list_unread_envelopes(history).filter_map(describe_envelope).collect())
+}
+
+/// Describes each message that was saved before `saved_before` and never delivered, although the disks have k indexes
+/// of each of its envelopes. Unlike `lost`, it applies when repair has replaced all the first holders.
+pub(super) fn check_stored_messages(
+    history: &History,
+    coding: Coding,
+    saved_before: Time,
+    disks: &Disks,
+) -> Result<Vec<String>, StoreError> {
+    let envelopes = list_stored_envelopes(disks)?;
+    let is_recoverable = |envelope: &SavedEnvelope| {
+        let stored = envelopes.get(&envelope.id);
+        stored.is_some_and(|stored| count_indexes(stored.holders.iter()) >= coding.required_count.into())
+    };
+    let is_hidden = |save: &Save| {
+        save.time < saved_before && !is_delivered(history, save) && save.envelopes.iter().all(is_recoverable)
+    };
+    let messages = history.messages.iter().filter(|message| message.save.as_ref().is_some_and(is_hidden));
+    Ok(messages.map(|message| format!("hidden: {message:?}")).collect())
 }
 
 struct StoredEnvelope {

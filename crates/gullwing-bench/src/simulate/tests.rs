@@ -27,6 +27,13 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
 }
 
 #[test]
+fn seeds_with_retirements_and_operators_of_several_relays_keep_every_promise() {
+    let first_seed = scenario_extensions::FIRST_MEMBERSHIP_SEED;
+    let report = run_seeds(&SimulateOptions { first_seed, seed_count: 16, seed: None, thread_count: None });
+    assert_eq!(report.failed_seeds, BTreeMap::new());
+}
+
+#[test]
 fn regression_seeds_have_no_violation() {
     for seed in REGRESSION_SEEDS {
         assert_eq!(supervise_seed(seed).violations, Vec::<String>::new(), "seed {seed}");

@@ -13,6 +13,7 @@ use gullwing_ledger::executor::SerialExecutor;
 use gullwing_ledger::transaction::{Action, Decision, Proposal, Transaction};
 use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::time::Phase;
 use gullwing_protocol::voucher::Voucher;
 use gullwing_relay::RelayError;
 use gullwing_relay::replication::{ReplicationContext, run_replication};
@@ -61,8 +62,10 @@ pub struct WorldPlan {
     pub seed: u64,
     /// The genesis parameters. The world starts at the calendar's origin.
     pub parameters: Parameters,
-    /// The number of relay machines, each with its own operator.
+    /// The number of relay machines.
     pub relay_count: u32,
+    /// How many of them, at the end, belong to the operator of an earlier one. Each other has its own operator.
+    pub sibling_count: u32,
     /// The number of devices.
     pub client_count: u32,
     /// The round trip between a device and a server.
@@ -83,6 +86,7 @@ impl WorldPlan {
             seed,
             parameters,
             relay_count,
+            sibling_count: 0,
             client_count,
             device_rtt,
             relay_rtt,
@@ -118,6 +122,7 @@ struct Host {
     tasks: JoinSet<()>,
     client: Option<Client>,
     client_store: Arc<MemoryStore>,
+    retirement: CancellationToken,
 }
 
 /// A whole network inside [`run_simulation`]. Dropping it stops every node.
@@ -162,7 +167,12 @@ impl World {
     /// Creates a world whose machines are all off.
     pub fn new(plan: &WorldPlan) -> anyhow::Result<Self> {
         let mut rng = StdRng::seed_from_u64(plan.seed);
-        let keys = WorldKeys::generate(plan.relay_count, plan.client_count, &mut rng);
+        let mut keys = WorldKeys::generate(plan.relay_count, plan.client_count, &mut rng);
+        for index in plan.relay_count - plan.sibling_count..plan.relay_count {
+            // Founding relays keep cycling through the phases.
+            let first_index = index % (2 * Phase::COUNT);
+            keys.relays[index as usize].operator = keys.relays[first_index as usize].operator.clone();
+        }
         let mut genesis = keys.build_genesis(plan.parameters.clone())?;
         genesis.directory.relays.iter_mut().for_each(|relay| relay.guard_half.0 &= plan.has_guard_halves);
         let genesis = Arc::new(genesis);
@@ -182,6 +192,7 @@ impl World {
             tasks: JoinSet::new(),
             client: None,
             client_store: Arc::default(),
+            retirement: CancellationToken::new(),
         };
         Ok(Self {
             hosts: keys.list_machines().map(|machine| (machine, create_host())).collect(),
@@ -282,12 +293,18 @@ impl World {
         let (ledger, transaction) =
             (self.ledger.clone(), Transaction::sign(vote, &self.keys.validator, self.ledger.network_id()));
         self.keys.relays[index as usize] = keys;
+        self.get_host(Machine::Relay(index)).retirement = CancellationToken::new();
         self.disks.lock().insert(Machine::Relay(index), create_disk());
         self.spawn_task(Machine::Observer, async move {
             while ledger.submit_transaction(&transaction).await.is_err() {
                 tokio::time::sleep(GRANT_RETRY_DELAY).await;
             }
         });
+    }
+
+    /// Orders a relay to retire, now or at its next start. After its exit, its operator claims its receipts.
+    pub fn retire_relay(&mut self, index: u32) {
+        self.get_host(Machine::Relay(index)).retirement.cancel();
     }
 
     /// Starts every machine.
@@ -329,17 +346,25 @@ impl World {
         let (keys, mut environment) =
             (self.keys.relays[index as usize].clone(), self.create_environment(machine, network));
         let replication_hook = Arc::clone(&self.replication_hook);
-        let mut run_relay = move || {
+        let retirement = self.get_host(machine).retirement.clone();
+        let is_retiring = retirement.clone();
+        let mut build_inputs = move || {
             let replication_hook = Arc::clone(&replication_hook);
             let (mut inputs, store_hook) = (environment.build_relay_inputs(keys.clone()), Arc::clone(&store_hook));
             inputs.wrap_store = Box::new(move |store| store_hook(index, store));
             inputs.run_replication = Box::new(move |context| replication_hook(index, context));
-            gullwing_relay::run_node(inputs, CancellationToken::new())
+            inputs.retirement = retirement.clone();
+            inputs
         };
         let is_new = self.get_disk(machine).read_files().values().all(Vec::is_empty);
         self.spawn_server(machine, async move {
             loop {
-                match run_relay().await {
+                let mut result = gullwing_relay::run_node(build_inputs(), CancellationToken::new()).await;
+                if result.is_ok() && is_retiring.is_cancelled() {
+                    result = gullwing_relay::claim_receipts(build_inputs(), Default::default()).await;
+                }
+                match result {
+                    Ok(()) if is_retiring.is_cancelled() => std::future::pending().await,
                     Err(error) if is_valid_refusal(&error, is_new) => tokio::time::sleep(RESTART_DELAY).await,
                     result => return result,
                 }

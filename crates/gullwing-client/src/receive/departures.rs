@@ -1,23 +1,19 @@
 //! Inactive relays whose fragments have not been repaired.
 //!
 //! If a relay left alone, its peers have rebuilt its fragments elsewhere. Relays that left together may have taken a
-//! whole message with them, so a poll asks them, since they may still run, and is not complete without them.
+//! whole message with them, so a poll asks them, since they may still run, and is not complete without them. The
+//! same holds if a member has reported that a departure was not repaired, and has then left too.
 
-use std::time::Duration;
-
-use gullwing_protocol::directory::{DirectoryView, RelayIndex};
-use gullwing_protocol::placement::Placement;
+use gullwing_protocol::directory::{DirectoryView, RelayEntry, RelayIndex};
+use gullwing_protocol::placement::{Placement, REPAIR_DURATION};
 use gullwing_protocol::time::Timestamp;
-
-/// The time within which a departed relay's fragments are assumed to be rebuilt: four times the measured one.
-const REPAIR_DURATION: Duration = Duration::from_mins(5);
 
 /// The inactive members of one placement.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Departures {
-    /// How many left too recently for a repair. They count like relays that do not answer.
+    /// How many are probably not repaired, up to k - 1. They count like relays that do not answer.
     pub recent_count: usize,
-    /// Whether so many left together that a saved message may be invisible, whatever the other relays answer.
+    /// Whether so many left without a repair that a saved message may be invisible, whatever the other relays answer.
     pub may_hide_messages: bool,
 }
 
@@ -29,8 +25,8 @@ pub(super) fn find_departures(
     first_use: Timestamp,
 ) -> Departures {
     let members = placement.members.iter().filter(|&&relay| !is_listed(relay));
-    let inactive_members = members.filter_map(|&relay| directory.get_relay(relay)).filter(|entry| !entry.is_active());
-    let times: Vec<_> = inactive_members.filter_map(|entry| entry.activity_changes.last().copied()).collect();
+    let entries = members.filter_map(|&relay| directory.get_relay(relay));
+    let times: Vec<_> = entries.clone().filter_map(RelayEntry::get_departure_time).collect();
     let count_until =
         |end: Timestamp| times.iter().filter(|&&time| (time..time + REPAIR_DURATION).contains(&end)).count();
     let coding = directory.parameters().coding;
@@ -39,6 +35,19 @@ pub(super) fn find_departures(
         let min_count = if time < first_use { coding.fragment_count } else { coding.required_count };
         count_until(time) >= min_count.into()
     });
-    let recent_count = count_until(directory.timestamp()).min(usize::from(coding.required_count) - 1);
-    Departures { recent_count, may_hide_messages }
+    let max_count = usize::from(coding.required_count) - 1;
+    let mut departures =
+        Departures { recent_count: count_until(directory.timestamp()).min(max_count), may_hide_messages };
+    for entry in entries {
+        // A report names no group. It concerns this one if another member had just left.
+        let Some(time) = entry.get_report_time().filter(|&time| time >= first_use) else { continue };
+        let has_own_departure =
+            entry.get_departure_time().is_some_and(|own| (own..own + REPAIR_DURATION).contains(&time));
+        if count_until(time) > has_own_departure.into() && times.len() > max_count {
+            // While the reporter is listed, its response shows the envelope as pending.
+            departures.recent_count = max_count;
+            departures.may_hide_messages |= !entry.is_active();
+        }
+    }
+    departures
 }

@@ -1,11 +1,13 @@
 //! The durable record of a sealed message and its acknowledgements.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::{DirectoryView, RelayEntry, RelayIndex};
 use gullwing_protocol::fragment::{EnvelopeId, Fragment, Manifest};
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::signature::NodeId;
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::time::{Epoch, Timestamp};
 
 use crate::store::{StoreError, Table, Transaction};
 
@@ -36,6 +38,15 @@ pub(super) struct Progress {
     pub epoch: Epoch,
     /// Never empty.
     pub envelopes: Vec<EnvelopeProgress>,
+    /// The start of the first upload of this seal.
+    #[borsh(deserialize_with = "deserialize_first_put_time")]
+    pub first_put_time: Option<Timestamp>,
+}
+
+/// An older record ends before this field.
+fn deserialize_first_put_time(reader: &mut impl io::Read) -> io::Result<Option<Timestamp>> {
+    let mut bytes = Vec::new();
+    if reader.read_to_end(&mut bytes)? == 0 { Ok(None) } else { borsh::from_slice(&bytes) }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -79,7 +90,7 @@ impl Progress {
             assignments: Vec::new(),
             fragments,
         };
-        Self { epoch, envelopes: envelopes.into_iter().map(build_envelope).collect() }
+        Self { epoch, envelopes: envelopes.into_iter().map(build_envelope).collect(), first_put_time: None }
     }
 
     /// Returns the first envelope's manifest. The others have the same address and placement group.
@@ -101,6 +112,7 @@ impl Progress {
 
     /// Adds the assignments and acknowledgements that another process has stored for the same seal.
     pub(crate) fn merge_progress(&mut self, stored: Self) {
+        self.first_put_time = stored.first_put_time.or(self.first_put_time);
         for (envelope, stored) in self.envelopes.iter_mut().zip(stored.envelopes) {
             for (relay, fragment_index) in stored.assignments {
                 if envelope.get_assignment(relay).is_none() {

@@ -2,18 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_transport::cell::Destination;
+use tokio::time::{Instant, timeout_at};
 
 use super::candidates::{Candidate, rank_candidates};
 use super::progress::{PROGRESS, Progress, delete_progress};
 use super::{OutgoingMessage, PutError, Saved, SendError, is_accepting_puts};
 use crate::routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router};
 use crate::store::{Store, StoreError};
+
+/// The time from a seal's first put until the first of the n-k reserved relays may get a duplicate. It leaves a send
+/// with the default timeout the time to use that relay.
+const FIRST_RELEASE_DELAY: Duration = Duration::from_secs(25);
+/// The time until each further one may.
+const RELEASE_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct FragmentPosition {
@@ -49,6 +57,11 @@ pub(super) struct Upload<'a> {
     puts: BTreeMap<RequestId, Put>,
     /// The envelope indexes and relays of the puts that failed in this attempt.
     failures: BTreeSet<(usize, RelayIndex)>,
+    /// The envelope indexes and relays of the puts that have left no fragment: the relay refused, or the guard had
+    /// reported it as silent before its first put.
+    unstored_puts: BTreeSet<(usize, RelayIndex)>,
+    /// When each relay that is still reserved for repairs is released, the latest first.
+    release_times: Vec<Instant>,
     relays_refusing_token: BTreeSet<RelayIndex>,
     last_error: PutError,
 }
@@ -65,17 +78,29 @@ impl<'a> Upload<'a> {
         let exchange = router.open_exchange_in_half(key, message.guard_half);
         let placement = directory.get_placement(epoch, manifest.public.group);
         progress.remove_departed_holders(&directory);
+        let (now, coding) = (router.now(), directory.parameters().coding);
+        // A time in the future is from a clock that has been corrected since.
+        let first_put_time = progress.first_put_time.unwrap_or(now).min(now);
+        progress.first_put_time = Some(first_put_time);
+        let release_times = (0..coding.fragment_count - coding.required_count)
+            .rev()
+            .map(|position| first_put_time + FIRST_RELEASE_DELAY + RELEASE_INTERVAL * position.into())
+            .filter(|&time| time > now)
+            .map(|time| Instant::now() + time.saturating_duration_since(now))
+            .collect();
         Self {
             router,
             store,
             message,
             progress,
-            coding: directory.parameters().coding,
+            coding,
             exchange,
             directory,
             placement,
             puts: BTreeMap::new(),
             failures: BTreeSet::new(),
+            unstored_puts: BTreeSet::new(),
+            release_times,
             relays_refusing_token: BTreeSet::new(),
             last_error: PutError::TooFewRelays,
         }
@@ -86,7 +111,7 @@ impl<'a> Upload<'a> {
         self.submit_envelopes();
         while !self.is_saved()
             && !self.is_epoch_closed()
-            && let Some(event) = self.exchange.next_event().await
+            && let Some(event) = self.wait_for_event().await
         {
             self.handle_event(event);
             if allows_reseal
@@ -107,6 +132,24 @@ impl<'a> Upload<'a> {
             fragment_count: self.coding.fragment_count,
             cause: self.last_error.clone(),
         })
+    }
+
+    /// Returns the exchange's next event. Meanwhile it hedges at each reserved relay that is released.
+    async fn wait_for_event(&mut self) -> Option<Event> {
+        while let Some(&release_time) = self.release_times.last() {
+            if let Ok(event) = timeout_at(release_time, self.exchange.next_event()).await {
+                return event;
+            }
+            self.release_times.pop();
+            // The exchange does not call a put late while several silent relays owe a response. With k acknowledgements,
+            // the envelope is not just waiting for a slow link.
+            for put in self.puts.values_mut() {
+                let holders = self.progress.envelopes[put.position.envelope_index].holders.iter().flatten();
+                put.is_late |= holders.count() >= self.coding.required_count.into();
+            }
+            (0..self.progress.envelopes.len()).for_each(|envelope_index| self.submit_substitutes(envelope_index));
+        }
+        self.exchange.next_event().await
     }
 
     fn submit_envelopes(&mut self) {
@@ -141,11 +184,15 @@ impl<'a> Upload<'a> {
             EventKind::Completed(_) => self.handle_failure(request_id, PutError::Refused(Refusal::Invalid)),
             EventKind::Failed(error) => self.handle_failure(request_id, PutError::Routing(error)),
         }
+        self.submit_substitutes(position.envelope_index);
+    }
+
+    fn submit_substitutes(&mut self, envelope_index: usize) {
         // After a refusal of a token, the other responses decide whether spare relays should see this seal at all.
         let is_token_undecided = !self.relays_refusing_token.is_empty()
-            && self.puts.values().any(|put| put.position.envelope_index == position.envelope_index && !put.is_late);
+            && self.puts.values().any(|put| put.position.envelope_index == envelope_index && !put.is_late);
         if !is_token_undecided && !matches!(&self.last_error, PutError::Routing(error) if error.is_guard_failure()) {
-            self.submit_missing_fragments(position.envelope_index);
+            self.submit_missing_fragments(envelope_index);
         }
     }
 
@@ -166,6 +213,9 @@ impl<'a> Upload<'a> {
     fn handle_failure(&mut self, request_id: RequestId, error: PutError) {
         let Some(put) = self.puts.remove(&request_id) else { return };
         self.failures.insert((put.position.envelope_index, put.relay.index));
+        if matches!(error, PutError::Refused(_)) {
+            self.unstored_puts.insert((put.position.envelope_index, put.relay.index));
+        }
         if matches!(error, PutError::Refused(Refusal::TokenForged | Refusal::TokenExpired | Refusal::TokenReused)) {
             self.relays_refusing_token.insert(put.relay.index);
         }
@@ -184,6 +234,11 @@ impl<'a> Upload<'a> {
                     self.select_relay(position, candidates.get_or_insert_with(|| self.rank_candidates()))
             {
                 let envelope = &mut self.progress.envelopes[envelope_index];
+                if envelope.get_assignment(relay.index).is_none()
+                    && !self.exchange.list_reported_relays(&[relay.index]).is_empty()
+                {
+                    self.unstored_puts.insert((envelope_index, relay.index));
+                }
                 envelope.assign_fragment(fragment_index, relay.index);
                 let request = Request::Put(Box::new(envelope.fragments[usize::from(fragment_index)].clone()));
                 let request_id = self.exchange.submit(Destination::Relay(relay.index), move |_| request.clone());
@@ -199,8 +254,8 @@ impl<'a> Upload<'a> {
     /// Returns the best candidate that has not been sent another fragment of the envelope. As the last resort, a
     /// relay whose other fragment does not count gets this one too.
     ///
-    /// Hedges leave n-k relays unused. A late put is often stored nonetheless, and only a relay without a fragment of
-    /// the envelope can repair it.
+    /// Only a relay without a fragment of the envelope can repair it, and a put that is late or has failed is often
+    /// stored nonetheless. So a fragment that a relay may already have goes to no reserved relay.
     fn select_relay(&self, position: FragmentPosition, candidates: &[Candidate]) -> Option<Candidate> {
         let FragmentPosition { envelope_index, fragment_index } = position;
         let envelope = &self.progress.envelopes[envelope_index];
@@ -212,9 +267,12 @@ impl<'a> Upload<'a> {
         });
         let is_hedge = envelope_puts().any(|put| put.position == position);
         let unused_count = candidates.iter().filter(|relay| envelope.get_assignment(relay.index).is_none()).count();
-        let allows_unused =
-            !is_hedge || unused_count > usize::from(self.coding.fragment_count - self.coding.required_count);
-        let last_resort = idle_relays.clone().next().filter(|_| !is_hedge);
+        let may_have_fragment = |&(relay, index): &(RelayIndex, u8)| {
+            index == fragment_index && !self.unstored_puts.contains(&(envelope_index, relay))
+        };
+        let may_be_duplicate = is_hedge || envelope.assignments.iter().any(may_have_fragment);
+        let allows_unused = !may_be_duplicate || unused_count > self.release_times.len();
+        let last_resort = idle_relays.clone().next().filter(|_| !is_hedge && (allows_unused || unused_count == 0));
         idle_relays
             .find(|relay| envelope.get_assignment(relay.index).map_or(allows_unused, |index| index == fragment_index))
             .or(last_resort)

@@ -115,17 +115,61 @@ async fn hedges_leave_two_spare_relays_for_repairs() {
     assert_eq!(route.preference_list.into_iter().filter(|&relay| is_unused(relay)).count(), 2);
 }
 
+/// Repeats attempts as a send does, and returns the simulated time until the message is saved.
+async fn save_with_retries(device: &Device) -> Duration {
+    let started_at = Instant::now();
+    loop {
+        match device.send_bytes(0, 10).await {
+            Ok(saved) => device.assert_stored(&saved),
+            Err(error) => {
+                assert!(started_at.elapsed() < Duration::from_secs(60), "{error}");
+                sleep(Duration::from_secs(1)).await;
+                continue;
+            }
+        }
+        return started_at.elapsed();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_puts_leave_two_spare_relays_for_repairs() {
+    for outage_s in [3, 8, 22] {
+        let (route, network) = (find_route().await, TestNetwork::new());
+        // A relay whose process stalls is unreachable for the middles, but stores the puts that wait in its socket.
+        let stalled_relays = &route.preference_list[4..];
+        let relays = network.genesis.directory.relays.iter().map(|relay| relay.index);
+        let links = relays.flat_map(|source| stalled_relays.iter().map(move |&target| (source, target)));
+        network.lock().faults.broken_links.extend(links);
+        network.lock().faults.is_silence_detected = true;
+        let end_outage = async {
+            sleep(Duration::from_secs(outage_s)).await;
+            network.lock().faults.broken_links.clear();
+        };
+        let device = Device::new(&network, 1);
+        tokio::join!(save_with_retries(&device), end_outage);
+        let observations = &network.lock().nodes.observations;
+        let is_unused = |relay| observations.iter().all(|cell| !cell.destinations.contains(&Destination::Relay(relay)));
+        let unused_count = route.preference_list.into_iter().filter(|&relay| is_unused(relay)).count();
+        assert_eq!(unused_count, 2, "outage_s={outage_s}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_reserved_relays_replace_those_that_have_failed() {
     let (route, network) = (find_route().await, TestNetwork::new());
     network.lock().faults.silent_relays.extend([0, 1, 5, 6].map(|rank| route.preference_list[rank]));
-    assert_eq!(Device::new(&network, 1).save_message(0).await.as_millis(), 21_210);
-    for (is_silence_detected, max_duration_ms) in [(true, 7_500), (false, 42_500)] {
+    assert_eq!(save_with_retries(&Device::new(&network, 1)).await.as_millis(), 25_550);
+    // A middle's report does not show that a put was not stored. A guard's report before the put does.
+    for (is_silence_detected, is_reported, max_duration_ms) in
+        [(true, true, 7_500), (true, false, 42_500), (false, false, 47_000)]
+    {
         let (route, network) = (find_route().await, TestNetwork::new());
         let (_, other_spares) = route.preference_list[5..].split_last().unwrap();
         network.lock().faults.silent_relays.extend(other_spares.iter().chain(&route.preference_list[..1]));
         network.lock().faults.is_silence_detected = is_silence_detected;
-        let duration_ms = Device::new(&network, 1).save_message(0).await.as_millis();
+        let silent_relays = Vec::from_iter(network.lock().faults.silent_relays.iter().copied().filter(|_| is_reported));
+        network.lock().faults.reported_relays = silent_relays;
+        let duration_ms = save_with_retries(&Device::new(&network, 1)).await.as_millis();
         assert!(duration_ms < max_duration_ms, "duration_ms={duration_ms}");
     }
 }

@@ -41,6 +41,11 @@ impl State {
                 require_condition(relay.retired_at.is_some(), Rejection::Unauthorized)?;
                 require_condition(relay.node.onion_key != OnionKey::WITHDRAWN, Rejection::AlreadyApplied)
             }
+            Action::ReportStrandedFragments { sequence } => {
+                self.registry.relays.get(&signer).ok_or(Rejection::UnknownRelay)?;
+                self.check_sequence(&signer, *sequence)?;
+                self.limits.check_change_count(&signer, self.timestamp)
+            }
             Action::Attest { sequence, .. } => {
                 self.committee.find_index(&signer).ok_or(Rejection::Unauthorized)?;
                 self.check_sequence(&signer, *sequence)
@@ -156,7 +161,10 @@ impl State {
         parameters: &Parameters,
     ) {
         let (signer, account) = (NodeId(transaction.signer), AccountId(transaction.signer));
-        if let Action::UpdateNode { sequence, .. } | Action::Attest { sequence, .. } = transaction.action {
+        if let Action::UpdateNode { sequence, .. }
+        | Action::Attest { sequence, .. }
+        | Action::ReportStrandedFragments { sequence } = transaction.action
+        {
             self.next_sequences.insert(signer, sequence + 1);
         }
         match &transaction.action {
@@ -177,6 +185,9 @@ impl State {
             }
             Action::CompleteHandOver => {
                 self.registry.relays.get_mut(&signer).expect(CHECKED).node.onion_key = OnionKey::WITHDRAWN;
+            }
+            Action::ReportStrandedFragments { .. } => {
+                self.limits.record_address_change(signer, self.timestamp + parameters.calendar.epoch_duration());
             }
             Action::Attest { changes, .. } => {
                 let validator_index = self.committee.find_index(&signer).expect(CHECKED);

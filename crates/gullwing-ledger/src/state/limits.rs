@@ -21,7 +21,7 @@ const MAX_ADDRESS_CHANGE_COUNT: usize = 2;
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Limits {
     relay_limits: BTreeMap<AccountId, u32>,
-    /// Each recent address change with the time until which it counts, oldest first.
+    /// Each recent address change or report of stranded fragments, with the time until which it counts, oldest first.
     address_changes: VecDeque<(NodeId, Timestamp)>,
 }
 
@@ -62,7 +62,11 @@ impl Limits {
                 check_prefix(registry, node)?;
             }
         }
-        let mut changes = self.address_changes.iter().rev().filter(|(id, _)| *id == node.id);
+        self.check_change_count(&node.id, now)
+    }
+
+    pub(super) fn check_change_count(&self, node: &NodeId, now: Timestamp) -> Result<(), Rejection> {
+        let mut changes = self.address_changes.iter().rev().filter(|(id, _)| id == node);
         changes.nth(MAX_ADDRESS_CHANGE_COUNT - 1).map_or(Ok(()), |(_, expiry)| {
             Err(Rejection::TooManyAddressChanges { delay_s: expiry.saturating_duration_since(now).as_secs() + 1 })
         })
@@ -70,6 +74,11 @@ impl Limits {
 
     pub(super) fn record_address_change(&mut self, node: NodeId, expiry: Timestamp) {
         self.address_changes.push_back((node, expiry));
+    }
+
+    /// Returns the node and the expiry of each recent change.
+    pub(super) fn list_changes(&self) -> impl Iterator<Item = &(NodeId, Timestamp)> {
+        self.address_changes.iter()
     }
 
     pub(super) fn expire_address_changes(&mut self, now: Timestamp) {

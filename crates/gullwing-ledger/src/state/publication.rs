@@ -1,8 +1,10 @@
 //! The making of directory versions.
 
-use gullwing_protocol::directory::{Directory, IssuerEntry, NetworkSettings};
+use gullwing_protocol::directory::{Directory, IssuerEntry, NetworkSettings, RelayIndex};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::placement::get_history_start;
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Timestamp;
 
 use super::State;
 use super::settlement::Settlement;
@@ -29,6 +31,7 @@ impl State {
         let is_due = age_ms >= parameters.directory_interval_ms
             || settings.updated_at == self.timestamp
             || issuers.iter().any(|issuer| issuer.updated_at == self.timestamp)
+            || !self.list_updated_relays(current, parameters).is_empty()
             || self.registry.has_unpublished_change(current, self.timestamp, parameters);
         is_due.then(|| self.build_directory(current, parameters))
     }
@@ -46,11 +49,24 @@ impl State {
             settings: self.build_settings(&current.settings),
         };
         self.registry.update_directory(&mut directory, parameters);
+        for index in self.list_updated_relays(current, parameters) {
+            let entries = directory.relays.iter_mut().filter(|entry| entry.index == index);
+            entries.for_each(|entry| entry.updated_at = self.timestamp);
+        }
         directory.prune_history();
         for operator in self.registry.remove_retired_relays(&directory) {
             self.accounts.add_units(operator, parameters.relay_bond);
         }
         directory
+    }
+
+    /// Returns the relays whose last address change or report of stranded fragments is newer than their entry.
+    fn list_updated_relays(&self, current: &Directory, parameters: &Parameters) -> Vec<RelayIndex> {
+        let find_outdated_entry = |(id, expiry): &(NodeId, Timestamp)| {
+            let entry = current.get_relay(self.registry.relays.get(id)?.index?)?;
+            (entry.updated_at + parameters.calendar.epoch_duration() < *expiry).then_some(entry.index)
+        };
+        self.limits.list_changes().filter(|_| self.rules >= Rules::V3).filter_map(find_outdated_entry).collect()
     }
 
     fn build_settings(&self, current: &NetworkSettings) -> NetworkSettings {

@@ -111,3 +111,25 @@ fn spreads_groups_evenly_and_redraws_each_epoch() {
     assert!(first_rank_counts.values().chain([&repeat_count]).all(|count| (800..1_200).contains(count)));
     assert!(view.get_placement(Epoch(0), PlacementGroup(12_000)).members.is_empty());
 }
+
+#[test]
+fn keeps_partitioned_relays_as_members_when_others_return_and_outrank_them() {
+    let mut plan = build_plan(120);
+    plan.parameters.group_count = GROUP_COUNT;
+    let mut network = Network::new(plan);
+    let epoch = network.genesis.parameters.calendar.get_epoch(network.ledger.timestamp()) + 3;
+    let relays = network.genesis.directory.relays.iter().filter(|relay| relay.class.phase == epoch.phase());
+    let relays: Vec<_> = relays.map(|relay| (relay.index, relay.node.id)).collect();
+    let (holders, stopped_relays) = (&relays[..5], &relays[10..]);
+    for (relays, is_reachable) in [(stopped_relays, false), (holders, false), (stopped_relays, true)] {
+        network.attest_relays(0..4, &Vec::from_iter(relays.iter().map(|&(_, id)| (id, is_reachable))));
+        network.advance_time(MINUTE);
+        network.advance_time(HOUR);
+    }
+    let view = network.ledger.directory();
+    for (index, _) in holders {
+        assert_eq!(view.get_relay_groups(epoch, *index).len(), GROUP_COUNT as usize);
+        let mut placements = (0..GROUP_COUNT).map(|group| view.get_placement(epoch, PlacementGroup(group)));
+        assert!(placements.all(|placement| placement.put_candidates.contains(index)));
+    }
+}

@@ -169,3 +169,21 @@ fn a_hand_over_ends_a_relays_memberships_but_not_its_pay() {
     let placement = view.get_placement(epoch, PlacementGroup(0));
     assert!(!placement.members.contains(&index) && placement.paid_members.contains(&index));
 }
+
+#[test]
+fn publishes_the_time_of_a_report_of_stranded_fragments() {
+    let (mut network, relay) = (Network::new(build_plan(24)), Party::Relay(0));
+    let get_report_time = |network: &Network| network.ledger.directory().directory().relays[0].get_report_time();
+    let build_report = |sequence| Action::ReportStrandedFragments { sequence };
+    network.advance_time(MINUTE);
+    assert_eq!(get_report_time(&network), None);
+    assert_eq!(network.apply_action(Party::Operator(0), build_report(0)), Err(Rejection::UnknownRelay));
+    network.apply_action(relay, build_report(0)).unwrap();
+    network.advance_time(MINUTE);
+    let report_time = network.ledger.directory().timestamp();
+    assert!(matches!(network.apply_action(relay, build_report(0)), Err(Rejection::StaleSequence { .. })));
+    network.advance_time(HOUR);
+    assert_eq!(get_report_time(&network), Some(report_time));
+    network.apply_action(relay, build_report(1)).unwrap();
+    assert!(matches!(network.apply_action(relay, build_report(2)), Err(Rejection::TooManyAddressChanges { .. })));
+}

@@ -20,7 +20,8 @@ pub(super) struct Timeline<'a> {
 
 impl<'a> Timeline<'a> {
     pub(super) fn new(window: Range<Timestamp>, slot_count: usize) -> Self {
-        Self { free_slots: vec![FreeSlots { period: window, slot_count }], listed_relays: Vec::new() }
+        let free_slots = Vec::from_iter((!window.is_empty()).then_some(FreeSlots { period: window, slot_count }));
+        Self { free_slots, listed_relays: Vec::new() }
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -33,15 +34,15 @@ impl<'a> Timeline<'a> {
     }
 
     /// Gives `relay` a slot whenever one is free, it is active, and no better-ranked relay of its operator is.
-    /// Returns the first such time.
-    pub(super) fn offer_relay(&mut self, relay: &'a RelayEntry) -> Option<Timestamp> {
+    /// Returns the range from the first to the last such time.
+    pub(super) fn offer_relay(&mut self, relay: &'a RelayEntry) -> Option<Range<Timestamp>> {
         // After heavy churn most relays are inactive whenever a slot is free. They must not cost an allocation.
         let span = self.free_slots.first()?.period.start..self.free_slots.last()?.period.end;
         if get_activity(relay, &span) == (false, span.end) {
             return None;
         }
         let siblings: Vec<_> = self.listed_relays.iter().filter(|other| other.operator == relay.operator).collect();
-        let mut first_listed_at = None;
+        let mut listed_span: Option<Range<Timestamp>> = None;
         let mut remaining = Vec::with_capacity(self.free_slots.len() + relay.activity_changes.len());
         for FreeSlots { mut period, slot_count } in self.free_slots.drain(..) {
             while !period.is_empty() {
@@ -50,7 +51,9 @@ impl<'a> Timeline<'a> {
                     is_listed &= !is_active;
                     end = end.min(sibling_end);
                 }
-                first_listed_at = first_listed_at.or(is_listed.then_some(period.start));
+                if is_listed {
+                    listed_span.get_or_insert(period.start..end).end = end;
+                }
                 let slot_count = slot_count - usize::from(is_listed);
                 if slot_count > 0 {
                     remaining.push(FreeSlots { period: period.start..end, slot_count });
@@ -59,8 +62,8 @@ impl<'a> Timeline<'a> {
             }
         }
         self.free_slots = remaining;
-        self.listed_relays.extend(first_listed_at.map(|_| relay));
-        first_listed_at
+        self.listed_relays.extend(listed_span.as_ref().map(|_| relay));
+        listed_span
     }
 }
 

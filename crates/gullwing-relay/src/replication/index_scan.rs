@@ -42,6 +42,8 @@ pub(super) struct IndexScan {
     pub incomplete_prefixes: Vec<TokenPrefix>,
     /// Those of them that would lack k indexes even if each member that gave no listing had one.
     pub unrecoverable_prefixes: Vec<TokenPrefix>,
+    /// The incomplete tokens that lack k indexes, and did not at the last scan that saw them, each with its age.
+    pub newly_spare_tokens: Vec<(TokenPrefix, u8)>,
     /// The member indexes of the candidates that could repair a defect.
     pub candidate_positions: BTreeSet<usize>,
     /// Whether a token that may be recoverable would lose an index with this relay, or the scan could not tell.
@@ -251,7 +253,7 @@ impl Search<'_> {
         if let Some((local_position, local_entry)) = holders.iter().find(|(position, _)| members[*position].is_local) {
             let primary = counted_holders.iter().find(|(_, entry)| entry.index == local_entry.index);
             let is_duplicate = primary.is_some_and(|(position, _)| position < local_position);
-            node.replica().set_spare(
+            let is_changed = node.replica().set_spare(
                 group,
                 prefix,
                 is_duplicate || (!is_recoverable_with(0) && has_repair_age(local_entry)),
@@ -262,6 +264,9 @@ impl Search<'_> {
             scan.has_sole_copy |= primary.is_none() && is_recoverable_with(absent_count);
             if missing_count > 0 && has_repair_age(local_entry) && scan.incomplete_prefixes.len() < MAX_DEFECT_COUNT {
                 scan.incomplete_prefixes.push(prefix);
+                if is_changed && !is_recoverable_with(0) {
+                    scan.newly_spare_tokens.push((prefix, local_entry.age_s));
+                }
                 if !is_recoverable_with(absent_count + self.failed_positions.lock().len()) {
                     scan.unrecoverable_prefixes.push(prefix);
                 }

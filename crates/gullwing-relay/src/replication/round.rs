@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{OptionFuture, join_all};
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{RelayEntry, RelayIndex};
 use rand::RngExt as _;
 use rand::seq::IndexedRandom as _;
 use tokio::time::Instant;
@@ -15,6 +15,7 @@ use super::index_scan::{IndexScan, MAX_DEFECT_COUNT, scan_indexes};
 use super::node::Node;
 use super::probe::probe_token;
 use super::repair::{DefectTimes, repair_defects};
+use super::stranding::StrandedTokens;
 use super::tombstones::{FetchedDigests, fetch_tombstones, look_up_tombstones};
 use super::wire::{Gap, Request};
 use crate::store::{GroupId, KeyRange, TokenPrefix};
@@ -47,6 +48,8 @@ pub(super) struct GroupHistory {
     pub unfinished_round_count: u32,
     /// See [`IndexScan::next_start_key`].
     scan_start_key: Option<u64>,
+    last_scan_started_at: Option<Instant>,
+    stranded_tokens: StrandedTokens,
     rounds_since_audit: u32,
     fetched_digests: FetchedDigests,
     defect_times: DefectTimes,
@@ -75,6 +78,11 @@ pub(super) struct RoundOutcome {
 }
 
 pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHistory) -> RoundOutcome {
+    if node.get_directory().find_relay(&node.id).is_some_and(RelayEntry::has_handed_over) {
+        // The fragments are from a restored disk. No member would tell this relay of their deletion.
+        node.replica().erase_fragments(group);
+        return RoundOutcome { is_finished: node.store.commit().await.is_ok(), ..RoundOutcome::default() };
+    }
     if history.is_still_postponed(node, group).await {
         return RoundOutcome { is_postponed: true, ..RoundOutcome::default() };
     }
@@ -230,6 +238,7 @@ async fn restore_redundancy(
     let mut undecided_holder_count = history.count_undecided_holders(group_view);
     history.is_exhaustive |= history.update_uncounted_holders(group_view);
     let is_exhaustive = history.update_fragment_counts(group_view) || history.is_exhaustive || is_retiring;
+    let previous_scan_started_at = history.last_scan_started_at.replace(Instant::now());
     let mut scan = scan_indexes(group_view, is_exhaustive, history.scan_start_key.unwrap_or(u64::MAX)).await;
     history.scan_start_key = scan.next_start_key;
     undecided_holder_count += history.record_scan_failures(node, &scan);
@@ -238,6 +247,8 @@ async fn restore_redundancy(
     for &prefix in &scan.unrecoverable_prefixes {
         node.metrics.erased_stale_fragments.inc_by(node.replica().apply_version_1_tombstone(group, prefix).into());
     }
+    let stranded_prefixes = list_stranded_tokens(node, &scan, previous_scan_started_at);
+    history.stranded_tokens.update_tokens(group_view, &stranded_prefixes).await;
     let erased_prefixes: BTreeSet<_> =
         scan.incomplete_prefixes.extract_if(.., |prefix| !node.has_fragment(group, *prefix)).collect();
     scan.defects
@@ -269,6 +280,16 @@ async fn restore_redundancy(
     history.is_exhaustive |= scan.defects.is_empty() && node.gaps.lock().has_corroborated_gap(group);
     history.is_exhaustive |= node.rng.lock().random_ratio(1, EXHAUSTIVE_PERIOD);
     scan.defects.is_empty() && undecided_holder_count == 0
+}
+
+/// Returns the tokens that have lost their k-th index since the previous scan. One that was too young for that scan
+/// is more likely an abandoned seal.
+fn list_stranded_tokens(node: &Node, scan: &IndexScan, previous_scan_started_at: Option<Instant>) -> Vec<TokenPrefix> {
+    let Some(started_at) = previous_scan_started_at else { return Vec::new() };
+    // Ages and the elapsed time are rounded down, and ages saturate.
+    let min_age_s = (started_at.elapsed().as_secs() + u64::from(node.timers.min_repair_age_s) + 2).min(u8::MAX.into());
+    let tokens = scan.newly_spare_tokens.iter().filter(|&&(_, age_s)| u64::from(age_s) >= min_age_s);
+    tokens.map(|&(prefix, _)| prefix).collect()
 }
 
 /// Returns a missing index of the first defect of which this relay has a fragment.

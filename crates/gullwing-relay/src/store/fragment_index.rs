@@ -158,7 +158,7 @@ impl FragmentIndex {
     }
 
     /// Returns whether recovery has found a fragment in `slot`.
-    fn is_loaded(&self, slot: u32) -> bool {
+    pub(crate) fn is_loaded(&self, slot: u32) -> bool {
         self.entries.get(slot as usize).is_some_and(|entry| entry.flags & RECOVERED != 0)
     }
 
@@ -281,12 +281,13 @@ impl FragmentIndex {
         self.groups.get(&id).map(|group| group.by_token.compute_digest(&self.entries, range)).unwrap_or_default()
     }
 
-    pub(crate) fn set_spare(&mut self, id: GroupId, prefix: TokenPrefix, is_spare: bool) {
-        let Some(group) = self.groups.get_mut(&id) else { return };
-        let Some(&slot) = group.by_token.get_range(&self.entries, prefix.into()).first() else { return };
+    pub(crate) fn set_spare(&mut self, id: GroupId, prefix: TokenPrefix, is_spare: bool) -> bool {
+        let Some(group) = self.groups.get_mut(&id) else { return false };
+        let Some(&slot) = group.by_token.get_range(&self.entries, prefix.into()).first() else { return false };
         let entry = &mut self.entries[slot as usize];
-        let old_weight = entry.weight();
+        let (old_weight, old_flags) = (entry.weight(), entry.flags);
         entry.flags = if is_spare { entry.flags | SPARE } else { entry.flags & !SPARE };
         group.by_token.replace_weight(old_weight, entry.weight());
+        entry.flags != old_flags
     }
 }

@@ -90,8 +90,8 @@ pub trait Replica: Send + Sync {
     /// Describes each current fault of the disk that is not the result of a put or a commit.
     fn list_faults(&self) -> Vec<String>;
 
-    /// Sets whether a fragment is left out of its group's digest, until the next restart.
-    fn set_spare(&self, group: GroupId, prefix: TokenPrefix, is_spare: bool);
+    /// Sets whether a fragment is left out of its group's digest, until the next restart. Returns whether that is a change.
+    fn set_spare(&self, group: GroupId, prefix: TokenPrefix, is_spare: bool) -> bool;
 
     /// Returns the fragment for which the relay counts.
     fn read_held_fragment(&self, group: GroupId, prefix: TokenPrefix) -> Result<Option<HeldFragment>, StoreError>;
@@ -189,8 +189,8 @@ impl Replica for SlotStore {
         slot_faults.chain(errors).collect()
     }
 
-    fn set_spare(&self, group: GroupId, prefix: TokenPrefix, is_spare: bool) {
-        self.state.lock().fragments.set_spare(group, prefix, is_spare);
+    fn set_spare(&self, group: GroupId, prefix: TokenPrefix, is_spare: bool) -> bool {
+        self.state.lock().fragments.set_spare(group, prefix, is_spare)
     }
 
     fn read_held_fragment(&self, group: GroupId, prefix: TokenPrefix) -> Result<Option<HeldFragment>, StoreError> {

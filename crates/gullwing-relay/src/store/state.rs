@@ -131,8 +131,11 @@ impl State {
                 return Err(StoreError::TokenReused);
             }
             if stored.fragment.index == fragment.index {
-                // After an earlier process's failed fsync, the slot may exist in the page cache only.
-                self.slots.write_slot(stored.slot_number, self.slots.read_slot(stored.slot_number)?);
+                // After an earlier process's failed fsync, the slot may exist in the page cache only. Rewriting any
+                // other would make each retry to a slow disk wait for a further commit.
+                if self.fragments.is_loaded(stored.slot_number) {
+                    self.slots.write_slot(stored.slot_number, self.slots.read_slot(stored.slot_number)?);
+                }
                 return Ok(PutOutcome::Duplicate);
             }
         }

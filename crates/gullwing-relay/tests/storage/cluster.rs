@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -108,6 +108,8 @@ pub struct Relay {
 pub struct Cluster {
     /// The running relays, by rank.
     pub relays: BTreeMap<usize, Relay>,
+    /// Shared by all relays.
+    pub stranding_detected: Arc<Notify>,
     directory: watch::Sender<Arc<DirectoryView>>,
     clock: Arc<WorldClock>,
     links: Arc<Mutex<Links>>,
@@ -133,6 +135,7 @@ impl Cluster {
         let mut registry = Registry::default();
         let mut cluster = Self {
             relays: BTreeMap::new(),
+            stranding_detected: Arc::default(),
             directory: watch::Sender::new(DirectoryView::from_genesis(&GENESIS)),
             clock: Arc::new(WorldClock::new(GENESIS.directory.timestamp)),
             links: Arc::default(),
@@ -175,6 +178,7 @@ impl Cluster {
             catch_up: catch_up.clone(),
             metrics: self.metrics.clone(),
             retirement: retirement.clone(),
+            stranding_detected: Arc::clone(&self.stranding_detected),
         })));
         self.relays.insert(rank, Relay { disk, store, catch_up, retirement, task });
     }

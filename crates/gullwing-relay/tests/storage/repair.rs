@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use gullwing_protocol::directory::{IssuerEntry, IssuerIndex};
-use gullwing_relay::replication::wire::{Header, Message, Request, TermRequest};
+use gullwing_relay::replication::wire::{Header, Message, Request, Response, TermRequest};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use rand::rngs::StdRng;
@@ -382,7 +382,8 @@ async fn anti_entropy_traffic_follows_the_difference_and_not_the_store() {
     assert!(converged_bytes < 3000, "converged_bytes={converged_bytes}");
     cluster.acknowledge_envelopes(&envelopes[..1], &[0, 1, 2, 3, 5]).await;
     let one_difference_bytes = measure_interval().await;
-    assert!(one_difference_bytes < 20_000, "one_difference_bytes={one_difference_bytes}");
+    // Tokens have random salts, so the listed range has 1 to 13 tombstones. Each beyond the first adds 192 bytes.
+    assert!(one_difference_bytes <= 19_296 + 12 * 192, "one_difference_bytes={one_difference_bytes}");
     cluster.assert_holders(&envelopes[..1], &[]);
 }
 
@@ -588,4 +589,37 @@ async fn repairs_without_validators_after_half_of_the_members_leave_together() {
     [0, 3, 7, 8, 9].into_iter().for_each(|rank| drop(cluster.stop_relay(rank)));
     sleep_seconds(600).await;
     assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5, "no repair without validators");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "failed repairs have bound every candidate to one index")]
+async fn repairs_after_the_terms_of_an_earlier_repair_were_lost_for_minutes() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Response { response: Response::Term(_), .. }));
+    cluster.stop_relay(0);
+    sleep_seconds(600).await;
+    cluster.set_filter(|_, _, _| true);
+    cluster.stop_relay(1);
+    sleep_seconds(300).await;
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5, "failed repairs have bound every candidate to one index");
+}
+
+async fn is_stranding_detected(cluster: &Cluster) -> bool {
+    tokio::time::timeout(Duration::from_secs(600), cluster.stranding_detected.notified()).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_a_stranded_envelope_only_if_its_holders_left_apart_without_a_repair() {
+    for (is_repair_blocked, interval_s, is_expected) in [(true, 600, true), (true, 0, false), (false, 600, false)] {
+        let (mut cluster, _envelopes) = Cluster::start_with_envelopes(1).await;
+        // An abandoned seal has never had k indexes.
+        cluster.put_fragments(&seal_envelopes(2, 1), 0, 4).await;
+        drop_term_requests_above_rank(&cluster, if is_repair_blocked { 4 } else { usize::MAX });
+        for rank in 0..3 {
+            sleep_seconds(interval_s).await;
+            cluster.stop_relay(rank);
+            cluster.toggle_activity(rank).await;
+        }
+        assert_eq!(is_stranding_detected(&cluster).await, is_expected, "{is_repair_blocked}, interval_s={interval_s}");
+    }
 }

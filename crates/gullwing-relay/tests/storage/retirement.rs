@@ -1,5 +1,6 @@
 //! Hand-overs during outages and disk faults.
 
+use gullwing_protocol::directory::OnionKey;
 use gullwing_relay::store::list_stored_tokens;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use rand::rngs::StdRng;
@@ -132,4 +133,17 @@ async fn a_relay_that_has_lost_its_directory_keeps_its_fragments_until_it_has_a_
     update_directory();
     assert_eq!(collect_retired_disks(&mut cluster, 120).await.len(), 1);
     assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_is_restored_after_its_hand_over_erases_its_fragments() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let backup = cluster.relays[&0].disk.copy_disk();
+    start_retirement(&mut cluster, 0).await;
+    assert_eq!(collect_retired_disks(&mut cluster, 120).await.len(), 1);
+    let position = get_ranked_relay(0).0 as usize;
+    cluster.publish_directory(|next| next.relays[position].node.onion_key = OnionKey::WITHDRAWN).await;
+    cluster.start_relay(0, backup).await;
+    sleep_seconds(120).await;
+    assert!(!contains_part_of(&cluster.stop_relay(0), &envelopes[0].address.0));
 }

@@ -260,3 +260,14 @@ async fn charges_receipts_and_tombstones_to_their_issuer_also_after_a_restart() 
         assert_eq!(get_refusal(store.put_fragment(&envelopes[199].fragments[0])), Some(Refusal::StorageFull));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_put_of_a_committed_fragment_waits_for_no_synchronization() {
+    let envelopes = seal_envelopes(1, 1);
+    let (disk, store) = create_store(&envelopes).await;
+    disk.set_sync_latency(std::time::Duration::from_secs(8));
+    let started_at = tokio::time::Instant::now();
+    assert_eq!(store.put_fragment(&envelopes[0].fragments[0]).unwrap(), PutOutcome::Duplicate);
+    store.commit().await.unwrap();
+    assert!(started_at.elapsed().is_zero());
+}
