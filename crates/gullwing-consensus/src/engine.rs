@@ -1,6 +1,7 @@
 //! Configures and runs one validator's consensus tasks.
 
 mod actors;
+mod restored_files;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -193,6 +194,7 @@ impl Engine {
         let CommitteeHandle { signer, application_sender, progress } = &*self.committee;
         let genesis = Block::build_genesis(self.config.chain_id).into_digested();
         progress.update(|progress| progress.applied = Position::from(&genesis));
+        restored_files::remove_archive_metadata(&self.config.storage_directory)?;
         let gate = Arc::new(VotingGate::open(&self.config.storage_directory, progress.clone())?);
         let namespace = [VOTE_NAMESPACE, &self.config.chain_id].concat();
         let scheme = GatedScheme::new(&namespace, &self.config.key_share, Arc::clone(&gate));
@@ -214,7 +216,7 @@ impl Engine {
         });
         let proposer = Proposer { application: Arc::clone(&application), progress: progress.clone() };
         let simplex_channels = [channels.votes, channels.certificates, channels.certificate_backfill];
-        actors.start_simplex(proposer, archive.clone(), recorder.clone(), simplex_channels);
+        actors.start_simplex(proposer, archive.clone(), recorder.clone(), simplex_channels).await?;
 
         let peers = Peers::new(
             scheme.clone(),

@@ -11,7 +11,7 @@ use commonware_consensus::marshal::{self, resolver};
 use commonware_consensus::simplex::config::{Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::simplex::{self, elector::RoundRobin};
 use commonware_consensus::types::{Epoch, FixedEpocher, ViewDelta};
-use commonware_cryptography::certificate::{ConstantProvider, Scheme as _};
+use commonware_cryptography::certificate::{ConstantProvider, Scheme as _, Verifier as _};
 use commonware_cryptography::sha256::Digest;
 use commonware_cryptography::{Digested, Digestible as _, Sha256};
 use commonware_parallel::Sequential;
@@ -19,9 +19,11 @@ use commonware_runtime::buffer::paged::CacheRef;
 use commonware_runtime::tokio::Context as Runtime;
 use commonware_runtime::{Handle, Supervisor as _};
 use commonware_storage::archive::prunable;
+use commonware_storage::journal::segmented::variable;
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZDuration, NZU16, NZU64, NZUsize};
 
+use super::restored_files::remove_foreign_votes;
 use crate::MAX_PROPOSAL_DELAY;
 use crate::block::Block;
 use crate::execution::ArchiveReporter;
@@ -42,6 +44,7 @@ const FETCH_RETRY_DELAY: Duration = Duration::from_millis(200);
 const VIEW_RETENTION: ViewDelta = ViewDelta::new(16);
 const MAILBOX_SIZE: NonZeroUsize = NZUsize!(1024);
 const IO_BUFFER_LENGTH: NonZeroUsize = NZUsize!(64 << 10);
+const VOTE_PARTITION: &str = "votes";
 /// Pruning frees disk space in sections of this many blocks.
 const SECTION_LENGTH: NonZeroU64 = NZU64!(32);
 /// The committee never changes, so the whole chain is one consensus epoch.
@@ -162,13 +165,22 @@ impl Actors {
         Ok(archive)
     }
 
-    pub(super) fn start_simplex(
+    pub(super) async fn start_simplex(
         &mut self,
         proposer: Proposer,
         archive: Archive,
         recorder: EvidenceRecorder,
         [votes, certificates, certificate_backfill]: [Channel; 3],
-    ) {
+    ) -> io::Result<()> {
+        let journal_config = variable::Config {
+            partition: VOTE_PARTITION.to_owned(),
+            compression: None,
+            codec_config: self.scheme.certificate_codec_config(),
+            page_cache: self.page_cache.clone(),
+            write_buffer: IO_BUFFER_LENGTH,
+        };
+        let result = remove_foreign_votes(self.runtime.child("vote_check"), journal_config, &self.scheme).await;
+        result.map_err(io::Error::other)?;
         let blocker = ReportingBlocker { oracle: self.oracle.clone(), progress: proposer.progress.clone() };
         // `Inline` verifies a block before the notarize vote. `Deferred` would require a deterministic verdict, which
         // a check against the local clock is not.
@@ -183,7 +195,7 @@ impl Actors {
             reporter: Reporters::from((automaton, recorder)),
             track_historical_votes: true,
             strategy: Sequential,
-            partition: "votes".to_owned(),
+            partition: VOTE_PARTITION.to_owned(),
             mailbox_size: MAILBOX_SIZE,
             epoch: Epoch::zero(),
             floor: Floor::Genesis(self.genesis.digest()),
@@ -201,5 +213,6 @@ impl Actors {
         };
         let engine = simplex::Engine::new(self.runtime.child("simplex"), config);
         self.tasks.push(engine.start(votes, certificates, certificate_backfill));
+        Ok(())
     }
 }

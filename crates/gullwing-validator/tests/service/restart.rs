@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -22,8 +21,15 @@ use crate::derive_test_account;
 
 const LOST_BLOCKS: &str = "waiting for blocks that this validator has lost";
 
+/// Runs no child process, which would hold the other tests' directory locks and sockets until its `exec`.
 fn copy_directory(source: &Path, target: &Path) {
-    assert!(Command::new("cp").arg("-pR").args([source, target]).status().unwrap().success());
+    fs::create_dir(target).unwrap();
+    for entry in source.read_dir().unwrap().map(Result::unwrap) {
+        match entry.path().is_dir() {
+            true => copy_directory(&entry.path(), &target.join(entry.file_name())),
+            false => drop(fs::copy(entry.path(), target.join(entry.file_name())).unwrap()),
+        }
+    }
 }
 
 impl TestCommittee {
@@ -263,20 +269,19 @@ async fn a_restart_from_a_greater_height_supersedes_one_that_only_an_absent_vali
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_request_that_is_repeated_after_the_handover_does_not_stop_a_bare_quorum() {
-    let (mut committee, backups) = (TestCommittee::new().await, tempfile::tempdir().unwrap());
-    let quorum = &ALL[..3];
+    let (mut committee, quorum) = (TestCommittee::new().await, &ALL[..3]);
     for &index in quorum {
         committee.write_genesis_commitment(index);
     }
     committee.start_validators(quorum);
     wait_until("the handover is saved", async || committee.get_path(0, "handover").exists()).await;
-    copy_directory(&committee.get_path(0, "handover"), backups.path());
+    let handover = fs::read(committee.get_path(0, "handover")).unwrap();
     committee.stop_validators(quorum).await;
     // Each validator returns as if it had stopped directly after the handover.
     committee.erase_states(quorum);
     for &index in quorum {
         fs::remove_file(committee.get_path(index, "watermark")).unwrap();
-        copy_directory(&backups.path().join("handover"), committee.validators[index].path());
+        fs::write(committee.get_path(index, "handover"), &handover).unwrap();
     }
     committee.start_validators(&quorum[..1]);
     committee.wait_for_health(&quorum[..1], "quorum").await;
@@ -284,4 +289,41 @@ async fn a_request_that_is_repeated_after_the_handover_does_not_stop_a_bare_quor
     committee.start_validators(&quorum[1..]);
     committee.wait_for_block(quorum).await;
     committee.stop_validators(quorum).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_ledger_resumes_from_a_complete_copy_that_is_restored_on_another_validator() {
+    let mut committee = TestCommittee::start_with_lost_states().await;
+    committee.stop_validators(ALL).await;
+    committee.erase_states(&[3]);
+    fs::rename(committee.get_path(0, "state"), committee.get_path(3, "state")).unwrap();
+    committee.start_validators(ALL);
+    committee.wait_for_block(ALL).await;
+    assert_eq!(committee.fetch_summary().await.treasury, committee.genesis.treasury - 1);
+    committee.stop_validators(ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_starts_from_a_copy_whose_metadata_is_newer_than_its_blocks() {
+    let (mut committee, backups) = (TestCommittee::new().await, tempfile::tempdir().unwrap());
+    let backup = backups.path().join("state");
+    committee.start_validators(ALL);
+    committee.wait_for_block(ALL).await;
+    committee.stop_validators(&ALL[..1]).await;
+    copy_directory(&committee.get_path(0, "state"), &backup);
+    committee.start_validators(&ALL[..1]);
+    // The metadata changes once a section of 32 blocks is complete.
+    for nonce in 0..14 {
+        committee.grant_unit(&ALL[1..], nonce).await;
+    }
+    committee.wait_for_field(ALL, "height", 40).await;
+    committee.stop_validators(&ALL[..1]).await;
+    for partition in ["consensus/blocks-keys", "consensus/blocks-values"] {
+        let path = committee.get_path(0, "state").join(partition);
+        fs::remove_dir_all(&path).unwrap();
+        copy_directory(&backup.join(partition), &path);
+    }
+    committee.start_validators(&ALL[..1]);
+    committee.wait_for_block(ALL).await;
+    committee.stop_validators(ALL).await;
 }

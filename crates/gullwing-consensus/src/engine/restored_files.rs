@@ -1,0 +1,66 @@
+//! Makes files usable that were copied from another validator, or from a running one.
+
+use std::path::Path;
+use std::{fs, io};
+
+use commonware_codec::Read;
+use commonware_consensus::simplex::types::{Artifact, Attributable as _};
+use commonware_cryptography::sha256::Digest;
+use commonware_runtime::ReadOptions;
+use commonware_runtime::tokio::Context as Runtime;
+use commonware_storage::journal::Error;
+use commonware_storage::journal::segmented::variable::{Config, Journal};
+
+use crate::scheme::GatedScheme;
+
+type Entry = Artifact<GatedScheme, Digest>;
+
+/// Removes each archive's record of its durable length. In a copy of a running validator, that record can exceed the
+/// entries, which is fatal. Without it, an archive validates each entry and keeps the intact ones.
+pub(super) fn remove_archive_metadata(directory: &Path) -> io::Result<()> {
+    for entry in directory.read_dir()? {
+        let path = entry?.path();
+        let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+        let Some(archive_name) = name.strip_suffix("-metadata") else { continue };
+        // Marshal has further metadata, which belongs to no archive.
+        if ["key", "keys"].iter().any(|suffix| directory.join(format!("{archive_name}-{suffix}")).exists()) {
+            fs::remove_dir_all(path)?;
+        }
+    }
+    Ok(())
+}
+
+/// Removes the votes that `scheme` did not sign, on which Simplex would panic. The certificates stay, because the
+/// committee may have no other copy of them.
+pub(super) async fn remove_foreign_votes(
+    runtime: Runtime,
+    config: Config<<Entry as Read>::Cfg>,
+    scheme: &GatedScheme,
+) -> Result<(), Error> {
+    let buffer_length = config.write_buffer;
+    let journal = Journal::<_, Entry>::init(runtime, config).await?;
+    let mut replay = journal.replay(0, 0, buffer_length, ReadOptions::default()).await?;
+    let (mut kept_entries, mut foreign_count) = (Vec::new(), 0);
+    while let Some(result) = replay.next().await {
+        let (section, _, _, entry) = result?;
+        let signer = match &entry {
+            Artifact::Notarize(vote) => Some(vote.signer()),
+            Artifact::Nullify(vote) => Some(vote.signer()),
+            Artifact::Finalize(vote) => Some(vote.signer()),
+            _ => None,
+        };
+        match signer.is_none_or(|signer| signer == scheme.get_own_index()) {
+            true => kept_entries.push((section, entry)),
+            false => foreign_count += 1,
+        }
+    }
+    let mut journal = replay.finish()?;
+    if foreign_count > 0 {
+        tracing::warn!(foreign_count, "state/ is a copy of another validator's: removing its votes");
+        journal = journal.clear().await?;
+        for (section, entry) in &kept_entries {
+            (journal, _, _) = journal.append(*section, entry).await?;
+        }
+    }
+    journal.sync_all().await.map(drop)
+}
