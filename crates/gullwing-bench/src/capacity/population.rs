@@ -101,7 +101,7 @@ impl Population {
         let start_s = self.read_server_cpu_s();
         let poll_once = |client: Client| async move {
             ensure!(
-                client.poll(PollMode::Routine, OPERATION_TIMEOUT).await?.is_complete,
+                client.poll(PollMode::Routine, OPERATION_TIMEOUT).await?.retry_deadline.is_none(),
                 "an empty poll did not complete"
             );
             finish_poll(&client);

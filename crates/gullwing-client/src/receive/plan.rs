@@ -19,7 +19,9 @@ use super::report::PollMode;
 use super::retry_schedule::RetrySchedule;
 use super::withheld_parts::{list_released_acknowledgements, release_parts};
 use crate::Client;
-use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxRecord, MailboxSecrets};
+use crate::contacts::CONTACTS;
+use crate::conversation::GAP_DEADLINES;
+use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxId, MailboxRecord, MailboxSecrets};
 use crate::store::{StoreError, Transaction};
 
 /// The range, in epochs, of the time after which a routine poll becomes a full one.
@@ -72,7 +74,7 @@ pub(super) fn load_plans(
     // Before its start, an epoch gets puts only from senders whose clock is ahead. Routine polls leave those for later.
     let is_due =
         |address: &AddressId| purpose != Purpose::Poll(PollMode::Routine) || address.epoch <= calendar.get_epoch(now);
-    let mut plans = client.store().read(|transaction| {
+    let (mut plans, gaps) = client.store().read(|transaction| {
         let mut plans = Vec::new();
         let acknowledgements = &mut list_released_acknowledgements(transaction)?;
         for mailbox in MAILBOXES.list_values(transaction)? {
@@ -81,15 +83,33 @@ pub(super) fn load_plans(
                 plans.extend(Plan::read_state(client, transaction, &mailbox, address, entries, &directory, now)?);
             }
         }
-        Ok::<_, StoreError>(plans)
+        Ok::<_, StoreError>((plans, list_due_gaps(transaction, now)?))
     })?;
     let mut rng = client.router().fork_rng();
     for plan in &mut plans {
         let is_deferral_due =
             plan.deferral.as_ref().is_some_and(|deferral| deferral.get_remaining_delay(client).is_zero());
-        plan.select_requests(purpose, rng.random_range(FULL_POLL_INTERVAL), is_deferral_due);
+        let mut full_poll_interval = rng.random_range(FULL_POLL_INTERVAL);
+        // A poll reports a gap as missing, so it cannot rely on hints until a full one has followed the deadline.
+        let is_unsearched =
+            |&(id, deadline): &(_, _)| id == plan.address.mailbox_id && plan.progress.last_full_poll < Some(deadline);
+        if matches!(purpose, Purpose::Poll(_)) && gaps.iter().any(is_unsearched) {
+            full_poll_interval = 0.0;
+        }
+        plan.select_requests(purpose, full_poll_interval, is_deferral_due);
     }
     Ok(plans)
+}
+
+/// Returns the passed deadlines of gaps in sequence numbers, with each mailbox of their conversations.
+fn list_due_gaps(transaction: &mut dyn Transaction, now: Timestamp) -> Result<Vec<(MailboxId, Timestamp)>, StoreError> {
+    let mut gaps = Vec::new();
+    for (id, deadline) in GAP_DEADLINES.list(transaction)?.into_iter().filter(|(_, deadline)| *deadline <= now) {
+        if let Some(contact) = CONTACTS.get(transaction, &id.contact_id)? {
+            gaps.extend(contact.get_conversation_endpoint(id).mailboxes.iter().map(|&mailbox| (mailbox, deadline)));
+        }
+    }
+    Ok(gaps)
 }
 
 /// The inputs of one visit, all from one instant and one directory version.

@@ -75,7 +75,7 @@ impl Client {
 
     pub(crate) async fn receive_messages(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, StoreError> {
         let (start_time, limit) = (Instant::now(), TimeLimit::new(timeout, mode != PollMode::Routine));
-        let mut report = self.poll_through_gate(mode, limit).await?;
+        let (mut report, is_narrow) = self.poll_through_gate(mode, limit).await?;
         let (max_delay, visit_timeout) = match mode {
             _ if report.answer_count == 0 && !report.is_complete => (Duration::ZERO, timeout),
             PollMode::Routine => [limit.get_remaining_time() / 2; 2].into(),
@@ -95,23 +95,25 @@ impl Client {
                 self.complete_pending_retirements()?;
             }
         }
+        report.is_complete &= !is_narrow;
         report.missing.extend(self.report_lost_envelopes(report.missing.len())?);
         report.missing.extend(self.erase_expired_state()?);
         Ok(report)
     }
 
-    /// Asks the relays that are not deferred, unless a concurrent poll does.
-    async fn poll_through_gate(&self, mode: PollMode, mut limit: TimeLimit) -> Result<PollReport, StoreError> {
+    /// Asks the relays that are not deferred, unless a concurrent poll does. Also returns whether it may have been
+    /// [narrow](Round::is_narrow).
+    async fn poll_through_gate(&self, mode: PollMode, mut limit: TimeLimit) -> Result<(PollReport, bool), StoreError> {
+        let is_routine = mode == PollMode::Routine;
         let permit = match timeout_at(limit.deadline, self.receive_state().poll_gate.acquire_permit(mode)).await {
             Ok(Some(permit)) => permit,
-            Ok(None) => return Ok(PollReport::new_complete()),
-            Err(_elapsed) => return Ok(PollReport::default()),
+            Ok(None) => return Ok((PollReport::new_complete(), is_routine)),
+            Err(_elapsed) => return Ok((PollReport::default(), is_routine)),
         };
-        let is_routine = mode == PollMode::Routine;
         // A follower stays online and makes each deferred visit at its own time, however rare its polls are.
         let is_following = self.receive_state().deliveries.has_follower();
         let is_polling_rarely = is_routine && !is_following && absence::record_routine_poll(self)?;
-        let mut report = PollReport::default();
+        let (mut report, mut is_narrow) = (PollReport::default(), false);
         // A second round follows if the clock or the directory proves to be stale.
         for needs_synchronization in [!is_routine, true] {
             let is_synchronized =
@@ -119,6 +121,7 @@ impl Client {
             report.is_complete = is_synchronized || is_routine;
             let mut round = Round::open(self, Purpose::Poll(mode), |_| true)?;
             report = report.merge(round.fetch_messages(limit).await?);
+            is_narrow = round.is_narrow();
             if report.answer_count > 0 {
                 limit.record_progress();
             }
@@ -133,7 +136,7 @@ impl Client {
         if report.is_complete {
             permit.record_completion();
         }
-        Ok(report)
+        Ok((report, is_narrow))
     }
 
     /// Returns whether an address that was never fully polled has expired by the clock, but is retained by the

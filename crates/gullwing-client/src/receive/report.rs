@@ -28,11 +28,12 @@ pub struct PollReport {
     pub pending: Vec<PendingMessage>,
     /// The messages that this call found to be lost.
     pub missing: Vec<MissingMessage>,
-    /// Whether enough of the possible holders answered in time. If not, more messages may be waiting.
+    /// Whether every message that was saved before the poll is delivered or pending. It is false for a routine poll
+    /// that asked only the first relays, which learn of a message at other relays some seconds after its save.
     pub is_complete: bool,
-    /// For an incomplete poll, when the first message that it may have missed expires.
+    /// If too few of the relays that the poll needed answered, when the first message that it may have missed expires.
     pub retry_deadline: Option<Timestamp>,
-    /// How many relays answered at all. If none did and the poll is incomplete, the network is unreachable.
+    /// How many relays answered at all. If none did and there is a `retry_deadline`, the network is unreachable.
     pub answer_count: usize,
 }
 

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use super::address::AddressId;
 use super::assignment::{Contacts, Schedule, assign_relays, list_destinations, schedule_plans};
 use super::deferral::{DEFERRALS, Deferral, draw_delay};
-use super::plan::{Plan, Purpose, load_plans};
+use super::plan::{Plan, Purpose, Scope, load_plans};
 use super::report::{PollMode, PollReport};
 use super::time_limit::TimeLimit;
 use super::visit::Visit;
@@ -153,6 +153,14 @@ impl<'a> Round<'a> {
     /// Returns whether too few relays responded, or an envelope is pending.
     pub(super) fn needs_retry(&self) -> bool {
         self.visits.iter().any(|visit| !visit.is_complete() || !visit.plan.progress.pending.is_empty())
+    }
+
+    /// Returns whether the round has relied on hints for an address, or omitted one that accepts puts.
+    pub(super) fn is_narrow(&self) -> bool {
+        let calendar = self.client.parameters().calendar;
+        let omits_epoch = self.purpose == Purpose::Poll(PollMode::Routine)
+            && calendar.get_newest_open_epoch(self.planned_at) > calendar.get_epoch(self.planned_at);
+        omits_epoch || self.visits.iter().any(|visit| matches!(visit.plan.scope, Scope::Top(1..)))
     }
 
     /// Returns whether the client has installed a directory since the round was planned.

@@ -77,7 +77,10 @@ async fn one_guard_serves_each_poll_across_rollovers_and_grace_periods() {
             network.publish_directory(&[]);
             let report = poll_until_wait(&network, &bob, mode).await.unwrap();
             assert_eq!(network.lock().connections.len(), 1);
-            assert!(report.is_complete && report.delivered.len() == 1, "{mode:?}: poll_count={poll_count}");
+            assert!(
+                report.retry_deadline.is_none() && report.delivered.len() == 1,
+                "{mode:?}: poll_count={poll_count}"
+            );
             assert_acknowledged(&network, poll_count);
         }
     }
@@ -153,7 +156,7 @@ async fn an_interrupted_catch_up_is_completed_after_a_restart() {
         network.publish_directory(&[]);
         let (bob, start) = (User::open(&network, bob.store.clone(), 3), Instant::now());
         match mode {
-            Some(mode) => assert!(bob.run_poll(mode).await.is_complete),
+            Some(mode) => assert!(bob.run_poll(mode).await.retry_deadline.is_none()),
             None => drop(timeout(MAX_CATCH_UP_DURATION, bob.follow()).await.unwrap_err()),
         }
         assert!(mode != Some(Immediate) || start.elapsed() < Duration::from_secs(5));
@@ -369,4 +372,32 @@ async fn the_start_of_a_catch_up_does_not_ask_its_own_guard() {
         assert!(state.nodes.storage.fetched_epochs.values().any(|epochs| epochs.contains(&FIRST_EPOCH)));
         assert!(!state.nodes.storage.fetched_epochs.contains_key(&state.connections[0]), "seed={seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_each_message_that_an_interrupted_catch_up_saw_as_missing_after_its_expiry() {
+    let mut total_count = 0;
+    for day_count in 3..=7 {
+        let (network, bob, _) = create_absent_user(day_count).await;
+        poll_until_wait(&network, &bob, Full).await.unwrap_err();
+        let seen_count = {
+            let nodes = &network.lock().nodes;
+            let fetches = nodes.storage.fetched_epochs.iter();
+            let epochs = fetches.flat_map(|(relay, epochs)| {
+                nodes.fragments[relay]
+                    .iter()
+                    .map(|fragment| fragment.manifest.public.epoch)
+                    .filter(|epoch| epochs.contains(epoch))
+            });
+            let stored_epochs = nodes.fragments.values().flatten().map(|fragment| fragment.manifest.public.epoch);
+            epochs.unique().count() + day_count - stored_epochs.unique().count()
+        };
+        let undelivered_count = seen_count - bob.list_received_texts().len();
+        sleep(9 * DAY).await;
+        network.publish_directory(&[]);
+        let missing_count = bob.run_poll(Full).await.missing.len();
+        assert!(missing_count >= undelivered_count, "day_count={day_count}: {missing_count} of {undelivered_count}");
+        total_count += undelivered_count;
+    }
+    assert!(total_count > 0);
 }

@@ -24,7 +24,10 @@ async fn fetches_each_cover_envelope_once_across_restarts_and_reports_none() {
         sleep(HOUR / 4).await;
         let user = User::open(&network, bob.store.clone(), poll_index);
         let report = user.run_poll(Routine).await;
-        assert!(report.is_complete && report.delivered.is_empty() && report.pending.is_empty(), "{report:?}");
+        assert!(
+            report.retry_deadline.is_none() && report.delivered.is_empty() && report.pending.is_empty(),
+            "{report:?}"
+        );
     }
     let cover_count = take_cover_count(&network);
     assert!((20..60).contains(&cover_count), "cover_count={cover_count}");

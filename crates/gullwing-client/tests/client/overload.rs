@@ -29,7 +29,7 @@ async fn poll_during_overload(user: &User) {
     let started_at = Instant::now();
     while started_at.elapsed() < OVERLOAD_DURATION {
         sleep(POLL_INTERVAL).await;
-        assert!(!user.run_poll(PollMode::Routine).await.is_complete);
+        assert!(user.run_poll(PollMode::Routine).await.retry_deadline.is_some());
     }
 }
 
@@ -107,7 +107,7 @@ async fn a_full_poll_does_not_wait_for_the_backoff_of_routine_polls() {
     alice.save_text("bob", "text").await;
     network.lock().faults.guards_refusing_connections = list_all_relays(&network);
     let started_at = Instant::now();
-    assert!(!bob.run_poll(PollMode::Routine).await.is_complete);
+    assert!(bob.run_poll(PollMode::Routine).await.retry_deadline.is_some());
     network.lock().faults.guards_refusing_connections.clear();
     assert_eq!(bob.receive_texts(PollMode::Full).await, ["text"]);
     assert!(started_at.elapsed() < Duration::from_secs(8));
@@ -308,10 +308,10 @@ async fn a_poll_repeats_no_queued_fetch_after_two_guards_have_reported_overload(
         is_congestion_mild: true,
         ..Faults::default()
     };
-    assert!(!bob.run_poll(PollMode::Routine).await.is_complete);
+    assert!(bob.run_poll(PollMode::Routine).await.retry_deadline.is_some());
     network.lock().faults = Faults { queueing_delay: Duration::from_secs(3), ..Faults::default() };
     network.lock().nodes.observations.clear();
-    assert!(bob.run_poll(PollMode::Routine).await.is_complete);
+    assert!(bob.run_poll(PollMode::Routine).await.retry_deadline.is_none());
     assert_eq!(network.lock().nodes.observations.len(), 1);
 }
 

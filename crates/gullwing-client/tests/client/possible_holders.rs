@@ -48,7 +48,7 @@ async fn finds_fragments_that_were_repaired_at_relays_with_a_final_response() {
         sleep(DAY).await;
         network.publish_directory(&[]);
         network.set_silent_relays(&holders);
-        assert!(!bob.run_poll(mode).await.is_complete);
+        assert!(bob.run_poll(mode).await.retry_deadline.is_some());
         network.set_silent_relays(&[]);
         for index in 0..5 {
             replace_holder(&network, &bob, &mut holders, index).await;
@@ -79,7 +79,7 @@ async fn receives_from_running_holders_that_are_listed_as_inactive() {
         sleep(delay).await;
         network.publish_directory(&[]);
         let report = bob.run_poll(mode).await;
-        assert_eq!((report.delivered.len(), report.is_complete), (1, true), "{mode:?}, delay={delay:?}");
+        assert_eq!((report.delivered.len(), report.retry_deadline), (1, None), "{mode:?}, delay={delay:?}");
         assert_acknowledged(&network, 1);
     }
 }
@@ -119,7 +119,7 @@ async fn no_sequence_of_partial_polls_and_repairs_hides_a_message() {
             let mode = *[Routine, Full, Immediate].choose(&mut rng).unwrap();
             if let Ok(report) = tokio::time::timeout(Duration::from_mins(3), bob.run_poll(mode)).await {
                 let is_seen = !report.pending.is_empty() || !bob.list_received_texts().is_empty();
-                assert!(is_seen || !report.is_complete, "seed={seed}: {report:?}");
+                assert!(is_seen || report.retry_deadline.is_some(), "seed={seed}: {report:?}");
             }
             network.lock().faults.silent_relays = departed_relays;
             replace_holder(&network, &bob, &mut holders, index).await;
@@ -145,7 +145,7 @@ async fn a_poll_is_incomplete_if_its_directory_lacks_the_issuer_key_of_a_message
         fragment.manifest.public.token.issuer_key_id = token.token().issuer_key_id;
     }
     for mode in [Routine, Full] {
-        assert!(!bob.run_poll(mode).await.is_complete, "{mode:?}");
+        assert!(bob.run_poll(mode).await.retry_deadline.is_some(), "{mode:?}");
     }
 }
 
@@ -213,12 +213,43 @@ async fn a_full_poll_with_a_fast_clock_does_not_hide_later_hints() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a complete routine poll missed a saved message")]
 async fn a_routine_poll_before_the_hint_of_a_displaced_message_is_incomplete() {
     let (network, alice, bob) = create_conversation();
     save_displaced_text(&network, &alice, &bob).await;
     let report = bob.run_poll(Routine).await;
     assert!(!report.is_complete || report.delivered.len() == 1, "a complete routine poll missed a saved message");
+    assert_eq!(report.retry_deadline, None);
+    add_hint(&network);
+    let report = bob.run_poll(Routine).await;
+    assert_eq!((report.delivered.len(), report.is_complete), (1, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_routine_poll_does_not_report_a_displaced_message_as_missing_before_its_hint() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "first").await;
+    bob.run_poll(Full).await;
+    let holders = alice.save_text("bob", "hello").await;
+    let displaced_fragments = std::mem::take(&mut network.lock().nodes.fragments);
+    alice.save_text("bob", "last").await;
+    assert_eq!(bob.receive_texts(Routine).await, ["last"]);
+    network.lock().nodes.fragments = displaced_fragments;
+    move_fragments(&network, &holders, &get_placement(&network, &bob).preference_list[5..]);
+    let report = bob.run_poll(Routine).await;
+    assert_eq!((report.delivered.len(), report.missing), (1, Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_hints_do_not_delay_a_displaced_message() {
+    let (network, alice, bob) = create_conversation();
+    for index in 0..20 {
+        sleep(TIMEOUT).await;
+        if index >= 18 {
+            save_displaced_text(&network, &alice, &bob).await;
+        }
+        add_hint(&network);
+        assert_eq!(bob.receive_texts(Routine).await.len(), usize::from(index >= 18), "index={index}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

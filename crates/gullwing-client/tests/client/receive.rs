@@ -36,7 +36,7 @@ pub async fn save_daily_texts(alice: &User, day_count: usize) -> Vec<String> {
 
 async fn count_routine_fetches(network: &TestNetwork, user: &User) -> usize {
     network.lock().nodes.storage.fetch_count = 0;
-    assert!(user.run_poll(Routine).await.is_complete);
+    assert!(user.run_poll(Routine).await.retry_deadline.is_none());
     network.lock().nodes.storage.fetch_count
 }
 
@@ -54,7 +54,7 @@ async fn sends_one_cell_for_an_empty_routine_poll_and_widens_after_a_gap() {
 async fn asks_no_substitutes_for_overloaded_relays() {
     let (network, alice, bob) = create_conversation();
     network.set_storage_fault(&alice.save_text("bob", "hello").await, StorageFault::RefusesFetches);
-    assert!(!bob.run_poll(Routine).await.is_complete);
+    assert!(bob.run_poll(Routine).await.retry_deadline.is_some());
     assert_eq!(network.lock().nodes.storage.fetch_count, 3);
 }
 
@@ -148,7 +148,10 @@ async fn reports_an_incomplete_poll_while_all_holders_are_inactive() {
         network.publish_directory(&[]);
         for _ in 0..2 {
             let report = bob.run_poll(Full).await;
-            assert!(!report.is_complete && report.delivered.is_empty() && report.answer_count > 0, "{report:?}");
+            assert!(
+                report.retry_deadline.is_some() && report.delivered.is_empty() && report.answer_count > 0,
+                "{report:?}"
+            );
             assert_eq!(report.retry_deadline, Some(network.genesis.parameters.calendar.get_expiry(FIRST_EPOCH)));
         }
         sleep(HOUR).await;
@@ -291,7 +294,9 @@ async fn continues_a_backlog_over_polls_with_short_timeouts() {
     let timeout = Duration::from_millis(1200);
     let report = bob.poll(Routine, timeout / 2).await.unwrap();
     assert!(
-        !report.is_complete && report.delivered.is_empty() && report.pending.iter().any(|pending| pending.id.is_some())
+        report.retry_deadline.is_some()
+            && report.delivered.is_empty()
+            && report.pending.iter().any(|pending| pending.id.is_some())
     );
     for _ in 0..4 {
         bob.suspend();

@@ -178,7 +178,7 @@ async fn frequent_empty_routine_polls_commit_only_every_30_seconds() {
     for (delay_s, is_commit_expected) in [(5, false), (5, false), (30, true)] {
         let content = read_database();
         tokio::time::sleep(Duration::from_secs(delay_s)).await;
-        assert!(user.run_poll(PollMode::Routine).await.is_complete);
+        assert!(user.run_poll(PollMode::Routine).await.retry_deadline.is_none());
         assert_eq!(read_database() != content, is_commit_expected, "delay_s={delay_s}");
     }
 }

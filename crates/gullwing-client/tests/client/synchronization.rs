@@ -164,7 +164,7 @@ async fn a_recovery_rejects_a_forged_directory_and_is_repeated() {
     move_relays(&network, Some(RelayIndex(7)));
     network.lock().faults.forging_guard = Some(RelayIndex(7));
     let initial_directory = bob.export_directory();
-    assert!(!bob.run_poll(PollMode::Routine).await.is_complete);
+    assert!(bob.run_poll(PollMode::Routine).await.retry_deadline.is_some());
     assert!(bob.export_directory() == initial_directory);
     network.lock().faults.is_validator_running = true;
     sleep(HOUR / 4).await;

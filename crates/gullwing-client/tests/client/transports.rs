@@ -105,7 +105,7 @@ async fn a_refused_client_waits_for_a_slow_guard() {
     network.lock().faults.datagrams = DatagramDelivery::Complete;
     network.lock().faults.guards_refusing_connections.insert(guards[0]);
     network.lock().faults.handshake_delays.insert(guards[1], Duration::from_millis(500));
-    assert!(bob.run_poll(PollMode::Routine).await.is_complete);
+    assert!(bob.run_poll(PollMode::Routine).await.retry_deadline.is_none());
     assert!(!network.lock().hellos.contains(&guards[2]));
     assert!(network.lock().connections.is_empty());
 }
@@ -116,7 +116,7 @@ async fn a_routine_poll_sends_slow_guards_only_three_hellos() {
     let relays = network.genesis.directory.relays.iter();
     network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, Duration::from_millis(700))).collect();
     network.lock().faults.datagrams = DatagramDelivery::Complete;
-    assert!(bob.run_poll(PollMode::Routine).await.is_complete);
+    assert!(bob.run_poll(PollMode::Routine).await.retry_deadline.is_none());
     assert_eq!(network.lock().hellos.len(), 3);
     assert!(network.lock().connections.is_empty());
 }
@@ -140,7 +140,7 @@ async fn a_busy_device_does_not_blame_its_guard() {
     network.lock().faults.handshake_delays.insert(guard, Duration::from_millis(300));
     // Time advances after the poll has spawned the link's task, and before that task runs.
     let (report, ()) = tokio::join!(bob.run_poll(PollMode::Routine), tokio::time::advance(Duration::from_millis(100)));
-    assert!(report.is_complete);
+    assert!(report.retry_deadline.is_none());
     assert_eq!(network.lock().hellos, [guard]);
     assert!(network.lock().connections.is_empty());
 }
@@ -151,11 +151,11 @@ async fn a_refusal_over_tcp_does_not_count_against_datagrams() {
     let (network, _alice, bob) = create_conversation();
     network.lock().faults.datagrams = DatagramDelivery::Blocked;
     network.lock().faults.guards_refusing_connections.extend(guards);
-    assert!(!bob.run_poll(PollMode::Routine).await.is_complete);
+    assert!(bob.run_poll(PollMode::Routine).await.retry_deadline.is_some());
     sleep(Duration::from_secs(200)).await;
     network.lock().faults = Faults { datagrams: DatagramDelivery::Complete, ..Faults::default() };
     network.lock().connections.clear();
-    assert!(bob.run_poll(PollMode::Routine).await.is_complete);
+    assert!(bob.run_poll(PollMode::Routine).await.retry_deadline.is_none());
     assert!(network.lock().connections.is_empty());
 }
 
