@@ -191,9 +191,10 @@ pub struct PollReport {
     delivered: Vec<Message>,
     /// The number of messages that cannot be rebuilt yet.
     pending_count: u64,
-    /// Whether enough relays answered in time. If not, more messages may be waiting.
+    /// Whether every message that was saved before the poll is delivered or pending. It is false for most routine
+    /// polls, which ask only the first relays.
     is_complete: bool,
-    /// For an incomplete poll, when the first message that it may have missed expires.
+    /// If too few of the relays that the poll needed answered, when the first message that it may have missed expires.
     retry_deadline: Option<SystemTime>,
     /// The messages that this poll found to be lost.
     missing: Vec<MissingMessage>,

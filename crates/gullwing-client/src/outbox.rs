@@ -5,6 +5,7 @@
 
 mod attempt;
 mod automatic;
+mod future_epochs;
 mod report;
 mod retry;
 mod submission;

@@ -76,6 +76,12 @@ pub enum SendError {
     /// The message was saved, withdrawn or given another recipient during the attempt.
     #[error("the message is no longer queued for this recipient")]
     NotQueued,
+    /// The relays acknowledged the message under an epoch that has opened only by their own clocks.
+    #[error(
+        "the relays have the message, but their date is ahead of this device's and no validator confirms it: check the \
+         device's clock"
+    )]
+    UnconfirmedEpoch,
     /// The local store failed.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -85,7 +91,7 @@ impl SendError {
     /// Returns whether a later attempt may succeed without the user's action.
     pub fn is_retriable(&self) -> bool {
         match self {
-            Self::Unacknowledged { .. } | Self::Routing(_) | Self::NotQueued => true,
+            Self::Unacknowledged { .. } | Self::Routing(_) | Self::NotQueued | Self::UnconfirmedEpoch => true,
             Self::Token(error) => error.is_retriable(),
             Self::Seal(_) | Self::Store(_) => false,
         }

@@ -117,6 +117,7 @@ impl Client {
                 result => result?,
             };
             let epoch = saved.epoch;
+            Box::pin(self.verify_epoch_opening(epoch)).await?;
             let report = SendReport::new(id, SendStatus::Saved, Some(saved));
             let events = self.store().write(|transaction| {
                 if !message.is_queued(transaction)? {
@@ -291,6 +292,7 @@ impl Client {
             conversation.sent.record_save(record.position);
             conversation.save(transaction)?;
         }
+        self.record_save_epoch(transaction, epoch)?;
         let Some(mut state) = OUTGOING_STATES.get(transaction, &id)? else {
             return complete_retirements(transaction, &self.parameters().calendar, self.router().now());
         };

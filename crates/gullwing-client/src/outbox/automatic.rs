@@ -8,7 +8,7 @@ use rand::RngExt as _;
 
 use super::{OUTBOX, OutboxRecord, Payload, withdraw_message};
 use crate::contacts::{CONTACTS, CONTACTS_BY_NAME, ContactRecord, Endpoint};
-use crate::conversation::Conversation;
+use crate::conversation::{Conversation, Position};
 use crate::history::OUTGOING_STATES;
 use crate::store::{StoreError, Transaction};
 use crate::{Client, ContactChangeReason, Event, receive};
@@ -149,8 +149,18 @@ pub(crate) fn queue_resend(
     {
         state.automatic_resend_count += 1;
         OUTGOING_STATES.put(transaction, &id, &state)?;
-        let (due_at, payload) = (Some(draw_due_time(client)), Payload::Content { written_at: None });
-        OutboxRecord { seed, position, due_at, payload }.save(transaction)?;
+        queue_repeat(client, transaction, seed, position)?;
     }
     Ok(())
+}
+
+/// Queues the saved message with `seed` again, after a random delay.
+pub(super) fn queue_repeat(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    seed: MessageSeed,
+    position: Position,
+) -> Result<(), StoreError> {
+    let (due_at, payload) = (Some(draw_due_time(client)), Payload::Content { written_at: None });
+    OutboxRecord { seed, position, due_at, payload }.save(transaction)
 }

@@ -14,7 +14,7 @@ use rand::RngExt as _;
 
 use super::address::AddressId;
 use crate::Client;
-use crate::store::{StoreError, Table};
+use crate::store::{StoreError, Table, Transaction};
 
 pub(super) const DEFERRALS: Table<AddressId, Deferral> = Table::new("deferrals");
 
@@ -37,6 +37,11 @@ pub(crate) struct Deferral {
 }
 
 impl Deferral {
+    /// Returns a deferral without relays.
+    pub(super) fn new(due_time: Timestamp) -> Self {
+        Self { due_time, relays: BTreeSet::new(), may_hide_messages: false, withholds_acknowledgements: false }
+    }
+
     /// Returns whether `relays` must be asked at `due_time`. Otherwise they were only skipped.
     pub(super) fn needs_visit(&self) -> bool {
         self.may_hide_messages || self.withholds_acknowledgements
@@ -57,6 +62,17 @@ impl Deferral {
             DEFERRALS.put(transaction, &address, &stored)
         })
     }
+}
+
+/// Schedules a visit for the stored acknowledgements of `address`, which no running visit sends.
+pub(super) fn defer_acknowledgements(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    address: AddressId,
+) -> Result<(), StoreError> {
+    let deferral = DEFERRALS.get(transaction, &address)?;
+    let deferral = deferral.unwrap_or_else(|| Deferral::new(client.router().now() + draw_delay(client, address.epoch)));
+    DEFERRALS.put(transaction, &address, &Deferral { withholds_acknowledgements: true, ..deferral })
 }
 
 pub(crate) fn get_max_delay(client: &Client) -> Duration {

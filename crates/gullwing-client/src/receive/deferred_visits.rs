@@ -108,9 +108,11 @@ impl Client {
         max_delay: Duration,
         timeout: Duration,
     ) -> Result<PollReport, StoreError> {
-        let (visits, later_visits): (Vec<_>, Vec<_>) =
+        let (mut visits, later_visits): (Vec<_>, Vec<_>) =
             self.list_deferred_visits()?.into_iter().partition(|visit| visit.delay < max_delay);
-        if let Some(duration) = visits.iter().map(|visit| visit.delay).max() {
+        if mode == PollMode::Immediate {
+            visits.iter_mut().for_each(|visit| visit.delay = Duration::ZERO);
+        } else if let Some(duration) = visits.iter().map(|visit| visit.delay).max() {
             let may_deliver_messages = visits.iter().any(|visit| visit.may_hide_messages);
             self.emit_event(|| Event::Waiting(OverlapWait { duration, may_deliver_messages }));
             // A guard would otherwise see its link close when the last visit ends and the application suspends.

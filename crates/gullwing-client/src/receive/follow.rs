@@ -188,6 +188,7 @@ impl Follower<'_> {
             client.synchronize_router(interval / 2).await;
         }
         if report.answer_count > 0 {
+            client.repeat_future_saves()?;
             let is_urgent = |visit: &DeferredVisit| visit.may_hide_messages && Instant::now() < self.urgency_end;
             client.run_urgent_visits(is_urgent, FETCH_TIMEOUT).await?;
         }

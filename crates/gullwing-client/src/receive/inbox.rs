@@ -16,6 +16,7 @@ use gullwing_protocol::tombstone::TombstoneTarget;
 use super::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
 use super::address::AddressId;
 use super::assembler::Assembly;
+use super::deferral::defer_acknowledgements;
 use super::plan::Plan;
 use super::progress::PROGRESS;
 use super::superseded::{self, IncompleteSeal};
@@ -123,8 +124,14 @@ fn open_assembly(
                 accept_envelope(client, transaction, &plan.mailbox, plan.address.epoch, &envelope, assembly.id)?;
             discard_other_seals(transaction, plan, assembly.id, &envelope.part)?;
             let has_delivered = events.iter().any(|event| matches!(event, Event::Delivered(_)));
-            let (address, part) = (plan.address, &envelope.part);
-            released_ids.extend(withheld_parts::record_part(transaction, address, assembly.id, part, has_delivered)?);
+            for (id, address) in
+                withheld_parts::record_part(transaction, plan.address, assembly.id, &envelope.part, has_delivered)?
+            {
+                match address == plan.address {
+                    true => released_ids.push(id),
+                    false => defer_acknowledgements(client, transaction, address)?,
+                }
+            }
             (events, Some(envelope.receipt_signer))
         }
         Err(error) => {

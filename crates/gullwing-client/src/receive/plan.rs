@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_protocol::directory::{DirectoryView, PlacementGroup, RelayEntry, RelayIndex};
+use gullwing_protocol::directory::{DirectoryView, OperatorClass, PlacementGroup, RelayEntry, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::placement::{Placement, compute_placement_group};
@@ -12,7 +12,7 @@ use rand::RngExt as _;
 
 use super::acknowledgement::Acknowledgement;
 use super::address::AddressId;
-use super::deferral::{DEFERRALS, Deferral};
+use super::deferral::{DEFERRALS, Deferral, defer_acknowledgements};
 use super::departures::{Departures, find_departures};
 use super::progress::{PROGRESS, Progress};
 use super::report::PollMode;
@@ -187,6 +187,21 @@ impl Plan {
         self.is_listed() && self.progress.final_relays.contains(&relay)
     }
 
+    /// Returns the relays that are no longer members because they have handed their fragments over. It may repeat one.
+    pub(super) fn list_former_members(&self) -> impl Iterator<Item = RelayIndex> {
+        let relays = self.placement.put_candidates.iter().chain(&self.placement.paid_members).copied();
+        relays.filter(|&relay| self.directory.get_relay(relay).is_some_and(RelayEntry::has_handed_over))
+    }
+
+    /// Returns whether a directory that is newer than this plan's could have let k other relays accept puts.
+    pub(super) fn may_have_unknown_holders(&self) -> bool {
+        let classes = OperatorClass::ALL.into_iter().filter(|class| class.phase == self.address.epoch.phase());
+        let relays = classes.flat_map(|class| self.directory.get_active_relays(class));
+        let mut other_relays = relays.filter(|relay| !self.placement.members.contains(relay));
+        self.directory.timestamp() < self.get_put_cutoff()
+            && other_relays.nth(usize::from(self.coding().required_count) - 1).is_some()
+    }
+
     /// Examines the inactive members that have no final response, and are not `is_listed`.
     pub(super) fn find_departures(&self, is_listed: impl Fn(RelayIndex) -> bool) -> Departures {
         if self.progress.is_closed {
@@ -277,6 +292,10 @@ impl Plan {
             progress,
             acknowledgements,
         };
+        // A member without a final response may have handed an unseen fragment over to a relay with one.
+        if plan.list_former_members().any(|relay| !plan.progress.final_relays.contains(&relay)) {
+            plan.progress.clear_final_responses(plan.get_put_cutoff());
+        }
         plan.departures = plan.find_departures(|_| false);
         Ok(Some(plan))
     }
@@ -334,7 +353,7 @@ impl Plan {
         self.directory.parameters().coding
     }
 
-    fn get_put_cutoff(&self) -> Timestamp {
+    pub(super) fn get_put_cutoff(&self) -> Timestamp {
         self.directory.parameters().calendar.get_put_cutoff(self.address.epoch)
     }
 
@@ -349,7 +368,7 @@ impl Plan {
 
     /// Returns whether no poll since the cutoff has proved that every saved message was seen.
     pub(super) fn may_have_unseen_messages(&self) -> bool {
-        let is_listed = self.is_listed() && self.progress.pending.is_empty();
+        let is_listed = self.is_listed() && self.progress.pending.is_empty() && !self.may_have_unknown_holders();
         !self.progress.is_closed && (!is_listed || self.departures.may_hide_messages)
     }
 
@@ -402,8 +421,8 @@ impl Plan {
         }
         if progress != self.progress {
             client.store().write(|transaction| {
-                if progress.is_closed {
-                    release_parts(transaction, self.address)?;
+                if progress.is_closed && release_parts(transaction, self.address)? {
+                    defer_acknowledgements(client, transaction, self.address)?;
                 }
                 PROGRESS.put(transaction, &self.address, &progress)
             })?;

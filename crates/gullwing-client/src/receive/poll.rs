@@ -38,6 +38,10 @@ impl Client {
         let outbox_timeout = deadline.saturating_duration_since(Instant::now());
         let ((), mut outbox_result) = tokio::join!(&mut reception, self.retry_outbox(outbox_timeout));
         let mut report = reception.take_output().expect("the reception has ended")?;
+        if report.is_complete && self.may_have_unknown_holders()? {
+            report.is_complete = false;
+            report.retry_deadline = (mode != PollMode::Routine).then(|| self.compute_retry_deadline()).transpose()?;
+        }
         if report.answer_count > 0 {
             let deadline = if mode == PollMode::Full { compute_deadline(timeout) } else { deadline };
             outbox_result = self.send_delayed_messages(deadline).await.map_err(Into::into).and(outbox_result);
@@ -81,6 +85,9 @@ impl Client {
             PollMode::Routine => [limit.get_remaining_time() / 2; 2].into(),
             PollMode::Full | PollMode::Immediate => (Duration::MAX, timeout),
         };
+        if report.answer_count > 0 {
+            self.repeat_future_saves()?;
+        }
         report = report.merge(self.run_deferred_visits(mode, max_delay, visit_timeout).await?);
         report.pending = self.list_pending_messages()?;
         if report.is_complete {
@@ -121,10 +128,10 @@ impl Client {
             report.is_complete = is_synchronized || is_routine;
             let mut round = Round::open(self, Purpose::Poll(mode), |_| true)?;
             report = report.merge(round.fetch_messages(limit).await?);
-            is_narrow = round.is_narrow();
             if report.answer_count > 0 {
                 limit.record_progress();
             }
+            is_narrow = round.is_narrow();
             if !round.check_staleness(limit.deadline).await? && (is_synchronized || report.answer_count == 0) {
                 break;
             }
@@ -158,6 +165,13 @@ impl Client {
             }
             Ok(false)
         })
+    }
+
+    /// Returns whether the directory is stale, and a current one could list holders that no poll asks. The client
+    /// cannot distinguish a partition from an outage of the validators.
+    fn may_have_unknown_holders(&self) -> Result<bool, StoreError> {
+        Ok(self.router().is_directory_stale()
+            && load_plans(self, Purpose::Poll(PollMode::Full), |_| true)?.iter().any(Plan::may_have_unknown_holders))
     }
 
     fn compute_retry_deadline(&self) -> Result<Timestamp, StoreError> {

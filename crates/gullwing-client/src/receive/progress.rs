@@ -50,7 +50,8 @@ pub(crate) struct Progress {
     /// The relays that gave a final response, all of whose fragments were then delivered or in `pending`.
     ///
     /// Such a response excludes later puts, but not repairs. So these are the relays of a single visit, and are asked
-    /// again, until one visit has had enough final responses to see every saved envelope.
+    /// again, until one visit has had enough final responses to see every saved envelope. It also has the former members
+    /// that had handed their fragments over before that visit.
     pub final_relays: BTreeSet<RelayIndex>,
     pub pending: Vec<PendingEnvelope>,
     /// When all members are asked again, for `pending` or for what inactive members may hide.
@@ -70,6 +71,12 @@ fn deserialize_listed_relays(reader: &mut impl io::Read) -> io::Result<BTreeSet<
 }
 
 impl Progress {
+    /// Makes the next poll ask every member, for an address with `put_cutoff`.
+    pub(crate) fn clear_final_responses(&mut self, put_cutoff: Timestamp) {
+        self.final_relays.clear();
+        self.last_full_poll.take_if(|time| *time >= put_cutoff);
+    }
+
     /// Returns whether no undelivered envelope, seen or not, can still reach k fragments.
     ///
     /// A saved envelope has at least k honest holders. Each has either given its fragment with a final response or
@@ -85,8 +92,7 @@ impl Progress {
 /// Makes the next poll ask every member of each open address. Version 2 accumulated final responses over several polls.
 pub(crate) fn clear_final_responses(transaction: &mut dyn Transaction, calendar: &Calendar) -> Result<(), StoreError> {
     for (address, mut progress) in PROGRESS.list(transaction)? {
-        progress.final_relays.clear();
-        progress.last_full_poll.take_if(|time| *time >= calendar.get_put_cutoff(address.epoch));
+        progress.clear_final_responses(calendar.get_put_cutoff(address.epoch));
         PROGRESS.put(transaction, &address, &progress)?;
     }
     Ok(())

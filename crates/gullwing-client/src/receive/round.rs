@@ -221,10 +221,8 @@ fn defer_relays(client: &Client, plan: &mut Plan, relays: Vec<RelayIndex>) -> Re
     let has_holder = relays.iter().any(|relay| plan.is_first_choice(*relay));
     let was_withholding = plan.ended_deferral.take().is_some_and(|deferral| deferral.withholds_acknowledgements);
     let deferral = plan.deferral.get_or_insert_with(|| Deferral {
-        due_time: plan.now + draw_delay(client, plan.address.epoch),
-        relays: Default::default(),
-        may_hide_messages: false,
         withholds_acknowledgements: was_withholding && has_holder,
+        ..Deferral::new(plan.now + draw_delay(client, plan.address.epoch))
     });
     deferral.relays.extend(relays);
     client.store().write(|transaction| DEFERRALS.put(transaction, &plan.address, deferral))

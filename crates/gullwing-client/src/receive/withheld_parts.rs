@@ -34,14 +34,15 @@ struct LongMessage {
 }
 
 /// Records that the envelope `id` with `part` was opened at `address`, and withholds its acknowledgements if the mailbox
-/// lacks another part. If it is the last, or `has_delivered` its message, returns the envelopes that no longer wait.
+/// lacks another part. If it is the last, or `has_delivered` its message, returns the envelopes that no longer wait,
+/// with their addresses.
 pub(super) fn record_part(
     transaction: &mut dyn Transaction,
     address: AddressId,
     id: EnvelopeId,
     part: &MessagePart,
     has_delivered: bool,
-) -> Result<Vec<EnvelopeId>, StoreError> {
+) -> Result<Vec<(EnvelopeId, AddressId)>, StoreError> {
     if part.part_count == 1 {
         return Ok(Vec::new());
     }
@@ -50,15 +51,17 @@ pub(super) fn record_part(
     message.newest_epoch = message.newest_epoch.max(address.epoch);
     let indexes: BTreeSet<_> = message.part_indexes.values().chain([&part.part_index]).collect();
     message.is_complete |= has_delivered || indexes.len() >= part.part_count.into();
-    let mut released_ids = Vec::new();
+    let mut released_parts = Vec::new();
     if message.is_complete {
-        released_ids.extend(std::mem::take(&mut message.part_indexes).into_keys());
-        released_ids.iter().try_for_each(|id| WITHHELD_ENVELOPES.delete(transaction, id).map(drop))?;
+        for id in std::mem::take(&mut message.part_indexes).into_keys() {
+            released_parts.extend(WITHHELD_ENVELOPES.get(transaction, &id)?.map(|address| (id, address)));
+            WITHHELD_ENVELOPES.delete(transaction, &id)?;
+        }
     } else {
         message.part_indexes.insert(id, part.part_index);
         WITHHELD_ENVELOPES.put(transaction, &id, &address)?;
     }
-    LONG_MESSAGES.put(transaction, &key, &message).map(|()| released_ids)
+    LONG_MESSAGES.put(transaction, &key, &message).map(|()| released_parts)
 }
 
 pub(super) fn is_withheld(transaction: &mut dyn Transaction, id: EnvelopeId) -> Result<bool, StoreError> {
@@ -82,9 +85,9 @@ pub(super) fn take_parts(
 }
 
 /// Stops withholding the parts at `address`, where no further envelope can be found. A saved seal has all its parts at
-/// one address, so they belong to none.
-pub(super) fn release_parts(transaction: &mut dyn Transaction, address: AddressId) -> Result<(), StoreError> {
-    WITHHELD_ENVELOPES.delete_matching(transaction, |_, other| *other == address).map(drop)
+/// one address, so they belong to none. Returns whether there were any.
+pub(super) fn release_parts(transaction: &mut dyn Transaction, address: AddressId) -> Result<bool, StoreError> {
+    Ok(!WITHHELD_ENVELOPES.delete_matching(transaction, |_, other| *other == address)?.is_empty())
 }
 
 /// Returns the stored acknowledgements, except those of withheld parts.

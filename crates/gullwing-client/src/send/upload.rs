@@ -295,7 +295,9 @@ impl<'a> Upload<'a> {
 
 impl Drop for Upload<'_> {
     fn drop(&mut self) {
-        if !self.is_saved()
+        // A message stays pending while nothing confirms its epoch, and its next attempt must not repeat the puts.
+        let certified_epoch = self.directory.parameters().calendar.get_newest_open_epoch(self.directory.timestamp());
+        if (!self.is_saved() || self.progress.epoch > certified_epoch)
             && let Err(error) = self.save_progress()
         {
             tracing::warn!(%error, "the progress of a pending message was not saved");

@@ -63,7 +63,7 @@ async fn a_poll_leaves_a_middle_that_became_slow_and_then_silent() {
     let (network, alice, bob) = create_conversation();
     for delay_s in [0, 4, 9] {
         network.lock().faults.queueing_delay = Duration::from_secs(delay_s);
-        assert!(bob.run_poll(PollMode::Routine).await.is_complete);
+        assert!(bob.run_poll(PollMode::Routine).await.retry_deadline.is_none());
     }
     network.lock().faults.queueing_delay = Duration::ZERO;
     let middle = network.lock().nodes.observations[0].middle;

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use gullwing_client::PollMode::{Full, Routine};
+use gullwing_client::Event;
+use gullwing_client::PollMode::{Full, Immediate, Routine};
 use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
-use tokio::time::sleep;
+use itertools::Itertools as _;
+use tokio::time::{sleep, timeout};
 
 use crate::identity::store_part;
 use crate::network::{DAY, TestNetwork};
 use crate::receive::assert_acknowledged;
-use crate::user::{User, create_conversation};
+use crate::user::{TIMEOUT, User, create_conversation};
 
 #[tokio::test(start_paused = true)]
 async fn a_restored_copy_receives_a_message_that_the_lost_device_had_partly_fetched() {
@@ -55,10 +57,33 @@ async fn acknowledges_the_parts_of_an_abandoned_seal_once_its_epoch_is_closed() 
     assert_eq!(network.lock().nodes.count_fragments(), 5);
     sleep(DAY).await;
     network.publish_directory(&[]);
-    for _ in 0..2 {
-        bob.run_poll(Full).await;
-    }
+    bob.run_poll(Full).await;
     assert_acknowledged(&network, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_poll_that_delivers_a_later_seal_erases_the_parts_of_the_earlier_one() {
+    for mode in [Full, Immediate] {
+        let (network, alice, bob) = create_conversation();
+        let text = "x".repeat(30 * network.genesis.parameters.coding.body_capacity());
+        alice.mint_tokens(60);
+        network.lock().faults.byte_duration = Duration::from_micros(60);
+        timeout(Duration::from_secs(3), alice.send("bob", text.as_bytes(), TIMEOUT)).await.unwrap_err();
+        alice.suspend();
+        network.lock().faults.byte_duration = Duration::ZERO;
+        sleep(TIMEOUT).await;
+        assert!(bob.run_poll(mode).await.pending.iter().any(|pending| pending.id.is_some()));
+        // The directory is older than the cutoff, so the first epoch stays open.
+        sleep(DAY).await;
+        alice.retry_outbox(TIMEOUT).await.unwrap();
+        let events = bob.record_events();
+        assert!(bob.receive_texts(mode).await == [text], "{mode:?}");
+        assert!(mode == Full || !events.try_iter().any(|event| matches!(event, Event::Waiting(_))));
+        let nodes = &network.lock().nodes;
+        let fragment_counts =
+            nodes.fragments.values().flatten().counts_by(|fragment| fragment.manifest.public.token.compute_id());
+        assert!(fragment_counts.values().all(|&count| count < 3), "{mode:?}: {:?}", fragment_counts.values());
+    }
 }
 
 #[tokio::test(start_paused = true)]

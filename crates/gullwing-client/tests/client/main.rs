@@ -12,6 +12,7 @@ mod delivery;
 mod device;
 mod failover;
 mod fixtures;
+mod future_epochs;
 mod guard_samples;
 mod identity;
 mod long_messages;

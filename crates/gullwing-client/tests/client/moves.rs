@@ -618,6 +618,7 @@ async fn the_earlier_of_two_waiting_moves_is_followed_and_the_outbox_waits_for_t
     let link = retire_mailbox(&bob, "default", "new").await;
     let notice = take_envelopes(&network).remove(0);
     sleep(DAY / 2 + HOUR / 60).await;
+    network.publish_directory(&[]);
     move_alice(&thief, "stolen").await;
     thief.save_text("alice", "forged").await;
     alice.mint_tokens(1);

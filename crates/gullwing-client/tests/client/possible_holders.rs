@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use gullwing_client::PollMode::{Full, Immediate, Routine};
+use gullwing_client::PollReport;
+use gullwing_protocol::directory::OnionKey;
 use gullwing_protocol::directory::{Direction, OperatorClass, RelayIndex};
 use gullwing_protocol::placement::{Placement, compute_placement_group};
 use gullwing_protocol::token_signer::TokenSigner;
@@ -127,6 +129,68 @@ async fn no_sequence_of_partial_polls_and_repairs_hides_a_message() {
         bob.run_poll(Full).await;
         assert_eq!(bob.list_received_texts(), ["hello"], "seed={seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn finds_fragments_that_unread_holders_handed_over_to_relays_with_a_final_response() {
+    // With one unread holder, the first poll has seen the envelope, and left it pending.
+    for (lost_count, unread_count) in [(0, 5), (0, 3), (2, 1)] {
+        for mode in [Routine, Full] {
+            let (network, alice, bob) = create_conversation();
+            let holders = alice.save_text("bob", "hello").await;
+            let (lost_holders, unread_holders) = (&holders[5 - lost_count..], &holders[..unread_count]);
+            network.lock().nodes.fragments.retain(|relay, _| !lost_holders.contains(relay));
+            sleep(DAY).await;
+            network.publish_directory(&[]);
+            network.set_silent_relays(unread_holders);
+            assert!(bob.run_poll(mode).await.delivered.is_empty());
+            move_fragments(&network, unread_holders, &get_placement(&network, &bob).preference_list[5..]);
+            sleep(HOUR).await;
+            // Their successors on the list would count as outstanding, as in any network with spare relays.
+            let members = get_placement(&network, &bob).members;
+            let directory = network.publish_changes(|relay, time| {
+                if unread_holders.contains(&relay.index) {
+                    (relay.node.onion_key, relay.updated_at) = (OnionKey::WITHDRAWN, time);
+                    relay.activity_changes.push(time);
+                } else if relay.class.phase == FIRST_EPOCH.phase() && !members.contains(&relay.index) {
+                    relay.activity_changes.clear();
+                }
+            });
+            bob.import_directory(&directory.encode_file()).unwrap();
+            assert_eq!(bob.receive_texts(mode).await, ["hello"], "{mode:?}, unread_count={unread_count}");
+            bob.run_poll(mode).await;
+            network.lock().nodes.storage.fetched_epochs.clear();
+            bob.run_poll(Full).await;
+            assert!(network.lock().nodes.storage.fetched_epochs.values().all(|epochs| !epochs.contains(&FIRST_EPOCH)));
+        }
+    }
+}
+
+/// Saves a text at relays beyond the recipient's list, while the recipient's guards get no new directory for `delay`.
+async fn poll_in_partition(delay: Duration) -> PollReport {
+    let (network, alice, bob) = create_conversation();
+    let old_directory = network.lock().nodes.directory.clone();
+    let directory = network.publish_directory(&get_placement(&network, &bob).preference_list);
+    alice.import_directory(&directory.encode_file()).unwrap();
+    network.set_silent_relays(&alice.save_text("bob", "hello").await);
+    network.lock().nodes.directory = old_directory;
+    sleep(delay).await;
+    bob.run_poll(Full).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_with_a_stale_directory_is_incomplete_if_other_relays_may_be_on_the_list() {
+    let report = poll_in_partition(2 * HOUR).await;
+    assert!(!report.is_complete && report.retry_deadline.is_some(), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a complete poll missed a message behind a recent partition")]
+async fn a_poll_is_incomplete_just_after_a_partition_from_the_validators() {
+    assert!(
+        !poll_in_partition(TIMEOUT).await.is_complete,
+        "a complete poll missed a message behind a recent partition"
+    );
 }
 
 /// Returns the relays from which the polls of [`FIRST_EPOCH`] take their guards and middles.
@@ -274,26 +338,6 @@ async fn a_poll_is_incomplete_after_staggered_departures_without_repair() {
         network.publish_directory(&[holder]);
     }
     assert!(!bob.run_poll(Full).await.is_complete, "a complete poll missed a message whose repair was blocked");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a complete poll missed a message that was saved under a future epoch")]
-async fn a_wrong_clock_of_all_relays_saves_no_message_under_a_future_epoch() {
-    let (network, alice, bob) = create_conversation();
-    let set_clock_advance = |advance| {
-        let faults = &mut network.lock().faults;
-        faults.clock_advances = network.genesis.directory.relays.iter().map(|relay| (relay.index, advance)).collect();
-        faults.storage_clock_advance = advance;
-    };
-    set_clock_advance(5 * DAY);
-    alice.mint_tokens(2);
-    let status = alice.send("bob", b"hello", TIMEOUT).await.unwrap().status;
-    set_clock_advance(Duration::ZERO);
-    let report = bob.run_poll(Full).await;
-    assert!(
-        status != gullwing_client::SendStatus::Saved || !report.is_complete || report.delivered.len() == 1,
-        "a complete poll missed a message that was saved under a future epoch"
-    );
 }
 
 /// The network has eight relays per phase.

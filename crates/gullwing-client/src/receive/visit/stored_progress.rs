@@ -74,8 +74,7 @@ impl Visit<'_> {
     fn record_final_responses(&self, progress: &mut Progress, is_truncated: bool) -> bool {
         let plan = &self.plan;
         if is_truncated {
-            progress.final_relays.clear();
-            progress.last_full_poll.take_if(|_| plan.is_listed());
+            progress.clear_final_responses(plan.get_put_cutoff());
         }
         if is_truncated || !plan.is_past_cutoff() {
             return false;
@@ -92,6 +91,7 @@ impl Visit<'_> {
         let unlisted_count = self.count_sources(|source| source.is_candidate && !source.has_final_response());
         if !relays.is_empty() {
             progress.final_relays = relays;
+            progress.final_relays.extend(plan.list_former_members());
         }
         unlisted_count + self.find_departures().recent_count < plan.coding().required_count.into()
     }

@@ -1,0 +1,72 @@
+//! Sends while the relays' clocks and the device's disagree, or share an error, and no new directory arrives.
+
+use std::time::Duration;
+
+use gullwing_client::PollMode::Full;
+use gullwing_client::SendStatus;
+use tokio::time::{sleep, timeout};
+
+use crate::network::{DAY, HOUR, TestNetwork};
+use crate::user::{TIMEOUT, create_conversation};
+
+fn set_clock_advance(network: &TestNetwork, advance: Duration) {
+    let faults = &mut network.lock().faults;
+    faults.clock_advances = network.genesis.directory.relays.iter().map(|relay| (relay.index, advance)).collect();
+    faults.storage_clock_advance = advance;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_clock_of_all_relays_saves_no_message_under_a_future_epoch() {
+    let (network, alice, bob) = create_conversation();
+    set_clock_advance(&network, 5 * DAY);
+    alice.mint_tokens(3);
+    let report = alice.send("bob", b"hello", TIMEOUT).await.unwrap();
+    assert_eq!(report.status, SendStatus::Pending);
+    assert!(report.pending_reason.as_ref().unwrap().contains("check the device's clock"), "{report:?}");
+    set_clock_advance(&network, Duration::ZERO);
+    alice.suspend();
+    alice.run_poll(Full).await;
+    assert!(alice.list_outbox().unwrap().is_empty());
+    assert_eq!(bob.receive_texts(Full).await, ["hello"]);
+
+    sleep(5 * DAY).await;
+    network.publish_directory(&[]);
+    bob.run_poll(Full).await;
+    assert_eq!((bob.list_received_texts().len(), network.lock().nodes.count_fragments()), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_a_message_that_was_saved_while_the_device_shared_the_wrong_clock() {
+    for is_following in [false, true] {
+        let (network, alice, bob) = create_conversation();
+        set_clock_advance(&network, 5 * DAY);
+        alice.restart_with_clock_advance(5 * DAY).save_text("bob", "hello").await;
+        set_clock_advance(&network, Duration::ZERO);
+        alice.mint_tokens(1);
+        match is_following {
+            true => drop(timeout(HOUR / 4, alice.follow()).await),
+            false => drop(alice.poll(Full, HOUR).await.unwrap()),
+        }
+        assert_eq!(bob.receive_texts(Full).await, ["hello"], "is_following={is_following}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_device_clock_blocks_no_message_during_an_outage_of_the_validators() {
+    for is_lag_certified in [false, true] {
+        let (network, alice, bob) = create_conversation();
+        let alice = alice.restart_with_clock_delay(3 * DAY);
+        if is_lag_certified {
+            alice.save_text("bob", "first").await;
+        }
+        alice.suspend();
+        sleep(2 * DAY).await;
+        alice.mint_tokens(1);
+        let status = alice.send("bob", b"hello", TIMEOUT).await.unwrap().status;
+        assert_eq!(status == SendStatus::Saved, is_lag_certified);
+        assert!(bob.receive_texts(Full).await.contains(&"hello".into()));
+        network.publish_directory(&[]);
+        alice.retry_outbox(TIMEOUT).await.unwrap();
+        assert!(alice.list_outbox().unwrap().is_empty(), "is_lag_certified={is_lag_certified}");
+    }
+}
