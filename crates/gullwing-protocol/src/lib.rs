@@ -12,6 +12,7 @@ pub mod contact_link;
 pub mod cover;
 mod decryption_cache;
 pub mod directory;
+pub mod directory_page;
 pub mod encryption;
 pub mod envelope;
 pub mod fragment;

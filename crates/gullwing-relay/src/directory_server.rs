@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use gullwing_protocol::directory::{DirectoryView, UpdateCache};
+use gullwing_protocol::directory_page::PageQuery;
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::cell::{Cell, MAX_CHUNK_LENGTH};
 
@@ -28,14 +29,38 @@ impl DirectoryServer {
     ) -> impl Iterator<Item = Cell> + use<> {
         let version = directory.version();
         let update = self.updates.get_update(directory, since).map(Bytes::from_owner).unwrap_or_default();
-        let chunk_count = u16::try_from(update.len().div_ceil(MAX_CHUNK_LENGTH)).unwrap_or(u16::MAX);
-        let first_chunk_index = if first_chunk_index < chunk_count { first_chunk_index } else { 0 };
-        (first_chunk_index..chunk_count.max(1)).take(MAX_CHUNKS_PER_REQUEST).map(move |chunk_index| {
-            let start = usize::from(chunk_index) * MAX_CHUNK_LENGTH;
-            let bytes = update.slice(start..update.len().min(start + MAX_CHUNK_LENGTH));
+        split_into_chunks(update, first_chunk_index).map(move |(chunk_index, chunk_count, bytes)| {
             Cell::DirectoryChunk { version, chunk_index, chunk_count, bytes }
         })
     }
+}
+
+/// Returns the response to a [`Cell::PageRequest`].
+pub(crate) fn build_page_chunks(
+    directory: &DirectoryView,
+    request_id: u32,
+    query: PageQuery,
+    length: u16,
+    first_chunk_index: u16,
+) -> impl Iterator<Item = Cell> + use<> {
+    let (version, page) = (directory.version(), directory.directory().encode_page(query, length.into()));
+    split_into_chunks(page.into(), first_chunk_index).map(move |(chunk_index, chunk_count, bytes)| Cell::PageChunk {
+        request_id,
+        version,
+        chunk_index,
+        chunk_count,
+        bytes,
+    })
+}
+
+/// Returns the index, the chunk count and the bytes of each chunk of one response.
+fn split_into_chunks(content: Bytes, first_chunk_index: u16) -> impl Iterator<Item = (u16, u16, Bytes)> {
+    let chunk_count = u16::try_from(content.len().div_ceil(MAX_CHUNK_LENGTH)).unwrap_or(u16::MAX);
+    let first_chunk_index = if first_chunk_index < chunk_count { first_chunk_index } else { 0 };
+    (first_chunk_index..chunk_count.max(1)).take(MAX_CHUNKS_PER_REQUEST).map(move |chunk_index| {
+        let start = usize::from(chunk_index) * MAX_CHUNK_LENGTH;
+        (chunk_index, chunk_count, content.slice(start..content.len().min(start + MAX_CHUNK_LENGTH)))
+    })
 }
 
 #[cfg(test)]

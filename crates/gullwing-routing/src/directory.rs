@@ -8,6 +8,8 @@ use gullwing_protocol::genesis::{Genesis, GroupSignature, NetworkId};
 use gullwing_runtime::store::{Store, StoreError, Table, Transaction};
 use parking_lot::Mutex;
 
+use crate::page_log::delete_obsolete_pages;
+
 /// A certified directory file.
 pub(crate) const SNAPSHOT: Table<(), Vec<u8>> = Table::new("directory_snapshot");
 /// The updates that follow the snapshot, by version.
@@ -97,6 +99,7 @@ pub(crate) fn save_directory(
         return Ok(());
     }
     VERSION.put(transaction, &(), &directory.version())?;
+    delete_obsolete_pages(transaction, directory.version())?;
     if let Some(update) = update
         && UPDATES.count(transaction)? < MAX_STORED_UPDATE_COUNT
     {

@@ -30,6 +30,7 @@ mod guard_set;
 mod link_table;
 mod options;
 mod overlap;
+mod page_log;
 mod path;
 mod refusals;
 mod request;

@@ -124,7 +124,7 @@ impl State {
                     self.context.handle_status(status);
                 }
             }
-            Cell::DirectoryChunk { .. } => {
+            Cell::DirectoryChunk { .. } | Cell::PageChunk { .. } => {
                 let download = self.downloads.iter().rfind(|(download_link_id, _)| *download_link_id == link_id);
                 if let Some(sender) = download.and_then(|(_, sender)| sender.upgrade()) {
                     // A full queue is equivalent to a lost cell.

@@ -114,6 +114,8 @@ impl Timers {
     pub const DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(2);
     /// The time allowed for each of those, in which it shares a link that may just be slow.
     pub const DOWNLOAD_HEDGE_TIMEOUT: Duration = Duration::from_secs(10);
+    /// An update that takes longer is continued in pages after an interruption, and each page takes about this long.
+    pub const PAGE_DURATION: Duration = Duration::from_secs(2);
     /// The time allowed for a small update.
     pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
     /// For how long an operation waits for its guards before it starts a directory recovery.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf as _, Bytes};
 use gullwing_protocol::directory::{IssuerIndex, RelayIndex};
+use gullwing_protocol::directory_page::PageQuery;
 use gullwing_protocol::time::Timestamp;
 
 pub use self::arena::FrameArena;
@@ -158,6 +159,30 @@ pub enum Cell {
     Peer(Bytes),
     /// Relays that did not respond to the sender's scheduled probes. The receiver probes them itself.
     FailureHint(RelaySet),
+    /// Asks a relay for one page of the changes to its directory.
+    PageRequest {
+        /// Tells the response from late chunks of other pages.
+        request_id: u32,
+        /// The page.
+        query: PageQuery,
+        /// The approximate length of the page, in bytes.
+        length: u16,
+        /// The index of the first chunk to send.
+        first_chunk_index: u16,
+    },
+    /// Part of an encoded page. The other fields are those of a [`Cell::DirectoryChunk`].
+    PageChunk {
+        /// That of the request.
+        request_id: u32,
+        /// The version from which the page was computed.
+        version: u64,
+        /// The index of this chunk.
+        chunk_index: u16,
+        /// The number of chunks in the page.
+        chunk_count: u16,
+        /// At most [`MAX_CHUNK_LENGTH`] bytes.
+        bytes: Bytes,
+    },
 }
 
 impl Cell {

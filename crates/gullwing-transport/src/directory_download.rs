@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{SinkExt as _, Stream, StreamExt as _, TryStreamExt as _};
 use gullwing_ledger::api::{Frame, Request, Response};
+use gullwing_protocol::directory_page::PageQuery;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::time::Timestamp;
 use tokio::sync::mpsc;
@@ -61,13 +62,40 @@ impl PartialUpdate {
 pub async fn download_update(
     since: Timestamp,
     send_request: impl Fn(Cell) -> Option<Duration>,
+    chunks: impl Stream<Item = Cell> + Unpin,
+) -> io::Result<(u64, Vec<u8>)> {
+    download_chunks(|first_chunk_index| send_request(Cell::DirectoryRequest { since, first_chunk_index }), chunks).await
+}
+
+/// Returns the page of about `length` bytes for `query`. `request_id` must differ from those of earlier pages.
+pub async fn download_page(
+    request_id: u32,
+    query: PageQuery,
+    length: u16,
+    send_request: impl Fn(Cell) -> Option<Duration>,
+    cells: impl Stream<Item = Cell> + Unpin,
+) -> io::Result<Vec<u8>> {
+    let chunks = cells.filter_map(|cell| {
+        std::future::ready(match cell {
+            Cell::PageChunk { request_id: id, version, chunk_index, chunk_count, bytes } if id == request_id => {
+                Some(Cell::DirectoryChunk { version, chunk_index, chunk_count, bytes })
+            }
+            _ => None,
+        })
+    });
+    let request_chunks =
+        |first_chunk_index| send_request(Cell::PageRequest { request_id, query, length, first_chunk_index });
+    Ok(download_chunks(request_chunks, chunks).await?.1)
+}
+
+async fn download_chunks(
+    request_chunks: impl Fn(u16) -> Option<Duration>,
     mut chunks: impl Stream<Item = Cell> + Unpin,
 ) -> io::Result<(u64, Vec<u8>)> {
     let mut update = PartialUpdate::default();
     while update.interruption_count < MAX_INTERRUPTION_COUNT {
         let (first_chunk_index, interruption_count) = (update.first_missing_index, update.interruption_count);
-        let chunk_timeout =
-            send_request(Cell::DirectoryRequest { since, first_chunk_index }).ok_or(io::ErrorKind::BrokenPipe)?;
+        let chunk_timeout = request_chunks(first_chunk_index).ok_or(io::ErrorKind::BrokenPipe)?;
         let mut deadline = Instant::now() + chunk_timeout;
         while update.interruption_count == interruption_count
             && update.first_missing_index < first_chunk_index + CHUNKS_PER_REQUEST

@@ -28,7 +28,12 @@ impl CellBytes {
         let kind = match Cell::decode(&frame) {
             Ok(Cell::ToGuard { layer, .. }) => format!("request_{}", layer.len()),
             Ok(Cell::FromGuard { layer, .. }) => format!("response_{}", layer.map_or(0, |layer| layer.len())),
-            Ok(Cell::DirectoryRequest { .. } | Cell::DirectoryChunk { .. }) => "directory".to_owned(),
+            Ok(
+                Cell::DirectoryRequest { .. }
+                | Cell::DirectoryChunk { .. }
+                | Cell::PageRequest { .. }
+                | Cell::PageChunk { .. },
+            ) => "directory".to_owned(),
             _ => "status".to_owned(),
         };
         tracing::trace!(kind, "a cell has crossed a client's link");

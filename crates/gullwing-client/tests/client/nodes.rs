@@ -116,6 +116,18 @@ impl Nodes {
                 });
                 cells.skip(first_chunk_index.into()).take(64).map(|cell| (Duration::ZERO, cell)).collect()
             }
+            Cell::PageRequest { request_id, query, length, first_chunk_index } => {
+                let page = self.directory.directory().encode_page(query, length.into());
+                let (version, chunk_count) = (self.directory.version(), page.len().div_ceil(CHUNK_LENGTH) as u16);
+                let chunks = (0..).zip(page.chunks(CHUNK_LENGTH).map(Bytes::copy_from_slice));
+                let build_cell =
+                    |(chunk_index, bytes)| Cell::PageChunk { request_id, version, chunk_index, chunk_count, bytes };
+                chunks
+                    .skip(first_chunk_index.into())
+                    .take(64)
+                    .map(|chunk| (Duration::ZERO, build_cell(chunk)))
+                    .collect()
+            }
             Cell::ToGuard { .. } if faults.dropping_guards.contains(&guard) => Vec::new(),
             Cell::ToGuard { tag, .. } if faults.guards_refusing_sessions.contains(&guard) => {
                 self.refused_cell_count += 1;

@@ -157,17 +157,16 @@ async fn a_short_routine_poll_keeps_the_fragments_of_pages_that_are_still_arrivi
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no interrupted download was continued")]
 async fn interrupted_directory_downloads_add_up_to_an_update() {
     let network = TestNetwork::new();
-    let device = Device::new(&network, 0);
+    let mut device = Device::new(&network, 0);
     limit_link(&network, 32_000, 0);
     sleep(Duration::from_secs(30)).await;
     // The update takes about half a minute.
     network.publish_changes(|relay, time| relay.updated_at = if relay.index.0 < 40 { time } else { relay.updated_at });
     for _ in 0..20 {
         tokio::time::timeout(Duration::from_secs(10), device.router.synchronize()).await.ok();
-        device.router.suspend();
+        device = device.restart();
         sleep(Duration::from_secs(20)).await;
         network.publish_directory(&[]);
     }

@@ -1,9 +1,11 @@
 //! Genesis validation, and certified directory updates under churn.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_ledger::transaction::Action;
 use gullwing_protocol::directory::{DirectoryError, DirectoryView, NodeDescriptor};
+use gullwing_protocol::directory_page::PartialDirectory;
 use gullwing_protocol::genesis::{Genesis, GenesisPlan, build_genesis};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom as _;
@@ -77,6 +79,22 @@ fn updates_any_older_version_from_any_earlier_time() {
         views.push(current);
     }
     assert!(views[400].directory().history_start > views[100].timestamp(), "no history was pruned");
+    (0..200).for_each(|_| assert_pages_reproduce_a_later_version(&views, &mut rng));
+}
+
+/// Takes the pages of one or two passes, and the update that follows them, from ever later ones of `views`.
+fn assert_pages_reproduce_a_later_version(views: &[Arc<DirectoryView>], rng: &mut StdRng) {
+    let base_index = rng.random_range(0..views.len() - 1);
+    let (base, mut index) = (&views[base_index], rng.random_range(base_index + 1..views.len()));
+    let mut partial = PartialDirectory::new(base.directory(), base.timestamp() - rng.random_range(0..3) * HOUR);
+    let pass_count = rng.random_range(1..=2);
+    while partial.get_pass_count() < pass_count {
+        let page = views[index].directory().encode_page(partial.get_query(), rng.random_range(0..1000));
+        partial.apply_page(&page).unwrap();
+        index = (index + rng.random_range(0..8)).min(views.len() - 1);
+    }
+    let update = views[index].encode_update(partial.get_query().since).unwrap();
+    assert_eq!(base.apply_update_after_pages(&partial, &update).unwrap().directory(), views[index].directory());
 }
 
 #[test]

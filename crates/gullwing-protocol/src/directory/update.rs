@@ -37,11 +37,17 @@ pub(super) struct DirectoryUpdate {
     signature: GroupSignature,
 }
 
+impl Directory {
+    /// Changes before `history_start` are no longer known, so an older base needs every entry. So does a base from
+    /// before a restart, which may not be an ancestor.
+    pub(crate) fn requires_all_entries(&self, since: Timestamp) -> bool {
+        since < self.history_start.max(self.settings.restarted_at)
+    }
+}
+
 impl DirectoryUpdate {
     pub(super) fn new(directory: &Directory, signature: GroupSignature, since: Timestamp) -> Self {
-        // Changes before `history_start` are no longer known, so an older base needs every entry. So does a base from
-        // before a restart, which may not be an ancestor.
-        let since = (since >= directory.history_start.max(directory.settings.restarted_at)).then_some(since);
+        let since = (!directory.requires_all_entries(since)).then_some(since);
         let is_new = |time: Timestamp| Some(time) > since;
         let mut relays = Vec::new();
         let mut activity_changes = BTreeMap::<_, Vec<_>>::new();

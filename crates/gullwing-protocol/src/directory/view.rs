@@ -13,6 +13,7 @@ use super::{
     RelayIndex,
 };
 use crate::certificate::CertificateError;
+use crate::directory_page::PartialDirectory;
 use crate::genesis::{Genesis, GroupKey, GroupSignature, NetworkId, Parameters, ValidatorEntry};
 use crate::hash::encode_value;
 use crate::placement::{Placement, PlacementCache};
@@ -143,9 +144,22 @@ impl DirectoryView {
 
     /// Applies and verifies the result of a newer version's [`Self::encode_update`].
     pub fn apply_update(&self, bytes: &[u8]) -> Result<Arc<Self>, DirectoryError> {
+        self.apply_update_to_base(&self.directory, bytes)
+    }
+
+    /// Like [`Self::apply_update`], for the update that follows a complete pass of `partial`.
+    pub fn apply_update_after_pages(
+        &self,
+        partial: &PartialDirectory,
+        bytes: &[u8],
+    ) -> Result<Arc<Self>, DirectoryError> {
+        self.apply_update_to_base(&partial.directory, bytes)
+    }
+
+    fn apply_update_to_base(&self, base: &Directory, bytes: &[u8]) -> Result<Arc<Self>, DirectoryError> {
         let update: DirectoryUpdate = borsh::from_slice(bytes)?;
         self.require_newer(update.version)?;
-        self.verify_successor(update.apply_to(&self.directory)?)
+        self.verify_successor(update.apply_to(base)?)
     }
 
     /// Returns this version as a certified directory file.

@@ -7,7 +7,7 @@ use gullwing_transport::cell::{Cell, CircuitTag, Destination, ForwardFailure, Re
 
 use super::EventLoop;
 use crate::context::RelayContext;
-use crate::directory_server::MAX_CHUNKS_PER_REQUEST;
+use crate::directory_server::{MAX_CHUNKS_PER_REQUEST, build_page_chunks};
 use crate::links::{LinkEvent, LinkId};
 use crate::metrics::Metrics;
 use crate::request_queue::{Role, SealedRequest};
@@ -61,6 +61,12 @@ impl EventLoop {
             (Ok(Cell::DirectoryRequest { since, first_chunk_index }), _) => {
                 if links.admit_client_request(link, MAX_CHUNKS_PER_REQUEST, length, *now) {
                     let chunks = self.directory_server.build_chunks(directory, since, first_chunk_index);
+                    chunks.for_each(|cell| links.send_on_link(link, cell));
+                }
+            }
+            (Ok(Cell::PageRequest { request_id, query, length: page_length, first_chunk_index }), _) => {
+                if links.admit_client_request(link, MAX_CHUNKS_PER_REQUEST, length, *now) {
+                    let chunks = build_page_chunks(directory, request_id, query, page_length, first_chunk_index);
                     chunks.for_each(|cell| links.send_on_link(link, cell));
                 }
             }

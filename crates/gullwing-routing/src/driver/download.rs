@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use futures::stream;
+use futures::{StreamExt as _, stream};
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::time::Timestamp;
-use gullwing_transport::directory_download::download_update;
+use gullwing_transport::cell::Cell;
+use gullwing_transport::directory_download::{download_page, download_update};
+use rand::RngExt as _;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::shared::Shared;
 use crate::error::RoutingError;
 use crate::guard_link::{GuardStatus, LinkId};
+use crate::page_log::PageLog;
 use crate::timers::Timers;
 
 /// The chunks of two requests.
@@ -25,6 +28,8 @@ const DOWNLOAD_AGE_DIVISOR: u32 = 256;
 const ROUNDING_INTERVAL_COUNT: u64 = 16;
 /// The spare guards that are asked when a download is late.
 const HEDGE_COUNT: usize = 2;
+/// The length of a connection's first page, which fits one cell.
+const MIN_PAGE_LENGTH: u16 = 1024;
 
 impl Shared {
     /// Downloads, verifies and installs the directory that `status` announces, if it is newer. A guard can announce
@@ -90,24 +95,85 @@ impl Shared {
             state.served_timestamps.retain(|&(_, other_epoch), _| other_epoch >= epoch);
             state.served_timestamps.remove(&source)
         });
+        let mut log = PageLog::load(&*self.store, source, &base, self.round_base_time(&base))?;
         let since = self.round_base_time(&base).max(served_timestamp.unwrap_or_default().min(base.timestamp()));
-        let send_request = |cell| {
-            self.update_context(|context| {
-                let link = context.links.get_link_mut(status.link_id)?;
-                link.send_cell(cell, context.now);
-                Some(link.get_probe_timeout() + Timers::CHUNK_TIMEOUT)
+        let download = async {
+            self.download_pages(status.link_id, &mut log, &mut receiver).await?;
+            let has_pages = log.partial.get_pass_count() > 0;
+            let since = if has_pages { log.partial.get_query().since } else { since };
+            let (version, update) = self.download_whole_update(status.link_id, since, &log, &mut receiver).await?;
+            Ok(match has_pages {
+                true => (base.apply_update_after_pages(&log.partial, &update)?, None),
+                false => (self.directory_cache.apply_update(&base, version, &update)?, Some(update)),
             })
         };
-        let chunks = stream::poll_fn(|context| receiver.poll_recv(context));
-        let download = download_update(since, send_request, chunks);
         let result = timeout(get_download_timeout(&base, self.clock.now()), download).await;
         self.update_state(|state| state.downloads.retain(|(link_id, _)| *link_id != status.link_id));
-        let result = result.map_err(|_| self.reject_guard(status.link_id, RoutingError::Timeout))?;
-        let (version, update) = result.map_err(|_| RoutingError::Timeout)?;
-        let directory = self.directory_cache.apply_update(&base, version, &update);
-        let directory = directory.map_err(|error| self.reject_guard(status.link_id, error.into()))?;
+        let (directory, update) = match result.map_err(|_| self.reject_guard(status.link_id, RoutingError::Timeout))? {
+            Err(error @ RoutingError::Directory(_)) => {
+                log.clear_pages()?;
+                return Err(self.reject_guard(status.link_id, error));
+            }
+            result => result?,
+        };
         self.update_state(|state| state.served_timestamps.insert(source, directory.timestamp()));
-        Ok(self.install_directory(directory, Some(update))?)
+        Ok(self.install_directory(directory, update)?)
+    }
+
+    /// Sends `cell`, and returns the time allowed for each chunk, unless the link is closed.
+    fn request_chunks(&self, link_id: LinkId, cell: Cell) -> Option<Duration> {
+        self.update_context(|context| {
+            let link = context.links.get_link_mut(link_id)?;
+            link.send_cell(cell, context.now);
+            Some(link.get_probe_timeout() + Timers::CHUNK_TIMEOUT)
+        })
+    }
+
+    /// Returns the guard's version and the update to it. An interruption loses all of it, so `log` records a slow one.
+    async fn download_whole_update(
+        &self,
+        link_id: LinkId,
+        since: Timestamp,
+        log: &PageLog<'_>,
+        receiver: &mut mpsc::Receiver<Cell>,
+    ) -> Result<(u64, Vec<u8>), RoutingError> {
+        let mut slow_time = Some(Instant::now() + Timers::PAGE_DURATION);
+        let chunks = stream::poll_fn(|context| receiver.poll_recv(context)).inspect(|_| {
+            if slow_time.take_if(|time| *time <= Instant::now()).is_some()
+                && let Err(error) = log.record_slow_update()
+            {
+                tracing::warn!(%error, "the progress of a directory download was not saved");
+            }
+        });
+        let result = download_update(since, |cell| self.request_chunks(link_id, cell), chunks).await;
+        result.map_err(|_| RoutingError::Timeout)
+    }
+
+    /// Completes the pass that `log` needs, with pages that take about [`Timers::PAGE_DURATION`] each.
+    async fn download_pages(
+        &self,
+        link_id: LinkId,
+        log: &mut PageLog<'_>,
+        receiver: &mut mpsc::Receiver<Cell>,
+    ) -> Result<(), RoutingError> {
+        let mut length = MIN_PAGE_LENGTH;
+        while log.needs_page {
+            let (query, started_at) = (log.partial.get_query(), Instant::now());
+            let request_id = self.update_context(|context| context.rng.random());
+            let chunks = stream::poll_fn(|context| receiver.poll_recv(context));
+            let result = download_page(request_id, query, length, |cell| self.request_chunks(link_id, cell), chunks);
+            let Ok(page) = result.await else {
+                if (log.partial.get_pass_count(), query.position) == (0, 0) {
+                    // A guard of release 0.2.0 serves no pages.
+                    log.clear_pages()?;
+                }
+                return Err(RoutingError::Timeout);
+            };
+            log.add_page(page)?;
+            let is_fast = started_at.elapsed() < Timers::PAGE_DURATION;
+            length = if is_fast { length.saturating_mul(2) } else { MIN_PAGE_LENGTH.max(length - length / 4) };
+        }
+        Ok(())
     }
 
     /// Closes the link of a guard that served an invalid or endless update, and returns `error`.

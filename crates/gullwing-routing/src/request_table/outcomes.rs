@@ -73,11 +73,14 @@ impl RequestTable {
             let Parameters { coding, preference_list_length, .. } = *context.directory.parameters();
             let is_unreachable = is_from_middle && failure == ForwardFailure::Unreachable;
             let silent_count = if is_unreachable { circuit.count_silent_destinations(now) } else { 0 };
-            if silent_count > usize::from(coding.fragment_count - coding.required_count) {
+            let tolerated_count = coding.fragment_count - coding.required_count;
+            if silent_count > tolerated_count.into() {
                 circuit.try_grow_middles(context.device_time);
             }
-            // Another guard learns of the client, so fewer than n relays of the preference list must be left.
-            if silent_count > usize::from(preference_list_length.saturating_sub(coding.fragment_count)) {
+            // Another guard learns of the client, so fewer than n relays must be left beside the n - k that a send
+            // reserves for repairs.
+            let spare_count = preference_list_length.saturating_sub(coding.fragment_count + tolerated_count);
+            if silent_count > spare_count.max(tolerated_count).into() {
                 circuit.release_guard_as_middle(
                     request.attempts[attempt_index].id.path_id.guard,
                     &context.directory,
