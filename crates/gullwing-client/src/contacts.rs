@@ -74,7 +74,7 @@ fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) ->
     for mailbox_id in former_ids.iter().chain([&contact.get_mailbox_id()]).filter(|_| contact.is_blocked) {
         BLOCKED_MAILBOXES.put(transaction, mailbox_id, &())?;
     }
-    delete_conversations(transaction, contact.id)?;
+    delete_conversations(transaction, contact)?;
     SUSPENDED_NOTICES.delete(transaction, &contact.id)?;
     delete_contact_events(transaction, contact.id)?;
     replace_list_member(transaction, contact.id, None)?;

@@ -14,9 +14,9 @@ pub(crate) use self::ranges::{Gap, ReceivedRange};
 pub(crate) use self::received::{
     RECEIVED_MESSAGES, ReceivedLog, ReceivedMessage, SaveStatement, WITHDRAWALS, find_received_message,
 };
-use self::received::{RECEIVED_RANGES, delete_received_records};
+use self::received::{RECEIVED_RANGES, UNTRACKED_IDS, delete_received_records};
 pub(crate) use self::sent::{AcknowledgedMessages, Position, SentLog};
-use crate::contacts::ContactId;
+use crate::contacts::{ContactId, ContactRecord};
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
 
@@ -35,6 +35,7 @@ pub(crate) const BACKUP_TABLES: &[&str] = &[
     RECEIVED_MESSAGES.name(),
     RECEIVED_RANGES.name(),
     WITHDRAWALS.name(),
+    UNTRACKED_IDS.name(),
 ];
 
 /// A contact that writes to two unrelated mailboxes has two conversations. Shared sequence numbers or
@@ -114,10 +115,14 @@ pub(crate) fn reassign_conversation(
     Ok(())
 }
 
-pub(crate) fn delete_conversations(transaction: &mut dyn Transaction, contact_id: ContactId) -> Result<(), StoreError> {
+pub(crate) fn delete_conversations(
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+) -> Result<(), StoreError> {
+    let contact_id = contact.id;
     for (id, conversation) in CONVERSATIONS.list(transaction)?.into_iter().filter(|(id, _)| id.contact_id == contact_id)
     {
-        conversation.record_untracked_messages(transaction)?;
+        conversation.record_untracked_messages(transaction, &contact.get_conversation_endpoint(id))?;
         CONVERSATIONS.delete(transaction, &id)?;
     }
     delete_received_records(transaction, |id| id.contact_id == contact_id)?;

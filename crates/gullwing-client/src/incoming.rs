@@ -190,15 +190,16 @@ fn apply_header(
     conversation: &mut Conversation,
     header: &ConversationHeader,
 ) -> Result<Vec<Event>, StoreError> {
-    let (endpoint, ranges) = (contact.get_conversation_endpoint(conversation.id), &header.acknowledged_ranges);
-    let messages = conversation.apply_acknowledgements(transaction, ranges, false)?;
-    let mut events = record_acknowledgements(client, transaction, conversation, &endpoint, messages)?;
-    for id in &endpoint.merged_conversation_ids {
-        let mut merged_conversation = Conversation::load(transaction, *id)?;
-        let messages = merged_conversation.apply_acknowledgements(transaction, ranges, true)?;
-        events.extend(record_acknowledgements(client, transaction, &mut merged_conversation, &endpoint, messages)?);
-        merged_conversation.save(transaction)?;
+    let (mut ranges, mut events) = (header.acknowledged_ranges.clone(), Vec::new());
+    for (id, endpoint) in contact.list_related_conversations(transaction, conversation.id)? {
+        let mut related_conversation = Conversation::load(transaction, id)?;
+        let messages = related_conversation.apply_acknowledgements(transaction, &mut ranges, false)?;
+        events.extend(record_acknowledgements(client, transaction, &mut related_conversation, &endpoint, messages)?);
+        related_conversation.save(transaction)?;
     }
+    let endpoint = contact.get_conversation_endpoint(conversation.id);
+    let messages = conversation.apply_acknowledgements(transaction, &mut ranges, true)?;
+    events.extend(record_acknowledgements(client, transaction, conversation, &endpoint, messages)?);
     Ok(events)
 }
 

@@ -53,6 +53,7 @@ pub(crate) const BACKUP_TABLES: &[&str] = &[
     HISTORY_V1.name(),
     OUTBOX_V1.name(),
     conversations::CONVERSATIONS_V2.name(),
+    conversations::OUTGOING_STATES_V2.name(),
 ];
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -216,7 +217,12 @@ fn migrate_outbox(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
             }
             MessageKind::Content => {
                 let position = conversation.append_message(transaction, id)?;
-                let state = OutgoingState { seed: Some(seed), position: Some(position), ..OutgoingState::default() };
+                let state = OutgoingState {
+                    seed: Some(seed),
+                    position: Some(position),
+                    mailbox_id: Some(sender),
+                    ..OutgoingState::default()
+                };
                 OUTGOING_STATES.put(transaction, &id, &state)?;
                 (position, Payload::Content { written_at: None })
             }

@@ -6,7 +6,7 @@ use gullwing_protocol::key_chain::AdvertisedKey;
 use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::time::{Epoch, Timestamp};
 
-use super::{ContactId, ContactRecord};
+use super::{ContactId, ContactRecord, list_contacts_at};
 use crate::conversation::ConversationId;
 use crate::mailboxes::{MAILBOX_SECRETS, MailboxId};
 use crate::store::{StoreError, Transaction};
@@ -103,7 +103,7 @@ impl Endpoint {
 
 impl ContactRecord {
     /// Returns the index of the endpoint that was last written to, among those that satisfy `predicate`.
-    fn find_endpoint_index(&self, predicate: impl Fn(&Endpoint) -> bool) -> Option<usize> {
+    pub(crate) fn find_endpoint_index(&self, predicate: impl Fn(&Endpoint) -> bool) -> Option<usize> {
         let candidates = self.endpoints.iter().enumerate().filter(|(_, endpoint)| predicate(endpoint));
         candidates.max_by_key(|(_, endpoint)| (endpoint.last_written_at, endpoint.mailboxes[0])).map(|(index, _)| index)
     }
@@ -147,6 +147,24 @@ impl ContactRecord {
         endpoint.cloned().unwrap_or_else(|| Endpoint::new(self.id, conversation_id.first_mailbox))
     }
 
+    /// Returns the conversations other than `id` that share a local mailbox and the contact's mailbox with it, each with
+    /// its endpoint. They result from moves into a known mailbox, and an envelope does not name one of them.
+    pub(crate) fn list_related_conversations(
+        &self,
+        transaction: &mut dyn Transaction,
+        id: ConversationId,
+    ) -> Result<Vec<(ConversationId, Endpoint)>, StoreError> {
+        let mut contacts = list_contacts_at(transaction, self.get_mailbox_id())?;
+        // A stranger at the mailbox of a named contact may be its thief.
+        contacts.retain(|other| other.id != self.id && !other.is_blocked && !other.is_stranger && !self.is_stranger);
+        let mailbox_ids = self.get_conversation_endpoint(id).mailboxes;
+        let endpoints = contacts.iter().chain([self]).flat_map(|contact| &contact.endpoints);
+        let endpoints = endpoints.filter(|endpoint| endpoint.mailboxes.iter().any(|id| mailbox_ids.contains(id)));
+        let conversations =
+            endpoints.flat_map(|endpoint| endpoint.list_conversation_ids().map(move |id| (id, endpoint)));
+        Ok(conversations.filter(|(other_id, _)| *other_id != id).map(|(id, endpoint)| (id, endpoint.clone())).collect())
+    }
+
     /// Records a delivered message, which the contact wrote to `mailbox_id` at `time`.
     pub(crate) fn record_message(&mut self, mailbox_id: MailboxId, time: Timestamp) {
         let endpoint = self.get_or_insert_endpoint(mailbox_id);
@@ -160,11 +178,6 @@ impl ContactRecord {
         while endpoint.mailboxes.pop_if(|id| *id != mailbox_id).is_some() {}
         endpoint.acknowledged_index = endpoint.acknowledged_index.min(endpoint.count_moves());
         endpoint.last_written_at = last_written_at;
-    }
-
-    /// Returns the conversation to which new messages to the contact belong.
-    pub(crate) fn get_conversation_id(&self) -> ConversationId {
-        self.get_reply_endpoint().conversation_id
     }
 
     /// Returns the conversation of the contact's messages to `mailbox_id`.

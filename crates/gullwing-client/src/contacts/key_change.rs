@@ -52,7 +52,7 @@ impl ContactRecord {
                 let mut conversation = Conversation::load(transaction, id)?;
                 if departure.is_none() {
                     detach_pending_messages(transaction, &mut conversation)?;
-                    conversation.restart_received_log(transaction)?;
+                    conversation.restart_received_log(transaction, endpoint)?;
                 }
                 conversation.sent.record_key_change(departure.is_some());
                 conversation.save(transaction)?;

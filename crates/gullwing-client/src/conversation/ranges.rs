@@ -13,7 +13,7 @@ use super::received::find_received_message;
 use crate::store::{StoreError, Transaction};
 
 /// More ranges fit in no envelope.
-const MAX_ACKNOWLEDGED_RANGE_COUNT: usize = 64;
+pub(super) const MAX_ACKNOWLEDGED_RANGE_COUNT: usize = 64;
 /// The most messages that are reported for one gap, whose length the sender chooses.
 const MAX_GAP_LENGTH: u32 = u8::MAX as u32;
 
@@ -94,7 +94,7 @@ impl ReceivedRange {
     }
 
     /// The checksum of a withdrawal matches no message, because its sender may be restored to before it.
-    fn build_acknowledgement(&self, missing_count: u8) -> AcknowledgedRange {
+    pub(super) fn build_acknowledgement(&self, missing_count: u8) -> AcknowledgedRange {
         AcknowledgedRange {
             first_sequence: self.first_sequence,
             last_sequence: self.last_message.sequence,
@@ -235,20 +235,23 @@ impl RangeSet {
         self.ranges.iter().enumerate().filter_map(describe_gap).collect()
     }
 
-    /// Returns the most recently extended ranges, and then their longest prefixes. A sender that was restored from a
-    /// backup can verify only a range that ends with a message that it knows.
-    pub(super) fn list_acknowledgements(
-        &self,
-        transaction: &mut dyn Transaction,
-        ignored_sequence: u32,
-    ) -> Result<Vec<AcknowledgedRange>, StoreError> {
+    /// Returns the most recently extended ranges first, each with the number of missing messages below it.
+    pub(super) fn list_recent_ranges(&self, ignored_sequence: u32) -> impl Iterator<Item = (&ReceivedRange, u8)> {
         let mut missing_counts = vec![0; self.ranges.len()];
         for (index, _, mut sequences) in self.list_gaps(ignored_sequence).into_iter().filter(|gap| gap.1.is_searched) {
             let missing_count = sequences.next().map_or(0, |sequence| self.ranges[index].first_sequence - sequence);
             missing_counts[index] = missing_count.try_into().unwrap_or(u8::MAX);
         }
-        let ranges = self.ranges.iter().zip(missing_counts).rev().take(MAX_ACKNOWLEDGED_RANGE_COUNT);
-        let mut acknowledgements = Vec::from_iter(ranges.map(|(range, count)| range.build_acknowledgement(count)));
+        self.ranges.iter().zip(missing_counts).rev().take(MAX_ACKNOWLEDGED_RANGE_COUNT)
+    }
+
+    /// Fills `acknowledgements` with the longest prefixes of the ranges. A sender that was restored from a backup can
+    /// verify only a range that ends with a message that it knows.
+    pub(super) fn append_prefixes(
+        &self,
+        transaction: &mut dyn Transaction,
+        acknowledgements: &mut Vec<AcknowledgedRange>,
+    ) -> Result<(), StoreError> {
         for mut range in self.ranges.iter().rev().copied() {
             while acknowledgements.len() < MAX_ACKNOWLEDGED_RANGE_COUNT
                 && let Some(prefix) = range.find_prefix(transaction, self.conversation_id)?
@@ -257,6 +260,6 @@ impl RangeSet {
                 range = prefix;
             }
         }
-        Ok(acknowledgements)
+        Ok(())
     }
 }

@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::message::{AcknowledgedRange, ConversationHeader, MessageId, MessageReference};
 use gullwing_protocol::time::Timestamp;
 
-use super::ranges::{Gap, GapReport, RangeSet, ReceivedRange};
+use super::ranges::{Gap, GapReport, MAX_ACKNOWLEDGED_RANGE_COUNT, RangeSet, ReceivedRange};
 use super::{Conversation, ConversationId, GAP_DEADLINES, get_untracked_sequence, record_untracked_sequence};
+use crate::contacts::Endpoint;
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
 
@@ -18,11 +19,13 @@ pub(super) const RECEIVED_RANGES: Table<ConversationId, Vec<ReceivedRange>> = Ta
 /// can arrive before the move that identifies its sender.
 pub(crate) const WITHDRAWALS: Table<(MailboxId, MessageReference), Option<MessageReference>> =
     Table::new("withdrawals");
+/// The last message of each range of a log that was deleted, with the local mailboxes to which its sender may write.
+pub(super) const UNTRACKED_IDS: Table<(MailboxId, MessageId), ()> = Table::new("untracked_ids");
 
 /// The most ranges per conversation, at about 90 bytes each. The least recently extended ones are then forgotten.
 const MAX_RANGE_COUNT: usize = 1 << 16;
 /// Up to this many ranges, they are rewritten for each envelope.
-const MAX_UNBATCHED_RANGE_COUNT: usize = 64;
+const MAX_UNBATCHED_RANGE_COUNT: usize = 256;
 /// The most messages that are remembered with one sequence number.
 const MAX_BRANCH_COUNT: usize = 64;
 
@@ -279,14 +282,27 @@ impl Conversation {
     }
 
     /// Forgets the received messages, for a sender with an unrelated numbering.
-    pub(crate) fn restart_received_log(&mut self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        self.record_untracked_messages(transaction)?;
+    pub(crate) fn restart_received_log(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        endpoint: &Endpoint,
+    ) -> Result<(), StoreError> {
+        self.record_untracked_messages(transaction, endpoint)?;
         self.received = ReceivedLog { generation: self.received.generation.wrapping_add(1), ..ReceivedLog::default() };
         delete_received_records(transaction, |id| id == self.id)
     }
 
     /// Records that no conversation will list the messages that this one has received or ignored.
-    pub(super) fn record_untracked_messages(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    pub(super) fn record_untracked_messages(
+        &self,
+        transaction: &mut dyn Transaction,
+        endpoint: &Endpoint,
+    ) -> Result<(), StoreError> {
+        for range in self.load_ranges(transaction)?.ranges.into_iter().filter(|range| !range.is_withdrawal) {
+            for mailbox_id in &endpoint.mailboxes[endpoint.acknowledged_index..] {
+                UNTRACKED_IDS.put(transaction, &(*mailbox_id, range.last_message.id), &())?;
+            }
+        }
         record_untracked_sequence(transaction, self.received.highest_sequence.max(self.received.ignored_sequence))
     }
 
@@ -321,12 +337,37 @@ impl Conversation {
         self.store_ranges(transaction, set).map(|()| reports)
     }
 
-    /// Returns the acknowledgements for the header of the next message to the sender.
+    /// Returns the acknowledgements for the header of the next message from `mailbox_ids` to the sender. They include
+    /// those of the conversations `related_ids`, which the sender may not distinguish from this one.
     pub(crate) fn list_acknowledged_ranges(
         &self,
         transaction: &mut dyn Transaction,
+        mailbox_ids: &[MailboxId],
+        related_ids: &[ConversationId],
     ) -> Result<Vec<AcknowledgedRange>, StoreError> {
-        self.load_ranges(transaction)?.list_acknowledgements(transaction, self.received.ignored_sequence)
+        let mut sets = vec![(self.load_ranges(transaction)?, self.received.ignored_sequence)];
+        for id in related_ids {
+            let conversation = Self::load(transaction, *id)?;
+            sets.push((conversation.load_ranges(transaction)?, conversation.received.ignored_sequence));
+        }
+        let mut acknowledgements = Vec::new();
+        for (range, missing_count) in sets.iter().flat_map(|(set, sequence)| set.list_recent_ranges(*sequence)) {
+            // The sender would take a gap whose end has arrived in another log for a loss of confirmed messages.
+            if let Some(Gap { last_message, expiry, .. }) = range.gap.filter(|_| missing_count > 0) {
+                let mut has_arrived = false;
+                for id in mailbox_ids {
+                    has_arrived |= UNTRACKED_IDS.contains(transaction, &(*id, last_message.id))?;
+                }
+                for (set, _) in &sets {
+                    has_arrived |= find_received_message(transaction, set.conversation_id, last_message)?.is_some();
+                }
+                let last_range = ReceivedRange::from_message(last_message, None, expiry);
+                acknowledgements.extend(has_arrived.then(|| last_range.build_acknowledgement(0)));
+            }
+            acknowledgements.push(range.build_acknowledgement(missing_count));
+        }
+        acknowledgements.truncate(MAX_ACKNOWLEDGED_RANGE_COUNT);
+        sets[0].0.append_prefixes(transaction, &mut acknowledgements).map(|()| acknowledgements)
     }
 }
 

@@ -168,50 +168,61 @@ impl Conversation {
         Ok(needs_notice)
     }
 
-    /// Records the `ranges` that the contact has received. A range of another branch of the chain confirms nothing.
-    /// Its gap counts unless the ranges may be about another conversation, as they are if this one `is_merged`.
+    /// Records the `ranges` that the contact has received, and removes those of this conversation. A range of another
+    /// branch confirms nothing. Its gap counts only if this `is_arrival_conversation`, to which all remaining ranges belong.
     pub(crate) fn apply_acknowledgements(
         &mut self,
         transaction: &mut dyn Transaction,
-        ranges: &[AcknowledgedRange],
-        is_merged: bool,
+        ranges: &mut Vec<AcknowledgedRange>,
+        is_arrival_conversation: bool,
     ) -> Result<AcknowledgedMessages, StoreError> {
         let mut messages = AcknowledgedMessages::default();
-        let (mut verified_ranges, mut other_ranges) = (Vec::<&AcknowledgedRange>::new(), Vec::new());
-        for range in ranges.iter().filter(|range| (1..=range.last_sequence).contains(&range.first_sequence)) {
-            // After a rollback of this store, later messages are numbered above those that it has forgotten.
-            self.sent.highest_sequence = self.sent.highest_sequence.max(range.last_sequence.min(MAX_ADOPTED_SEQUENCE));
-            if verified_ranges.iter().any(|longer| {
-                longer.first_sequence == range.first_sequence && longer.last_sequence >= range.last_sequence
-            }) {
+        let (mut verified_ranges, mut other_ranges) = (Vec::<AcknowledgedRange>::new(), Vec::new());
+        let mut remaining_ranges = Vec::new();
+        for range in ranges.drain(..).filter(|range| (1..=range.last_sequence).contains(&range.first_sequence)) {
+            // A prefix adds nothing to a verified range.
+            if range.missing_count == 0
+                && verified_ranges.iter().any(|longer| {
+                    longer.first_sequence == range.first_sequence && longer.last_sequence >= range.last_sequence
+                })
+            {
                 continue;
             }
-            if self.compute_checksum(transaction, range)? == Some(range.id_checksum) {
-                self.confirm_range(transaction, range, &mut messages.newly_confirmed_ids)?;
+            if self.compute_checksum(transaction, &range)? == Some(range.id_checksum) {
+                self.confirm_range(transaction, &range, &mut messages.newly_confirmed_ids)?;
                 messages.highest_sequence = messages.highest_sequence.max(range.last_sequence);
                 verified_ranges.push(range);
-            } else if !is_merged {
+            } else if is_arrival_conversation {
+                // After a rollback of this store, later messages are numbered above those that it has forgotten.
+                self.sent.highest_sequence =
+                    self.sent.highest_sequence.max(range.last_sequence.min(MAX_ADOPTED_SEQUENCE));
                 other_ranges.push(range);
+            } else {
+                remaining_ranges.push(range);
             }
         }
-        let is_in_other_branch = |sequence| {
-            other_ranges.iter().any(|range| (range.first_sequence..=range.last_sequence).contains(&sequence))
+        *ranges = remaining_ranges;
+        let contains_sequence = |ranges: &[AcknowledgedRange], sequence| {
+            ranges.iter().any(|range| (range.first_sequence..=range.last_sequence).contains(&sequence))
         };
         for (index, range) in
             verified_ranges.iter().chain(&other_ranges).enumerate().filter(|(_, range)| range.missing_count > 0)
         {
             let first_missing = range.first_sequence.saturating_sub(range.missing_count.into());
+            let mut reports_loss = index < verified_ranges.len();
             // The contact cannot tell how far below its gap the messages that it has are of another branch.
             for sequence in (range.first_sequence.saturating_sub(u8::MAX.into())..range.first_sequence).rev() {
                 let message = SENT_MESSAGES.get(transaction, &(self.id, sequence))?;
                 let is_confirmed = message.as_ref().is_some_and(|message| message.confirmed_from.is_some());
-                if sequence < first_missing && (is_confirmed || !is_in_other_branch(sequence)) {
+                if sequence < first_missing && (is_confirmed || !contains_sequence(&other_ranges, sequence)) {
                     break;
                 }
+                // A contact that has a message of the gap has received the earlier ones in another log too.
+                reports_loss &= !contains_sequence(&verified_ranges, sequence);
                 let Some(SentMessage { id, .. }) = message else { continue };
                 if !is_confirmed && !self.sent.precedes_key_change(sequence) {
                     messages.missing_ids.push(id);
-                } else if is_confirmed && index < verified_ranges.len() && !self.sent.precedes_replacement(sequence) {
+                } else if is_confirmed && reports_loss && !self.sent.precedes_replacement(sequence) {
                     messages.lost_messages.push((MessageReference { sequence, id }, range.last_sequence));
                 }
             }

@@ -10,6 +10,7 @@ use crate::Delivery;
 use crate::contacts::{CONTACTS, ContactId};
 use crate::conversation::Position;
 use crate::delivery_reports::{CONFIRMATIONS, FORMER_MAILBOX_SAVES};
+use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
 
 /// The direction is part of the key, because a message to oneself appears twice.
@@ -18,7 +19,7 @@ pub(crate) type HistoryKey = (MessageDirection, MessageId);
 pub(crate) const HISTORY: Table<HistoryKey, HistoryRecord> = Table::new("history_v2");
 /// Separate from [`HISTORY`], so that selecting a page decrypts no other page's bodies.
 pub(crate) const BODIES: Table<HistoryKey, Vec<u8>> = Table::new("message_bodies");
-pub(crate) const OUTGOING_STATES: Table<MessageId, OutgoingState> = Table::new("outgoing_states");
+pub(crate) const OUTGOING_STATES: Table<MessageId, OutgoingState> = Table::new("outgoing_states_v3");
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct HistoryRecord {
@@ -42,6 +43,8 @@ pub(crate) struct OutgoingState {
     pub last_save: Option<(Epoch, Vec<NodeId>)>,
     pub automatic_resend_count: u8,
     pub is_confirmed: bool,
+    /// The local mailbox in which it was written. Absent if that was erased before the migration from version 2.
+    pub mailbox_id: Option<MailboxId>,
 }
 
 impl OutgoingState {

@@ -3,20 +3,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::message::{MessageId, MessageReference};
-use gullwing_protocol::time::{Calendar, Timestamp};
+use gullwing_protocol::message::{MessageId, MessageReference, MessageSeed};
+use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 
 use crate::contacts::ContactId;
 use crate::conversation::{
-    Conversation, ConversationId, Gap, RECEIVED_MESSAGES, ReceivedLog, ReceivedMessage, ReceivedRange, SentLog,
+    Conversation, ConversationId, Gap, Position, RECEIVED_MESSAGES, ReceivedLog, ReceivedMessage, ReceivedRange,
+    SentLog,
 };
 use crate::event_log::remove_logged_orders;
-use crate::history::{HISTORY, HistoryKey, HistoryRecord, SenderOrder, StreamId};
+use crate::history::{
+    HISTORY, HistoryKey, HistoryRecord, MessageDirection, OUTGOING_STATES, OutgoingState, SenderOrder, StreamId,
+};
+use crate::mailboxes::MAILBOXES;
 use crate::outbox::OUTBOX;
 use crate::store::{StoreError, Table, Transaction};
 
 pub(super) const CONVERSATIONS_V2: Table<ConversationId, (ConversationId, SentLogV2, ReceivedLogV2)> =
     Table::new("conversations");
+pub(super) const OUTGOING_STATES_V2: Table<MessageId, OutgoingStateV2> = Table::new("outgoing_states");
 /// Converted in place, which keeps the order of the records.
 const HISTORY_V2: Table<HistoryKey, HistoryV2> = Table::new(HISTORY.name());
 
@@ -55,6 +61,17 @@ struct HistoryV2 {
     order: Option<(StreamId, u64)>,
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct OutgoingStateV2 {
+    seed: Option<MessageSeed>,
+    position: Option<Position>,
+    list: Option<String>,
+    requests_confirmation: bool,
+    last_save: Option<(Epoch, Vec<NodeId>)>,
+    automatic_resend_count: u8,
+    is_confirmed: bool,
+}
+
 pub(super) fn migrate_conversation_tables(transaction: &mut dyn Transaction, _: &Calendar) -> Result<(), StoreError> {
     let conversations = CONVERSATIONS_V2.list_values(transaction)?;
     let ids = migrate_history(transaction, conversations.iter().map(|(id, ..)| *id))?;
@@ -85,7 +102,33 @@ pub(super) fn migrate_conversation_tables(transaction: &mut dyn Transaction, _: 
         conversation.save(transaction)?;
     }
     remove_logged_orders(transaction)?;
-    super::clear_tables(transaction, &[CONVERSATIONS_V2.name()])
+    migrate_outgoing_states(transaction)?;
+    super::clear_tables(transaction, &[CONVERSATIONS_V2.name(), OUTGOING_STATES_V2.name()])
+}
+
+/// Adds each sent message's mailbox, of which version 2 stored only the name.
+fn migrate_outgoing_states(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    let mailboxes = MAILBOXES.list_values(transaction)?;
+    let find_mailbox_id = |transaction: &mut dyn Transaction, id| {
+        let name = HISTORY.get(transaction, &(MessageDirection::Outgoing, id))?.map(|record| record.mailbox);
+        Ok::<_, StoreError>(
+            mailboxes.iter().find(|mailbox| Some(&mailbox.name) == name.as_ref()).map(|mailbox| mailbox.id),
+        )
+    };
+    for (id, state) in OUTGOING_STATES_V2.list(transaction)? {
+        let state = OutgoingState {
+            seed: state.seed,
+            position: state.position,
+            list: state.list,
+            requests_confirmation: state.requests_confirmation,
+            last_save: state.last_save,
+            automatic_resend_count: state.automatic_resend_count,
+            is_confirmed: state.is_confirmed,
+            mailbox_id: find_mailbox_id(transaction, id)?,
+        };
+        OUTGOING_STATES.put(transaction, &id, &state)?;
+    }
+    Ok(())
 }
 
 fn convert_sent_log(log: SentLogV2) -> SentLog {
@@ -153,10 +196,9 @@ fn migrate_history(
 mod tests {
     use gullwing_protocol::hash::encode_value;
     use gullwing_protocol::message::ConversationHeader;
-    use gullwing_protocol::time::Epoch;
 
     use super::*;
-    use crate::history::{DeliveryState, MessageDirection, OUTGOING_STATES, sort_messages};
+    use crate::history::{DeliveryState, sort_messages};
     use crate::mailboxes::MailboxId;
     use crate::migration::{HISTORY_V1, HistoryV1, RECORD_VERSION, migrate_records};
     use crate::store::{AccessMode, MemoryStore, Store as _};
@@ -217,7 +259,7 @@ mod tests {
             Timestamp(0),
             Timestamp(0),
         )?;
-        let ranges = conversation.list_acknowledged_ranges(transaction)?.into_iter();
+        let ranges = conversation.list_acknowledged_ranges(transaction, &[], &[])?.into_iter();
         assert_eq!(
             Vec::from_iter(ranges.take(3).map(|range| (range.first_sequence, range.last_sequence, range.id_checksum))),
             [(1, 1, compute_checksum(1..=1)), (2, 2, compute_checksum(7..=7)), (2, 3, compute_checksum(2..=3))]

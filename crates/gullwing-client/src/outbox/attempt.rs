@@ -162,13 +162,20 @@ impl Client {
             return Err(ClientError::ConflictingContact(contact.name));
         }
         let state = OUTGOING_STATES.get(transaction, &id)?.unwrap_or_default();
+        let related_ids = Vec::from_iter(
+            contact.list_related_conversations(transaction, conversation.id)?.into_iter().map(|(id, _)| id),
+        );
         let header = ConversationHeader {
             sequence: record.position.sequence,
             previous: record.position.previous,
             saved_sequence: conversation.sent.get_saved_sequence(),
             move_count,
             requests_confirmation: state.requests_confirmation,
-            acknowledged_ranges: conversation.list_acknowledged_ranges(transaction)?,
+            acknowledged_ranges: conversation.list_acknowledged_ranges(
+                transaction,
+                &endpoint.mailboxes,
+                &related_ids,
+            )?,
         };
         let key = (MessageDirection::Outgoing, id);
         let (kind, sent_at, body) = match HISTORY.get(transaction, &key)?.zip(BODIES.get(transaction, &key)?) {

@@ -19,7 +19,7 @@ use crate::conversation::Conversation;
 use crate::delivery_reports::CONFIRMATIONS;
 use crate::history::{HISTORY, HistoryRecord, MessageDirection, OUTGOING_STATES, OutgoingState};
 use crate::lists::find_recipients;
-use crate::mailboxes::MAILBOXES;
+use crate::mailboxes::{MAILBOXES, MailboxId};
 use crate::names::normalize_name;
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError};
@@ -161,7 +161,7 @@ impl Client {
         for contact in contacts {
             let state = OutgoingState { list: list.clone(), requests_confirmation, ..OutgoingState::default() };
             let (id, state) = self.insert_message(transaction, &contact, body, state)?;
-            match self.check_recipient(transaction, &contact) {
+            match self.check_recipient(transaction, &contact, contact.get_reply_mailbox()) {
                 // One member's state must not stop an alert to the others.
                 Err(error) if list.is_some() => {
                     OUTGOING_STATES.put(transaction, &id, &state)?;
@@ -213,15 +213,23 @@ impl Client {
         let (mailbox, timestamp) = (mailbox.unwrap_or_default(), self.router().now());
         let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order: None };
         record.insert(transaction, (MessageDirection::Outgoing, seed.derive_id()), &body.to_vec())?;
-        Ok((seed.derive_id(), OutgoingState { seed: Some(seed), ..state }))
+        Ok((
+            seed.derive_id(),
+            OutgoingState { seed: Some(seed), mailbox_id: Some(contact.get_reply_mailbox()), ..state },
+        ))
     }
 
-    fn check_recipient(&self, transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<(), ClientError> {
+    fn check_recipient(
+        &self,
+        transaction: &mut dyn Transaction,
+        contact: &ContactRecord,
+        mailbox_id: MailboxId,
+    ) -> Result<(), ClientError> {
         if contact.is_blocked {
             return Err(ClientError::BlockedContact(contact.name.clone()));
         }
         let epoch = self.router().get_current_epoch();
-        match MAILBOXES.get(transaction, &contact.get_reply_mailbox())? {
+        match MAILBOXES.get(transaction, &mailbox_id)? {
             Some(mailbox) if mailbox.last_epoch.is_none_or(|last_epoch| epoch <= last_epoch) => Ok(()),
             _ => Err(ClientError::ContactWithoutMailbox(contact.name.clone())),
         }
@@ -242,14 +250,16 @@ impl Client {
             return Err(ClientError::ConfirmedMessage(id));
         }
         let seed = state.seed.ok_or(ClientError::MessageWithoutSeed(id))?;
-        self.check_recipient(transaction, &contact)?;
-        let mut conversation = Conversation::load(transaction, contact.get_conversation_id())?;
+        let index = find_sender_index(&contact, &state)
+            .ok_or_else(|| ClientError::ContactWithoutMailbox(contact.name.clone()))?;
+        self.check_recipient(transaction, &contact, contact.endpoints[index].get_mailbox())?;
+        let mut conversation = Conversation::load(transaction, contact.endpoints[index].conversation_id)?;
         let position = match state.position.filter(|position| position.conversation_id == conversation.id) {
             Some(position) if !conversation.sent.precedes_replacement(position.sequence) => position,
             _ => conversation.append_message(transaction, id)?,
         };
         conversation.save(transaction)?;
-        let endpoint = contact.get_reply_endpoint_mut();
+        let endpoint = &mut contact.endpoints[index];
         let was_accepted = std::mem::replace(&mut endpoint.is_accepted, true);
         if endpoint.acknowledged_index < endpoint.count_moves() {
             // A message from before the move does not prove it.
@@ -266,6 +276,18 @@ impl Client {
         let payload = Payload::Content { written_at: state.last_save.is_none().then(|| self.read_clocks()) };
         Ok(OutboxRecord { seed, position, due_at: None, payload }.save(transaction)?)
     }
+}
+
+/// Returns the index of the endpoint of `contact` in which the message with `state` was written. From any other, its
+/// text or its id would show that two mailboxes have one owner.
+fn find_sender_index(contact: &ContactRecord, state: &OutgoingState) -> Option<usize> {
+    let conversation_id = state.position.map(|position| position.conversation_id);
+    contact
+        .find_endpoint_index(|endpoint| endpoint.list_conversation_ids().any(|id| Some(id) == conversation_id))
+        .or_else(|| {
+            contact.find_endpoint_index(|endpoint| state.mailbox_id.is_some_and(|id| endpoint.mailboxes.contains(&id)))
+        })
+        .or((contact.endpoints.len() == 1).then_some(0))
 }
 
 /// Deletes the idempotency keys whose messages were all submitted and saved before `oldest_epoch`. The epoch of a

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gullwing_client::DeliveryState::{Confirmed, Missing, Unconfirmed};
 use gullwing_client::PollMode::{Full, Routine};
-use gullwing_client::{ClientError, Event, HistoryQuery, MessageId, SendStatus};
+use gullwing_client::{ClientError, Event, HistoryQuery, MessageId, Retirement, SendOptions, SendStatus};
 use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::contacts::move_alice;
 use crate::delivery::{list_delivery_states, lose_text, request_confirmation};
 use crate::identity::store_part;
-use crate::moves::{deliver_envelopes, flush_outbox, take_envelopes};
+use crate::moves::{deliver_envelopes, find_sender, flush_outbox, pad_text, retire_mailbox, take_envelopes};
 use crate::network::{DAY, HOUR, TestNetwork};
 use crate::outbox::silence_storage_relays;
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
@@ -396,5 +396,91 @@ async fn the_pages_of_a_history_with_a_message_to_oneself_have_every_entry() {
             messages.splice(..0, alice.query_history(&query).unwrap());
         }
         assert_eq!(messages, history, "limit={limit}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recipient_that_has_deleted_its_log_revokes_no_confirmation() {
+    for is_removed in [false, true] {
+        let (network, alice, bob) = create_mutual_contacts();
+        for text in ["1", "2"] {
+            alice.save_text("bob", text).await;
+        }
+        bob.run_poll(Full).await;
+        exchange_reply(&alice, &bob).await;
+        match is_removed {
+            true => bob.remove_contact("alice").unwrap(),
+            false => bob.add_contact("alice", &User::new(&network, 3).get_link(None).unwrap()).unwrap(),
+        }
+        bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+        alice.save_text("bob", "3").await;
+        assert_eq!(list_missing_ids(&bob).await, []);
+        exchange_reply(&alice, &bob).await;
+        assert_eq!(list_delivery_states(&alice), [Confirmed; 3]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_confirm_both_conversations_after_a_retirement_into_a_known_mailbox() {
+    for seed in 0..8 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (_network, alice, bob) = create_mutual_contacts();
+        bob.add_contact("tips", &alice.create_mailbox("tips").unwrap()).unwrap();
+        let events = [alice.record_events(), bob.record_events()];
+        for index in 0..8 {
+            if index == 3 {
+                alice.retire_mailbox("tips", Some("default"), Retirement::Graceful).unwrap();
+                flush_outbox(&alice).await;
+                bob.run_poll(Full).await;
+            }
+            for _ in 0..rng.random_range(1..4) {
+                let is_tip = if index < 2 { index == 0 } else { rng.random() };
+                bob.save_text(if is_tip { "tips" } else { "alice" }, "text").await;
+            }
+            assert_eq!(list_missing_ids(&alice).await, [], "seed={seed}");
+            let has_all_confirmations = |user| list_delivery_states(user).iter().all(|state| *state == Confirmed);
+            assert!(index < 3 || has_all_confirmations(&alice), "seed={seed}, index={index}");
+            alice.save_text("bob", &if rng.random() { pad_text("reply") } else { "reply".to_owned() }).await;
+            assert_eq!(list_missing_ids(&bob).await, [], "seed={seed}");
+            assert!(index < 3 || has_all_confirmations(&bob), "seed={seed}, index={index}");
+            assert!(alice.list_outbox().unwrap().is_empty() && bob.list_outbox().unwrap().is_empty(), "seed={seed}");
+        }
+        let is_revocation =
+            |event| matches!(event, Event::DeliveryChanged(message) if message.delivery == Some(Missing));
+        assert!(!events.iter().flat_map(|events| events.try_iter()).any(is_revocation), "seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_comes_from_the_mailbox_in_which_its_message_was_written() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.add_contact("tip-line", &alice.create_mailbox("tips").unwrap()).unwrap();
+    let saved_id = lose_text(&network, &alice, "saved").await;
+    let failed_id = alice.send_message("bob", b"failed", &SendOptions::default(), TIMEOUT).await.unwrap()[0].id;
+    bob.save_text("tip-line", "who runs this?").await;
+    alice.run_poll(Full).await;
+    alice.mint_tokens(2);
+    for id in [saved_id, failed_id] {
+        alice.resend_message(id, TIMEOUT).await.unwrap();
+    }
+    bob.run_poll(Full).await;
+    assert_eq!(["saved", "failed"].map(|text| find_sender(&bob, text).unwrap()), ["alice"; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn messages_that_were_pending_at_a_move_keep_their_order() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.save_text("alice", "1").await;
+    for text in [b"2", b"3"] {
+        bob.enqueue_message("alice", text).unwrap();
+    }
+    retire_mailbox(&bob, "default", "new").await;
+    bob.save_text("alice", "4").await;
+    let mut envelopes = take_envelopes(&network);
+    for seed in 0..12 {
+        let recipient = alice.copy_identity(10 + seed);
+        envelopes.shuffle(&mut StdRng::seed_from_u64(seed));
+        deliver_envelopes(&network, &recipient, &envelopes).await;
+        assert_eq!(recipient.list_received_texts(), ["1", "2", "3", "4"], "seed={seed}");
     }
 }
