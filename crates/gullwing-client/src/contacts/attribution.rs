@@ -233,6 +233,16 @@ impl Arrival<'_> {
         if let Some(contact) = owner {
             return Ok(Sender::Contact(contact.into()));
         }
+        // A message that was written before a move can overtake its notice. The mailbox that it left authenticates it.
+        if let Some(id) = previous_id
+            && self.envelope.part.header.as_ref().is_some_and(|header| header.move_count == 0)
+            && !FORMER_MAILBOXES.contains(transaction, &id)?
+            && !FORMER_MAILBOXES.contains(transaction, &sender_id)?
+            && !BLOCKED_MAILBOXES.contains(transaction, &sender_id)?
+            && let Some(contact) = find_owner(transaction, id)?
+        {
+            return Ok(Sender::Contact(contact.into()));
+        }
         for id in previous_id.into_iter().chain([sender_id]) {
             let owner = match find_former_owner(transaction, id)? {
                 Some((contact, _)) => Some(contact),

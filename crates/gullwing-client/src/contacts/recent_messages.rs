@@ -35,8 +35,9 @@ pub(super) fn record_recent_message(
 ) -> Result<(), StoreError> {
     let Some(header) = &arrival.envelope.part.header else { return Ok(()) };
     let conversation = Conversation::load(transaction, contact.get_conversation_id_at(arrival.mailbox_id))?;
+    let has_overtaken_notice = !contact.has_had_mailbox((&arrival.envelope.sender).into());
     let recent = RecentMessage {
-        sender: arrival.envelope.sender,
+        sender: arrival.envelope.previous_sender.filter(|_| has_overtaken_notice).unwrap_or(arrival.envelope.sender),
         message: arrival.describe_message(id),
         reuses_sequence: conversation.has_received_sequence(transaction, header.sequence)?,
         received_at: arrival.received_at,

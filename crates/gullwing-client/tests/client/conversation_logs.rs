@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::contacts::move_alice;
 use crate::delivery::{list_delivery_states, lose_text, request_confirmation};
-use crate::identity::store_part;
+use crate::identity::{receive_message, store_part};
 use crate::moves::{deliver_envelopes, find_sender, flush_outbox, pad_text, retire_mailbox, take_envelopes};
 use crate::network::{DAY, HOUR, TestNetwork};
 use crate::outbox::silence_storage_relays;
@@ -483,4 +483,80 @@ async fn messages_that_were_pending_at_a_move_keep_their_order() {
         deliver_envelopes(&network, &recipient, &envelopes).await;
         assert_eq!(recipient.list_received_texts(), ["1", "2", "3", "4"], "seed={seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delivery_to_another_mailbox_does_not_release_a_backlog_to_the_event_log() {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.add_contact("second", &bob.create_mailbox("second").unwrap()).unwrap();
+    bob.run_poll(Full).await;
+    for index in 0..100u8 {
+        alice.save_text("bob", &index.to_string()).await;
+    }
+    let cursor = bob.open_event_log().unwrap();
+    network.lock().faults.byte_duration = Duration::from_micros(50);
+    let send_during_backlog = async {
+        while bob.list_received_texts().len() < 8 {
+            sleep(Duration::from_millis(100)).await;
+        }
+        alice.save_text("second", "text").await;
+    };
+    tokio::join!(tokio::time::timeout(TIMEOUT, bob.follow()), send_during_backlog).0.unwrap_err();
+    let get_text = |(_, event)| match event {
+        Event::Delivered(delivery) => String::from_utf8(delivery.message.body).ok(),
+        _ => None,
+    };
+    let texts = Vec::from_iter(bob.read_event_log(Some(cursor), 200).unwrap().events.into_iter().filter_map(get_text));
+    let backlog = (0..100).map(|index: u8| index.to_string());
+    assert_eq!(texts, Vec::from_iter(std::iter::once("text".to_owned()).chain(backlog)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_was_pending_at_a_move_has_its_senders_name_before_the_notice_arrives() {
+    for is_thief in [false, true] {
+        let (network, alice, bob) = create_mutual_contacts();
+        let thief = bob.copy_identity(3);
+        let author = if is_thief { &thief } else { &bob };
+        if is_thief {
+            retire_mailbox(&bob, "default", "new").await;
+        }
+        let mut notices = take_envelopes(&network);
+        let id = author.enqueue_message("alice", b"pending").unwrap();
+        author.create_mailbox("successor").unwrap();
+        author.move_contact("alice", "successor").unwrap();
+        author.mint_tokens(1);
+        author.transmit_message(id, TIMEOUT).await.unwrap();
+        assert_eq!(receive_message(&alice).await.contact, "bob");
+        if !is_thief {
+            flush_outbox(&bob).await;
+            notices = take_envelopes(&network);
+        }
+        deliver_envelopes(&network, &alice, &notices).await;
+        assert_eq!(find_sender(&alice, "pending").unwrap() == "bob", !is_thief);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_that_is_restored_to_before_two_moves_gets_another_notice() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    let restored = alice.copy_identity(3);
+    move_alice(&bob, "second").await;
+    let link = move_alice(&bob, "third").await;
+    alice.run_poll(Full).await;
+    alice.save_text("bob", "acknowledges both moves").await;
+    bob.run_poll(Full).await;
+    bob.save_text("alice", "proves only the second move").await;
+    restored.run_poll(Full).await;
+
+    restored.save_text("bob", "to the first mailbox").await;
+    bob.mint_tokens(2);
+    bob.run_poll(Full).await;
+    sleep(HOUR).await;
+    bob.run_poll(Full).await;
+    restored.run_poll(Full).await;
+    let [contact] = restored.list_contacts().unwrap().try_into().unwrap();
+    assert!(contact.link == link && !contact.has_conflict, "the contact was not moved: {contact:?}");
+    restored.save_text("bob", "to the third mailbox").await;
+    assert_eq!(receive_message(&bob).await.mailbox, "third");
+    assert_eq!((bob.count_tokens().unwrap(), bob.list_outbox().unwrap().len()), (1, 0));
 }
