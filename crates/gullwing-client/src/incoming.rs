@@ -20,7 +20,9 @@ use crate::event::{Delivery, Event, MissingMessage};
 use crate::event_log::append_events;
 use crate::history::{HistoryRecord, MessageDirection, SenderOrder, find_delivery};
 use crate::mailboxes::{MailboxId, MailboxRecord};
-use crate::outbox::{delete_expired_submissions, queue_confirmation, repeat_notices_after_moves};
+use crate::outbox::{
+    delete_expired_submissions, queue_confirmation, repeat_acknowledged_notice, repeat_notices_after_moves,
+};
 use crate::store::{StoreError, Table, Transaction};
 
 /// Never deleted, because a sender may seal a pending message again in any later epoch.
@@ -132,6 +134,7 @@ pub(crate) fn accept_envelope(
         conversation.save(transaction)?;
     }
     if let Some((id, (envelope_ids, body))) = delivered_id.zip(message) {
+        repeat_acknowledged_notice(client, transaction, &contact, arrival)?;
         let order = SenderOrder::new(&conversation, id, part.header.as_ref(), written_at);
         let (key, mailbox, timestamp) = ((MessageDirection::Incoming, id), mailbox.name.clone(), part.sent_at);
         let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order: Some(order) };

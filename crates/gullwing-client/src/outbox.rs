@@ -17,7 +17,8 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 
 pub(crate) use self::automatic::{
-    MAX_AUTOMATIC_RESEND_COUNT, queue_confirmation, queue_move_notices, queue_resend, repeat_notices_after_moves,
+    MAX_AUTOMATIC_RESEND_COUNT, queue_confirmation, queue_move_notices, queue_resend, repeat_acknowledged_notice,
+    repeat_notices_after_moves,
 };
 pub use self::report::{EnvelopeReport, RecipientReport, SendReport, SendStatus};
 pub(crate) use self::retry::ActiveSends;

@@ -1,5 +1,7 @@
 //! The messages that a conversation has received, and the reports of those that are missing.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::message::{AcknowledgedRange, ConversationHeader, MessageId, MessageReference};
 use gullwing_protocol::time::Timestamp;
@@ -318,15 +320,22 @@ impl Conversation {
     ) -> Result<Vec<GapReport>, StoreError> {
         let (mut set, mut reports) = (self.load_ranges(transaction)?, Vec::new());
         insert_withdrawals(transaction, &mut set, mailbox_ids)?;
-        for (index, mut gap, sequences) in set.list_gaps(self.received.ignored_sequence) {
+        let gaps = set.list_gaps(self.received.ignored_sequence);
+        // The gaps below two branches overlap, and a message without a known id must be reported only once.
+        let mut reported_sequences = BTreeSet::from_iter(gaps.iter().flat_map(|(_, gap, sequences)| {
+            sequences.clone().filter(|sequence| gap.reported_from.is_some_and(|first| first <= *sequence))
+        }));
+        for (index, mut gap, sequences) in gaps {
             if gap.deadline > start_time {
                 continue;
             }
             gap.is_searched = true;
             if !has_pending_envelopes || gap.expiry <= start_time {
                 let get_id = |sequence| (sequence == gap.last_message.sequence).then_some(gap.last_message.id);
-                let is_reportable =
-                    |&sequence: &u32| sequence > self.received.untracked_sequence || get_id(sequence).is_some();
+                let is_reportable = |&sequence: &u32| {
+                    (reported_sequences.insert(sequence) && sequence > self.received.untracked_sequence)
+                        || get_id(sequence).is_some()
+                };
                 let first_sequence = *sequences.start();
                 let missing_ids = gap.list_unreported_sequences(sequences).filter(is_reportable).map(get_id).collect();
                 reports.push(GapReport { last_id: gap.last_message.id, missing_ids });

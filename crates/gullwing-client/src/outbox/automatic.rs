@@ -7,7 +7,7 @@ use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 
 use super::{OUTBOX, OutboxRecord, Payload, withdraw_message};
-use crate::contacts::{CONTACTS, CONTACTS_BY_NAME, ContactRecord, Endpoint};
+use crate::contacts::{Arrival, CONTACTS, CONTACTS_BY_NAME, ContactRecord, Endpoint};
 use crate::conversation::{Conversation, Position};
 use crate::history::OUTGOING_STATES;
 use crate::store::{StoreError, Transaction};
@@ -77,6 +77,30 @@ pub(crate) fn repeat_notices_after_moves(
     Ok(())
 }
 
+/// Queues a notice if `contact` has written its latest message to a mailbox whose move it had acknowledged. It was
+/// restored to before that move, and its messages would be lost once that mailbox is retired.
+pub(crate) fn repeat_acknowledged_notice(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+    arrival: Arrival<'_>,
+) -> Result<(), StoreError> {
+    let Some(endpoint) = contact.find_endpoint(arrival.mailbox_id) else { return Ok(()) };
+    if endpoint.expects_envelopes_at(arrival.mailbox_id)
+        || arrival.written_at < endpoint.last_written_at
+        || arrival.envelope.sender != contact.link.keys
+    {
+        return Ok(());
+    }
+    // A contact that was not restored has had the acknowledged mailbox, so it sees no competing move.
+    let (sender, _, move_count) = endpoint.get_senders(endpoint.acknowledged_index);
+    let payload = Payload::Control { sender, previous_sender: Some(arrival.mailbox_id), move_count };
+    let conversation = Conversation::load(transaction, endpoint.conversation_id)?;
+    let (record, due_at) = (build_control_record(client, endpoint, 0, &conversation), Some(draw_due_time(client)));
+    insert_notice(transaction, OutboxRecord { payload, due_at, ..record })?;
+    queue_notices(client, transaction, endpoint, endpoint.acknowledged_index + 1..=endpoint.count_moves(), due_at)
+}
+
 /// Queues the notices of the moves of `endpoint` to its mailboxes with `indexes`, unless they are queued.
 fn queue_notices(
     client: &Client,
@@ -88,16 +112,19 @@ fn queue_notices(
     let conversation = Conversation::load(transaction, endpoint.conversation_id)?;
     for index in indexes {
         let notice = OutboxRecord { due_at, ..build_control_record(client, endpoint, index, &conversation) };
-        let is_same_notice = |record: &OutboxRecord| {
-            (record.due_at.is_none() || due_at.is_some())
-                && record.position.conversation_id == conversation.id
-                && record.payload == notice.payload
-        };
-        if !OUTBOX.list_values(transaction)?.iter().any(is_same_notice) {
-            notice.save(transaction)?;
-        }
+        insert_notice(transaction, notice)?;
     }
     Ok(())
+}
+
+/// Saves `notice` unless an equal one is queued, and is not delayed while `notice` is due now.
+fn insert_notice(transaction: &mut dyn Transaction, notice: OutboxRecord) -> Result<(), StoreError> {
+    let is_same_notice = |record: &OutboxRecord| {
+        (record.due_at.is_none() || notice.due_at.is_some())
+            && record.position.conversation_id == notice.position.conversation_id
+            && record.payload == notice.payload
+    };
+    if OUTBOX.list_values(transaction)?.iter().any(is_same_notice) { Ok(()) } else { notice.save(transaction) }
 }
 
 /// Queues a confirmation if the user has accepted `contact` in `conversation`. One confirmation covers all messages

@@ -560,3 +560,18 @@ async fn a_contact_that_is_restored_to_before_two_moves_gets_another_notice() {
     assert_eq!(receive_message(&bob).await.mailbox, "third");
     assert_eq!((bob.count_tokens().unwrap(), bob.list_outbox().unwrap().len()), (1, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_below_two_branches_is_reported_once() {
+    let (network, alice, bob) = create_mutual_contacts();
+    for text in ["1", "2", "3"] {
+        lose_text(&network, &alice, text).await;
+    }
+    let senders = [3, 4, 5].map(|seed| alice.copy_identity(seed));
+    for sender in &senders[..2] {
+        sender.save_text("bob", "4").await;
+    }
+    assert_eq!(list_missing_ids(&bob).await.len(), 3);
+    senders[2].save_text("bob", "4").await;
+    assert_eq!(list_missing_ids(&bob).await, []);
+}
