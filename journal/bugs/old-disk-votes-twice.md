@@ -5,7 +5,7 @@
 - **Cause:** When the committee needs its vote, or its disk is within two views, the validator relies on its journal and on the votes that a quorum returns.
 - **Fix:** None. It is one of the f faults, and cannot fork the chain alone.
 - **Cost:** None.
-- **Test:** `refuses_a_second_vote_in_one_view_after_the_loss_of_its_disk`, expected to fail. It shows the gate only.
+- **Test:** `refuses_a_second_vote_in_one_view_after_the_loss_of_its_disk`, expected to fail. A leader of a real committee proposes a second block in its view, and does not in the control that keeps its disk.
 
 Two designs were rejected on paper, and neither was built:
 

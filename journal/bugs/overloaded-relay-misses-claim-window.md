@@ -4,4 +4,4 @@ Open. Found by a model developer in the fleet runs, whose epochs were compressed
 
 The cause was not traced, and no fix was built. The window must end, because the audit's beacon must follow every claim, and the ledger
 cannot tell an overloaded relay from one that has left. With the default epoch it lasts 48 hours. Expected-to-fail test:
-`accepts_the_claim_of_a_relay_that_was_overloaded_for_the_whole_window`, which shows the ledger's side only.
+`pays_a_relay_whose_disk_is_overloaded_for_the_whole_claim_window`.

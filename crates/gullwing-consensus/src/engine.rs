@@ -195,6 +195,7 @@ impl Engine {
         let genesis = Block::build_genesis(self.config.chain_id).into_digested();
         progress.update(|progress| progress.applied = Position::from(&genesis));
         restored_files::remove_archive_metadata(&self.config.storage_directory)?;
+        restored_files::remove_hidden_files(&self.config.storage_directory)?;
         let gate = Arc::new(VotingGate::open(&self.config.storage_directory, progress.clone())?);
         let namespace = [VOTE_NAMESPACE, &self.config.chain_id].concat();
         let scheme = GatedScheme::new(&namespace, &self.config.key_share, Arc::clone(&gate));

@@ -166,17 +166,6 @@ mod tests {
         assert!(authorize_vote(&gate, 2, Choice::Finalize(vec![2])));
     }
 
-    /// A known issue. The gate is in the state that recovery leaves if no peer that it asks has the earlier vote.
-    #[test]
-    #[should_panic(expected = "the validator voted for two blocks in one view")]
-    fn refuses_a_second_vote_in_one_view_after_the_loss_of_its_disk() {
-        let is_authorized = [1, 2].map(|digest| {
-            let directory = tempfile::tempdir().unwrap();
-            authorize_vote(&open_gate(directory.path(), Some(5)), 5, Choice::Notarize(vec![digest]))
-        });
-        assert_ne!(is_authorized, [true; 2], "the validator voted for two blocks in one view");
-    }
-
     #[test]
     fn remembers_a_retried_nullify_vote_across_a_restart() {
         let directory = tempfile::tempdir().unwrap();

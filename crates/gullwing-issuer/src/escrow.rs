@@ -191,6 +191,10 @@ impl EscrowWorker {
     /// balance. The previous one is still requested by clients with an older directory. After a restart of the ledger, any
     /// key may have signed more tokens than it has escrow for.
     fn plan_top_ups(&self, mut affordable_count: u64) -> Vec<(Epoch, u64)> {
+        // The ledger would refuse each new key, which would then never expire.
+        if self.service.is_suspended() {
+            return Vec::new();
+        }
         let (calendar, now) = (&self.service.genesis.parameters.calendar, self.service.clock.now());
         let (current_epoch, last_epoch) = (calendar.get_epoch(now), calendar.get_epoch(now + PUBLICATION_MARGIN) + 1);
         // The ledger accepts no second key for an epoch.

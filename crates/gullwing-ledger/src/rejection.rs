@@ -79,6 +79,8 @@ pub enum Rejection {
     InvalidId(String),
     #[error("this proposal was decided before, and a later decision has replaced it: vote with another nonce")]
     UsedNonce,
+    #[error("the onion key is a low-order point, to which nothing can be encrypted")]
+    InvalidOnionKey,
 }
 
 /// Returns `rejection` unless `condition` holds.

@@ -35,6 +35,11 @@ define_bytes_type!(
 impl OnionKey {
     /// The key of a retired relay that has handed its fragments over. Nothing can be sealed to it.
     pub const WITHDRAWN: Self = Self([0; 32]);
+
+    /// Returns whether the key is a low-order point, to which nothing can be encrypted.
+    pub fn is_low_order(&self) -> bool {
+        crate::encryption::EncryptionKey(self.0).is_low_order()
+    }
 }
 
 /// A relay's serial number in the registry. Never reused.

@@ -339,3 +339,15 @@ async fn claims_for_a_retired_relay() {
     assert_eq!(scenario.status.borrow().pending_credit, FULL_CREDIT);
     scenario.assert_settled_credit(FULL_CREDIT).await;
 }
+
+/// A known issue: the window lasts 8 s here, and the claim waits for its copy of the receipts to be durable.
+#[tokio::test]
+#[should_panic(expected = "the overloaded relay was not paid")]
+async fn pays_a_relay_whose_disk_is_overloaded_for_the_whole_claim_window() {
+    let scenario = Scenario::start().await;
+    let context = scenario.build_context().await;
+    scenario.disk.set_sync_latency(10 * TIMEOUT);
+    let _worker = AbortOnDropHandle::new(tokio::spawn(finish_claims(context)));
+    let answer = scenario.wait_until(CALENDAR_STEP, |answer| answer.summary.settlements.is_empty()).await;
+    assert_eq!(answer.relays[0].operator_balance, FULL_CREDIT, "the overloaded relay was not paid");
+}

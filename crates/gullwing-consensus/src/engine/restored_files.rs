@@ -64,3 +64,17 @@ pub(super) async fn remove_foreign_votes(
     }
     journal.sync_all().await.map(drop)
 }
+
+/// Removes the hidden files, such as `.DS_Store`, that other programs have left in a partition, which commonware refuses.
+pub(super) fn remove_hidden_files(directory: &Path) -> io::Result<()> {
+    for partition in directory.read_dir()? {
+        let path = partition?.path();
+        for entry in path.is_dir().then(|| path.read_dir()).transpose()?.into_iter().flatten() {
+            let entry = entry?;
+            if entry.file_name().as_encoded_bytes().starts_with(b".") && entry.file_type()?.is_file() {
+                fs::remove_file(entry.path())?;
+            }
+        }
+    }
+    Ok(())
+}

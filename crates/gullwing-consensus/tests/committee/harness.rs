@@ -21,18 +21,24 @@ const TIMEOUT: Duration = Duration::from_secs(180);
 /// Makes a snapshot of 128 blocks span several chunks.
 const PAYLOAD_LENGTH: usize = 20_000;
 
-#[derive(Default)]
-struct PayloadLog(Mutex<Vec<Bytes>>);
+/// The proposals that validators have received. While it is `Some`, no verification finishes.
+type HeldProposals = Arc<Mutex<Option<Vec<Bytes>>>>;
+
+/// The applied payloads, the validator's index, which starts each of its payloads, and the held proposals.
+struct PayloadLog(Mutex<Vec<Bytes>>, u8, HeldProposals);
 
 #[async_trait]
 impl Application for PayloadLog {
     async fn build_payload(&self, _: &[Bytes]) -> Bytes {
         tokio::time::sleep(Duration::from_millis(20)).await;
-        rand::random::<[u8; 16]>().repeat(PAYLOAD_LENGTH / 16).into()
+        let mut payload = rand::random::<[u8; 16]>().repeat(PAYLOAD_LENGTH / 16);
+        payload[0] = self.1;
+        payload.into()
     }
 
-    async fn verify_payload(&self, _: &Bytes, _: &Bytes) -> bool {
-        true
+    async fn verify_payload(&self, _: &Bytes, payload: &Bytes) -> bool {
+        let is_held = self.2.lock().as_mut().map(|proposals| proposals.push(payload.clone())).is_some();
+        !is_held || std::future::pending().await
     }
 
     async fn apply_block(&self, height: u64, payload: &Bytes) {
@@ -77,6 +83,7 @@ struct RunningValidator {
 pub struct TestCommittee {
     validators: [Option<RunningValidator>; VALIDATOR_COUNT],
     pub snapshot_stores: [Arc<MemorySnapshotStore>; VALIDATOR_COUNT],
+    held_proposals: HeldProposals,
     key_shares: Vec<KeyShare>,
     addresses: [String; VALIDATOR_COUNT],
     listen_addresses: [String; VALIDATOR_COUNT],
@@ -97,6 +104,7 @@ impl TestCommittee {
         let mut committee = Self {
             validators: Default::default(),
             snapshot_stores: Default::default(),
+            held_proposals: Arc::default(),
             key_shares,
             addresses: std::array::from_fn(|index| format!("{}:{}", advertised_hosts[index], ports[index])),
             listen_addresses: ports.map(|port| format!("{listen_host}:{port}")),
@@ -107,7 +115,7 @@ impl TestCommittee {
         committee
     }
 
-    fn get_storage_directory(&self, index: usize) -> PathBuf {
+    pub fn get_storage_directory(&self, index: usize) -> PathBuf {
         self.directory.path().join(index.to_string())
     }
 
@@ -123,8 +131,11 @@ impl TestCommittee {
             storage_directory: self.get_storage_directory(index),
             snapshot_store: self.snapshot_stores[index].clone(),
         });
-        let (committee, log, shutdown) =
-            (engine.get_committee(), Arc::<PayloadLog>::default(), CancellationToken::new());
+        let (committee, log, shutdown) = (
+            engine.get_committee(),
+            Arc::new(PayloadLog(Mutex::default(), index as u8, self.held_proposals.clone())),
+            CancellationToken::new(),
+        );
         let task = tokio::spawn(engine.run(log.clone(), shutdown.clone()));
         self.validators[index] = Some(RunningValidator { committee, log, shutdown, task });
     }
@@ -146,6 +157,19 @@ impl TestCommittee {
     pub fn erase_disk(&mut self, index: usize) {
         fs::remove_dir_all(self.get_storage_directory(index)).unwrap();
         self.snapshot_stores[index] = Arc::default();
+    }
+
+    /// Starts every validator, and stops them all once one has received a proposal, which it returns.
+    pub async fn run_until_proposal(&mut self) -> Bytes {
+        *self.held_proposals.lock() = Some(Vec::new());
+        (0..VALIDATOR_COUNT).for_each(|index| self.start_validator(index));
+        let deadline = Instant::now() + TIMEOUT;
+        while self.held_proposals.lock().as_ref().is_some_and(Vec::is_empty) {
+            assert!(Instant::now() < deadline, "timeout before a proposal");
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        self.stop_validators().await;
+        self.held_proposals.lock().take().unwrap().remove(0)
     }
 
     pub fn get_committee(&self, index: usize) -> &dyn Committee {

@@ -92,3 +92,42 @@ async fn stores_a_downloaded_snapshot_with_its_certificate() {
     committee.stop_validators().await;
     assert!(committee.snapshot_stores[0].0.lock().as_ref().unwrap().starts_with(b"gullwing-certified-snapshot"));
 }
+
+/// Returns whether the first leader of a new chain proposes another block after a restart of all validators. A proposal
+/// is a notarize vote, and consecutive views have different leaders, so both are in one view.
+async fn has_second_proposal(committee: &mut TestCommittee, is_disk_lost: bool) -> bool {
+    (0..4).for_each(|index| committee.erase_disk(index));
+    let first = committee.run_until_proposal().await;
+    if is_disk_lost {
+        committee.erase_disk(first[0].into());
+    }
+    let second = committee.run_until_proposal().await;
+    second[0] == first[0] && second != first
+}
+
+/// A known issue: no running peer has the lost vote.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the validator voted for two blocks in one view")]
+async fn refuses_a_second_vote_in_one_view_after_the_loss_of_its_disk() {
+    let mut committee = TestCommittee::start().await;
+    committee.stop_validators().await;
+    assert!(!has_second_proposal(&mut committee, false).await, "the control has two proposals");
+    // The view can time out before the second proposal.
+    for _ in 0..20 {
+        assert!(!has_second_proposal(&mut committee, true).await, "the validator voted for two blocks in one view");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn starts_despite_a_hidden_file_in_each_storage_directory() {
+    let mut committee = TestCommittee::start().await;
+    committee.stop_validator(0).await;
+    for entry in committee.get_storage_directory(0).read_dir().unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            std::fs::write(entry.path().join(".DS_Store"), "").unwrap();
+        }
+    }
+    committee.start_validator(0);
+    committee.wait_for_blocks(10).await;
+    committee.stop_validators().await;
+}

@@ -88,6 +88,7 @@ impl State {
         let is_used =
             self.registry.is_id_used(id) || self.find_issuer(id).is_some() || self.committee.find_index(id).is_some();
         require_condition(!is_used, Rejection::NodeIdInUse)?;
+        require_condition(self.rules < Rules::V3 || !node.onion_key.is_low_order(), Rejection::InvalidOnionKey)?;
         check_address(node)
     }
 

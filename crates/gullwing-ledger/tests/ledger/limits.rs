@@ -183,3 +183,17 @@ fn refuses_a_vote_for_a_decision_that_a_later_one_has_replaced() {
         }
     }
 }
+
+#[test]
+fn refuses_a_new_node_whose_onion_key_has_low_order() {
+    let (mut network, relay, operator) = (Network::new(build_plan(24)), Party::Relay(30), Party::Operator(30));
+    let account = operator.derive_account();
+    network.approve_decision(Decision::Grant { account, amount: network.genesis.parameters.relay_bond });
+    for first_byte in [0, 1] {
+        let onion_key = OnionKey(std::array::from_fn(|index| if index == 0 { first_byte } else { 0 }));
+        let node = NodeDescriptor { onion_key, ..describe_at(relay, "10.0.0.1:1") };
+        let action =
+            Action::build_registration(node, &relay.derive_key(), account, network.ledger.directory().network_id());
+        assert_eq!(network.apply_action(operator, action), Err(Rejection::InvalidOnionKey));
+    }
+}

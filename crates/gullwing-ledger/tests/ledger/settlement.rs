@@ -116,14 +116,3 @@ fn refuses_a_key_that_another_issuer_copies_from_a_pending_transaction() {
     assert_eq!(network.apply_action(other_issuer, funding.clone()), Err(Rejection::InvalidSignature));
     assert_eq!(network.apply_action(owner, funding), Ok(()));
 }
-
-/// A known issue: the ledger cannot tell a relay that is overloaded for the whole window from one that has left.
-#[test]
-#[should_panic(expected = "the late claim earns nothing")]
-fn accepts_the_claim_of_a_relay_that_was_overloaded_for_the_whole_window() {
-    let mut settlement = Settlement::new(500, 0, 0);
-    let claim = Action::Claim { key_id: settlement.key_id, root: Commitment { leaf_count: 1, ..Commitment::EMPTY } };
-    settlement.open_claim_window();
-    settlement.close_window();
-    assert_eq!(settlement.network.apply_action(RELAY, claim), Ok(()), "the late claim earns nothing");
-}

@@ -84,9 +84,15 @@ async fn the_ledger_resumes_after_two_validators_are_restored_from_before_a_resh
     let old_shares = paths.each_ref().map(|path| std::fs::read(path).unwrap());
     committee.start_and_reshare().await;
     committee.stop_validators(ALL).await;
+    // The control, with current shares, also measures how long a start takes under the present load.
+    let start_time = tokio::time::Instant::now();
+    committee.start_validators(ALL);
+    committee.wait_for_block(ALL).await;
+    let start_timeout = std::time::Duration::from_secs(20).max(3 * start_time.elapsed());
+    committee.stop_validators(ALL).await;
     paths.iter().zip(old_shares).for_each(|(path, share)| std::fs::write(path, share).unwrap());
     committee.start_validators(ALL);
-    let result = tokio::time::timeout(std::time::Duration::from_secs(20), committee.wait_for_block(ALL)).await;
+    let result = tokio::time::timeout(start_timeout, committee.wait_for_block(ALL)).await;
     committee.stop_validators(ALL).await;
     assert!(result.is_ok(), "the ledger did not resume");
 }

@@ -264,3 +264,15 @@ fn a_relay_and_an_issuer_refuse_the_file_of_another_network() {
     }
     assert_eq!(bob.receive_texts(), ["text"]);
 }
+
+#[test]
+fn creates_no_key_while_it_is_suspended() {
+    let network = TestNetwork::start(&["--epoch-seconds", "5"]);
+    let issuer = network.list_ids(Role::Issuer)[0];
+    vote_with_quorum(&network, &["suspend-issuer", &issuer.to_string(), "--nonce", "1"]);
+    wait_for_fault(&network, "suspended");
+    // Keys are published at most three epochs of this length ahead, and the genesis has those of the first epochs.
+    let epoch = network.genesis.directory.issuers[0].keys.last().unwrap().epoch.max(network.get_epoch() + 3) + 1;
+    network.wait_for_epoch(epoch);
+    assert!(!network.get_node(issuer).node.data_directory.join(format!("token-keys/{epoch}.der")).exists());
+}
