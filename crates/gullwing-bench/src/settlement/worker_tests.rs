@@ -263,6 +263,8 @@ async fn excludes_a_receipt_that_becomes_readable_after_the_claim() {
 #[tokio::test]
 async fn reports_a_receipt_that_is_damaged_in_both_files() {
     let mut scenario = Scenario::start().await;
+    // Otherwise the power loss can leave a third copy in the journal.
+    scenario.flush_receipts().await;
     scenario.publish_claim().await;
     scenario.invert_record_bytes("receipts", 0);
     scenario.invert_record_bytes("claim", 0);
