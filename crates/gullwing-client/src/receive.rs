@@ -33,6 +33,7 @@ mod withheld_parts;
 mod assignment;
 mod cover;
 mod plan;
+mod redirection;
 
 // One address.
 mod assembler;

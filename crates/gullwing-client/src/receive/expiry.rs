@@ -2,7 +2,7 @@
 
 use gullwing_protocol::time::Epoch;
 
-use super::{acknowledgement, cover, deferral, inbox, progress, superseded};
+use super::{acknowledgement, cover, deferral, inbox, progress, redirection, superseded};
 use crate::event::{Event, MissingMessage};
 use crate::event_log::append_events;
 use crate::mailboxes::erase_expired_keys;
@@ -56,6 +56,7 @@ impl Client {
             progress::PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             acknowledgement::ACKNOWLEDGEMENTS
                 .delete_matching(transaction, |_, entry| entry.address.epoch < oldest_epoch)?;
+            redirection::REDIRECTIONS.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;
             OLDEST_EPOCH.put(transaction, &(), &oldest_epoch)?;
             incoming::delete_expired_records(self, transaction, oldest_epoch)
         })?;

@@ -13,6 +13,7 @@ use super::address::AddressId;
 use super::assignment::{Contacts, Schedule, assign_relays, list_destinations, schedule_plans};
 use super::deferral::{DEFERRALS, Deferral, draw_delay};
 use super::plan::{Plan, Purpose, Scope, load_plans};
+use super::redirection::redirect_acknowledgements;
 use super::report::{PollMode, PollReport};
 use super::time_limit::TimeLimit;
 use super::visit::Visit;
@@ -89,6 +90,7 @@ impl<'a> Round<'a> {
         is_selected: impl Fn(&AddressId) -> bool,
     ) -> Result<(Self, Vec<Plan>), StoreError> {
         let (directory, planned_at) = (client.router().get_directory(), client.router().now());
+        redirect_acknowledgements(client)?;
         let mut plans = load_plans(client, purpose, is_selected)?;
         let departed_plans = plans.iter().filter(|plan| plan.departures.may_hide_messages);
         let departed_addresses = departed_plans.map(|plan| plan.address).collect();

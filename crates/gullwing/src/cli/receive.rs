@@ -82,18 +82,16 @@ struct MessagePrinter {
 }
 
 impl MessagePrinter {
-    /// Repeats a full poll while a backlog outlasts `timeout`.
     async fn poll_mailboxes(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<ExitCode> {
         self.print_events()?;
-        loop {
-            let Some(report) = self.run_poll(mode, timeout).await? else {
-                self.print_events()?;
-                return Ok(report_incomplete_poll("the poll was interrupted", self.client.get_retry_deadline()?));
-            };
+        let run_poll = async || {
+            let report = self.run_poll(mode, timeout).await?;
             self.print_events()?;
-            if report.is_complete || report.delivered.is_empty() {
-                return self.print_outcome(&report);
-            }
+            Ok(report.map(|report| (report.delivered.len(), report)))
+        };
+        match repeat_poll(run_poll).await? {
+            Some(report) => self.print_outcome(&report),
+            None => Ok(report_incomplete_poll("the poll was interrupted", self.client.get_retry_deadline()?)),
         }
     }
 
@@ -214,6 +212,22 @@ impl MessagePrinter {
     }
 }
 
+/// Repeats `run_poll`, which returns its number of deliveries and its report, while a backlog outlasts its timeout.
+/// Returns the last report, with the answers of all.
+async fn repeat_poll(
+    mut run_poll: impl AsyncFnMut() -> anyhow::Result<Option<(usize, PollReport)>>,
+) -> anyhow::Result<Option<PollReport>> {
+    let mut answer_count = 0;
+    while let Some((delivered_count, report)) = run_poll().await? {
+        // A relay can serve a fragment without finishing its page.
+        answer_count += report.answer_count.max(usize::from(delivered_count > 0));
+        if report.is_complete || delivered_count == 0 {
+            return Ok(Some(PollReport { answer_count, ..report }));
+        }
+    }
+    Ok(None)
+}
+
 fn report_incomplete_poll(cause: &str, retry_deadline: Timestamp) -> ExitCode {
     let time = format_time(retry_deadline);
     eprintln!("warning: {cause}, so more messages may be waiting: try again before {time}, when the oldest expires");
@@ -252,4 +266,19 @@ fn describe_wait(OverlapWait { duration, may_deliver_messages }: OverlapWait) ->
         duration_s / 60,
         duration_s % 60
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn counts_the_answers_of_a_poll_that_delivered_before_the_connection_was_lost() {
+        for (first_count, expected_count) in [(5, 5), (0, 1)] {
+            let first_report = PollReport { answer_count: first_count, ..PollReport::default() };
+            let mut results = [(1, first_report), (0, PollReport::default())].into_iter();
+            let report = repeat_poll(async || Ok(results.next())).await.unwrap().unwrap();
+            assert_eq!(report.answer_count, expected_count);
+        }
+    }
 }
