@@ -575,3 +575,48 @@ async fn a_gap_below_two_branches_is_reported_once() {
     senders[2].save_text("bob", "4").await;
     assert_eq!(list_missing_ids(&bob).await, []);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reply did not confirm the message")]
+async fn a_reply_confirms_a_restored_sender_that_has_forgotten_70_messages() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    alice.save_text("bob", "in the backup").await;
+    let restored = alice.copy_identity(3);
+    for _ in 0..70 {
+        alice.save_text("bob", "forgotten").await;
+    }
+    bob.run_poll(Full).await;
+    exchange_reply(&restored, &bob).await;
+    assert_eq!(list_delivery_states(&restored), [Confirmed], "the reply did not confirm the message");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the sender was not told")]
+async fn a_sender_is_told_of_a_missing_confirmed_message_from_before_its_own_move() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    let restored = bob.copy_identity(3);
+    alice.save_text("bob", "first").await;
+    bob.run_poll(Full).await;
+    exchange_reply(&alice, &bob).await;
+    retire_mailbox(&alice, "default", "new").await;
+    alice.save_text("bob", "second").await;
+    assert_eq!(list_missing_ids(&restored).await.len(), 1);
+    exchange_reply(&alice, &restored).await;
+    assert_eq!(list_delivery_states(&alice), [Missing, Confirmed], "the sender was not told");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the confirmation was revoked")]
+async fn a_loss_after_the_removal_of_a_conversation_revokes_no_earlier_confirmation() {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.save_text("bob", "first").await;
+    bob.run_poll(Full).await;
+    exchange_reply(&alice, &bob).await;
+    bob.remove_contact("alice").unwrap();
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    lose_text(&network, &alice, "lost").await;
+    alice.save_text("bob", "last").await;
+    assert_eq!(list_missing_ids(&bob).await.len(), 1);
+    exchange_reply(&alice, &bob).await;
+    assert_eq!(list_delivery_states(&alice)[0], Confirmed, "the confirmation was revoked");
+}
