@@ -9,3 +9,20 @@
 **Fix.** A poll that only waits for acknowledgements, and has had no response for 2 s, ends when it blocks another poll, which takes them over.
 
 **Test.** `acknowledgements::polls_that_only_repeat_acknowledgements_do_not_block_the_next_poll`.
+
+**Reruns.** The workload ran 18 times with 15 seeds, on 32 cores that other work kept at a load of 45 to 540. The generator is overloaded above a `schedule_lag_p99_ms` of 50, which all but two runs exceeded.
+
+| Schedule lag | Runs | Runs with `lost` | `lost` per run |
+| --- | --- | --- | --- |
+| 14 to 362 ms | 8 | 0 | |
+| 371 to 498 ms | 4 | 2 | 7, 11 |
+| 677 to 1,796 ms | 6 | 6 | 145 to 1,159 |
+
+Eight more runs polled for 50 s longer. At a lag of 1.3 to 1.7 s, four had no `lost`, among them three seeds that had had it, and one had 2. At 3.4 to 7.2 s, three had 1, 13 and 913.
+No run had a `false_complete`. So most of these messages were late.
+
+Four recipients of the last three runs were traced. After the saves, none of their polls got an answer that listed the message, and all were incomplete. The last polls of each dialed
+destroyed guards, seconds apart, and timed out or were refused by an overloaded guard. The hedge of a dial grows with the device's scheduling delay, while its 10 s timeout does not, which probably explains that.
+
+**Not shown.** That the remaining messages arrive once the starvation ends. The other losses were not traced, and no run had an idle machine.
+A poll that waits for silent storage relays, not for acknowledgements, also keeps its slot of the poll gate.
