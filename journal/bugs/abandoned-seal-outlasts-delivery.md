@@ -4,7 +4,9 @@ It is a documented limit.
 
 **Cause.** Each mailbox recognizes only the seals of its own deliveries.
 
-**Why it is open.** No change was built. Deleting in one mailbox after a delivery in another shows a sender that both
-have one owner.
+**No fix is possible** within the privacy promise. Whoever wrote the seal can watch whether it is deleted, through one relay. If that
+depends on a delivery in another mailbox, at any delay, it shows that both have one owner, which
+`deletions_in_one_mailbox_do_not_show_a_delivery_in_another` forbids. If it does not, the recipient also deletes seals of undelivered
+messages, which a returning holder or a retry would have completed.
 
 **Test.** `deletes_an_abandoned_seal_whose_message_was_delivered_to_another_mailbox`, expected to fail.

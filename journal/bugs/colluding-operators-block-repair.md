@@ -5,9 +5,15 @@ while the validators are down, the rest refuse new grants.
 
 **Cause.** A helper believes a grant that two operators report, and cannot distinguish departures from a partition.
 
-**Why it is open.** No change was built. Requiring three reports loses a real grant when one of its k helpers leaves. A
-grant signed by its requester could not be forged, but takes 64 bytes where a slot has 4, so it needs a new slot format;
-that is the fix left to try. Dropping the partition rule gives a requester one index from each side.
+**Attempt.** Requiring three reports of a grant made the first test repair, and failed no other test. It was not kept: by reading, a
+real grant is then never inherited if one of its k helpers leaves first, so a relay could collect further indexes.
+
+**Why it is open.** If the two operators hold fragments, as in the test, no fix is possible: after one loss, fewer than k honest holders
+remain, and the two can withhold their terms. If they only claim fragments, grants that their requester signs would help. Those take
+64 bytes where a slot has 4, and a signature in every probe's response, so they were not built.
+
+For the outage no fix is possible either. The half that remains sees exactly what each side of an even partition sees, and a requester
+that reaches both sides would get one index from each.
 
 **Tests.** `two_colluding_operators_cannot_block_a_repair` and
 `repairs_without_validators_after_half_of_the_members_leave_together`, both expected to fail.

@@ -4,7 +4,11 @@ It is a documented limit. A relay that conceals the fragment that it got from th
 
 **Cause.** No holder knows to which relay the sender gave an index, so concealment looks like a lost put.
 
-**Why it is open.** No change was built. The manifest is signed before the sender chooses spare relays, so it cannot
-name the holders. The relay gains only ciphertext.
+**Attempt.** Helpers assumed that the first n put candidates had the index of their rank. That refused the test's request, but broke two
+tests of repair, since a relay that missed its put could then take no other index. It would not cover a hedge's recipient either.
+
+**Why it is open.** The manifest is signed before the sender chooses spare relays. A relay that keeps a put without acknowledging it
+looks to the sender and to every holder like one whose put was lost, so any rule that stops the first also bars the second from repairs.
+The relay gains only ciphertext.
 
 **Test.** `a_relay_that_conceals_its_fragment_obtains_no_second_index`, expected to fail.

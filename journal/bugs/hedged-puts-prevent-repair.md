@@ -21,11 +21,12 @@ put rewrites only a slot from before the relay's start.
 | Five, which only middles report | | under 7.5 s | 40.6 s |
 | Five, which the guard reports | | | 1.0 s |
 
-A list of eight relays has such a delay from two undetected failures. The client's record of a seal has one more field.
+A list of eight relays has such a delay from two undetected failures. A send whose middles reach too few relays leaves its guard only after 40 s.
+The client's record of a seal has one more field.
 
 **Tests.** `failed_puts_leave_two_spare_relays_for_repairs` and `a_repeated_put_of_a_committed_fragment_waits_for_no_synchronization`.
 
 **Still open.** Disks that stall for over 25 s, long outages of holders, and repairs that fail after their grants can still bind every
-candidate. Simulator seeds 10041, 10085, 10133 and 10137 ended so, with at least k indexes, and delivered. A takeover cannot tell failing
+candidate. Simulator seeds 10041, 10085, 10133, 10137 and 10231 ended so, with at least k indexes, and delivered. A takeover cannot tell failing
 helpers from a failing candidate, and delaying it would break the 90 s of a repair past full candidates. Rebinding gives a relay
 two indexes. `repairs_after_the_terms_of_an_earlier_repair_were_lost_for_minutes` is expected to fail.

@@ -32,6 +32,7 @@ def build_events() -> dict[str, Json]:
         "final_sender_receive": {**alice, "event": "rollback_final_receive"},
         "final_sender_history": {**alice, "event": "rollback_history", "result": [CONFIRMED]},
         "other_pair_receive": {"client": "carol", "peer": "dave", "event": "rollback_receive"},
+        "partition": {"event": "fault", "kind": "partition", "node": "relay", "time": 12, "end": 20},
     }
     return {
         label: {"start": index, "time": index + 0.5, "exit_code": 0, "result": [], "stderr": ""} | event
@@ -84,9 +85,10 @@ class RollbackCheckTest(unittest.TestCase):
         self.assert_failed_checks({"incomplete_receive": {"result": [MISSING]}})
         self.assert_failed_checks({"other_pair_receive": {"result": [MISSING]}}, "missing")
 
-    def test_error_fails_unless_no_relay_answered_during_the_load(self) -> None:
+    def test_error_fails_unless_no_relay_answered_during_a_partition(self) -> None:
         offline: Json = {"exit_code": 1, "stderr": "no relay answered"}
         self.assert_failed_checks({"other_pair_receive": offline})
+        self.assert_failed_checks({"other_pair_receive": offline, "partition": {"end": 13}}, "recovery")
         self.assert_failed_checks({"other_pair_receive": {"exit_code": 1}}, "recovery")
         self.assert_failed_checks({"final_sender_receive": offline}, "recovery")
         self.assert_failed_checks({"final_sender_receive": {"exit_code": 3}}, "recovery")

@@ -129,10 +129,16 @@ def check_missing_reports(record: Conversations) -> Iterator[str]:
             yield f"{item['client']} reported message {item['id']} as missing at {item['time']:.1f}"
 
 
+def is_during_outage(record: Conversations, event: Json) -> bool:
+    outages = (fault for fault in record.list_events("fault") if fault["kind"] in ("partition", "power_loss"))
+    return any(fault["time"] < event["time"] and event["start"] < fault["end"] for fault in outages)
+
+
 def check_recovery(record: Conversations) -> Iterator[str]:
-    """No command fails unless no relay answered. The last `receive` is complete, and every send ends up saved."""
+    """No command fails, unless an outage hid every relay. The last `receive` is complete, and every send is saved."""
     for event in (event for event in record.events if event.get("exit_code")):
         is_offline = event["event"] == "rollback_receive" and "no relay answered" in event["stderr"]
+        is_offline = is_offline and is_during_outage(record, event)
         if event["exit_code"] not in ([1] if is_offline else ALLOWED_EXIT_CODES.get(event["event"], [])):
             yield f"{event['event']} of {event['client']} exited with {event['exit_code']}: {event['stderr']}"
     for client, history in record.final_histories.items():

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_client::PollMode;
+use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::Calendar;
 use gullwing_relay::replication::run_replication;
@@ -104,4 +105,33 @@ fn a_poll_after_staggered_departures_is_complete_only_if_they_were_repaired() {
         assert_eq!(run_simulation(seed, poll_after_departures(seed, group_sizes, true)), (false, 0), "seed={seed}");
     }
     assert_eq!(run_simulation(1, poll_after_departures(1, &[2, 2, 1], false)), (true, 1));
+}
+
+#[test]
+fn a_routine_poll_finds_a_message_that_unread_holders_have_handed_over() {
+    run_simulation(0, async {
+        let calendar = Calendar::new(ORIGIN, 600_000);
+        let parameters = Parameters { group_count: 1, directory_interval_ms: 20_000, ..Parameters::new(calendar) };
+        let mut world = World::new(&WorldPlan::new(0, parameters, 36, 2)).unwrap();
+        world.start_all_machines();
+        let [sender, recipient] = [0, 1].map(|device| world.get_client(device).unwrap());
+        sender.add_voucher(&world.create_voucher(1)).unwrap();
+        sender.add_contact("recipient", &world.get_link(1)).unwrap();
+        let holder_ids = sender.send("recipient", b"text", TIMEOUT).await.unwrap().relays;
+        let relays = world.genesis.directory.relays.iter().filter(|relay| holder_ids[..3].contains(&relay.node.id));
+        let holders: Vec<_> = relays.map(|relay| relay.index.0).collect();
+        sleep(Duration::from_secs(700)).await;
+        holders.iter().for_each(|&index| world.crash_machine(Machine::Relay(index)));
+        assert_eq!(recipient.poll(PollMode::Immediate, Duration::from_secs(8)).await.unwrap().delivered, []);
+        for &index in &holders {
+            world.start_machine(Machine::Relay(index));
+            world.retire_relay(index);
+        }
+        sleep(Duration::from_secs(120)).await;
+        let directory =
+            world.ledger.fetch_directory(&DirectoryView::from_genesis(&world.genesis)).await.unwrap().unwrap();
+        assert!(holders.iter().all(|&index| directory.directory().relays[index as usize].has_handed_over()));
+        recipient.import_directory(&directory.encode_file()).unwrap();
+        assert_eq!(recipient.poll(PollMode::Routine, TIMEOUT).await.unwrap().delivered.len(), 1);
+    });
 }

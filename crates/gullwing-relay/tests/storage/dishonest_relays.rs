@@ -300,16 +300,15 @@ async fn a_helper_that_finds_a_tombstone_erases_the_fragment_from_its_files() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a relay obtained a second index")]
 async fn a_relay_that_conceals_its_fragment_obtains_no_second_index() {
-    // The sender's put of index 4 went to rank 4, which does not admit to it.
     let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
-    for index in 0..4 {
-        cluster.put_fragments(&envelopes, index, index).await;
-    }
+    cluster.put_envelopes(&envelopes).await;
+    // Rank 4 keeps its disk with index 4, and answers from an empty one.
+    let concealed_store = open_store(&cluster.stop_relay(4)).await;
+    cluster.start_relay(4, Default::default()).await;
     cluster.stop_relay(0);
-    assert!(
-        !obtain_shard(&cluster, 4, &envelopes[0], 0, [(1, 1), (2, 2), (3, 3)]).await,
-        "a relay obtained a second index"
-    );
+    assert_eq!(read_mailbox(&concealed_store, &envelopes[0].address).fragments, envelopes[0].fragments[4..]);
+    let has_index_0 = obtain_shard(&cluster, 4, &envelopes[0], 0, [(1, 1), (2, 2), (3, 3)]).await;
+    assert!(!has_index_0, "a relay obtained a second index");
 }
 
 #[tokio::test(start_paused = true)]

@@ -623,3 +623,15 @@ async fn reports_a_stranded_envelope_only_if_its_holders_left_apart_without_a_re
         assert_eq!(is_stranding_detected(&cluster).await, is_expected, "{is_repair_blocked}, interval_s={interval_s}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retiring_relay_whose_clock_jumps_past_the_expiry_keeps_its_fragments() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.set_filter(|_, _, _| false);
+    cluster.relays[&0].retirement.cancel();
+    cluster.toggle_activity(0).await;
+    sleep_seconds(30).await;
+    cluster.advance_calendar(GENESIS.parameters.calendar.epoch_duration() * 9);
+    sleep_seconds(600).await;
+    cluster.assert_holders(&envelopes, &[0, 1, 2, 3, 4]);
+}

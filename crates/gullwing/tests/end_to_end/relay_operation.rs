@@ -86,15 +86,15 @@ fn holders_that_return_with_an_old_directory_help_to_repair_without_validators()
     let stopped = relays.iter().copied().filter(|&id| count_holders(&network, &[id]) == 1).skip(2).collect::<Vec<_>>();
     let others = relays.iter().copied().filter(|id| !stopped.contains(id)).collect::<Vec<_>>();
     network.kill_nodes(&stopped);
-    wait_until("the other relays have a directory without the holders", || {
-        others.iter().all(|&id| {
-            let disk = SystemDisk::open(&network.get_node(id).node.data_directory.join(STATE_DIRECTORY_NAME)).unwrap();
-            let directory = load_directory(&network.genesis, &disk).unwrap();
-            stopped.iter().all(|id| !directory.find_relay(id).unwrap().is_active())
-        })
-    });
+    let has_directory_without_holders = |network: &TestNetwork, id: &NodeId| {
+        let disk = SystemDisk::open(&network.get_node(*id).node.data_directory.join(STATE_DIRECTORY_NAME)).unwrap();
+        let directory = load_directory(&network.genesis, &disk).unwrap();
+        stopped.iter().all(|id| !directory.find_relay(id).unwrap().is_active())
+    };
+    wait_until("the holders are unlisted", || others.iter().all(|id| has_directory_without_holders(&network, id)));
     network.kill_nodes(&network.list_ids(Role::Validator));
     network.spawn_nodes(&stopped);
+    wait_until("the holders know it", || stopped.iter().all(|id| has_directory_without_holders(&network, id)));
     wait_until("listed relays have five fragments", || count_holders(&network, &others) >= 5);
 }
 
