@@ -17,4 +17,4 @@ token per envelope and epoch on them. That does not apply if it had the same lag
 
 **Open.** A device that shared the wrong clock reports `saved`, and the message is late until that device polls again. Its move notices are not repeated.
 
-**Tests.** The three of `future_epochs`.
+**Tests.** Those of `future_epochs`. `a_poll_finds_a_message_whose_sender_shared_the_wrong_clock_and_stays_offline` is expected to fail.
