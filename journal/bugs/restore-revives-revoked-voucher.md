@@ -12,3 +12,6 @@ is stopped.
 
 Cost: until then they are withheld from every voucher. A write-off without the repeated revocation revives the code. Test:
 `keeps_a_voucher_revoked_after_a_restore`.
+
+A second tester showed that the debit, which is at most 2^44, left a larger voucher usable beside the newest accounts. They now also list the revoked ids.
+Test: `keeps_an_unlimited_voucher_revoked_when_its_file_is_restored`. With old accounts such a voucher is reported by `/health`, but still draws tokens.

@@ -74,6 +74,7 @@ pub(crate) struct Accounts {
     keys: BTreeMap<Epoch, KeyAccount>,
     /// The runs since the last [`Change::Confirmation`], oldest first, each with the number of its debits.
     unconfirmed_runs: Vec<(RunId, u64)>,
+    revoked_ids: BTreeSet<VoucherId>,
     pub(crate) network_id: Option<NetworkId>,
     /// The sum of `spent_counts`.
     #[borsh(skip)]
@@ -136,11 +137,18 @@ impl Accounts {
                 self.debited_count -= lost_count;
                 self.add_debits(WRITTEN_OFF_ID, lost_count);
             }
-            Change::Revocation { voucher_id, token_count } => self.add_current_debits(*voucher_id, *token_count),
+            Change::Revocation { voucher_id, token_count } => {
+                self.revoked_ids.insert(*voucher_id);
+                self.add_current_debits(*voucher_id, *token_count);
+            }
             Change::Start { run_id } => self.unconfirmed_runs.push((*run_id, 0)),
             Change::Confirmation => self.unconfirmed_runs.clear(),
             Change::Admission { network_id } => self.network_id = Some(*network_id),
         }
+    }
+
+    pub(crate) fn is_revoked(&self, voucher_id: &VoucherId) -> bool {
+        self.revoked_ids.contains(voucher_id)
     }
 
     pub(crate) fn is_run_confirmed(&self) -> bool {

@@ -104,7 +104,9 @@ impl Service {
         }
         let (has_signer, token_count) = (has_signer(), escrow / self.get_token_cost());
         let mut state = self.journal.lock_state();
-        if has_signer && token_count > state.accounts().get_usage(epoch).escrowed_token_count {
+        // A key without its file needs an account too, so that lost debits count against it when the file returns.
+        let is_usable = has_signer || !self.is_key_expired(epoch, self.clock.now());
+        if is_usable && token_count > state.accounts().get_usage(epoch).escrowed_token_count {
             state.record_change(Change::Escrow { epoch, token_count });
         }
         Ok(has_signer)
@@ -121,14 +123,11 @@ impl Service {
         }
     }
 
-    /// Returns whether the directory lists a key for `epoch` whose private half is absent.
+    /// Returns whether the directory lists a key for `epoch` whose private half is absent. Loads one that has returned.
     pub(crate) fn is_key_lost(&self, epoch: Epoch) -> bool {
         self.list_published_keys().iter().filter(|key| key.epoch == epoch).any(|key| {
-            let key_id = key.compute_id();
-            // The directory can list a new key before `record_escrow` has loaded it.
-            let is_stored = |signer: Arc<TokenSigner>| signer.public_key() == key;
-            !self.signers.read().contains_key(&key_id)
-                && !self.credentials.find_signer(epoch).is_ok_and(|signer| signer.is_some_and(is_stored))
+            let has_signer = || self.signers.read().contains_key(&key.compute_id());
+            !has_signer() && (self.load_signer(epoch).is_err() || !has_signer())
         })
     }
 
@@ -199,6 +198,9 @@ impl Service {
         self.caught_up.wait().await;
         let quota =
             self.credentials.find_quota(&voucher_id).map_err(report_storage_failure)?.ok_or(Refusal::UnknownVoucher)?;
+        if self.journal.lock_state().accounts().is_revoked(&voucher_id) {
+            return Err(Refusal::UnknownVoucher);
+        }
         if blinded_tokens.is_empty() {
             let remaining_count =
                 quota.saturating_sub(self.journal.lock_state().accounts().get_spent_count(&voucher_id));

@@ -320,6 +320,20 @@ async fn keeps_a_voucher_spent_after_a_restore_that_precedes_the_next_checkpoint
     assert!(issuer.redeem_voucher(voucher, &tokens[5..]).await.is_err(), "the spent voucher paid again");
 }
 
+#[tokio::test]
+async fn signs_with_a_key_file_that_returns_while_no_validator_runs() {
+    let issuer = TestIssuer::new();
+    let path = issuer.directory.path().join(format!("token-keys/{CURRENT_EPOCH}.der"));
+    std::fs::rename(&path, path.with_extension("copy")).unwrap();
+    let (voucher, tokens, _node) = (issuer.create_voucher(5), issuer.blind_tokens(1), issuer.start_node());
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens).await, Err(Refusal::UnknownIssuerKey));
+    // Lost debits are charged only to keys with an account.
+    assert!(issuer.fetch_page("/status").await.contains(&format!(r#"{{"epoch":{CURRENT_EPOCH},"signed_token_count""#)));
+    std::fs::rename(path.with_extension("copy"), &path).unwrap();
+    assert!(issuer.fetch_page("/health").await.contains("200 OK"));
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens).await, Ok(4));
+}
+
 struct EmptyCredentials;
 
 #[async_trait]

@@ -109,3 +109,17 @@ fn a_restart_takes_no_time_from_a_claim_window() {
     network.ledger.apply_restart_block(network.ledger.timestamp() + EPOCH * 7, None);
     assert_eq!(network.query_state(Query::Summary).summary.settlements, settlements);
 }
+
+/// A known issue: no directory has a trace of a relay that was never listed.
+#[test]
+#[should_panic(expected = "the restart undid the retirement")]
+fn a_restart_keeps_the_retirement_of_a_relay_that_was_never_listed() {
+    let (mut network, relay) = (Network::new(build_plan(24)), Party::Relay(30));
+    network.register_relay(relay, Party::Operator(30));
+    let mut lost = network.clone();
+    lost.apply_action(relay, Action::RetireRelay { relay: relay.derive_id() }).unwrap();
+    lost.apply_action(relay, Action::CompleteHandOver).unwrap();
+    lost.advance_time(MINUTE);
+    network.ledger.apply_restart_block(lost.ledger.timestamp(), Some(lost.ledger.directory().directory()));
+    assert_eq!(network.query_relay(relay).state, RelayState::Retired, "the restart undid the retirement");
+}

@@ -1,6 +1,7 @@
 //! What this validator has observed of each registered relay, and the vote that follows.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use gullwing_ledger::api::{RelayFault, get_heartbeat_interval};
@@ -170,8 +171,12 @@ impl RelayTable {
     /// Keeps `relay` from entering a full `prefix`. The ledger has checked a prefix that has only literal addresses. A
     /// founder at its founding address, and a relay that this validator voted for before its start, stay where they are.
     fn check_prefix(&self, relay: &NodeId, prefix: Option<AddressPrefix>) -> Result<(), RelayFault> {
-        let occupants = self.relays.values().filter(|other| other.prefix == Some(prefix));
         let is_literal = |observation: &Observation| AddressPrefix::from_address(&observation.address) == prefix;
+        // Until its first probe after this validator's start, a listed host name may be in any prefix.
+        let may_occupy = |other: &Observation| is_literal(other) || other.address.parse::<SocketAddr>().is_err();
+        let occupants = self.relays.values().filter(|other| {
+            other.prefix.map_or_else(|| other.is_attested && may_occupy(other), |known| known == prefix)
+        });
         let is_exempt = prefix.is_none()
             || self.relays.get(relay).is_none_or(|observation| {
                 let is_founder = self.founding_addresses.get(relay) == Some(&observation.address);
@@ -333,6 +338,25 @@ mod tests {
             table.record_probe(&node.id, &node.address, Ok(AddressPrefix::from_address("[2001:db8::1]:1")));
         }
         nodes.iter().filter(|node| table.is_responsive(&node.id)).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refuses_a_relay_that_is_probed_before_the_listed_relays_of_its_full_prefix() {
+        let nodes = Vec::from_iter((0..12).map(|byte| NodeDescriptor {
+            id: NodeId([byte; 32]),
+            onion_key: OnionKey([0; 32]),
+            address: format!("{}:{}", if byte == 0 { "[2001:db8::1]" } else { "a.example" }, byte + 1),
+        }));
+        for (listed_address, expected_count) in [("[2001:db8::1]:1", 8), ("[2001:db9::1]:1", 12)] {
+            let mut table = build_table(false);
+            table.update_registrations(nodes.iter().map(|node| (node, node.id.0[0] >= 4)));
+            for node in nodes.iter().chain(&nodes) {
+                let address = if node.id.0[0] >= 4 { listed_address } else { "[2001:db8::1]:1" };
+                table.record_heartbeat(&node.id);
+                table.record_probe(&node.id, &node.address, Ok(AddressPrefix::from_address(address)));
+            }
+            assert_eq!(nodes.iter().filter(|node| table.is_responsive(&node.id)).count(), expected_count);
+        }
     }
 
     #[tokio::test(start_paused = true)]

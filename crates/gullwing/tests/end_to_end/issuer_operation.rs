@@ -276,3 +276,18 @@ fn creates_no_key_while_it_is_suspended() {
     network.wait_for_epoch(epoch);
     assert!(!network.get_node(issuer).node.data_directory.join(format!("token-keys/{epoch}.der")).exists());
 }
+
+#[test]
+fn keeps_an_unlimited_voucher_revoked_when_its_file_is_restored() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let (issuer, voucher) = (network.list_ids(Role::Issuer), network.create_voucher(1 << 60));
+    let (directory, copy) = (network.get_node(issuer[0]).node.data_directory.clone(), network.path().join("copy"));
+    network.kill_nodes(&issuer);
+    assert!(Command::new("cp").arg("-a").args([&directory, &copy]).status().unwrap().success());
+    let output = build_command().arg("--data-dir").arg(&directory).args(["issuer", "revoke", &voucher]).output();
+    assert!(output.unwrap().status.success());
+    fs::copy(directory.join("vouchers/accounts"), copy.join("vouchers/accounts")).unwrap();
+    fs::remove_dir_all(&directory).and_then(|()| fs::rename(&copy, &directory)).unwrap();
+    network.restart_nodes(&issuer);
+    assert_eq!(redeem_voucher(&network.create_client_with_options("alice", &[]), &voucher), 0);
+}
