@@ -160,6 +160,8 @@ pub struct Page {
     pub next_start: Option<TokenId>,
     /// Whether the store has durably stopped accepting puts for the epoch, and has no known loss in it.
     pub is_final: bool,
+    /// Whether the mailbox has a fragment that the disk cannot read now.
+    pub has_unreadable_fragments: bool,
 }
 
 /// The sender of a tombstone.

@@ -46,6 +46,7 @@ struct DiskState {
     sync_latency: Duration,
     remaining_sync_failures: usize,
     sync_count: u64,
+    are_reads_failing: bool,
 }
 
 impl DiskState {
@@ -114,6 +115,11 @@ impl MemoryDisk {
         self.0.lock().remaining_sync_failures = count;
     }
 
+    /// Makes each read fail while `are_reads_failing`.
+    pub fn set_reads_failing(&self, are_reads_failing: bool) {
+        self.0.lock().are_reads_failing = are_reads_failing;
+    }
+
     /// Returns the number of finished calls of [`File::sync_data`].
     pub fn count_syncs(&self) -> u64 {
         self.0.lock().sync_count
@@ -174,6 +180,9 @@ struct MemoryFile {
 impl File for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let state = self.disk.0.lock();
+        if state.are_reads_failing {
+            return Err(io::Error::other("injected read failure"));
+        }
         let bytes = state.inodes[self.number].content.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

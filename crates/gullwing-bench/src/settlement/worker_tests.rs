@@ -353,3 +353,14 @@ async fn pays_a_relay_whose_disk_is_overloaded_for_the_whole_claim_window() {
     let answer = scenario.wait_until(CALENDAR_STEP, |answer| answer.summary.settlements.is_empty()).await;
     assert_eq!(answer.relays[0].operator_balance, FULL_CREDIT, "the overloaded relay was not paid");
 }
+
+#[tokio::test]
+async fn a_full_disk_keeps_a_claim_whose_omitted_receipts_become_readable() {
+    let mut scenario = Scenario::start().await;
+    scenario.flush_receipts().await;
+    scenario.disk.set_capacity(Some(0));
+    scenario.invert_record_bytes("receipts", 100);
+    scenario.publish_claim().await;
+    scenario.invert_record_bytes("receipts", 100);
+    scenario.assert_settled_credit(FULL_CREDIT * (RECEIPT_COUNT - 10) / RECEIPT_COUNT).await;
+}

@@ -83,7 +83,7 @@ impl StoreDecorator for SqliteStore {
         let mut fragments = self.query_fragments(&sql, (address.0, start.0))?;
         let next_start = fragments.get(limit).map(|fragment| fragment.manifest.public.token.compute_id());
         fragments.truncate(limit);
-        Ok(Page { fragments, next_start, is_final: false })
+        Ok(Page { fragments, next_start, ..Page::default() })
     }
 
     fn add_tombstone(

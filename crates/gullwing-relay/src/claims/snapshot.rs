@@ -3,7 +3,7 @@
 //! Before a claim is published, the receipt log is copied. The copy's length excludes receipts that arrive later,
 //! and it stores `None` for a record that was unreadable or invalid. A record that is damaged in the copy is read from
 //! the log. So the audit rebuilds the same trie. If the copy is truncated or missing, the published leaf count
-//! replaces its length.
+//! replaces its length. A full disk has no room for a copy, so the names of empty files then list the omitted records.
 
 use std::io;
 use std::ops::Range;
@@ -30,6 +30,8 @@ const BRANCH_BATCH_LENGTH: usize = 2048;
 /// The number of records between fsyncs of the copy, about 23 MB. A longer backlog would delay the store's commits.
 const SYNC_RECORD_COUNT: u64 = 128 * RECORD_BATCH_LENGTH;
 const OPTION_TAG_LENGTH: usize = 1;
+/// The most files that name omitted records.
+const MAX_OMISSION_COUNT: usize = 64;
 
 fn get_file_name(key_id: &IssuerKeyId) -> String {
     format!("claim-{key_id}.log")
@@ -37,6 +39,16 @@ fn get_file_name(key_id: &IssuerKeyId) -> String {
 
 fn get_temporary_name(key_id: &IssuerKeyId) -> String {
     format!("claim-{key_id}.tmp")
+}
+
+/// The name of a file that lists omitted records continues with `START-END`.
+fn get_omission_prefix(key_id: &IssuerKeyId) -> String {
+    format!("claim-{key_id}.omitted-")
+}
+
+fn parse_omission(key_id: &IssuerKeyId, file_name: &str) -> Option<Range<u64>> {
+    let (start, end) = file_name.strip_prefix(&get_omission_prefix(key_id))?.split_once('-')?;
+    Some(start.parse().ok()?..end.parse().ok()?)
 }
 
 /// Returns the number of records of `key_id`, in its log and in the journal.
@@ -50,6 +62,9 @@ pub struct ClaimSnapshot {
     key_id: IssuerKeyId,
     record_count: u64,
     copy: Option<RecordFile>,
+    /// Whether this value was opened without a copy, and could not write a whole one.
+    has_failed_copy: bool,
+    omitted_positions: Vec<Range<u64>>,
 }
 
 impl ClaimSnapshot {
@@ -63,16 +78,25 @@ impl ClaimSnapshot {
     ) -> Result<Self, StoreError> {
         let file_name = get_file_name(&key_id);
         let record_length = get_receipt_record_length(view.parameters().coding) + OPTION_TAG_LENGTH;
-        if disk.list_files()?.contains(&file_name) {
+        let file_names = disk.list_files()?;
+        let omitted_positions = file_names.iter().filter_map(|name| parse_omission(&key_id, name)).collect();
+        if file_names.contains(&file_name) {
             read_header(disk, &file_name)?;
             let copy = RecordFile::open(disk, &file_name, record_length)?;
-            return Ok(Self { store, key_id, record_count: copy.count_records()?, copy: Some(copy) });
+            return Ok(Self {
+                store,
+                key_id,
+                record_count: copy.count_records()?,
+                copy: Some(copy),
+                has_failed_copy: false,
+                omitted_positions,
+            });
         }
         let record_count = store.flush_receipts(&key_id).await.unwrap_or_else(|error| {
             tracing::warn!(%key_id, %error, "cannot move a claim's receipts to their log; reading the journal too");
             count_receipts(&*store, &key_id)
         });
-        let mut snapshot = Self { store, key_id, record_count, copy: None };
+        let mut snapshot = Self { store, key_id, record_count, copy: None, has_failed_copy: true, omitted_positions };
         match snapshot.create_copy(disk, record_length).await {
             Ok(copy) => snapshot.copy = Some(copy),
             Err(error) => tracing::warn!(%key_id, %error, "cannot create the copy of a claim's receipts"),
@@ -80,10 +104,12 @@ impl ClaimSnapshot {
         Ok(snapshot)
     }
 
-    async fn create_copy(&self, disk: &dyn Disk, record_length: usize) -> Result<RecordFile, StoreError> {
+    async fn create_copy(&mut self, disk: &dyn Disk, record_length: usize) -> Result<RecordFile, StoreError> {
         let temporary_name = get_temporary_name(&self.key_id);
         let copy = RecordFile::open(disk, &temporary_name, record_length)?;
-        if let Err(error) = self.copy_records(&copy, record_length).await {
+        let result = self.copy_records(&copy, record_length).await;
+        let is_whole = result.is_ok();
+        if let Err(error) = result {
             tracing::warn!(key_id = %self.key_id, %error, "cannot copy a claim's receipts; keeping only their count");
             copy.truncate(0)?;
         }
@@ -91,7 +117,32 @@ impl ClaimSnapshot {
         copy.sync_data().await?;
         disk.rename_file(&temporary_name, &get_file_name(&self.key_id))?;
         disk.sync_directory().await?;
+        self.has_failed_copy = !is_whole;
         Ok(copy)
+    }
+
+    /// Durably omits the records that are unreadable now, if no copy does. The audit must not find them again.
+    pub(super) async fn record_omissions(&mut self, disk: &dyn Disk) -> Result<(), StoreError> {
+        if !self.has_failed_copy {
+            return Ok(());
+        }
+        let mut ranges: Vec<Range<u64>> = Vec::new();
+        for positions in split_into_batches(self.record_count) {
+            for (_, position) in
+                self.read_batch(positions.clone())?.iter().zip(positions).filter(|(record, _)| record.is_none())
+            {
+                match ranges.last_mut() {
+                    Some(range) if range.end == position => range.end += 1,
+                    _ => ranges.push(position..position + 1),
+                }
+            }
+            yield_now().await;
+        }
+        for range in ranges.into_iter().take(MAX_OMISSION_COUNT) {
+            disk.open_file(&format!("{}{}-{}", get_omission_prefix(&self.key_id), range.start, range.end))?;
+            self.omitted_positions.push(range);
+        }
+        Ok(disk.sync_directory().await?)
     }
 
     async fn copy_records(&self, copy: &RecordFile, record_length: usize) -> Result<(), StoreError> {
@@ -124,7 +175,12 @@ impl ClaimSnapshot {
                 entries[(position - start) as usize].get_or_insert(Some(record));
             }
         }
-        Ok(entries.into_iter().map(Option::flatten).collect())
+        let is_included = |position| !self.omitted_positions.iter().any(|range| range.contains(&position));
+        Ok(entries
+            .into_iter()
+            .zip(start..)
+            .map(|(entry, position)| entry.flatten().filter(|_| is_included(position)))
+            .collect())
     }
 
     /// Returns the record at a `position` that [`Self::build_trie`] stored.
@@ -149,9 +205,10 @@ impl ClaimSnapshot {
         self.record_count = self.record_count.max(count_receipts(&*self.store, &self.key_id));
         let trie = self.build_limited_trie(relay, view, root.leaf_count as usize).await?;
         // A restart reorders journaled receipts, which then cannot fill the gaps of a copy.
-        if trie.root() == root || self.copy.take().is_none() {
+        if trie.root() == root || (self.copy.is_none() && self.omitted_positions.is_empty()) {
             return Ok(trie);
         }
+        (self.copy, self.omitted_positions) = (None, Vec::new());
         drop(trie);
         self.build_limited_trie(relay, view, root.leaf_count as usize).await
     }
@@ -189,6 +246,9 @@ fn split_into_batches(record_count: u64) -> impl Iterator<Item = Range<u64>> {
 /// Durably removes the snapshot files of `key_id`.
 pub(super) async fn remove_snapshot(disk: &dyn Disk, key_id: &IssuerKeyId) -> io::Result<()> {
     let names = [get_file_name(key_id), get_temporary_name(key_id)];
-    disk.list_files()?.iter().filter(|name| names.contains(name)).try_for_each(|name| disk.remove_file(name))?;
+    disk.list_files()?
+        .iter()
+        .filter(|name| names.contains(name) || parse_omission(key_id, name).is_some())
+        .try_for_each(|name| disk.remove_file(name))?;
     disk.sync_directory().await
 }

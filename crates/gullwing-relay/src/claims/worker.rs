@@ -202,7 +202,11 @@ impl ClaimWorker {
     }
 
     async fn publish_claim(&self, key_id: IssuerKeyId) -> Result<Progress, ClaimError> {
-        let root = self.open_snapshot(key_id).await?.build_trie(&self.id, &self.view).await?.root();
+        let mut snapshot = self.open_snapshot(key_id).await?;
+        if let Err(error) = snapshot.record_omissions(&*self.context.disk).await {
+            tracing::warn!(%key_id, %error, "cannot record which receipts a claim omits");
+        }
+        let root = snapshot.build_trie(&self.id, &self.view).await?.root();
         if root.leaf_count == 0 {
             // The disk may have been unreadable, so the next pass makes a new copy.
             remove_snapshot(&*self.context.disk, &key_id).await.map_err(StoreError::from)?;

@@ -53,6 +53,10 @@ impl MailboxService {
         let padding = cover.list_page_padding(fragment_count.into());
         let fragment_count = fragment_count + padding.len() as u16;
         padding.for_each(|index| self.send_response(context, id, Response::Fragment(form.build_cover(index, coding))));
+        // The client gets what is readable, but must not count this relay as one that has listed the mailbox.
+        if page.has_unreadable_fragments && page.next_start.is_none() {
+            return Err(Refusal::CatchingUp);
+        }
         let next_start = page.next_start.map(TokenPrefix::from);
         // A client that takes this relay for one of the first n has an old directory, and must not rely on its hints.
         let hint_age_s = match is_first_choice(context, group) {

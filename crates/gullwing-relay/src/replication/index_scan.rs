@@ -260,7 +260,13 @@ impl Search<'_> {
             );
             let mut scan = self.scan.lock();
             // Each member that gave no summary may return with an index, even if the directory has unlisted it.
-            let absent_count = self.group_view.count_missing_members();
+            // So may one that cannot read its disk.
+            let unreadable_count = (members.iter().enumerate())
+                .filter(|(position, member)| {
+                    member.summary.has_unreadable_fragments && holders.iter().all(|(holder, _)| holder != position)
+                })
+                .count();
+            let absent_count = self.group_view.count_missing_members() + unreadable_count;
             scan.has_sole_copy |= primary.is_none() && is_recoverable_with(absent_count);
             if missing_count > 0 && has_repair_age(local_entry) && scan.incomplete_prefixes.len() < MAX_DEFECT_COUNT {
                 scan.incomplete_prefixes.push(prefix);

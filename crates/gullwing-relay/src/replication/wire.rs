@@ -116,6 +116,8 @@ pub struct Summary {
     pub suspects: Vec<RelayIndex>,
     /// A sample of the indexes that the relay's tokens lack.
     pub gaps: Vec<Gap>,
+    /// Whether the relay may have further fragments, which its disk cannot read now.
+    pub has_unreadable_fragments: bool,
 }
 
 /// The result of a [`Request`].

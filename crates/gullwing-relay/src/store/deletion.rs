@@ -211,6 +211,9 @@ impl State {
         }
         let record = build_record(group, tombstone, evidence);
         table.write_record(&record, IssuerTag::default());
+        if let Evidence::Corroborated(_) = evidence {
+            self.erase_unreadable_token(group.epoch, tombstone.target.into());
+        }
         // A peer's tombstone needs no journal record: after a crash, anti-entropy fetches it again.
         if evidence == Evidence::Client {
             let slot_number = self.slots.allocate_slot().map_err(|_| StoreError::Full)?;

@@ -32,7 +32,17 @@ impl Quarantine {
 
     /// Returns whether an unreadable slot may have a fragment of the mailbox with `mailbox_tag`.
     pub(crate) fn may_contain_mailbox(&self, mailbox_tag: u32) -> bool {
-        [None, Some(mailbox_tag)].into_iter().any(|tag| self.slots.range((tag, 0)..=(tag, u32::MAX)).next().is_some())
+        self.contains_mailbox(None) || self.contains_mailbox(Some(mailbox_tag))
+    }
+
+    /// Returns whether an unreadable slot was indexed with `mailbox_tag`, or without one if that is absent.
+    pub(crate) fn contains_mailbox(&self, mailbox_tag: Option<u32>) -> bool {
+        self.slots.range((mailbox_tag, 0)..=(mailbox_tag, u32::MAX)).next().is_some()
+    }
+
+    /// Returns whether an unreadable slot may have a fragment of `epoch`.
+    pub(crate) fn may_contain_epoch(&self, epoch: Epoch) -> bool {
+        self.slots.values().any(|slot| slot.is_none_or(|(other, _)| other == epoch))
     }
 }
 
@@ -59,6 +69,12 @@ impl State {
             .quarantine
             .slots
             .extract_if((tag, 0)..=(tag, u32::MAX), |_, slot| slot.is_some_and(|(_, other)| other == prefix));
+        slots.for_each(|((_, slot_number), _)| self.slots.erase_slot(slot_number));
+    }
+
+    /// Erases the unreadable fragments of a token whose deletion two peers report. It cannot be verified without them.
+    pub(crate) fn erase_unreadable_token(&mut self, epoch: Epoch, prefix: TokenPrefix) {
+        let slots = self.quarantine.slots.extract_if(.., |_, slot| *slot == Some((epoch, prefix)));
         slots.for_each(|((_, slot_number), _)| self.slots.erase_slot(slot_number));
     }
 

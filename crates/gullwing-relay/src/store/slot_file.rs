@@ -336,11 +336,12 @@ impl SlotFile {
         self.unsynced_writes.append(&mut self.pending_writes);
     }
 
-    /// Writes the slots of a commit, and returns the file to synchronize, if there were any.
+    /// Writes the slots of a commit, and returns the file to synchronize, if there were any. Adds the slots of the records
+    /// that it cannot write to `failed_numbers`.
     ///
     /// They include those of a failed commit, whose pages the kernel may have marked clean. A slot that cannot be erased
     /// becomes unwritable and does not fail the commit: a journal record or the calendar keeps its content deleted.
-    pub(crate) fn write_slots(&mut self) -> io::Result<Option<RecordFile>> {
+    pub(crate) fn write_slots(&mut self, failed_numbers: &mut Vec<u32>) -> io::Result<Option<RecordFile>> {
         let (mut run, mut failed_runs) = (Vec::new(), Vec::new());
         let mut writes = self.unsynced_writes.iter().peekable();
         while let Some((&number, write)) = writes.next() {
@@ -356,7 +357,8 @@ impl SlotFile {
         let mut result = Ok(());
         for number in failed_runs.into_iter().flatten() {
             if let Some(slot) = &self.unsynced_writes[&number] {
-                result = result.and(self.file.write_records(&slot.0, number.into()));
+                result = result
+                    .and(self.file.write_records(&slot.0, number.into()).inspect_err(|_| failed_numbers.push(number)));
             } else if self.check_writable(number).is_err() {
                 self.unsynced_writes.remove(&number);
                 self.unwritable_slots.extend((number >= METADATA_SLOT_COUNT).then_some(number));

@@ -76,6 +76,35 @@ impl SlotStore {
         Ok(store)
     }
 
+    /// Makes the pending writes durable. The caller holds `commit_lock`.
+    async fn write_and_sync(&self, failed_numbers: &mut Vec<u32>) -> Result<(), StoreError> {
+        let index_file = {
+            let state = &mut *self.state.lock();
+            state.open_journal_slots.clear();
+            state.slots.start_commit(&mut state.index_file)
+        };
+        match index_file {
+            Ok(None) => {}
+            Ok(Some(file)) => {
+                file.sync_data().await?;
+                self.state.lock().index_file.finish_changes();
+            }
+            Err(error) => {
+                IndexFile::remove_file(&*self.disk).await?;
+                self.state.lock().index_file.clear_summaries();
+                tracing::warn!(%error, "removed the fragment index file after a failed write; it will be rebuilt");
+            }
+        }
+        let file = self.state.lock().slots.write_slots(failed_numbers)?;
+        if let Some(file) = file {
+            file.sync_data().await?;
+            let mut state = self.state.lock();
+            let writes = state.slots.finish_commit();
+            state.fragments.mark_committed(|slot_number| writes.contains_key(&slot_number));
+        }
+        Ok(())
+    }
+
     /// Closes the retained epochs whose put cutoff has passed, and makes the metadata durable if it has changed.
     pub(super) async fn update_metadata(&self, now: Timestamp) -> Result<(), StoreError> {
         let metadata = {
@@ -210,29 +239,15 @@ impl Store for SlotStore {
             return Ok(());
         }
         let commit_number = self.started_commit_count.fetch_add(1, Ordering::SeqCst) + 1;
-        let index_file = {
-            let state = &mut *self.state.lock();
-            state.open_journal_slots.clear();
-            state.slots.start_commit(&mut state.index_file)
-        };
-        match index_file {
-            Ok(None) => {}
-            Ok(Some(file)) => {
-                file.sync_data().await?;
-                self.state.lock().index_file.finish_changes();
+        let mut failed_numbers = Vec::new();
+        if let Err(error) = self.write_and_sync(&mut failed_numbers).await {
+            // A record that stayed in a bad block would fail every later commit.
+            if failed_numbers.is_empty()
+                || !failed_numbers.iter().all(|number| self.state.lock().relocate_record(*number))
+            {
+                return Err(error);
             }
-            Err(error) => {
-                IndexFile::remove_file(&*self.disk).await?;
-                self.state.lock().index_file.clear_summaries();
-                tracing::warn!(%error, "removed the fragment index file after a failed write; it will be rebuilt");
-            }
-        }
-        let file = self.state.lock().slots.write_slots()?;
-        if let Some(file) = file {
-            file.sync_data().await?;
-            let mut state = self.state.lock();
-            let writes = state.slots.finish_commit();
-            state.fragments.mark_committed(|slot_number| writes.contains_key(&slot_number));
+            self.write_and_sync(&mut Vec::new()).await?;
         }
         *durable_commit_number = commit_number;
         Ok(())

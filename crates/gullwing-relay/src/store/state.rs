@@ -215,12 +215,33 @@ impl State {
             }
             page_length += token_fragments.len();
         }
+        let mailbox_tag = self.fragments.mailbox_hasher.compute_tag(address);
         Page {
             next_start: fragments.get(page_length).map(|(token_id, _)| *token_id),
             fragments: fragments.into_iter().take(page_length).map(|(_, fragment)| fragment).collect(),
-            is_final: self.durable_metadata.is_final(epoch)
-                && !self.quarantine.may_contain_mailbox(self.fragments.mailbox_hasher.compute_tag(address)),
+            is_final: self.durable_metadata.is_final(epoch) && !self.quarantine.may_contain_mailbox(mailbox_tag),
+            has_unreadable_fragments: self.quarantine.contains_mailbox(Some(mailbox_tag)),
         }
+    }
+
+    /// Moves the record that a commit could not write to the slot `old_number`. Returns false if it cannot be moved.
+    pub(crate) fn relocate_record(&mut self, old_number: u32) -> bool {
+        let Ok(slot) = self.slots.read_slot(old_number) else { return false };
+        let Some(record @ (SlotRecord::Fragment(_) | SlotRecord::Journal(_))) = slot.decode() else { return false };
+        let Ok(new_number) = self.slots.allocate_reserved_slot() else { return false };
+        self.slots.write_slot(new_number, slot);
+        self.slots.erase_slot(old_number);
+        if let SlotRecord::Fragment(fragment) = record {
+            let public = &fragment.manifest.public;
+            self.fragments.remove(old_number, Some(public.into()));
+            let keys = FragmentKeys::new(&public.token.compute_id(), &fragment, self.fragments.mailbox_hasher);
+            self.fragments.insert(new_number, &keys);
+        }
+        let journal_numbers = self.journal_slots.iter_mut().map(|(number, _)| number);
+        let receipt_numbers = self.receipts.values_mut().flat_map(|table| &mut table.journal_slots);
+        let numbers = journal_numbers.chain(receipt_numbers).chain(self.open_journal_slots.values_mut());
+        numbers.filter(|number| **number == old_number).for_each(|number| *number = new_number);
+        true
     }
 
     /// Erases whole groups of epochs before `oldest_epoch`, until at least `min_count` fragments are erased.

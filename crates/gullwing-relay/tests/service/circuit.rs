@@ -159,9 +159,8 @@ impl Circuit {
         self.exchange_request(&request).await.unwrap()
     }
 
-    /// Fetches a page, once the relay has caught up.
-    pub async fn fetch_page(&mut self, key: &EpochKey, start: TokenPrefix, lease_s: u16) -> Page {
-        let request = Request::Fetch {
+    pub fn build_fetch(&self, key: &EpochKey, start: TokenPrefix, lease_s: u16) -> Request {
+        Request::Fetch {
             authorization: self.sign_authorization(key),
             start,
             last_byte: u8::MAX,
@@ -169,7 +168,12 @@ impl Circuit {
             lease_s,
             cover: Default::default(),
             form: FragmentForm::Full,
-        };
+        }
+    }
+
+    /// Fetches a page, once the relay has caught up.
+    pub async fn fetch_page(&mut self, key: &EpochKey, start: TokenPrefix, lease_s: u16) -> Page {
+        let request = self.build_fetch(key, start, lease_s);
         wait_until(async || {
             self.send_request(&request).await;
             let mut fragments = Vec::new();

@@ -381,3 +381,16 @@ async fn gives_the_claim_worker_no_receipt_with_an_invalid_signature() {
     let records = store.read_receipts(&key_id, 0..2).unwrap();
     assert!(records.iter().map(|(_, record)| &record.receipt).eq(&receipts[1..]));
 }
+
+#[tokio::test]
+async fn a_page_of_a_mailbox_with_an_unreadable_fragment_does_not_end_as_an_answer() {
+    let mut network = TestNetwork::start().await;
+    let (mailbox, disk) = (network.target.create_mailbox(), gullwing_runtime::memory_disk::MemoryDisk::default());
+    network.restart_relay(&mailbox.storage, |inputs| inputs.disk = std::sync::Arc::new(disk.clone())).await;
+    network.target.store_envelope(&mailbox).await;
+    let mut circuit = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    assert_eq!(circuit.fetch_fragments(&mailbox.key).await.len(), 1);
+    disk.set_reads_failing(true);
+    let request = circuit.build_fetch(&mailbox.key, TokenPrefix::MIN, 0);
+    assert_refused(&mut circuit, request, Refusal::CatchingUp).await;
+}

@@ -73,9 +73,12 @@ impl FaultyDisk {
 
     /// Makes the block with the shard of fragment 0 of `envelope` a bad one.
     fn set_bad_fragment(&self, envelope: &Envelope) {
+        self.set_bad_block(SLOT_FILE_NAME, self.find_shard_offset(envelope));
+    }
+
+    fn find_shard_offset(&self, envelope: &Envelope) -> u64 {
         let (content, shard) = (&self.inner.read_files()[SLOT_FILE_NAME], &envelope.fragments[0].data);
-        let offset = content.windows(shard.len()).position(|bytes| bytes == shard).unwrap();
-        self.set_bad_block(SLOT_FILE_NAME, offset as u64);
+        content.windows(shard.len()).position(|bytes| bytes == shard).unwrap() as u64
     }
 
     fn check_operation(&self, name: &str, operation: Operation) -> io::Result<()> {
@@ -399,4 +402,58 @@ async fn errors_at_any_disk_operation_cost_only_the_affected_records() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unwritable_block_under_deleted_fragments_fails_no_commit() {
+    let (envelopes, later_envelopes) = (seal_envelopes(1, 12), seal_envelopes(2, 1));
+    let (disk, store) = create_faulty_store(&envelopes).await;
+    let start = disk.find_shard_offset(&envelopes[6]) / BLOCK_LENGTH * BLOCK_LENGTH;
+    disk.set_rule(move |name, operation| {
+        let Operation::Write(range) = operation else { return None };
+        (name == SLOT_FILE_NAME && range.start < start + BLOCK_LENGTH && start < range.end).then_some(EIO)
+    });
+    envelopes.iter().for_each(|envelope| assert!(envelope.acknowledge_at(&store).unwrap()));
+    store.commit().await.unwrap();
+    store.put_fragment(&later_envelopes[0].fragments[0]).unwrap();
+    store.commit().await.unwrap();
+    let restarted_disk = disk.inner.copy_after_power_loss(&mut StdRng::seed_from_u64(0));
+    assert!((2..=5).contains(&list_stored_tokens(&restarted_disk).unwrap().len()));
+    let restarted_store = open_store(&restarted_disk).await;
+    assert_eq!(read_mailbox(&restarted_store, &envelopes[0].address).fragments, []);
+    for store in [&store, &restarted_store] {
+        assert_eq!(store.flush_receipts(&get_issuer_key_id()).await.unwrap(), 12);
+    }
+    disk.clear_rule();
+    run_due_maintenance(&store, GENESIS.directory.timestamp).await.unwrap();
+    assert_eq!(list_stored_tokens(&disk.inner).unwrap(), [(later_envelopes[0].id, 0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_whose_block_fails_before_the_commit_moves_to_another_slot() {
+    let envelopes = seal_envelopes(1, 1);
+    let (disk, store) = create_faulty_store(&[]).await;
+    store.put_fragment(&envelopes[0].fragments[0]).unwrap();
+    let mut bad_offset = None;
+    disk.set_rule(move |name, operation| match operation {
+        Operation::Write(range) if name == SLOT_FILE_NAME => {
+            range.contains(bad_offset.get_or_insert(range.start)).then_some(EIO)
+        }
+        _ => None,
+    });
+    store.commit().await.unwrap();
+    let restarted_store = open_store(&disk.inner.copy_after_power_loss(&mut StdRng::seed_from_u64(0))).await;
+    for store in [&store, &restarted_store] {
+        assert_eq!(read_mailbox(store, &envelopes[0].address).fragments, envelopes[0].fragments[..1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_tombstones_of_two_peers_erase_an_unreadable_fragment() {
+    let (cluster, envelopes) = crate::cluster::Cluster::start_with_envelopes(1).await;
+    let disk = &cluster.relays[&4].disk;
+    disk.set_reads_failing(true);
+    cluster.acknowledge_envelopes(&envelopes, &[0, 1, 2, 3]).await;
+    tokio::time::sleep(Duration::from_secs(120)).await;
+    assert!(!contains_part_of(disk, &envelopes[0].fragments[4].data));
 }

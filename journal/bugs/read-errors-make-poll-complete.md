@@ -1,0 +1,7 @@
+# read-errors-make-poll-complete
+
+- Found by: a model tester.
+- Symptom: With two holders down and read errors at three, `receive` exited with 0. 0.2.0 exited with 3.
+- Cause: The fix that serves the readable rest of a mailbox ended the page like any other.
+- Fix: The last page of a mailbox with a quarantined slot ends with a refusal, after its fragments. A slot that was unreadable at the start has no known mailbox and counts as lost state: refusing for it would exclude the relay from every poll for good.
+- Test: `mailbox::a_page_of_a_mailbox_with_an_unreadable_fragment_does_not_end_as_an_answer`.
