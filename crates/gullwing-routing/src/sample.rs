@@ -107,8 +107,20 @@ impl Samples {
         std::mem::take(&mut self.is_modified).then(|| self.clone())
     }
 
-    pub fn save(&self, store: &dyn Store) -> Result<(), StoreError> {
-        store.write(|transaction| SAMPLES.put(transaction, &(), self))
+    /// Adds these samples to the stored ones. A guard that another process has stored keeps its rank.
+    pub fn save(mut self, store: &dyn Store) -> Result<(), StoreError> {
+        store.write(|transaction| {
+            let stored_samples = SAMPLES.get(transaction, &())?.into_iter().flat_map(|samples| samples.guard_samples);
+            for stored in stored_samples.filter(|sample| !sample.set.is_undivided_send_class()) {
+                let sample = self.get_guard_sample(stored.set);
+                if sample.members.is_empty() || (sample.is_provisional && !stored.is_provisional) {
+                    *sample = stored;
+                } else if sample.is_provisional == stored.is_provisional {
+                    sample.members = stored.members.iter().chain(&sample.members).copied().unique().collect();
+                }
+            }
+            SAMPLES.put(transaction, &(), &self)
+        })
     }
 
     /// Returns the guards for `set` in order of preference. On a network so small that a half cannot fill a sample,

@@ -74,3 +74,13 @@ fn a_shared_guard_is_an_expected_failure_until_it_exceeds_its_known_advantage() 
         assert_eq!((finding.is_expected_failure, finding.is_violation), expected, "success_rate={success_rate}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a shared guard pairs correspondents")]
+fn a_shared_receive_guard_pairs_correspondents_no_better_than_chance() {
+    let findings = run_small_experiments(Population::MailboxesFollowing, 24, &[None]);
+    let is_regression = |finding: &Finding| finding.goal == Goal::SenderToRecipient && finding.is_violation;
+    assert!(!findings.iter().any(is_regression), "the known advantage is exceeded: {findings:?}");
+    let outcome = find_outcome(&findings, None, Goal::SenderToRecipient, Method::Coincidence);
+    assert!(!outcome.is_above_chance, "a shared guard pairs correspondents: {outcome:?}");
+}

@@ -104,3 +104,44 @@ fn an_unlisted_send_guard_reports_itself_to_clients() {
         assert_eq!(Vec::from_iter(silent_relays.iter()), [guard_index]);
     });
 }
+
+#[test]
+#[should_panic(expected = "the guard that serves only probes stays listed")]
+fn unlists_a_guard_that_serves_only_the_address_of_the_probes() {
+    run_simulation(0, async {
+        let world = start_world(0);
+        world.network.add_tap(|route: Route, _: Packet<'_>, transit: &mut Transit| {
+            if matches!((route.source, route.destination), (Machine::Client(_), Machine::Relay(0))) {
+                transit.copy_count = 0;
+            }
+        });
+        let (network, guard) =
+            (world.network.start_machine(Machine::Client(0), None), &world.genesis.directory.relays[0].node);
+        let connection = network.connect(guard.id, &guard.address, LinkProtocol::Cells);
+        assert!(tokio::time::timeout(Duration::from_mins(1), connection).await.is_err());
+        assert_eq!(
+            list_inactive_relays_after(&world, 11).await,
+            [0].into(),
+            "the guard that serves only probes stays listed"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "the exclusion outlasts the flood")]
+fn lists_a_relay_again_soon_after_a_second_flood() {
+    run_simulation(0, async {
+        let (world, is_flooded) = (start_world(0), Arc::new(AtomicBool::new(false)));
+        let is_flooded_in_tap = Arc::clone(&is_flooded);
+        // A flooded relay sheds requests, and still sends heartbeats.
+        drop_requests(&world, move |_, destination, _| destination == 5 && is_flooded_in_tap.load(Ordering::Relaxed));
+        let run_flood = async || {
+            is_flooded.store(true, Ordering::Relaxed);
+            assert_eq!(list_inactive_relays_after(&world, 9).await, [5].into());
+            is_flooded.store(false, Ordering::Relaxed);
+            list_inactive_relays_after(&world, 11).await
+        };
+        assert_eq!(run_flood().await, [].into());
+        assert_eq!(run_flood().await, [].into(), "the exclusion outlasts the flood");
+    });
+}

@@ -1,13 +1,16 @@
-//! Guard samples on a network whose operators have several relays.
+//! Guard and middle samples whose members change or are unusable.
 
 use std::time::Duration;
 
+use gullwing_client::PollMode;
+use gullwing_protocol::directory::OnionKey;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::sleep;
 
-use crate::device::Device;
+use crate::device::{Device, find_route};
 use crate::network::TestNetwork;
+use crate::user::User;
 
 #[tokio::test(start_paused = true)]
 async fn sends_after_any_relays_of_one_operator_have_left_and_returned() {
@@ -28,5 +31,50 @@ async fn sends_after_any_relays_of_one_operator_have_left_and_returned() {
             device.save_message(id).await;
             device = device.restart();
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_skips_a_middle_whose_onion_key_has_a_low_order() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let directory = network.publish_changes(|relay, time| {
+        if relay.index == route.middle {
+            (relay.node.onion_key, relay.updated_at) = (OnionKey([0; 32]), time);
+        }
+    });
+    let device = Device::new(&network, 1);
+    device.router.import_directory(&directory.encode_file()).unwrap();
+    device.save_message(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_keeps_the_guards_that_another_has_stored() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let device = Device::new(&network, 2);
+    let daemon = User::open(&network, device.store.clone(), 2);
+    // The sample is drawn while its best guard is unlisted.
+    let toggle_guard = async || {
+        sleep(Duration::from_mins(1)).await;
+        network.publish_directory(&[route.guard]).encode_file()
+    };
+    device.router.import_directory(&toggle_guard().await).unwrap();
+    device.save_message(0).await;
+    daemon.import_directory(&toggle_guard().await).unwrap();
+    daemon.run_poll(PollMode::Routine).await;
+    device.restart().save_message(1).await;
+    let observations = &network.lock().nodes.observations;
+    assert_eq!(observations.last().unwrap().guard, observations[0].guard);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no slow connection was completed")]
+async fn a_send_completes_although_each_connection_takes_eleven_seconds() {
+    let network = TestNetwork::new();
+    let delays = network.genesis.directory.relays.iter().map(|relay| (relay.index, Duration::from_secs(11)));
+    network.lock().faults.handshake_delays.extend(delays);
+    let (device, mut failure_count) = (Device::new(&network, 1), 0);
+    while let Err(error) = device.send_bytes(0, 10).await {
+        failure_count += 1;
+        assert!(failure_count < 10, "no slow connection was completed: {error}");
     }
 }

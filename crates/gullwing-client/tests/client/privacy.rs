@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use gullwing_client::PollMode;
 use gullwing_client::routing::{CircuitKey, Overlap};
-use gullwing_protocol::directory::Direction;
+use gullwing_protocol::directory::{Direction, IssuerEntry, IssuerIndex};
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
+use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_transport::cell::Destination;
 use gullwing_transport::onion::ChannelId;
 use tokio::time::sleep;
@@ -119,16 +120,49 @@ async fn each_identity_and_guard_sample_has_its_own_proxy_credentials() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the fragments of two addresses name one issuer key")]
+#[should_panic(expected = "the issuer links the addresses of two days")]
 async fn the_issuer_key_of_a_single_sender_does_not_link_two_addresses() {
-    let (network, alice, _bob) = create_conversation();
-    let mut key_ids = Vec::new();
-    for _ in 0..2 {
-        let holder = alice.save_text("bob", "text").await[0];
-        key_ids.push(network.lock().nodes.fragments[&holder][0].manifest.public.token.issuer_key_id);
+    let network = TestNetwork::new();
+    let (devices, mut days) = ([(); 2].map(|()| Device::new(&network, 0)), Vec::new());
+    let [first_device, mut second_device] = devices;
+    second_device.recipient = MailboxSecret::generate(&mut rand::rng());
+    for id in 0..2 {
+        // Each sender has its own issuer, and each issuer a new key every day.
+        let epoch = first_device.router.get_current_epoch();
+        let signers = [(); 2].map(|()| TokenSigner::generate(epoch));
+        let directory = network.publish_version(|directory| {
+            let build_issuer = |(index, signer): (u32, &TokenSigner)| IssuerEntry {
+                index: IssuerIndex(index),
+                keys: vec![signer.public_key().clone()],
+                updated_at: directory.timestamp,
+                ..directory.issuers[0].clone()
+            };
+            directory.issuers = (0..).zip(&signers).map(build_issuer).collect();
+        });
+        let mut issuers = Vec::new();
+        for (device, signer) in [&first_device, &second_device].into_iter().zip(&signers) {
+            device.router.import_directory(&directory.encode_file()).unwrap();
+            device.wallet.import_tokens(&[signer.mint_token(&mut rand::rng())]).unwrap();
+            device.save_message(id).await;
+            let fragment = std::mem::take(&mut network.lock().nodes.fragments).into_values().flatten().next().unwrap();
+            issuers.push(directory.get_issuer_key(&fragment.manifest.public.token.issuer_key_id).map(|key| key.issuer));
+        }
+        days.push(issuers);
         sleep(72 * HOUR).await;
-        network.lock().nodes.fragments.clear();
-        network.publish_directory(&[]);
     }
-    assert_ne!(key_ids[0], key_ids[1], "the fragments of two addresses name one issuer key");
+    assert!(days[0] != days[1] || days[0][0] == days[0][1], "the issuer links the addresses of two days");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the send used a guard of the correspondent's half")]
+async fn a_send_keeps_to_its_half_of_a_small_class_whose_guards_have_failed() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let directory = &network.genesis.directory;
+    let get_half = |index| directory.get_relay(index).map(|relay| (relay.class, relay.guard_half));
+    let relays = directory.relays.iter().map(|relay| relay.index);
+    let own_guards: BTreeSet<_> = relays.filter(|&index| get_half(index) == get_half(route.guard)).collect();
+    network.lock().faults.stopped_guards = own_guards.clone();
+    Device::new(&network, 1).save_message(0).await;
+    let guard = network.lock().nodes.observations[0].guard;
+    assert!(own_guards.contains(&guard), "the send used a guard of the correspondent's half");
 }

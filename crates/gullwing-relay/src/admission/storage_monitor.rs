@@ -110,17 +110,6 @@ mod tests {
     use super::*;
     use crate::test_fixture::build_test_genesis;
 
-    #[test]
-    #[should_panic(expected = "false reports throttle the guard")]
-    fn three_false_reports_do_not_raise_the_delay() {
-        let samples_ms = [(50, 0), (50, 1000), (50, 1000), (50, 0), (50, 1000)];
-        assert_eq!(
-            measure_delay_ms(&mut StorageMonitor::default(), &samples_ms),
-            0,
-            "false reports throttle the guard"
-        );
-    }
-
     /// Returns the delay after one probe for each round-trip time and reported delay in `samples_ms`.
     fn measure_delay_ms(monitor: &mut StorageMonitor, samples_ms: &[(u64, u64)]) -> u128 {
         for &(round_trip_ms, reported_ms) in samples_ms {
@@ -156,16 +145,27 @@ mod tests {
 
     #[test]
     fn two_operators_cannot_raise_the_estimate() {
+        assert_false_reports_have_no_effect(2);
+    }
+
+    #[test]
+    #[should_panic(expected = "false reports throttle the guard")]
+    fn three_false_reports_do_not_raise_the_delay() {
+        assert_false_reports_have_no_effect(3);
+    }
+
+    /// All storage relays respond at once, and those of `operator_count` operators claim a long delay.
+    fn assert_false_reports_have_no_effect(operator_count: usize) {
         let (monitor, directory) = (&mut StorageMonitor::default(), DirectoryView::from_genesis(&build_test_genesis()));
         let (relays, mut now) = (&directory.directory().relays, Instant::now());
         let phase = relays[0].class.phase;
-        let dishonest_relays = relays.iter().filter(|relay| relay.class.phase == phase).take(2);
+        let dishonest_relays = relays.iter().filter(|relay| relay.class.phase == phase).take(operator_count);
         for _ in 0..1000 {
             now += IDLE_PROBE_INTERVAL;
             let index = monitor.start_probe(&directory, phase, &mut rand::rng(), now).unwrap();
             let is_dishonest = dishonest_relays.clone().any(|relay| relay.index == index);
             monitor.record_status(index, Duration::from_secs(60) * is_dishonest.into(), now);
-            assert_eq!(monitor.get_delay(now), Duration::ZERO);
+            assert_eq!(monitor.get_delay(now), Duration::ZERO, "false reports throttle the guard");
         }
     }
 

@@ -196,3 +196,20 @@ async fn reports_a_silent_next_hop_in_its_status_until_it_returns() {
     network.restart_relay(&mailbox.storage, |_| {}).await;
     wait_for_report(false).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refusals exceed the bandwidth limit")]
+async fn a_flood_of_requests_gets_no_more_than_the_bandwidth_limit() {
+    let mut network = TestNetwork::start().await;
+    let (guard, limit) = (network.target.get_forwarders(Direction::Send)[0].clone(), ByteSize::kib(8));
+    network.restart_relay(&guard, |inputs| inputs.config.bandwidth_limit_per_second = limit).await;
+    let request = Cell::ToGuard { tag: CircuitTag(1), middle: guard.index, layer: vec![0; 100].into() };
+    let mut link = connect_relay(&network.target.network, &guard).await;
+    let (start_time, mut total_length) = (tokio::time::Instant::now(), 0);
+    for _ in 0..4000 {
+        total_length += exchange_cell(&mut link, request.clone()).await.map_or(0, |cell| cell.encode().len() as u64);
+    }
+    // The limit allows a burst of one second, and an overdraft of another.
+    let max_length = limit.as_u64() * (start_time.elapsed().as_secs() + 3);
+    assert!(total_length <= max_length, "the refusals exceed the bandwidth limit: total_length={total_length}");
+}

@@ -167,25 +167,13 @@ impl RequestTable {
     fn seal_attempt(
         &mut self,
         request_id: RequestId,
-        batches: &mut [Batch],
+        batches: &mut Vec<Batch>,
         link_id: LinkId,
         &mut Context { now, ref directory, ref mut links, ref mut circuits, ref mut rng, ref refusals, .. }: &mut Context,
     ) -> Result<(), RoutingError> {
         let request = self.requests.get_mut(&request_id).expect("only outstanding requests are due");
         let (circuit, link) =
             (&mut circuits[self.circuit_id], links.get_link_mut(link_id).expect("a selected link exists"));
-        let count_uses = |path_id| request.count_attempts(|attempt| attempt.id.path_id == path_id);
-        // A first attempt stays with the others of its envelope or poll.
-        let get_failure_time = |PathId { middle, .. }| {
-            circuit
-                .failure_times
-                .get(&Hop::LastLink(middle, request.destination))
-                .filter(|_| !request.attempts.is_empty())
-        };
-        let batch = batches
-            .iter_mut()
-            .min_by_key(|batch| (count_uses(batch.path_id), get_failure_time(batch.path_id)))
-            .ok_or(RoutingError::NoMiddle)?;
         let mut backoff = request.draw_backoff(circuit, link, self.stalled_backoff_count, rng);
         if link.is_resuming && self.circuit_id.direction() == Direction::Receive {
             // The guard withholds a long response until the client has proved its address.
@@ -195,8 +183,22 @@ impl RequestTable {
         if is_overloaded {
             backoff += rng.random_range(Timers::OVERLOAD_BACKOFF);
         }
+        let batch = loop {
+            let get_rank = |&(_, &Batch { path_id, .. }): &(usize, &Batch)| {
+                // A first attempt stays with the others of its envelope or poll.
+                let failure_time = circuit.failure_times.get(&Hop::LastLink(path_id.middle, request.destination));
+                let use_count = request.count_attempts(|attempt| attempt.id.path_id == path_id);
+                (use_count, failure_time.filter(|_| !request.attempts.is_empty()))
+            };
+            let (index, batch) = batches.iter().enumerate().min_by_key(get_rank).ok_or(RoutingError::NoMiddle)?;
+            // No channel can be opened to a middle whose onion key has a low order.
+            match circuit.get_or_create_path(batch.path_id, directory, rng, now) {
+                Ok(_) => break &mut batches[index],
+                Err(_) => drop(batches.remove(index)),
+            }
+        };
         let (path_id, destination) = (batch.path_id, request.destination);
-        let path = circuit.get_or_create_path(path_id, directory, rng, now)?;
+        let path = circuit.get_path(path_id).expect("the selected batch has a path");
         let channel = path.get_or_create_channel(destination, directory, rng)?;
         if !request.attempts.is_empty() {
             // A retry depends on no other cell.

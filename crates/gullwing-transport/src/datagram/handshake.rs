@@ -17,6 +17,8 @@ use super::packet::SessionId;
 use super::session::Session;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// By default, a resolver asks up to three name servers twice, for 5 s each.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Handshakes that wait for their initiator or have failed. Forged source addresses thus cost at most 200 handshakes
 /// a second.
 const MAX_ACCEPTED_COUNT: usize = 1024;
@@ -29,6 +31,8 @@ const DURATION_SAMPLE_COUNT: usize = 9;
 pub(super) struct Dial {
     pub peer: NodeDescriptor,
     pub started_at: Instant,
+    /// The end of the time for the name lookup, and then for the handshake.
+    deadline: Instant,
     /// The frames that wait for the session.
     pub frames: Vec<Bytes>,
     pub delivery: Delivery,
@@ -95,6 +99,7 @@ impl Handshakes {
             Dial {
                 peer,
                 started_at: now,
+                deadline: now + LOOKUP_TIMEOUT,
                 frames: Vec::new(),
                 delivery: Delivery::BestEffort,
                 handshake: None,
@@ -104,9 +109,11 @@ impl Handshakes {
         );
     }
 
-    /// Returns the first flight of dial `id`, whose peer is at `address`.
-    pub(super) fn build_hello(&mut self, id: SessionId, address: SocketAddr) -> Option<Vec<u8>> {
+    /// Ends the name lookup of dial `id`, and returns its first flight if the peer has an `address`.
+    pub(super) fn build_hello(&mut self, id: SessionId, address: Option<SocketAddr>, now: Instant) -> Option<Vec<u8>> {
         let dial = self.dials.get_mut(&id)?;
+        dial.deadline = now + HANDSHAKE_TIMEOUT;
+        let address = address?;
         let (initiator, flight) = Initiator::start(Some(&self.identity), id, &dial.peer)?;
         dial.handshake = Some((initiator, address));
         dial.flight.clone_from(&flight);
@@ -154,7 +161,7 @@ impl Handshakes {
     }
 
     pub(super) fn remove_expired(&mut self, now: Instant) {
-        for _ in self.dials.extract_if(.., |_, dial| now >= dial.started_at + HANDSHAKE_TIMEOUT) {
+        for _ in self.dials.extract_if(.., |_, dial| now >= dial.deadline) {
             self.pacer.record_timeout();
         }
         self.accepted.retain(|_, accepted| now < accepted.started_at + HANDSHAKE_TIMEOUT);

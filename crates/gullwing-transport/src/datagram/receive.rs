@@ -51,9 +51,8 @@ impl DatagramEndpoint {
         while !self.lookups.is_empty()
             && let Poll::Ready(Some((id, result))) = self.lookups.poll_next_unpin(context)
         {
-            if let Ok(address) = result
-                && let Some(flight) = self.handshakes.build_hello(id, address)
-            {
+            let address = result.ok();
+            if let Some((flight, address)) = self.handshakes.build_hello(id, address, Instant::now()).zip(address) {
                 self.socket.send_to(&ControlMessage::Hello(flight).encode(id), address);
             }
         }

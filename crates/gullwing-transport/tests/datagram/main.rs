@@ -287,3 +287,18 @@ async fn repeats_a_failed_handshake_every_minute_unless_a_link_is_open() {
         assert!(expected_counts.contains(&hello_count), "has_open_link={has_open_link}, hello_count={hello_count}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn completes_a_handshake_whose_name_lookup_takes_longer_than_its_timeout() {
+    let (mut initiator, mut responder) = (Node::start(1, 2).await, Node::start(2, 1).await);
+    initiator.set_lookup_duration(std::time::Duration::from_secs(8));
+    initiator.try_send(&[]);
+    for _ in 0..8 {
+        assert!(initiator.take_datagrams().is_empty());
+        initiator.advance_time(1).await;
+    }
+    initiator.deliver_frames(&mut responder);
+    let frames = build_frames(1, 10);
+    assert!(initiator.try_send(&frames));
+    assert_eq!(initiator.deliver_frames(&mut responder), frames);
+}

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::FutureExt as _;
+use futures::future::{BoxFuture, OptionFuture};
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_transport::cell::{Cell, MAX_CHUNK_LENGTH};
@@ -27,12 +28,15 @@ const ADDRESS: &str = "127.0.0.1:1";
 #[derive(Clone, Default)]
 struct MemorySocket {
     sent: Arc<Mutex<Vec<Vec<u8>>>>,
+    lookup_duration: Arc<Mutex<Duration>>,
     received: Arc<Mutex<VecDeque<Vec<u8>>>>,
 }
 
 impl DatagramSocket for MemorySocket {
     fn resolve_address(&self, address: &str) -> BoxFuture<'static, io::Result<SocketAddr>> {
-        Box::pin(std::future::ready(Ok(address.parse().unwrap())))
+        let (address, duration) = (address.parse().unwrap(), *self.lookup_duration.lock());
+        let lookup = OptionFuture::from((!duration.is_zero()).then(|| tokio::time::sleep(duration)));
+        Box::pin(lookup.map(move |_| Ok(address)))
     }
 
     fn send_to(&mut self, datagram: &[u8], _: SocketAddr) {
@@ -73,6 +77,10 @@ impl Node {
             delivery: Delivery::BestEffort,
             peer: build_descriptor(&peer_identity, ADDRESS),
         }
+    }
+
+    pub fn set_lookup_duration(&self, duration: Duration) {
+        *self.socket.lookup_duration.lock() = duration;
     }
 
     pub fn try_send(&mut self, frames: &[Bytes]) -> bool {
