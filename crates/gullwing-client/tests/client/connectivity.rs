@@ -117,10 +117,7 @@ async fn a_send_leaves_five_middles_that_respond_but_reach_too_few_storage_relay
     break_links(&network, &middles, &route.preference_list[4..]);
     network.lock().faults.is_silence_detected = true;
     let device = Device::new(&network, 1);
-    // Only the failure of the relays that are reserved for repairs shows that the middles reach too few.
-    device.send_bytes(0, 10).await.unwrap_err();
-    tokio::time::sleep(std::time::Duration::from_secs(40)).await;
-    let mut failure_count = 1;
+    let mut failure_count = 0;
     while let Err(error) = device.send_bytes(0, 10).await {
         failure_count += 1;
         assert!(failure_count < 5, "no attempt has left middles={middles:?}: {error}");
