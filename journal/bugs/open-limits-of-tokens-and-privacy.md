@@ -5,7 +5,7 @@ Model reviews found these. Each test is expected to fail. Only the first and the
 | Bug | Why it is open | Test |
 | --- | --- | --- |
 | A send on a dead link loses a token | A lost request looks like a lost response, and a second seal would link two envelopes. An attempt sealed only after a new status from the guard. That passed the test, but the link can still fail just after the status, and the added round trip broke five tests of failover and latency | `a_send_on_a_link_that_has_silently_failed_costs_no_token` |
-| A token is reused elsewhere, or pays its holder's relays | Refusal needs a global record per token, which the design excludes. Blind tokens make a message to oneself look like any other | `refuses_a_token_that_was_spent_at_another_relay` (reuse only) |
+| A token is reused elsewhere, or pays its holder's relays | Refusal needs a global record per token, which the design excludes. Blind tokens make a message to oneself look like any other | `refuses_a_token_that_was_spent_at_another_relay`, `pays_nothing_for_the_receipts_that_a_voucher_holder_signs_for_its_own_relay` |
 | Three false reports of reuse cost tokens | Three liars exceed n − k. A restored client gets the same three refusals, and must seal again. A fix needs the earlier signed manifest in the refusal, but relays keep only its digest after a deletion | `three_relays_that_falsely_report_reuse_cost_no_further_token` |
 | A shared receive guard pairs correspondents | Cover traffic was the attempt, and only slows it. Only a constant rate hides the rhythm. A guard serves all of a mailbox's contacts, so it cannot differ from each one's | `a_shared_receive_guard_pairs_correspondents_no_better_than_chance`, which fails for real if the advantage grows |
 | Small networks share send guards | Once a half's guards have all failed, a send can only use the other half or stay pending | `a_send_keeps_to_its_half_of_a_small_class_whose_guards_have_failed` |

@@ -364,3 +364,14 @@ async fn a_full_disk_keeps_a_claim_whose_omitted_receipts_become_readable() {
     scenario.invert_record_bytes("receipts", 100);
     scenario.assert_settled_credit(FULL_CREDIT * (RECEIPT_COUNT - 10) / RECEIPT_COUNT).await;
 }
+
+/// One party has spent a sponsor's tokens, and signed the receipts as their recipient. No envelope was ever sent.
+#[tokio::test]
+#[should_panic(expected = "invented traffic has earned the sponsor's escrow")]
+async fn pays_nothing_for_the_receipts_that_a_voucher_holder_signs_for_its_own_relay() {
+    let mut scenario = Scenario::start().await;
+    scenario.publish_claim().await;
+    timeout(TIMEOUT, scenario.spawn_worker().await).await.unwrap().unwrap();
+    let balance = scenario.wait_until(Duration::ZERO, |_| true).await.relays[0].operator_balance;
+    assert_eq!(balance, 0, "invented traffic has earned the sponsor's escrow");
+}

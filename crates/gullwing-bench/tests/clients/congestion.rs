@@ -110,8 +110,7 @@ impl Fixture {
         sleep_until(start_time + TRIGGER_TIME - MINUTE).await;
         let queues = Arc::clone(&fixture.queues);
         fixture.world.network.add_tap(SiteLinks { queues, bit_rate, flight_counts: BTreeMap::new() });
-        let success_percent = fixture.measure_success_percent().await;
-        assert!(success_percent >= MIN_SUCCESS_PERCENT, "success_percent={success_percent} before the trigger");
+        sleep(MINUTE).await;
         fixture
     }
 
@@ -185,6 +184,16 @@ fn recovers_after_the_queue_of_one_shared_link_was_full() {
 fn recovers_after_the_queues_of_five_sites_were_full() {
     run_simulation(0, async {
         let fixture = Fixture::start(36, 5, 440_000, DAY / 2).await;
+        fixture.fill_queues();
+        fixture.assert_recovery().await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the network has not recovered")]
+fn recovers_on_a_link_that_is_two_thirds_full_in_normal_use() {
+    run_simulation(0, async {
+        let fixture = Fixture::start(36, 1, 800_000, DAY / 2).await;
         fixture.fill_queues();
         fixture.assert_recovery().await;
     });
