@@ -11,7 +11,7 @@ use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::hash::compute_truncated_hash;
 use itertools::Itertools as _;
 
-pub(crate) use self::attribution::{Arrival, Sender};
+pub(crate) use self::attribution::{Arrival, CONFIRMATION_REQUESTS, Sender};
 pub(crate) use self::endpoint::Endpoint;
 pub(crate) use self::moves::{
     Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, delete_proofs,

@@ -13,7 +13,10 @@ pub(crate) use self::reassembly::{
     PARTIAL_MESSAGES, PartialKey, PartialMessage, delete_partial_messages, list_pending_messages,
 };
 use crate::Client;
-use crate::contacts::{Arrival, ContactRecord, FORMER_MAILBOXES, RECENT_MESSAGES, Sender, delete_proofs, find_owner};
+use crate::contacts::{
+    Arrival, CONFIRMATION_REQUESTS, CONTACTS, ContactRecord, FORMER_MAILBOXES, RECENT_MESSAGES, Sender, delete_proofs,
+    find_owner,
+};
 use crate::conversation::{Conversation, SaveStatement, WITHDRAWALS, record_untracked_sequence};
 use crate::delivery_reports::{erase_expired_seeds, record_acknowledgements};
 use crate::event::{Delivery, Event, MissingMessage};
@@ -93,7 +96,7 @@ pub(crate) fn accept_envelope(
             if is_blocked || !is_new_content {
                 record_untracked_sequence(transaction, part.header.as_ref().map_or(0, |header| header.sequence))?;
             }
-            repeat_notices_after_moves(client, transaction, &events)?;
+            queue_reactions(client, transaction, &events)?;
             return append_events(client, transaction, events);
         }
     };
@@ -146,8 +149,20 @@ pub(crate) fn accept_envelope(
         }));
         arrival.attribute_predecessors(transaction, &contact.former_mailboxes)?;
     }
-    repeat_notices_after_moves(client, transaction, &events)?;
+    queue_reactions(client, transaction, &events)?;
     append_events(client, transaction, events)
+}
+
+/// Queues the notices and confirmations that the moves and attributions of an envelope with `events` call for.
+fn queue_reactions(client: &Client, transaction: &mut dyn Transaction, events: &[Event]) -> Result<(), StoreError> {
+    for id in CONFIRMATION_REQUESTS.delete_matching(transaction, |_, _| true)? {
+        if let Some(contact) = CONTACTS.get(transaction, &id.contact_id)?.filter(|contact| !contact.is_blocked) {
+            let mut conversation = Conversation::load(transaction, id)?;
+            queue_confirmation(client, transaction, &contact, &mut conversation)?;
+            conversation.save(transaction)?;
+        }
+    }
+    repeat_notices_after_moves(client, transaction, events)
 }
 
 /// Returns the id under which the message with `seed` and `body` is delivered, unless it has been before.

@@ -14,13 +14,16 @@ use super::moves::{
 };
 use super::recent_messages::record_recent_message;
 use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, delete_contact, find_owner, list_contacts_at};
-use crate::conversation::{Conversation, find_received_message};
+use crate::conversation::{Conversation, ConversationId, find_received_message};
 use crate::event::Event;
 use crate::history::{HISTORY, HistoryRecord, MessageDirection, SenderOrder};
 use crate::incoming::is_message_delivered;
 use crate::mailboxes::MailboxId;
 use crate::migration::AWAITS_VERSION_1_MESSAGES;
-use crate::store::{StoreError, Transaction};
+use crate::store::{StoreError, Table, Transaction};
+
+/// The conversations that were given a message with a request for a confirmation after its commit.
+pub(crate) const CONFIRMATION_REQUESTS: Table<ConversationId, ()> = Table::new("confirmation_requests");
 
 /// The most messages of one former mailbox that wait for a proof. Further ones stay with the stranger.
 const MAX_UNATTRIBUTED_COUNT: usize = 1024;
@@ -64,13 +67,23 @@ impl Departure {
         conversation: &Conversation,
         reference: MessageReference,
     ) -> Result<bool, StoreError> {
+        Ok(self.find_chain_message(transaction, conversation, reference.sequence)? == Some(reference))
+    }
+
+    /// Returns the latest message up to `sequence` of that chain, unless a later one has not arrived.
+    pub(super) fn find_chain_message(
+        &self,
+        transaction: &mut dyn Transaction,
+        conversation: &Conversation,
+        sequence: u32,
+    ) -> Result<Option<MessageReference>, StoreError> {
         let mut current = self.last_id.map(|id| MessageReference { sequence: self.last_sequence, id });
-        while let Some(later) = current.filter(|later| later.sequence > reference.sequence) {
+        while let Some(later) = current.filter(|later| later.sequence > sequence) {
             let previous =
                 find_received_message(transaction, conversation.id, later)?.and_then(|message| message.previous);
             current = previous.filter(|previous| previous.sequence < later.sequence);
         }
-        Ok(current == Some(reference))
+        Ok(current)
     }
 }
 
@@ -128,6 +141,9 @@ impl UnattributedMessage {
             conversation.insert_received_message(transaction, self.id, header, self.expiry, self.expiry)?;
             conversation.update_ranges(transaction)?;
             conversation.save(transaction)?;
+            if header.requests_confirmation {
+                CONFIRMATION_REQUESTS.put(transaction, &conversation.id, &())?;
+            }
         }
         let order = Some(SenderOrder::new(&conversation, self.id, self.header.as_ref(), self.written_at));
         HISTORY.put(

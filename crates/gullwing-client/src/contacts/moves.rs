@@ -185,15 +185,23 @@ pub(crate) fn delete_proofs(
 /// Reports, after a complete poll, the moves that were announced only outside a contact's conversation.
 pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
     let mut events = Vec::new();
-    RECENT_DEPARTURES.delete_matching(transaction, |_, _| true)?;
     while let Some((source_id, ())) = UNREVIEWED_MAILBOXES.list_first(transaction, 1)?.pop() {
         apply_proofs(transaction, source_id, &mut events)?;
         UNREVIEWED_MAILBOXES.delete(transaction, &source_id)?;
         for proof in PENDING_PROOFS.get(transaction, &source_id)?.unwrap_or_default() {
-            if let Some(contact) = find_move_target(transaction, source_id)? {
+            if let Some((contact, former)) = find_former_owner(transaction, source_id)?
+                && proof.precedes_followed_move(transaction, source_id, &contact, &former)?
+            {
+                proof.replace_later_move(transaction, source_id, contact, &mut events)?;
+                apply_proofs(transaction, (&proof.keys).into(), &mut events)?;
+            } else if let Some(contact) = find_move_target(transaction, source_id)? {
                 proof.report_conflict(transaction, contact, &mut events)?;
             }
         }
+    }
+    // The contact's own chain has now arrived, and shows which of two messages with one number is not its own.
+    for source_id in RECENT_DEPARTURES.delete_matching(transaction, |_, _| true)? {
+        reattribute_later_messages(transaction, source_id)?;
     }
     Ok(events)
 }
@@ -218,31 +226,34 @@ impl MoveProof {
                 FORMER_MAILBOXES.put(transaction, &source_id, &FormerMailbox::new(contact.id, Some(self.departure)))?;
                 return contact.replace_keys(transaction, self.keys, Some(self.departure), events).map(|()| true);
             }
+            // A named contact has reached this mailbox after a stranger that has left it, so it makes the same move.
+            Some((stranger, _)) if stranger.is_stranger && !contacts.is_empty() => {}
             Some((contact, former)) if contact.has_had_mailbox(target_id) => {
-                return self.record_repetition(transaction, source_id, contact, former).map(|()| true);
-            }
-            Some((contact, former))
-                if RECENT_DEPARTURES.contains(transaction, &source_id)?
-                    && former.departures.iter().all(|departure| self.departure.epoch < departure.epoch)
-                    && self.is_in_conversation(transaction, &contact)? =>
-            {
-                return self.replace_later_move(transaction, source_id, contact, events).map(|()| true);
+                // A stranger's proof stays, because a named contact may still reach this mailbox.
+                let is_final = !contact.is_stranger;
+                return self.record_repetition(transaction, source_id, contact, former).map(|()| is_final);
             }
             // The contact may have moved back to this mailbox, with a notice that has not been opened yet.
             Some((_, former))
-                if former
-                    .departures
-                    .iter()
-                    .any(|departure| departure.move_count.saturating_add(1) < self.departure.move_count) =>
+                if former.departures.iter().any(|departure| {
+                    departure.move_count.saturating_add(1) < self.departure.move_count
+                        || self.departure.move_count.saturating_add(1) < departure.move_count
+                }) =>
             {
                 UNREVIEWED_MAILBOXES.put(transaction, &source_id, &())?;
+            }
+            Some((contact, former)) if self.precedes_followed_move(transaction, source_id, &contact, &former)? => {
+                return self.replace_later_move(transaction, source_id, contact, events).map(|()| true);
             }
             Some((contact, _)) => self.report_conflict(transaction, contact, events)?,
             None if contacts.is_empty() => return self.record_earlier_mailbox(transaction, source_id),
             None => {}
         }
         // The user has since given the mailbox that this proof left to another contact.
-        if list_contacts_at(transaction, target_id)?.iter().any(|contact| contact.has_had_mailbox(source_id)) {
+        if list_contacts_at(transaction, target_id)?
+            .iter()
+            .any(|contact| !contact.is_stranger && contact.has_had_mailbox(source_id))
+        {
             return Ok(true);
         }
         // A delayed proof must not undo a later move, and a repeated one must not undo the user's return to its source.
@@ -269,6 +280,21 @@ impl MoveProof {
             reattribute_later_messages(transaction, source_id)?;
         }
         Ok(is_followed)
+    }
+
+    /// Returns whether this move is earlier than the one from `source_id` that `contact` made in the same backlog. Within
+    /// one epoch only the timestamps tell, and a thief that forges one has moved first.
+    fn precedes_followed_move(
+        &self,
+        transaction: &mut dyn Transaction,
+        source_id: MailboxId,
+        contact: &ContactRecord,
+        former: &FormerMailbox,
+    ) -> Result<bool, StoreError> {
+        let time = (self.departure.epoch, self.departure.announced_at);
+        Ok(RECENT_DEPARTURES.contains(transaction, &source_id)?
+            && former.departures.iter().all(|departure| time < (departure.epoch, departure.announced_at))
+            && self.is_in_conversation(transaction, contact)?)
     }
 
     /// Follows this move in place of a later one from `source_id`, which the same backlog opened first.

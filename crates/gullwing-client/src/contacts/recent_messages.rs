@@ -68,7 +68,11 @@ pub(super) fn reattribute_later_messages(
         for departure in departures.into_iter().flatten() {
             follows_move |= sequence > departure.last_sequence
                 || ((reuses_sequence || sequence == departure.last_sequence)
-                    && !departure.vouches_for(transaction, &conversation, MessageReference { sequence, id })?);
+                    && !departure.vouches_for(transaction, &conversation, MessageReference { sequence, id })?)
+                || (conversation.received.has_fork()
+                    && departure
+                        .find_chain_message(transaction, &conversation, sequence)?
+                        .is_some_and(|other| other.id != id));
         }
         if follows_move
             && let Some(record) = HISTORY.get(transaction, &(MessageDirection::Incoming, id))?

@@ -29,6 +29,8 @@ pub(crate) struct ReceivedRange {
     pub gap: Option<Gap>,
     /// Whether this stands for one message that has not arrived, and that its sender has withdrawn.
     pub is_withdrawal: bool,
+    /// No message of the gap up to this sequence number counts as missing.
+    pub ignored_sequence: u32,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -68,6 +70,7 @@ impl ReceivedRange {
             previous,
             gap: previous.map(build_gap),
             is_withdrawal: false,
+            ignored_sequence: 0,
         }
     }
 
@@ -229,7 +232,10 @@ impl RangeSet {
             let last_sequence = gap.last_message.sequence;
             let lower_bounds = &bounds[..bounds.partition_point(|bound| bound.0 <= last_sequence)];
             let received_sequence = lower_bounds.last().map_or(0, |bound| bound.1).min(last_sequence.saturating_sub(1));
-            let lower_bound = received_sequence.max(ignored_sequence).max(last_sequence.saturating_sub(MAX_GAP_LENGTH));
+            let lower_bound = received_sequence
+                .max(ignored_sequence)
+                .max(range.ignored_sequence)
+                .max(last_sequence.saturating_sub(MAX_GAP_LENGTH));
             Some((index, gap, lower_bound.saturating_add(1)..=last_sequence))
         };
         self.ranges.iter().enumerate().filter_map(describe_gap).collect()

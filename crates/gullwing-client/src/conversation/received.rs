@@ -167,14 +167,13 @@ impl Conversation {
         Ok(references.filter(|previous| previous.sequence == sequence).map(|previous| previous.id).collect())
     }
 
-    /// Returns whether `reference` has arrived, or a message with its sequence number whose id is unknown.
+    /// Returns whether `reference` is known to have arrived.
     pub(crate) fn has_received_message(
         &self,
         transaction: &mut dyn Transaction,
         reference: MessageReference,
     ) -> Result<bool, StoreError> {
-        let messages = self.list_received_messages(transaction, reference.sequence)?;
-        Ok(messages.iter().any(|message| message.id.is_none_or(|id| id == reference.id)))
+        Ok(find_received_message(transaction, self.id, reference)?.is_some())
     }
 
     /// Adds the message `id`, which was sealed by `sealed_by` and expires at `expiry`. The caller then calls [`Self::update_ranges`].
@@ -200,10 +199,17 @@ impl Conversation {
             let predecessors = self.list_received_messages(transaction, previous.sequence)?;
             is_fork |= predecessors.iter().any(|message| message.id.is_some_and(|id| id != previous.id));
         }
-        let log = &mut self.received;
-        if is_fork {
-            (log.has_fork, log.ignored_sequence) = (true, log.ignored_sequence.min(sequence.saturating_sub(1)));
+        if is_fork && sequence <= self.received.ignored_sequence {
+            // The ignored numbers are those of the earlier branches.
+            let (mut set, ignored_sequence) = (self.load_ranges(transaction)?, self.received.ignored_sequence);
+            set.ranges
+                .iter_mut()
+                .for_each(|range| range.ignored_sequence = range.ignored_sequence.max(ignored_sequence));
+            self.store_ranges(transaction, set)?;
+            self.received.ignored_sequence = sequence.saturating_sub(1);
         }
+        let log = &mut self.received;
+        log.has_fork |= is_fork;
         log.highest_sequence = log.highest_sequence.max(sequence);
         log.new_ranges.push(range);
         messages.truncate(MAX_BRANCH_COUNT - 1);

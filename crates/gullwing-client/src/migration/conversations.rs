@@ -152,7 +152,15 @@ fn convert_sent_log(log: SentLogV2) -> SentLog {
 fn convert_received_log(log: ReceivedLogV2) -> ReceivedLog {
     let convert_range = |RangeV2 { first_sequence, last_message, id_checksum, gap, .. }| {
         let previous = gap.map(|gap| gap.last_message);
-        ReceivedRange { first_sequence, last_message, id_checksum, previous, gap, is_withdrawal: false }
+        ReceivedRange {
+            first_sequence,
+            last_message,
+            id_checksum,
+            previous,
+            gap,
+            is_withdrawal: false,
+            ignored_sequence: 0,
+        }
     };
     let ranges = log.ranges.into_iter().map(convert_range).collect();
     ReceivedLog::from_ranges(ranges, log.ignored_sequence, log.untracked_sequence, log.generation)
@@ -263,6 +271,28 @@ mod tests {
         assert_eq!(
             Vec::from_iter(ranges.take(3).map(|range| (range.first_sequence, range.last_sequence, range.id_checksum))),
             [(1, 1, compute_checksum(1..=1)), (2, 2, compute_checksum(7..=7)), (2, 3, compute_checksum(2..=3))]
+        );
+        Ok(())
+    }
+
+    #[test]
+    fn a_repeat_supplies_the_id_that_a_version_2_log_lacks() -> Result<(), StoreError> {
+        let store = MemoryStore::default();
+        let transaction = &mut *store.begin_transaction(AccessMode::Write)?;
+        RECEIVED_MESSAGES.put(transaction, &(ID, 1), &vec![ReceivedMessage { id: None, previous: None }])?;
+        let mut conversation = Conversation::load(transaction, ID)?;
+        assert!(!conversation.has_received_message(transaction, build_reference(1))?);
+        let header = ConversationHeader { sequence: 1, ..Default::default() };
+        conversation.insert_received_message(
+            transaction,
+            build_reference(1).id,
+            &header,
+            Timestamp(0),
+            Timestamp(0),
+        )?;
+        assert_eq!(
+            conversation.list_acknowledged_ranges(transaction, &[], &[])?[0].id_checksum,
+            compute_checksum(1..=1)
         );
         Ok(())
     }

@@ -4,19 +4,25 @@ use std::time::Duration;
 
 use gullwing_client::DeliveryState::{Confirmed, Missing, Unconfirmed};
 use gullwing_client::PollMode::{Full, Routine};
-use gullwing_client::{ClientError, Event, HistoryQuery, MessageId, Retirement, SendOptions, SendStatus};
+use gullwing_client::{
+    ClientError, ContactChangeReason, Event, HistoryQuery, MessageId, Retirement, SendOptions, SendStatus,
+};
 use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
+use itertools::Itertools as _;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::sleep;
 
-use crate::contacts::move_alice;
+use crate::contacts::{list_changes, move_alice};
 use crate::delivery::{list_delivery_states, lose_text, request_confirmation};
 use crate::identity::{receive_message, store_part};
-use crate::moves::{deliver_envelopes, find_sender, flush_outbox, pad_text, retire_mailbox, take_envelopes};
+use crate::moves::{
+    Envelope, deliver_envelopes, find_sender, flush_outbox, get_contact, pad_text, retire_mailbox, take_envelopes,
+};
 use crate::network::{DAY, HOUR, TestNetwork};
 use crate::outbox::silence_storage_relays;
+use crate::storage::StorageFault;
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
 
 const SCENARIO_COUNT: u64 = 16;
@@ -619,4 +625,165 @@ async fn a_loss_after_the_removal_of_a_conversation_revokes_no_earlier_confirmat
     assert_eq!(list_missing_ids(&bob).await.len(), 1);
     exchange_reply(&alice, &bob).await;
     assert_eq!(list_delivery_states(&alice)[0], Confirmed, "the confirmation was revoked");
+}
+
+/// Lets `recipient` open `envelopes` in their order, and then complete its first poll.
+async fn deliver_backlog(network: &TestNetwork, recipient: &User, envelopes: &[Envelope]) {
+    for envelope in envelopes {
+        network.lock().nodes.fragments = envelope.clone();
+        let holders = envelope.iter().filter(|(_, fragments)| !fragments.is_empty()).map(|(relay, _)| *relay);
+        let holders = Vec::from_iter(holders.take(3));
+        let relays = network.genesis.directory.relays.iter().map(|relay| relay.index);
+        let other_relays = Vec::from_iter(relays.filter(|relay| !holders.contains(relay)));
+        network.set_storage_fault(&other_relays, StorageFault::RefusesFetches);
+        assert!(!recipient.run_poll(Full).await.is_complete);
+    }
+    network.set_storage_fault(&[], StorageFault::RefusesFetches);
+    network.lock().nodes.fragments.clear();
+    let report = recipient.run_poll(Full).await;
+    assert!(report.is_complete, "{report:?}");
+}
+
+/// Runs `check` with copies of `recipient` that have opened the stored envelopes in random orders, and in every
+/// order if there are at most three.
+async fn check_backlog_orders(
+    network: &TestNetwork,
+    recipient: &User,
+    check: impl AsyncFn(&User, Vec<ContactChangeReason>, u64),
+) {
+    let mut envelopes = take_envelopes(network);
+    let mut permutations = envelopes.clone().into_iter().permutations(envelopes.len());
+    for seed in 0..12 {
+        let copy = recipient.copy_identity(100 + seed);
+        let events = copy.record_events();
+        match permutations.next().filter(|_| envelopes.len() <= 3) {
+            Some(permutation) => envelopes = permutation,
+            None => envelopes.shuffle(&mut StdRng::seed_from_u64(seed)),
+        }
+        deliver_backlog(network, &copy, &envelopes).await;
+        check(&copy, list_changes(&events), seed).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_phone_takes_no_sequence_number_of_an_unfetched_message() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let thief = bob.copy_identity(3);
+    for text in ["owner 1", "owner 2", "owner 3"] {
+        bob.save_text("alice", text).await;
+    }
+    retire_mailbox(&bob, "default", "new").await;
+    for text in ["thief 1", "thief 2", "thief 3"] {
+        thief.save_text("alice", text).await;
+    }
+    check_backlog_orders(&network, &alice, async |alice, _, seed| {
+        for message in alice.list_history(None).unwrap() {
+            assert_eq!(message.contact == "bob", message.body.starts_with(b"owner"), "seed={seed}");
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_earlier_of_two_waiting_moves_in_one_epoch_is_followed() {
+    for thief_mailboxes in [&["thief"][..], &["other", "default", "thief"]] {
+        let (network, alice, bob) = create_mutual_contacts();
+        let thief = bob.copy_identity(3);
+        let link = retire_mailbox(&bob, "default", "new").await;
+        for mailbox in thief_mailboxes {
+            // Only the last notice arrives.
+            let owner_fragments = network.lock().nodes.fragments.clone();
+            if *mailbox != "default" {
+                thief.create_mailbox(mailbox).unwrap();
+            }
+            thief.move_contact("alice", mailbox).unwrap();
+            flush_outbox(&thief).await;
+            if *mailbox != "thief" {
+                network.lock().nodes.fragments = owner_fragments;
+            }
+        }
+        thief.save_text("alice", "thief").await;
+        check_backlog_orders(&network, &alice, async |alice, _, seed| {
+            let contact = get_contact(alice, "bob");
+            assert!(contact.link == link && contact.has_conflict, "seed={seed}");
+            assert_ne!(find_sender(alice, "thief").unwrap(), "bob", "seed={seed}");
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_return_and_a_later_move_are_no_conflict() {
+    let (network, alice, bob) = create_mutual_contacts();
+    move_alice(&bob, "travel").await;
+    bob.move_contact("alice", "default").unwrap();
+    flush_outbox(&bob).await;
+    let link = retire_mailbox(&bob, "default", "new").await;
+    check_backlog_orders(&network, &alice, async |alice, changes, seed| {
+        assert!(!changes.contains(&ContactChangeReason::Conflict), "seed={seed}");
+        assert_eq!(get_contact(alice, "bob").link, link, "seed={seed}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_is_attributed_after_its_commit_is_confirmed() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let other = User::new(&network, 3);
+    other.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    other.save_text("alice", "from a removed contact").await;
+    alice.remove_contact(&receive_message(&alice).await.contact).unwrap();
+    request_confirmation(&bob, "alice").await;
+    bob.save_text("alice", "second").await;
+    retire_mailbox(&bob, "default", "new").await;
+    check_backlog_orders(&network, &alice, async |alice, _, seed| {
+        assert_eq!(alice.list_outbox().unwrap().len(), 1, "seed={seed}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_restore_of_a_sender_reports_no_blocked_message_as_missing() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    let restored = alice.copy_identity(3);
+    alice.save_text("bob", "before").await;
+    bob.run_poll(Full).await;
+    bob.block_contact("alice").unwrap();
+    for _ in 0..3 {
+        alice.save_text("bob", "blocked").await;
+    }
+    bob.run_poll(Full).await;
+    bob.unblock_contact("alice").unwrap();
+    for sender in [&alice, &restored] {
+        sender.save_text("bob", "after").await;
+        assert_eq!(list_missing_ids(&bob).await, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_contact_follows_the_moves_that_it_has_seen_as_a_strangers() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let restored = alice.copy_identity(3);
+    let link = move_alice(&bob, "second").await;
+    move_alice(&bob, "third").await;
+    alice.run_poll(Full).await;
+    alice.save_text("bob", "acknowledges both moves").await;
+    bob.run_poll(Full).await;
+    bob.save_text("alice", "from the third mailbox").await;
+    restored.run_poll(Full).await;
+    bob.move_contact("alice", "second").unwrap();
+    flush_outbox(&bob).await;
+    restored.run_poll(Full).await;
+
+    restored.save_text("bob", "to the first mailbox").await;
+    bob.run_poll(Full).await;
+    sleep(HOUR).await;
+    bob.mint_tokens(2);
+    bob.run_poll(Full).await;
+    network.publish_directory(&[]);
+    check_backlog_orders(&network, &restored, async |alice, _, seed| {
+        let contact = get_contact(alice, "bob");
+        assert!(contact.link == link && !contact.has_conflict, "seed={seed}");
+    })
+    .await;
 }
