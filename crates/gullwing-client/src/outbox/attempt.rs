@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gullwing_protocol::envelope::{SealError, SealInput, SenderKey, seal_envelope};
 use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart, split_message};
@@ -13,8 +14,8 @@ use gullwing_protocol::token::SpendableToken;
 
 use super::submission::find_sent_message;
 use super::{
-    ClockReadings, OUTBOX, OutboxRecord, Payload, SendReport, SendStatus, dequeue_message, read_saved_report,
-    withdraw_message,
+    ClockReadings, OUTBOX, OutboxRecord, Payload, SendReport, SendStatus, dequeue_message, queue_confirmation,
+    read_saved_report, withdraw_message,
 };
 use crate::contacts::{CONTACTS, ContactRecord, Endpoint};
 use crate::conversation::{Conversation, Position};
@@ -45,12 +46,23 @@ struct PreparedMessage {
 }
 
 impl PreparedMessage {
+    /// Returns whether the proof of a move may have displaced the acknowledgements from every envelope.
+    fn may_lack_acknowledgements(&self, coding: Coding) -> bool {
+        let has_ranges = |part: &MessagePart| part.header.iter().any(|header| !header.acknowledged_ranges.is_empty());
+        self.endpoint.acknowledged_index < self.endpoint.count_moves()
+            && self.parts.iter().all(|part| has_ranges(part) && !has_room_for_proof(part, coding))
+    }
+
     fn is_queued(&self, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
         let message = find_queued_message(transaction, self.id)?;
         Ok(message.is_some_and(|(record, contact)| {
             contact.link.keys == self.contact.link.keys && record.position.previous == self.position.previous
         }))
     }
+}
+
+fn has_room_for_proof(part: &MessagePart, coding: Coding) -> bool {
+    part.body.len() + MailboxKeys::LENGTH <= coding.body_capacity()
 }
 
 /// Returns the message `id` and its recipient, if it is still to be sent. An automatic repeat is not, once it is
@@ -124,6 +136,11 @@ impl Client {
                     return Ok(None);
                 }
                 self.record_save(transaction, &report, epoch)?;
+                if message.may_lack_acknowledgements(self.parameters().coding) {
+                    let mut conversation = Conversation::load(transaction, message.position.conversation_id)?;
+                    queue_confirmation(self, transaction, &message.contact, &mut conversation)?;
+                    conversation.save(transaction)?;
+                }
                 append_events(self, transaction, vec![Event::Saved(report.clone())]).map(Some)
             })?;
             if let Some(events) = events {
@@ -255,7 +272,7 @@ impl Client {
         let seal_part = |(part, token): (&MessagePart, _)| {
             // An acknowledged proof is repeated, for a contact that restores a backup, where it displaces nothing.
             let has_proof = message.endpoint.acknowledged_index < message.endpoint.count_moves()
-                || part.body.len() + MailboxKeys::LENGTH <= parameters.coding.body_capacity();
+                || has_room_for_proof(part, parameters.coding);
             let input = SealInput {
                 network_id,
                 coding: parameters.coding,

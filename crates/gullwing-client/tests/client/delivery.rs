@@ -208,3 +208,17 @@ async fn a_send_to_a_list_of_50_takes_one_timeout_and_tracks_each_member() {
     sender.run_poll(Full).await;
     assert_eq!(list_delivery_states(&sender), [vec![Confirmed], vec![Unconfirmed; 49]].concat());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_fills_its_envelope_beside_the_proof_of_a_move_is_followed_by_a_confirmation() {
+    let (network, alice, bob) = create_mutual_contacts();
+    crate::contacts::move_alice(&bob, "new").await;
+    alice.save_text("bob", "question").await;
+    bob.run_poll(Full).await;
+    bob.mint_tokens(1);
+    bob.save_text("alice", &"x".repeat(network.genesis.parameters.coding.body_capacity())).await;
+    sleep(HOUR).await;
+    bob.run_poll(Full).await;
+    alice.run_poll(Full).await;
+    assert_eq!(list_delivery_states(&alice), [Confirmed]);
+}
