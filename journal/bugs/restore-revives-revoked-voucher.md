@@ -14,4 +14,7 @@ Cost: until then they are withheld from every voucher. A write-off without the r
 `keeps_a_voucher_revoked_after_a_restore`.
 
 A second tester showed that the debit, which is at most 2^44, left a larger voucher usable beside the newest accounts. They now also list the revoked ids.
-Test: `keeps_an_unlimited_voucher_revoked_when_its_file_is_restored`. With old accounts such a voucher is reported by `/health`, but still draws tokens.
+Test: `keeps_an_unlimited_voucher_revoked_when_its_file_is_restored`.
+
+With old accounts such a voucher still drew tokens, because its quota exceeded the lost count. The withholding now also counts a quota as at most 2^44.
+Cost: such a loss stops every voucher, including other unlimited ones, until the write-off. Test: `keeps_an_unlimited_voucher_revoked_after_a_restore`.

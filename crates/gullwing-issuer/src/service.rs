@@ -244,7 +244,9 @@ impl Service {
         let unspent_count = quota.saturating_sub(accounts.get_spent_count(&voucher_id));
         let remaining_count = unspent_count.checked_sub(debit_count).ok_or(Refusal::VoucherExhausted)?;
         // Whether the voucher has these tokens left is unknown, so the client is told to retry.
-        if debit_count > 0 && remaining_count < accounts.get_lost_count() {
+        // A lost revocation debited the quota only up to `MAX_REVOKED_COUNT`, so the excess is no evidence against one.
+        let excess_count = quota.saturating_sub(MAX_REVOKED_COUNT);
+        if debit_count > 0 && remaining_count.saturating_sub(excess_count) < accounts.get_lost_count() {
             return Err(Refusal::Overloaded);
         }
         if debit_count > accounts.get_usage(epoch).count_available_tokens() {

@@ -147,8 +147,18 @@ fn publishes_new_keys_after_losing_the_token_key_directory() {
 
 #[test]
 fn keeps_a_voucher_revoked_after_a_restore() {
+    check_revocation_after_restore(1_000, 1_000);
+}
+
+#[test]
+fn keeps_an_unlimited_voucher_revoked_after_a_restore() {
+    check_revocation_after_restore(u64::MAX >> 1, 1 << 44);
+}
+
+/// Restores the issuer from before the revocation of a voucher of `quota` tokens, which debited `lost_count`.
+fn check_revocation_after_restore(quota: u64, lost_count: u64) {
     let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
-    let (issuer, voucher) = (network.list_ids(Role::Issuer), network.create_voucher(1_000));
+    let (issuer, voucher) = (network.list_ids(Role::Issuer), network.create_voucher(quota));
     let (directory, copy) = (network.get_node(issuer[0]).node.data_directory.clone(), network.path().join("copy"));
     network.kill_nodes(&issuer);
     assert!(Command::new("cp").arg("-a").args([&directory, &copy]).status().unwrap().success());
@@ -164,7 +174,7 @@ fn keeps_a_voucher_revoked_after_a_restore() {
         client.count_tokens().unwrap()
     });
     assert_eq!(token_count, 0, "the revoked voucher drew tokens");
-    wait_for_fault(&network, "lacks the debits of 1000 tokens");
+    wait_for_fault(&network, &format!("lacks the debits of {lost_count} tokens"));
 
     network.kill_nodes(&issuer);
     for arguments in [&["revoke", &voucher][..], &["write-off"]] {
