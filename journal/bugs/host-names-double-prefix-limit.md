@@ -10,3 +10,6 @@ Found by a model tester. Line numbers are those of 5404910.
 
 Fix: a literal address is exempt only in a prefix without host names, which the ledger has counted whole. Test:
 `counts_host_names_against_a_literal_address`.
+
+Not a bug: 0.1.0 had no limit, so an upgraded network can list more than 8 relays in one prefix. One with a host name that was unlisted can be refused on
+its return while 8 others are there. That is the limit of O3 and docs/directory.md, and 5404910 has the same refusal.
