@@ -18,6 +18,7 @@ use gullwing_transport::host::Host;
 use gullwing_transport::onion::build_descriptor;
 use gullwing_transport::socket::bind_listener;
 use gullwing_transport::tls::TlsNetwork;
+use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -102,14 +103,22 @@ pub async fn open_relay(data_directory: &Path, host: Host) -> Result<RelayInputs
 
 /// Like [`open_relay`], but does not bind `metrics_address`, which another relay may be using.
 pub async fn open_relay_without_monitoring(data_directory: &Path, host: Host) -> Result<RelayInputs, RelayError> {
-    let config = read_config(data_directory)?;
+    let mut config = read_config(data_directory)?;
+    // Links get half of the descriptors, and unfinished handshakes an eighth. The rest is for files, the ledger's
+    // links and sockets that are about to close.
+    let open_file_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let (max_link_count, max_handshake_count) = (open_file_limit / 2, open_file_limit / 8);
+    if config.connection_limit > max_link_count {
+        tracing::info!(config.connection_limit, open_file_limit, "connection_limit is reduced to {max_link_count}");
+        config.connection_limit = max_link_count;
+    }
     let lock = lock_directory(data_directory)?;
     let identity = read_identity(data_directory)?;
     let inputs = RelayInputs {
         genesis: Arc::new(read_genesis(&data_directory.join(NETWORK_FILE_NAME))?),
         operator_key: read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?,
         clock: host.clock,
-        network: Arc::new(TlsNetwork::for_node(host.sockets, &identity)),
+        network: Arc::new(TlsNetwork::for_node(host.sockets, &identity).with_handshake_limit(max_handshake_count)),
         disk: Arc::new(
             SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?.with_inline_sync(INLINE_SYNC_LIMIT),
         ),

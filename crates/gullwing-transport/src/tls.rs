@@ -23,7 +23,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use self::config::ServerConfigs;
 use self::framing::{build_link, encode_length};
-use self::handshakes::run_handshakes;
+use self::handshakes::{MAX_CONCURRENT_HANDSHAKES, run_handshakes};
 use self::last_flight::LastFlightBuffer;
 use self::version::{MismatchLog, is_mismatch_alert};
 use crate::datagram::client_handshake::{connect_to_guard, resume_session};
@@ -43,18 +43,31 @@ pub struct TlsNetwork {
     mismatch_log: Arc<MismatchLog>,
     /// For links, and for datagram sessions.
     identity: Option<(Arc<CertifiedKey>, RelayIdentity)>,
+    max_handshake_count: usize,
 }
 
 impl TlsNetwork {
     /// Returns a network that presents no identity and cannot listen.
     pub fn for_client(sockets: Arc<dyn Sockets>) -> Self {
-        Self { dialer: Dialer::new(Arc::clone(&sockets)), sockets, mismatch_log: Arc::default(), identity: None }
+        Self {
+            dialer: Dialer::new(Arc::clone(&sockets)),
+            sockets,
+            mismatch_log: Arc::default(),
+            identity: None,
+            max_handshake_count: MAX_CONCURRENT_HANDSHAKES,
+        }
     }
 
     /// Returns a network that proves `identity` on incoming and outgoing links.
     pub fn for_node(sockets: Arc<dyn Sockets>, identity: &SigningKey) -> Self {
         let identity = Some((config::build_certified_key(identity), RelayIdentity::new(identity)));
         Self { identity, ..Self::for_client(sockets) }
+    }
+
+    /// Lowers the number of unfinished handshakes of each listener to `max_count`, but not below 1.
+    #[must_use]
+    pub fn with_handshake_limit(self, max_count: usize) -> Self {
+        Self { max_handshake_count: max_count.clamp(1, MAX_CONCURRENT_HANDSHAKES), ..self }
     }
 
     fn prepare_handshake(
@@ -146,7 +159,8 @@ impl Network for TlsNetwork {
             }
             accepted.ok()
         });
-        Ok(run_handshakes(streams.map(move |stream| acceptor.clone().accept_link(stream))).boxed())
+        let handshakes = streams.map(move |stream| acceptor.clone().accept_link(stream));
+        Ok(run_handshakes(handshakes, self.max_handshake_count).boxed())
     }
 
     async fn bind_datagrams(&self, address: &str) -> io::Result<Option<DatagramEndpoint>> {

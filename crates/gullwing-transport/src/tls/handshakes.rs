@@ -13,21 +13,22 @@ use tokio::task::{AbortHandle, JoinSet};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the memory of unfinished handshakes to about 40 MB. A further connection ends the oldest, so
 /// stalled handshakes cannot block new ones.
-const MAX_CONCURRENT_HANDSHAKES: usize = 2048;
-/// The connections accepted before the unfinished handshakes run again.
-const ACCEPT_BATCH_LENGTH: usize = 1024;
+pub(super) const MAX_CONCURRENT_HANDSHAKES: usize = 2048;
 
-/// Runs `handshakes` concurrently, and yields the results of those that succeed.
+/// Runs up to `max_count` of `handshakes` concurrently, and yields the results of those that succeed.
 ///
 /// Each is a task. Within one task, a backlog of connections would spend the runtime's I/O budget on `accept`, and
 /// every handshake would be displaced before it had read anything.
 pub(super) fn run_handshakes<T: Send + 'static>(
     handshakes: impl Stream<Item: Future<Output = io::Result<T>> + Send + 'static>,
+    max_count: usize,
 ) -> impl Stream<Item = T> {
+    // The connections accepted before the unfinished handshakes run again, and the aborted ones close their sockets.
+    let batch_length = max_count.div_ceil(2);
     let mut handshakes = Box::pin(handshakes.enumerate().fuse());
     let (mut tasks, mut unfinished) = (JoinSet::new(), BTreeMap::<usize, AbortHandle>::new());
     stream::poll_fn(move |context| {
-        for _ in 0..ACCEPT_BATCH_LENGTH {
+        for _ in 0..batch_length {
             while let Poll::Ready(Some(result)) = pin!(unconstrained(tasks.join_next())).poll(context) {
                 let Ok((index, output)) = result else { continue };
                 unfinished.remove(&index);
@@ -40,7 +41,7 @@ pub(super) fn run_handshakes<T: Send + 'static>(
             else {
                 return if tasks.is_empty() { Poll::Ready(None) } else { Poll::Pending };
             };
-            if unfinished.len() >= MAX_CONCURRENT_HANDSHAKES {
+            if unfinished.len() >= max_count {
                 unfinished.pop_first().inspect(|(_, task)| task.abort());
             }
             let task = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).map(move |output| (index, output));
@@ -63,7 +64,8 @@ mod tests {
             }
             if index % 10_000 == 0 { Ok(index) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
         };
-        tokio::spawn(run_handshakes(stream::iter(0..=10_000).map(run_handshake)).collect()).await.unwrap()
+        let handshakes = stream::iter(0..=10_000).map(run_handshake);
+        tokio::spawn(run_handshakes(handshakes, MAX_CONCURRENT_HANDSHAKES).collect()).await.unwrap()
     }
 
     #[tokio::test(start_paused = true)]

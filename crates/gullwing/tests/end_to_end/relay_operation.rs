@@ -1,16 +1,24 @@
 //! What an operator does with a relay: inspect, move, restart and retire it.
 
-use std::process::Output;
+use std::io::Write as _;
+use std::net::TcpStream;
+use std::process::{Command, Output};
+use std::time::Duration;
 
+use futures::SinkExt as _;
+use gullwing::process::raise_file_limit;
 use gullwing::provision::Role;
 use gullwing_protocol::signature::NodeId;
 use gullwing_relay::membership::load_directory;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::STATE_DIRECTORY_NAME;
+use gullwing_transport::host::Host;
+use gullwing_transport::link::{LinkProtocol, Network as _};
+use gullwing_transport::tls::TlsNetwork;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{TestNetwork, assert_error, build_command, parse_records, wait_until};
+use crate::harness::{BackgroundProcess, TestNetwork, assert_error, build_command, parse_records, wait_until};
 
 fn run_relay_command(network: &TestNetwork, id: NodeId, name: &str) -> Output {
     let data_directory = &network.get_node(id).node.data_directory;
@@ -120,4 +128,53 @@ fn loses_nothing_in_a_rolling_restart_under_load() {
     texts.sort();
     assert!(!texts.is_empty());
     assert_eq!(texts, expected_texts);
+}
+
+#[test]
+fn opens_files_while_more_clients_connect_than_its_descriptor_limit_allows() {
+    const CONNECTION_COUNT: usize = 600;
+    raise_file_limit();
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let relays = network.list_ids(Role::Relay);
+    let (id, data_directory) = (relays[0], network.get_node(relays[0]).node.data_directory.clone());
+    stop_relay(&mut network, id);
+    let log_path = network.path().join("limited-relay.log");
+    let mut command = Command::new("prlimit");
+    command.args(["--nofile=512", env!("CARGO_BIN_EXE_gullwing"), "--data-dir"]).arg(&data_directory);
+    let _relay =
+        BackgroundProcess::spawn(command.args(["relay", "run"]).stderr(std::fs::File::create(&log_path).unwrap()));
+    wait_until("the relay is healthy", || network.get_node(id).check_health().is_ok());
+    let assert_no_exhaustion = |phase: &str| {
+        let log = std::fs::read_to_string(&log_path).unwrap();
+        assert_eq!(log.lines().find(|line| line.contains("Too many open files")), None, "phase={phase}");
+    };
+
+    let address = gullwing_relay::read_config(&data_directory).unwrap().listen_address;
+    let (runtime, client) = (tokio::runtime::Runtime::new().unwrap(), TlsNetwork::for_client(Host::default().sockets));
+    let open_link = async || {
+        let mut link = client.connect(id, &address, LinkProtocol::Cells).await.ok()?;
+        link.sink.flush().await.ok().map(|()| link)
+    };
+    let mut links = Vec::new();
+    // Admission control can refuse a connection on a loaded machine.
+    wait_until("every client has connected", || {
+        while links.len() < CONNECTION_COUNT
+            && let Ok(Some(link)) =
+                runtime.block_on(async { tokio::time::timeout(Duration::from_secs(5), open_link()).await })
+        {
+            links.push(link);
+        }
+        assert_no_exhaustion("established links");
+        links.len() == CONNECTION_COUNT
+    });
+    let mut stalled_handshakes = Vec::from_iter((0..CONNECTION_COUNT).map(|_| TcpStream::connect(&address).unwrap()));
+    // The first byte of a TLS handshake record. The relay may have closed the connection already.
+    stalled_handshakes.iter_mut().for_each(|stream| drop(stream.write_all(&[22])));
+
+    network.kill_nodes(&relays[1..2]);
+    let disk = SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME)).unwrap();
+    wait_until("the relay saves a newer directory", || {
+        !load_directory(&network.genesis, &disk).unwrap().find_relay(&relays[1]).unwrap().is_active()
+    });
+    assert_no_exhaustion("stalled handshakes");
 }
