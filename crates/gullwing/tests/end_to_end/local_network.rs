@@ -87,7 +87,11 @@ fn resumes_without_a_retired_relay_an_ejected_relay_and_a_suspended_issuer() {
     network.wait_for_exit(relays[0]);
     network.stop();
     network.resume();
-    wait_until("the message arrives", || bob.receive_texts_in_outage() == ["hello"]);
+    wait_until("the message arrives", || {
+        bob.get_output(&["receive"]);
+        bob.list_received_texts() == ["hello"]
+    });
+    assert!(bob.receive_texts().is_empty());
 }
 
 #[test]
