@@ -18,6 +18,7 @@ mod address;
 mod deferral;
 mod delivery_queue;
 mod departures;
+mod epoch_order;
 mod key_cache;
 mod poll_gate;
 mod progress;

@@ -32,6 +32,7 @@ use self::source::{Source, SourceState, list_sources};
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
 use super::departures::Departures;
+use super::epoch_order::EpochOrder;
 use super::plan::{Plan, Scope};
 use super::poll_gate::MAX_SERIAL_WAIT;
 use super::report::PollReport;
@@ -60,6 +61,7 @@ pub(crate) struct Visit<'a> {
     exchange: Exchange,
     sources: Vec<Source>,
     pager: Pager,
+    order: EpochOrder,
     /// The stored cursor, or the start of the mailbox.
     cursor: TokenPrefix,
     /// The withheld parts that the current listing has contained.
@@ -115,6 +117,7 @@ impl<'a> Visit<'a> {
             exchange,
             sources: Vec::new(),
             pager: Pager::default(),
+            order: EpochOrder::default(),
             cursor: TokenPrefix::MIN,
             withheld_prefixes: BTreeSet::new(),
             backlog_registration: None,
@@ -137,7 +140,12 @@ impl<'a> Visit<'a> {
     }
 
     /// Fetches, commits and acknowledges what the relays hold now.
-    pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<PollReport, StoreError> {
+    pub(super) async fn fetch_messages(
+        &mut self,
+        limit: TimeLimit,
+        order: EpochOrder,
+    ) -> Result<PollReport, StoreError> {
+        self.order = order;
         self.is_listing = self.client.receive_state().deliveries.start_listing(self.plan.address.mailbox_id);
         self.load_pending_fragments();
         let cursor = self.client.store().read(|transaction| LISTING_CURSORS.get(transaction, &self.plan.address))?;
@@ -205,7 +213,12 @@ impl<'a> Visit<'a> {
     async fn run_until_idle(&mut self, mut limit: TimeLimit) -> Result<(), StoreError> {
         loop {
             self.verify_compact_fragments().await?;
-            if self.commit_changes()? || self.active_relays.len() >= self.plan.coding().required_count.into() {
+            let is_commit_delayed =
+                self.order.has_older_listing() && self.assembler.iter().any(|assembly| assembly.is_modified);
+            if is_commit_delayed
+                || self.commit_changes()?
+                || self.active_relays.len() >= self.plan.coding().required_count.into()
+            {
                 self.active_relays.clear();
                 limit.record_progress();
             }
@@ -215,15 +228,21 @@ impl<'a> Visit<'a> {
             if !self.sources.iter().any(Source::is_responsive) && self.has_enough_responses() && !self.is_resuming() {
                 self.end_listing();
             }
+            if !is_commit_delayed && !self.is_awaiting_pages() && !self.is_resuming() {
+                self.order.end_listing();
+            }
             let next_search =
                 self.assembler.iter().filter_map(|assembly| assembly.search_start).filter(|start| *start > now).min();
             let is_renewal_due =
                 self.renewal_time.is_some_and(|time| time <= now) && !self.sources.iter().any(Source::is_responsive);
-            let is_idle = next_search.is_none() && self.acknowledgements.is_empty() && !self.is_awaiting_pages();
+            let is_idle = !is_commit_delayed
+                && next_search.is_none()
+                && self.acknowledgements.is_empty()
+                && !self.is_awaiting_pages();
             if is_idle && self.restart_resumed_listing() {
                 continue;
             }
-            let stall_time = self.get_stall_time().filter(|_| next_search.is_none());
+            let stall_time = self.get_stall_time().filter(|_| next_search.is_none() && !is_commit_delayed);
             let is_blocking =
                 stall_time.is_some_and(|time| time <= now) && self.client.receive_state().poll_gate.has_blocked_poll();
             if now >= deadline || is_renewal_due || is_idle || is_blocking {
@@ -233,7 +252,17 @@ impl<'a> Visit<'a> {
             let gate_check_time = stall_time.map(|time| time.max(now + MAX_SERIAL_WAIT));
             let timers = [next_search, batch_time, gate_check_time, self.get_fallback_time(now, deadline)];
             let wake_time = timers.into_iter().flatten().fold(deadline, Instant::min);
-            match timeout_at(wake_time, self.wait_for_event()).await {
+            let older_listings = is_commit_delayed.then(|| self.order.wait_for_older_listings());
+            let event = async {
+                let Some(older_listings) = older_listings else { return Some(self.wait_for_event().await) };
+                tokio::select! {
+                    biased;
+                    _ = older_listings => None,
+                    Some(event) = self.wait_for_event() => Some(Some(event)),
+                }
+            };
+            let Some(result) = timeout_at(wake_time, event).await.transpose() else { continue };
+            match result {
                 Ok(Some(event)) => self.handle_event(event),
                 Ok(None) if batch_time.is_some() && !self.plan.is_subscription() => sleep_until(wake_time).await,
                 Ok(None) => break,
@@ -249,6 +278,7 @@ impl<'a> Visit<'a> {
         self.abandon_unverified_envelopes();
         self.restart_resumed_listing();
         self.end_listing();
+        self.order.end_listing();
         self.backlog_registration = None;
         self.save_deferral()?;
         self.save_progress()
@@ -357,7 +387,8 @@ impl<'a> Visit<'a> {
     }
 
     fn request_next_pages(&mut self) {
-        if self.acknowledgements.is_full() {
+        let is_full = self.order.has_older_listing() && self.assembler.iter().nth(PAGING_WINDOW).is_some();
+        if is_full || self.acknowledgements.is_full() {
             return;
         }
         // An unopened envelope counts only for its holders, so invented ones pause no other relay.

@@ -286,8 +286,9 @@ async fn check_reply_middles(uses_other_process: bool) {
 async fn a_reply_avoids_the_phase_that_stored_the_message() {
     let (network, alice, bob) = create_conversation();
     bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
-    save_daily_texts(&alice, 2).await;
-    assert_eq!(bob.receive_texts(Immediate).await.len(), 2);
+    save_daily_texts(&alice, 1).await;
+    sleep(DAY).await;
+    assert_eq!(bob.receive_texts(Immediate).await.len(), 1);
     for expected_phase in [(FIRST_EPOCH + 1).phase(), FIRST_EPOCH.phase()] {
         for sender in [&bob, &User::open(&network, bob.store.clone(), rand::random())] {
             sender.save_text("alice", "reply").await;

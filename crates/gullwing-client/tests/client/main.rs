@@ -10,6 +10,7 @@ mod conversation_logs;
 mod cover;
 mod delivery;
 mod device;
+mod epoch_order;
 mod failover;
 mod fixtures;
 mod future_epochs;

@@ -621,20 +621,17 @@ async fn the_earlier_of_two_waiting_moves_is_followed_and_the_outbox_waits_for_t
     network.publish_directory(&[]);
     move_alice(&thief, "stolen").await;
     thief.save_text("alice", "forged").await;
-    alice.mint_tokens(1);
-    alice.enqueue_message("bob", b"secret").unwrap();
-    // The holders of the earlier notice respond late.
+    // The holders of the earlier notice respond only to the second poll.
     network.set_silent_relays(&Vec::from_iter(notice.keys().copied()));
     let events = alice.record_events();
-    let mut poll = std::pin::pin!(alice.poll(Full, 10 * TIMEOUT));
     for (relay, fragments) in notice {
         network.lock().nodes.fragments.entry(relay).or_default().extend(fragments);
     }
-    while find_sender(&alice, "forged").is_none() {
-        assert!(tokio::time::timeout(TIMEOUT / 1000, &mut poll).await.is_err());
-    }
+    assert_eq!(alice.receive_texts(Full).await, ["forged"]);
+    alice.mint_tokens(1);
+    alice.enqueue_message("bob", b"secret").unwrap();
     network.set_silent_relays(&[]);
-    assert!(poll.await.unwrap().is_complete);
+    assert!(alice.run_poll(Full).await.is_complete);
 
     assert_eq!(list_changes(&events).last(), Some(&Conflict));
     assert_eq!(get_contact(&alice, "bob").link, link);

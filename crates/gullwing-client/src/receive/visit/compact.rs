@@ -148,7 +148,9 @@ impl Visit<'_> {
     /// Returns the middle of the time that the search for `assembly` has, if it lacks a manifest. Without that limit,
     /// relays that never finish their responses could keep the fragments of the others from being stored.
     fn compute_fallback_time(&self, assembly: &Assembly, deadline: Instant) -> Option<Instant> {
-        let start = assembly.search_start.filter(|_| assembly.lacks_manifest())?;
+        // Cover with k fragments only waits for its commit, like a verified envelope.
+        let is_incomplete = assembly.count_indexes() < self.plan.coding().required_count.into();
+        let start = assembly.search_start.filter(|_| assembly.lacks_manifest() && is_incomplete)?;
         let idle_times = self.sources.iter().filter_map(|source| Some(*source.arrival_times.last()? + MAX_ARRIVAL_GAP));
         Some(idle_times.fold(start + deadline.saturating_duration_since(start) / 2, Instant::max))
     }
