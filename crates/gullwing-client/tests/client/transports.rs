@@ -217,3 +217,37 @@ async fn a_long_search_for_a_guard_does_not_fail_the_fetches_that_wait_for_it() 
     network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, Duration::from_secs(6))).collect();
     assert_eq!(bob.receive_texts(PollMode::Routine).await, ["text"]);
 }
+
+/// Returns whether ten polls of a device whose tasks wait 400 ms for the CPU get a message, if its first
+/// `silent_count` guards are down.
+async fn receive_on_busy_device(silent_count: usize) -> bool {
+    let guards = find_receive_guards().await;
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "hello").await;
+    network.lock().faults.datagrams = DatagramDelivery::Complete;
+    network.set_silent_relays(&guards[..silent_count]);
+    let run_polls = async {
+        for _ in 0..10 {
+            bob.poll(PollMode::Routine, Duration::from_secs(30)).await.unwrap();
+            bob.suspend();
+        }
+    };
+    let delay_tasks = async {
+        loop {
+            tokio::time::advance(Duration::from_millis(400)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = run_polls => {}
+        _ = delay_tasks => {}
+    }
+    !bob.list_received_texts().is_empty()
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a busy device has not left its failed guards")]
+async fn a_busy_device_leaves_two_failed_guards() {
+    assert!(receive_on_busy_device(0).await, "the delay alone prevents a poll");
+    assert!(receive_on_busy_device(2).await, "a busy device has not left its failed guards");
+}
