@@ -1,6 +1,9 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use gullwing_protocol::directory::{IssuerEntry, IssuerIndex};
+use gullwing_protocol::hash::encode_value;
 use gullwing_relay::replication::wire::{Header, Message, Request, Response, TermRequest};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
@@ -380,10 +383,21 @@ async fn anti_entropy_traffic_follows_the_difference_and_not_the_store() {
     // The minimum skips a random exhaustive round.
     let converged_bytes = measure_interval().await.min(measure_interval().await);
     assert!(converged_bytes < 3000, "converged_bytes={converged_bytes}");
+    // The listed range has a random number of other tombstones, whose bytes do not count.
+    let neighbor_bytes = Arc::new(AtomicU64::new(0));
+    let (recorded_bytes, new_tombstone) = (Arc::clone(&neighbor_bytes), envelopes[0].tombstone.clone());
+    cluster.set_filter(move |_, _, message| {
+        if let Message::Response { response: Response::Tombstones(tombstones), .. } = message
+            && tombstones.contains(&new_tombstone)
+        {
+            let byte_count = (tombstones.len() - 1) * encode_value(&new_tombstone).len();
+            recorded_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+        }
+        true
+    });
     cluster.acknowledge_envelopes(&envelopes[..1], &[0, 1, 2, 3, 5]).await;
-    let one_difference_bytes = measure_interval().await;
-    // Tokens have random salts, so the listed range has 1 to 13 tombstones. Each beyond the first adds 192 bytes.
-    assert!(one_difference_bytes <= 19_296 + 12 * 192, "one_difference_bytes={one_difference_bytes}");
+    let one_difference_bytes = measure_interval().await - neighbor_bytes.load(Ordering::Relaxed);
+    assert!(one_difference_bytes < 20_000, "one_difference_bytes={one_difference_bytes}");
     cluster.assert_holders(&envelopes[..1], &[]);
 }
 
