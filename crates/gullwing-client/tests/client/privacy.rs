@@ -119,6 +119,8 @@ async fn each_identity_and_guard_sample_has_its_own_proxy_credentials() {
     }
 }
 
+/// Covers only the token format: the key id in a stored fragment identifies the issuer. Each wallet imports one token
+/// of a fixed issuer, so no change to how a wallet obtains or selects tokens can affect the result.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the issuer links the addresses of two days")]
 async fn the_issuer_key_of_a_single_sender_does_not_link_two_addresses() {
@@ -162,7 +164,8 @@ async fn a_send_keeps_to_its_half_of_a_small_class_whose_guards_have_failed() {
     let relays = directory.relays.iter().map(|relay| relay.index);
     let own_guards: BTreeSet<_> = relays.filter(|&index| get_half(index) == get_half(route.guard)).collect();
     network.lock().faults.stopped_guards = own_guards.clone();
-    Device::new(&network, 1).save_message(0).await;
-    let guard = network.lock().nodes.observations[0].guard;
-    assert!(own_guards.contains(&guard), "the send used a guard of the correspondent's half");
+    // A send that fails also keeps to its half.
+    Device::new(&network, 1).send_bytes(0, 10).await.ok();
+    let guards: BTreeSet<_> = network.lock().nodes.observations.iter().map(|observation| observation.guard).collect();
+    assert!(guards.is_subset(&own_guards), "the send used a guard of the correspondent's half");
 }

@@ -158,20 +158,27 @@ async fn a_short_routine_poll_keeps_the_fragments_of_pages_that_are_still_arrivi
 
 #[tokio::test(start_paused = true)]
 async fn interrupted_directory_downloads_add_up_to_an_update() {
-    let network = TestNetwork::new();
-    let mut device = Device::new(&network, 0);
-    limit_link(&network, 32_000, 0);
-    sleep(Duration::from_secs(30)).await;
-    // The update takes about half a minute.
-    network.publish_changes(|relay, time| relay.updated_at = if relay.index.0 < 40 { time } else { relay.updated_at });
-    for _ in 0..20 {
-        tokio::time::timeout(Duration::from_secs(10), device.router.synchronize()).await.ok();
-        device = device.restart();
-        sleep(Duration::from_secs(20)).await;
-        network.publish_directory(&[]);
+    for is_restarted in [false, true] {
+        let network = TestNetwork::new();
+        let mut device = Device::new(&network, 0);
+        limit_link(&network, 32_000, 0);
+        sleep(Duration::from_secs(30)).await;
+        // The update takes about half a minute.
+        network
+            .publish_changes(|relay, time| relay.updated_at = if relay.index.0 < 40 { time } else { relay.updated_at });
+        for _ in 0..20 {
+            tokio::time::timeout(Duration::from_secs(10), device.router.synchronize()).await.ok();
+            if is_restarted {
+                device = device.restart();
+            } else {
+                device.router.suspend();
+            }
+            sleep(Duration::from_secs(20)).await;
+            network.publish_directory(&[]);
+        }
+        let version = device.router.get_directory().version();
+        device.router.synchronize().await.unwrap();
+        assert_eq!(device.router.get_directory().version(), 21, "is_restarted={is_restarted}");
+        assert!(version > 0, "no interrupted download was continued: is_restarted={is_restarted}");
     }
-    let version = device.router.get_directory().version();
-    device.router.synchronize().await.unwrap();
-    assert_eq!(device.router.get_directory().version(), 21);
-    assert!(version > 0, "no interrupted download was continued");
 }
