@@ -100,6 +100,8 @@ pub struct Status {
     pub finalized_height: u64,
     /// The value of `applied_height` when this process signed its first vote.
     pub first_vote_height: Option<u64>,
+    /// The view of the first block that this process proposed.
+    pub first_proposal_view: Option<u64>,
     /// The snapshots that this process has downloaded.
     pub snapshot_transfer_count: u64,
     /// The pairs of conflicting votes that this process has received.

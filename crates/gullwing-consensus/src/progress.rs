@@ -38,6 +38,7 @@ pub(crate) struct Progress {
     /// The lowest view in which this process may vote, or `None` until it has caught up.
     pub(crate) first_voting_view: Option<u64>,
     pub(crate) first_vote_height: Option<u64>,
+    pub(crate) first_proposal_view: Option<u64>,
     pub(crate) snapshot_transfer_count: u64,
     pub(crate) equivocation_count: u64,
     pub(crate) misbehavior_count: u64,
@@ -62,6 +63,7 @@ impl Progress {
             applied_digest: self.applied.digest,
             finalized_height: self.finalized_height.max(self.applied.height),
             first_vote_height: self.first_vote_height,
+            first_proposal_view: self.first_proposal_view,
             snapshot_transfer_count: self.snapshot_transfer_count,
             equivocation_count: self.equivocation_count,
             misbehavior_count: self.misbehavior_count,

@@ -49,6 +49,9 @@ impl commonware_consensus::Application<Runtime> for Proposer {
         let payload = self.application.build_payload(&ancestors).await;
         assert!(payload.len() <= MAX_PAYLOAD_LENGTH, "payload length {} exceeds {MAX_PAYLOAD_LENGTH}", payload.len());
         let view = context.round.view().get();
+        if self.progress.get().first_proposal_view.is_none() {
+            self.progress.update(|progress| progress.first_proposal_view = Some(view));
+        }
         Some(Block { height: parent.inner().height + 1, view, parent: parent.digest(), payload }.into_digested())
     }
 

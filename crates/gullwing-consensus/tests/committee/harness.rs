@@ -159,8 +159,9 @@ impl TestCommittee {
         self.snapshot_stores[index] = Arc::default();
     }
 
-    /// Starts every validator, and stops them all once one has received a proposal, which it returns.
-    pub async fn run_until_proposal(&mut self) -> Bytes {
+    /// Starts every validator, and stops them all once one has received a proposal. Returns its payload, and the view
+    /// of its leader's first proposal since the start.
+    pub async fn run_until_proposal(&mut self) -> (Bytes, Option<u64>) {
         *self.held_proposals.lock() = Some(Vec::new());
         (0..VALIDATOR_COUNT).for_each(|index| self.start_validator(index));
         let deadline = Instant::now() + TIMEOUT;
@@ -168,8 +169,11 @@ impl TestCommittee {
             assert!(Instant::now() < deadline, "timeout before a proposal");
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
+        let payload = self.held_proposals.lock().as_ref().unwrap()[0].clone();
+        let view = self.get_committee(payload[0].into()).get_status().first_proposal_view;
         self.stop_validators().await;
-        self.held_proposals.lock().take().unwrap().remove(0)
+        *self.held_proposals.lock() = None;
+        (payload, view)
     }
 
     pub fn get_committee(&self, index: usize) -> &dyn Committee {

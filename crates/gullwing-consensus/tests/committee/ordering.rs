@@ -93,16 +93,16 @@ async fn stores_a_downloaded_snapshot_with_its_certificate() {
     assert!(committee.snapshot_stores[0].0.lock().as_ref().unwrap().starts_with(b"gullwing-certified-snapshot"));
 }
 
-/// Returns whether the first leader of a new chain proposes another block after a restart of all validators. A proposal
-/// is a notarize vote, and consecutive views have different leaders, so both are in one view.
+/// Returns whether the first leader of a new chain proposes another block in the same view after a restart of all
+/// validators. A proposal is a notarize vote.
 async fn has_second_proposal(committee: &mut TestCommittee, is_disk_lost: bool) -> bool {
     (0..4).for_each(|index| committee.erase_disk(index));
-    let first = committee.run_until_proposal().await;
+    let (first, first_view) = committee.run_until_proposal().await;
     if is_disk_lost {
         committee.erase_disk(first[0].into());
     }
-    let second = committee.run_until_proposal().await;
-    second[0] == first[0] && second != first
+    let (second, second_view) = committee.run_until_proposal().await;
+    second[0] == first[0] && second != first && second_view == first_view
 }
 
 /// A known issue: no running peer has the lost vote.
