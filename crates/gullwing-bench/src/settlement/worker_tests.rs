@@ -27,7 +27,7 @@ use gullwing_transport::socket::SystemSockets;
 use gullwing_transport::tls::TlsNetwork;
 use gullwing_validator::{ProbeInputs, Sequencer, ServiceInputs, SoloKey};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::committee::SteppedClock;
@@ -203,6 +203,22 @@ impl Scenario {
             .await;
     }
 
+    /// Runs the worker with `sync_latency`, and returns the operator's balance after the settlement. The calendar stops
+    /// until the claim is published or `claim_timeout` has passed, and during the audit of a claim.
+    async fn measure_credit(&self, sync_latency: Duration, claim_timeout: Duration) -> u64 {
+        let context = self.build_context().await;
+        self.disk.set_sync_latency(sync_latency);
+        let _worker = AbortOnDropHandle::new(tokio::spawn(finish_claims(context)));
+        let has_claim = |answer: &Answer| !answer.relays[0].claims.is_empty();
+        let is_settled = |answer: &Answer| answer.summary.settlements.is_empty();
+        timeout(claim_timeout, self.wait_until(Duration::ZERO, has_claim)).await.ok();
+        let is_audited = |answer: &Answer| {
+            has_claim(answer) && matches!(answer.summary.settlements[0].phase, Phase::Auditing { .. })
+        };
+        self.wait_until(CALENDAR_STEP, |answer| is_settled(answer) || is_audited(answer)).await;
+        self.wait_until(Duration::ZERO, is_settled).await.relays[0].operator_balance
+    }
+
     /// Runs the worker until it has removed the receipts, and checks the operator's balance.
     async fn assert_settled_credit(&self, expected_credit: u64) {
         timeout(TIMEOUT, self.spawn_worker().await).await.unwrap().unwrap();
@@ -346,12 +362,12 @@ async fn claims_for_a_retired_relay() {
 #[tokio::test]
 #[should_panic(expected = "the overloaded relay was not paid")]
 async fn pays_a_relay_whose_disk_is_overloaded_for_the_whole_claim_window() {
-    let scenario = Scenario::start().await;
-    let context = scenario.build_context().await;
-    scenario.disk.set_sync_latency(10 * TIMEOUT);
-    let _worker = AbortOnDropHandle::new(tokio::spawn(finish_claims(context)));
-    let answer = scenario.wait_until(CALENDAR_STEP, |answer| answer.summary.settlements.is_empty()).await;
-    assert_eq!(answer.relays[0].operator_balance, FULL_CREDIT, "the overloaded relay was not paid");
+    let (control, started_at) = (Scenario::start().await, Instant::now());
+    assert_eq!(control.measure_credit(Duration::ZERO, TIMEOUT).await, FULL_CREDIT, "the control was not paid");
+    // The worker gets as much real time as the control needed, and a whole window more.
+    let claim_timeout = started_at.elapsed() + control.genesis.parameters.calendar.epoch_duration();
+    let credit = Scenario::start().await.measure_credit(10 * TIMEOUT, claim_timeout).await;
+    assert_eq!(credit, FULL_CREDIT, "the overloaded relay was not paid");
 }
 
 #[tokio::test]
