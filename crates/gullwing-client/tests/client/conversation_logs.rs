@@ -787,3 +787,17 @@ async fn a_restored_contact_follows_the_moves_that_it_has_seen_as_a_strangers() 
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the message was reported under another name")]
+async fn a_message_that_overtakes_the_first_of_two_notices_is_reported_under_its_senders_name() {
+    let (network, alice, bob) = create_mutual_contacts();
+    move_alice(&bob, "second").await;
+    let first_notice = take_envelopes(&network);
+    move_alice(&bob, "third").await;
+    bob.save_text("alice", "text").await;
+    let name = receive_message(&alice).await.contact;
+    deliver_envelopes(&network, &alice, &first_notice).await;
+    assert_eq!(find_sender(&alice, "text").unwrap(), "bob");
+    assert_eq!(name, "bob", "the message was reported under another name");
+}
