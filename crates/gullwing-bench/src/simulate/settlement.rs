@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gullwing_ledger::report::{ClaimState, Query, RelayReport};
+use gullwing_ledger::audit::AuditFailure;
+use gullwing_ledger::report::{Answer, BalanceReport, ClaimState, Phase, Query, RelayReport};
 use gullwing_ledger::trie::KeyPrefix;
-use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_protocol::token::IssuerKeyId;
 use gullwing_relay::store::list_stored_receipts;
 use gullwing_testnet::network::Machine;
@@ -13,7 +14,7 @@ use rand::RngExt as _;
 use tokio::time::sleep;
 
 use super::execution::Execution;
-use super::fault::FaultKind;
+use super::fault::{Fault, FaultKind};
 use super::world::World;
 use crate::checker::{CreditTally, HeldReceipts};
 use crate::workload::EventKind;
@@ -23,13 +24,17 @@ const QUERIES_PER_EPOCH: u32 = 6;
 const MAX_QUERY_COUNT: usize = 60;
 
 type Receipts = BTreeMap<IssuerKeyId, Vec<HeldReceipts>>;
+/// Each key's claims in the last answer before its settlement, with which the ledger can remove a retired relay.
+type OpenClaims = BTreeMap<IssuerKeyId, BTreeMap<NodeId, ClaimState>>;
 
 /// Stops the devices, skips the calendar to the claim windows, and cuts a server's power before each query.
 pub(super) async fn settle_credit(
     execution: &mut Execution,
     violations: &mut Vec<String>,
 ) -> anyhow::Result<CreditTally> {
-    let world = &mut execution.world;
+    let has_retirement = execution.schedule.faults.iter().any(|fault| fault.kind == FaultKind::Retirement);
+    let query = if has_retirement { Query::Relays(KeyPrefix::ALL) } else { Query::Summary };
+    let (world, mut open_claims) = (&mut execution.world, OpenClaims::new());
     world
         .keys
         .list_machines()
@@ -42,11 +47,12 @@ pub(super) async fn settle_credit(
     let parameters = &world.genesis.parameters;
     let epoch_count = parameters.token_lifetime_epochs + parameters.calendar.retention_epochs + 1;
     world.clock.advance_calendar(parameters.calendar.epoch_duration() * epoch_count);
-    if !wait_for_settlements(world, &mut receipts).await? {
+    if !wait_for_settlements(world, query, &mut receipts, &mut open_claims).await? {
         violations.push(format!("unsettled: a key is open after {MAX_QUERY_COUNT} queries"));
     }
 
-    let total: u64 = world.ledger.query_state(Query::Balances).await?.balances.iter().map(|entry| entry.balance).sum();
+    let balances = world.ledger.query_state(Query::Balances).await?.balances;
+    let total: u64 = balances.iter().map(|entry| entry.balance).sum();
     if Some(total) != world.genesis.compute_supply() {
         violations.push(format!("supply_changed: balances sum to {total}"));
     }
@@ -58,7 +64,8 @@ pub(super) async fn settle_credit(
     if tally.unchecked_claim_count > 0 {
         violations.push(format!("invalid_credit: {} paid claims without a valid receipt", tally.unchecked_claim_count));
     }
-    violations.extend(list_wrong_verdicts(execution, &claimable_receipts, &relays));
+    violations.extend(list_wrong_verdicts(execution, &claimable_receipts, &relays, &open_claims));
+    violations.extend(list_unexplained_balances(execution, &receipts, &relays, &balances));
     Ok(tally)
 }
 
@@ -79,7 +86,12 @@ fn collect_receipts(world: &World, machine: Machine, receipts: &mut Receipts) ->
 }
 
 /// Returns whether every key of `receipts` has settled.
-async fn wait_for_settlements(world: &mut World, receipts: &mut Receipts) -> anyhow::Result<bool> {
+async fn wait_for_settlements(
+    world: &mut World,
+    query: Query,
+    receipts: &mut Receipts,
+    open_claims: &mut OpenClaims,
+) -> anyhow::Result<bool> {
     let mut rng = world.fork_rng();
     let epoch_duration = world.genesis.parameters.calendar.epoch_duration();
     let skipped_duration = (epoch_duration / QUERIES_PER_EPOCH).saturating_sub(QUERY_INTERVAL);
@@ -92,12 +104,31 @@ async fn wait_for_settlements(world: &mut World, receipts: &mut Receipts) -> any
         sleep(QUERY_INTERVAL).await;
         world.clock.advance_calendar(skipped_duration);
         world.start_machine(machine);
-        let Ok(answer) = world.ledger.query_state(Query::Summary).await else { continue };
+        let Ok(answer) = world.ledger.query_state(query).await else { continue };
+        record_open_claims(&answer, skipped_duration + QUERY_INTERVAL, open_claims);
         if answer.summary.settlements.iter().all(|key| !receipts.contains_key(&key.key_id)) {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// Records the claims of each open key. A claim counts as failed if it is still unaudited within `query_period` of the
+/// end of its audit window.
+fn record_open_claims(answer: &Answer, query_period: Duration, open_claims: &mut OpenClaims) {
+    for key in &answer.summary.settlements {
+        let is_expiring = match key.phase {
+            Phase::Auditing { remaining_ms, .. } => Duration::from_millis(remaining_ms) <= query_period,
+            _ => false,
+        };
+        let claims = list_claims(&answer.relays, &key.key_id).into_iter().map(|(relay, state)| match state {
+            ClaimState::Published if is_expiring => {
+                (relay, ClaimState::Failed { reason: AuditFailure::MissingResponse })
+            }
+            _ => (relay, state),
+        });
+        open_claims.insert(key.key_id, claims.collect());
+    }
 }
 
 fn list_claims(relays: &[RelayReport], key_id: &IssuerKeyId) -> Vec<(NodeId, ClaimState)> {
@@ -113,18 +144,37 @@ fn tally_credit(receipts: &Receipts, relays: &[RelayReport]) -> CreditTally {
 }
 
 /// An honest relay that holds receipts must be paid, and a relay that forges half of its claim must not be.
-fn list_wrong_verdicts(execution: &Execution, receipts: &Receipts, relays: &[RelayReport]) -> Vec<String> {
+fn list_wrong_verdicts(
+    execution: &Execution,
+    receipts: &Receipts,
+    relays: &[RelayReport],
+    open_claims: &OpenClaims,
+) -> Vec<String> {
     let (schedule, mut descriptions) = (&execution.schedule, Vec::new());
     for (key_id, held_receipts) in receipts {
         let states: BTreeMap<_, _> = list_claims(relays, key_id).into_iter().collect();
-        // The ledger forgets a retired relay with its last settlement.
-        for held in held_receipts.iter().filter(|held| relays.iter().any(|relay| relay.node.id == held.relay)) {
-            let (machine, state) =
-                (Machine::Relay(execution.recorder.lock().relays[&held.relay].index), states.get(&held.relay));
+        for held in held_receipts {
+            let machine = Machine::Relay(execution.recorder.lock().relays[&held.relay].index);
+            let is_retirement = |fault: &Fault| fault.kind == FaultKind::Retirement && fault.targets.contains(machine);
+            let (state, is_paid) = if relays.iter().any(|relay| relay.node.id == held.relay) {
+                let state = states.get(&held.relay);
+                (state, matches!(state, Some(ClaimState::Paid { .. })))
+            } else if schedule.faults.iter().any(is_retirement) {
+                let state = open_claims.get(key_id).and_then(|states| states.get(&held.relay));
+                if state == Some(&ClaimState::Published) {
+                    // The audit ended early, between two queries, so the relay responded. `list_unexplained_balances`
+                    // detects a paid forgery.
+                    continue;
+                }
+                (state, matches!(state, Some(ClaimState::Passed { .. })))
+            } else {
+                descriptions.push(format!("unpaid_claim: the ledger lacks {machine}, which has not retired"));
+                continue;
+            };
             let has_fault = |kind| {
                 schedule.list_faults(machine, schedule.now()).any(|fault| fault.kind == FaultKind::Dishonesty(kind))
             };
-            match (matches!(state, Some(ClaimState::Paid { .. })), has_fault(EventKind::ForgeClaims)) {
+            match (is_paid, has_fault(EventKind::ForgeClaims)) {
                 (true, true) => {
                     descriptions.push(format!("invalid_credit: the forged claim of {machine} for {key_id:?} was paid"))
                 }
@@ -137,4 +187,36 @@ fn list_wrong_verdicts(execution: &Execution, receipts: &Receipts, relays: &[Rel
         }
     }
     descriptions
+}
+
+/// The operator of a removed relay may have the credit of its listed relays, the bonds of the removed ones, and credit
+/// for a removed one only if that has receipts and does not forge its claims.
+fn list_unexplained_balances(
+    execution: &Execution,
+    receipts: &Receipts,
+    relays: &[RelayReport],
+    balances: &[BalanceReport],
+) -> Vec<String> {
+    let (world, schedule) = (&execution.world, &execution.schedule);
+    let mut max_balances = BTreeMap::<AccountId, u64>::new();
+    for (index, keys) in (0..).zip(&world.keys.relays) {
+        let id = NodeId(keys.identity.public_key());
+        if relays.iter().any(|relay| relay.node.id == id) {
+            continue;
+        }
+        let mut faults = schedule.list_faults(Machine::Relay(index), schedule.now());
+        let is_forger = faults.any(|fault| fault.kind == FaultKind::Dishonesty(EventKind::ForgeClaims));
+        let can_earn = !is_forger && receipts.values().flatten().any(|held| held.relay == id);
+        let max_balance = max_balances.entry(AccountId(keys.operator.public_key())).or_default();
+        *max_balance =
+            if can_earn { u64::MAX } else { max_balance.saturating_add(world.genesis.parameters.relay_bond) };
+    }
+    let describe_excess = |(operator, max_balance): (AccountId, u64)| {
+        let listed_relays = relays.iter().filter(|relay| relay.operator == operator);
+        let max_balance = max_balance.saturating_add(listed_relays.map(|relay| relay.settled_credit).sum());
+        let balance = balances.iter().find(|entry| entry.account == operator.to_string())?.balance;
+        (balance > max_balance)
+            .then(|| format!("invalid_credit: operator {operator} has balance={balance}, max_balance={max_balance}"))
+    };
+    max_balances.into_iter().filter_map(describe_excess).collect()
 }
