@@ -9,9 +9,11 @@ use crate::create_disk;
 use crate::journal::Journal;
 use crate::samples::read_sample_file;
 
-fn encode_file(payloads: &[&[u8]]) -> Vec<u8> {
+const CURRENT_VERSION: u32 = 2;
+
+fn encode_file(version: u32, payloads: &[&[u8]]) -> Vec<u8> {
     let encode_frame = |payload| encode_value(&(payload, compute_hash("gullwing/v1/issuer-journal", payload)));
-    encode_value(&(b"GWISSUER", 1u32)).into_iter().chain(payloads.iter().flat_map(encode_frame)).collect()
+    encode_value(&(b"GWISSUER", version)).into_iter().chain(payloads.iter().flat_map(encode_frame)).collect()
 }
 
 /// Returns the encoded accounts of `file`.
@@ -22,9 +24,11 @@ fn load_snapshot(file: &[u8]) -> Option<Vec<u8>> {
 
 pub(super) fn check_input(bytes: &[u8]) -> bool {
     let empty_snapshot = encode_value(&Accounts::default());
-    let snapshots = [bytes, &encode_file(&[bytes]), &encode_file(&[&empty_snapshot, bytes])].map(load_snapshot);
+    let [old_file, file] = [1, CURRENT_VERSION].map(|version| encode_file(version, &[bytes]));
+    let snapshots =
+        [bytes, &old_file, &file, &encode_file(CURRENT_VERSION, &[&empty_snapshot, bytes])].map(load_snapshot);
     for snapshot in snapshots.iter().flatten() {
-        assert_eq!(load_snapshot(&encode_file(&[snapshot])).as_ref(), Some(snapshot));
+        assert_eq!(load_snapshot(&encode_file(CURRENT_VERSION, &[snapshot])).as_ref(), Some(snapshot));
     }
     snapshots.iter().any(Option::is_some)
 }

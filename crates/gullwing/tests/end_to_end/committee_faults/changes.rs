@@ -231,6 +231,33 @@ fn three_wiped_validators_wait_for_the_fourth_and_recover_from_it() {
     committee.assert_no_equivocation(ALL);
 }
 
+/// Runs `restart-ledger` on all validators. Returns false if the request lapsed because validator 0 found a later block.
+fn restart_from_common_height(committee: &mut TestCommittee) -> bool {
+    let mut heights = Vec::new();
+    wait_until("every validator has the restored blocks", || {
+        heights = ALL.iter().map(|&index| committee.observer.fetch_status(index).map(|status| status.height)).collect();
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        heights == [committee.observer.fetch_status(0).map(|status| status.height); 4] && heights[0].is_some()
+    });
+    committee.wait_for_health_error(0, "waiting for blocks that this validator has lost");
+    let height = heights[0].unwrap();
+    let arguments = ["restart-ledger", "--height", &height.to_string()];
+    assert_error(&committee.run_command(0, &arguments), "another process is using this data directory");
+    committee.network.kill_nodes(&committee.ids);
+    for &index in ALL {
+        assert!(parse_records(&committee.run_command(index, &arguments), 0)[0]["lost_block_count"].as_u64() > Some(0));
+    }
+    committee.network.spawn_nodes(&committee.ids);
+    let mut has_lapsed = false;
+    wait_until("the validators are healthy, or the request has lapsed", || {
+        // A restart makes the height jump to the time in milliseconds.
+        let later_heights = height + 1..height + 1000;
+        has_lapsed = committee.observer.fetch_status(0).is_some_and(|status| later_heights.contains(&status.height));
+        has_lapsed || committee.ids.iter().all(|&id| committee.network.get_node(id).check_health().is_ok())
+    });
+    !has_lapsed
+}
+
 #[test]
 fn the_ledger_restarts_from_a_backup_when_every_validator_has_lost_later_blocks() {
     let mut committee = TestCommittee::start("2");
@@ -247,20 +274,10 @@ fn the_ledger_restarts_from_a_backup_when_every_validator_has_lost_later_blocks(
     ALL.iter().for_each(|&index| committee.erase_state(index));
     fs::rename(&backup, committee.get_data_directory(0).join(STATE_DIRECTORY_NAME)).unwrap();
     committee.network.spawn_nodes(&committee.ids);
-    let mut heights = Vec::new();
-    wait_until("every validator has the restored blocks", || {
-        heights = ALL.iter().map(|&index| committee.observer.fetch_status(index).map(|status| status.height)).collect();
-        std::thread::sleep(std::time::Duration::from_secs(1));
-        heights == [committee.observer.fetch_status(0).map(|status| status.height); 4] && heights[0].is_some()
-    });
-    committee.wait_for_health_error(0, "waiting for blocks that this validator has lost");
-    let arguments = ["restart-ledger", "--height", &heights[0].unwrap().to_string()];
-    assert_error(&committee.run_command(0, &arguments), "another process is using this data directory");
-    committee.network.kill_nodes(&committee.ids);
-    for &index in ALL {
-        assert!(parse_records(&committee.run_command(index, &arguments), 0)[0]["lost_block_count"].as_u64() > Some(0));
+    // A backup from a crash can yield a further block at the next start. The procedure then repeats its last step.
+    if !restart_from_common_height(&mut committee) {
+        assert!(restart_from_common_height(&mut committee), "the second request lapsed too");
     }
-    committee.network.restart_nodes(&committee.ids);
 
     assert_eq!(committee.read_balance(), 10);
     committee.assert_supply_is_conserved();

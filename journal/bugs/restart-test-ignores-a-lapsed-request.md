@@ -1,0 +1,6 @@
+# restart-test-ignores-a-lapsed-request
+
+- Found by: the full test suite on a loaded machine, in two of three runs. Only the second run's log was read.
+- Symptom: `the_ledger_restarts_from_a_backup_when_every_validator_has_lost_later_blocks` timed out. All validators had asked for height 29, and the restored one applied block 30 at its next start.
+- Cause: The request lapsed, as docs/committee.md describes, and the test did not repeat the step as that page says. Why the block appeared only then is not traced.
+- Fix: The test repeats the step once, and only if a later block of the old chain has appeared. Its assertions are unchanged.
