@@ -250,9 +250,9 @@ fn restart_from_common_height(committee: &mut TestCommittee) -> bool {
     committee.network.spawn_nodes(&committee.ids);
     let mut has_lapsed = false;
     wait_until("the validators are healthy, or the request has lapsed", || {
-        // A restart makes the height jump to the time in milliseconds.
-        let later_heights = height + 1..height + 1000;
-        has_lapsed = committee.observer.fetch_status(0).is_some_and(|status| later_heights.contains(&status.height));
+        let health = committee.network.get_node(committee.ids[0]).check_health();
+        let error = health.err().map(|error| format!("{error:#}")).unwrap_or_default();
+        has_lapsed = (height + 1..height + 10).any(|later| error.contains(&format!("has lost: height={later},")));
         has_lapsed || committee.ids.iter().all(|&id| committee.network.get_node(id).check_health().is_ok())
     });
     !has_lapsed
