@@ -168,7 +168,7 @@ impl Node {
             tombstones: self.replica().compute_digest(group, Inventory::Tombstones, KeyRange::ALL),
             suspects,
             gaps: gaps.list_reported(group),
-            has_unreadable_fragments: self.replica().may_have_unreadable_fragments(group),
+            has_unreadable_fragments: self.replica().may_have_unreadable_fragments(group.epoch),
         }
     }
 

@@ -59,6 +59,8 @@ pub(super) struct Scheduler<'a> {
     hand_over_groups: Option<BTreeSet<GroupId>>,
     /// The groups that it has handed over, and not yet erased.
     handed_over_groups: Vec<GroupId>,
+    /// The newest live epoch when the hand-over first finished. No later one has a fragment here.
+    last_stored_epoch: Option<u32>,
 }
 
 impl<'a> Scheduler<'a> {
@@ -73,6 +75,7 @@ impl<'a> Scheduler<'a> {
             rounds: FuturesUnordered::new(),
             hand_over_groups: None,
             handed_over_groups: Vec::new(),
+            last_stored_epoch: None,
         }
     }
 
@@ -185,7 +188,11 @@ impl<'a> Scheduler<'a> {
         if self.list_stored_groups().into_iter().any(|group| self.node.build_summary(group).fragments.count > 0) {
             self.start_hand_over();
         }
+        // An unreadable fragment has left the index, and is handed over once it is readable again.
+        let live_epochs = self.node.get_live_epochs();
+        let mut epochs = *live_epochs.start()..=*self.last_stored_epoch.get_or_insert(*live_epochs.end());
         self.node.store.get_statistics().fragment_count == 0
+            && !epochs.any(|epoch| self.node.replica().may_have_unreadable_fragments(Epoch(epoch)))
     }
 
     fn schedule_round(&mut self, group: GroupId, delay: Duration) {

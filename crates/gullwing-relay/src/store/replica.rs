@@ -78,8 +78,8 @@ pub trait Replica: Send + Sync {
     /// Summarizes `range` of one of a group's inventories. It takes constant time for [`KeyRange::ALL`].
     fn compute_digest(&self, group: GroupId, inventory: Inventory, range: KeyRange) -> Digest;
 
-    /// Returns whether a fragment of `group` may be missing from the inventory only because its slot is unreadable.
-    fn may_have_unreadable_fragments(&self, group: GroupId) -> bool;
+    /// Returns whether a fragment of `epoch` may be missing from the inventory only because its slot is unreadable.
+    fn may_have_unreadable_fragments(&self, epoch: Epoch) -> bool;
 
     /// Returns the first `limit` tokens in `range`.
     fn list_fragments(&self, group: GroupId, range: KeyRange, limit: usize) -> Vec<InventoryEntry>;
@@ -156,8 +156,8 @@ impl Replica for SlotStore {
         state.fragments.list_groups().chain(state.tombstones.values().flat_map(TombstoneTable::list_groups)).collect()
     }
 
-    fn may_have_unreadable_fragments(&self, group: GroupId) -> bool {
-        self.state.lock().quarantine.may_contain_epoch(group.epoch)
+    fn may_have_unreadable_fragments(&self, epoch: Epoch) -> bool {
+        self.state.lock().quarantine.may_contain_epoch(epoch)
     }
 
     fn compute_digest(&self, group: GroupId, inventory: Inventory, range: KeyRange) -> Digest {

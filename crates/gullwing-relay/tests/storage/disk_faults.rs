@@ -457,3 +457,14 @@ async fn the_tombstones_of_two_peers_erase_an_unreadable_fragment() {
     tokio::time::sleep(Duration::from_secs(120)).await;
     assert!(!contains_part_of(disk, &envelopes[0].fragments[4].data));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the page counts as an answer")]
+async fn a_page_reports_a_fragment_that_was_unreadable_at_the_start() {
+    let envelopes = seal_envelopes(1, 30);
+    let (disk, _) = create_faulty_store(&envelopes).await;
+    disk.set_bad_fragment(&envelopes[15]);
+    let page = read_mailbox(&disk.open_store().await.unwrap(), &envelopes[0].address);
+    assert!(page.fragments.len() < envelopes.len());
+    assert!(page.has_unreadable_fragments, "the page counts as an answer");
+}

@@ -163,3 +163,19 @@ async fn a_retirement_waits_for_a_holder_whose_fragment_is_unreadable() {
     assert_eq!(collect_retired_disks(&mut cluster, 600).await.len(), 1);
     assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retiring_relay_waits_for_its_own_unreadable_fragment() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.relays[&0].disk.set_reads_failing(true);
+    assert_eq!(cluster.relays[&0].store.read_fragments(&envelopes[0].id).unwrap(), []);
+    for rank in [2, 3] {
+        cluster.stop_relay(rank);
+        cluster.start_relay(rank, MemoryDisk::default()).await;
+    }
+    start_retirement(&mut cluster, 0).await;
+    assert!(collect_retired_disks(&mut cluster, 120).await.is_empty());
+    cluster.relays[&0].disk.set_reads_failing(false);
+    assert_eq!(collect_retired_disks(&mut cluster, 600).await.len(), 1);
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
+}
