@@ -182,3 +182,20 @@ async fn interrupted_directory_downloads_add_up_to_an_update() {
         assert!(version > 0, "no interrupted download was continued: is_restarted={is_restarted}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the update never completes")]
+async fn three_polls_complete_a_directory_update_over_tcp_at_10_kbit_per_second() {
+    let (network, _alice, bob) = crate::user::create_conversation();
+    limit_link(&network, 10_000, 0);
+    sleep(Duration::from_secs(30)).await;
+    network.publish_changes(|relay, time| relay.updated_at = time);
+    let (old_directory, mut answer_count) = (bob.export_directory(), 0);
+    assert!(old_directory.len() < 25_000, "one poll is too short for byte_count={}", old_directory.len());
+    for _ in 0..3 {
+        answer_count += bob.poll(gullwing_client::PollMode::Full, Duration::from_secs(20)).await.unwrap().answer_count;
+        bob.suspend();
+        sleep(Duration::from_secs(20)).await;
+    }
+    assert!(answer_count > 0 && bob.export_directory() != old_directory, "the update never completes");
+}
