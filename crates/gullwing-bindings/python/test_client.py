@@ -59,16 +59,6 @@ class FailingHandler(EventHandler):
         raise RuntimeError("a bug in the application")
 
 
-class RecordingHandler(EventHandler):
-    """Keeps every event."""
-
-    def __init__(self) -> None:
-        self.events: list[Event] = []
-
-    def on_event(self, event: Event) -> None:
-        self.events.append(event)
-
-
 class ClientTest(unittest.IsolatedAsyncioTestCase):
     network_directory: Path
 
@@ -145,13 +135,6 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await self.save_message(self.alice, "bob", b"hello")
         self.assertEqual(len((await self.bob.poll(PollMode.FULL, TIMEOUT)).delivered), 1)
         self.assertGreater(handler.event_count, 0)
-
-    async def test_reports_the_parts_of_a_long_message_as_pending(self) -> None:
-        handler = RecordingHandler()
-        self.bob.set_event_handler(handler)
-        await self.save_message(self.alice, "bob", bytes(3000))
-        await self.bob.poll(PollMode.FULL, TIMEOUT)
-        self.assertTrue(any(isinstance(event, Event.PENDING) for event in handler.events))
 
     async def test_uses_the_stored_proxy_and_ends_running_calls_on_suspend(self) -> None:
         proxy = self.enterContext(socket.create_server(("127.0.0.1", 0)))

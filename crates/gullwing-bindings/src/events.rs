@@ -169,3 +169,17 @@ impl Dispatcher {
         deliveries
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gullwing_client::PendingMessage;
+
+    use super::*;
+
+    #[test]
+    fn converts_a_pending_event() {
+        let pending = PendingMessage { id: None, epoch: Default::default(), available_count: 2, required_count: 3 };
+        let event = convert_event(gullwing_client::Event::Pending(pending), &NetworkId([0; 32]));
+        assert!(matches!(event, Event::Pending { id: None, available_count: 2, required_count: 3 }));
+    }
+}
